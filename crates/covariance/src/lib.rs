@@ -1,0 +1,1 @@
+//! The `covariance` layer of Cholla.

@@ -1,0 +1,1 @@
+//! The `ptg` layer of Cholla.

@@ -1,0 +1,1 @@
+//! The `tile` layer of Cholla.
