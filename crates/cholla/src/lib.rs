@@ -1,0 +1,4 @@
+//! The `cholla` program: a cluster node, its HTTP API, and the command line that talks to it.
+
+pub mod api;
+pub mod node;

@@ -1,0 +1,5 @@
+//! One node of a cluster: it joins the ledger, the executor and the HTTP API in one process.
+
+mod options;
+
+pub use options::Options;

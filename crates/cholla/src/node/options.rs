@@ -1,0 +1,95 @@
+//! The flags of `cholla node`.
+
+use std::path::PathBuf;
+
+/// How to run one node. Secrets come from files or the environment, never from the command line.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Folder for this node's copy of the ledger and of datasets; made if missing
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    pub listen: String,
+
+    /// Where other nodes reach this one [default: --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+
+    /// Where to serve the HTTP API
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
+    pub http: String,
+
+    /// Where clients reach the HTTP API [default: --http, on the host of --advertise]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise_http: Option<String>,
+
+    /// The nodes that found the cluster: the same few on every node [default: a cluster of one]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    pub seeds: Vec<String>,
+
+    /// File with the secret that nodes prove to each other [default: $CHOLLA_SECRET]
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+
+    /// File with the operator's token, the same on every node [default: $CHOLLA_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+
+    /// Worker threads [default: the cores that this process may use]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=4096))]
+    pub threads: Option<u16>,
+
+    /// Memory that evaluations may be admitted to, such as 3GiB [default: 80% of what this process may use]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub memory: Option<u64>,
+
+    /// Most memory held by tiles received from other nodes
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "512MiB")]
+    pub receive_budget: u64,
+
+    /// How long a node may be silent before it counts as lost
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "4")]
+    pub failure_timeout: std::time::Duration,
+
+    /// Write logs as JSON lines; $CHOLLA_LOG sets the level
+    #[arg(long)]
+    pub log_json: bool,
+}
+
+fn parse_size(text: &str) -> Result<u64, String> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let shift = match unit.to_ascii_lowercase().as_str() {
+        "" | "b" => Some(0),
+        "k" | "kib" => Some(10),
+        "m" | "mib" => Some(20),
+        "g" | "gib" => Some(30),
+        "t" | "tib" => Some(40),
+        _ => None,
+    };
+    match (number.trim().parse::<f64>(), shift) {
+        (Ok(number), Some(shift)) if number > 0.0 => Ok((number * (1u64 << shift) as f64) as u64),
+        _ => Err("expected a positive size in bytes, KiB, MiB, GiB or TiB".into()),
+    }
+}
+
+fn parse_seconds(text: &str) -> Result<std::time::Duration, String> {
+    match text.parse::<f64>() {
+        Ok(seconds) if (0.1..=3600.0).contains(&seconds) => Ok(std::time::Duration::from_secs_f64(seconds)),
+        _ => Err("expected between 0.1 and 3600 seconds".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_size;
+
+    #[test]
+    fn sizes_take_binary_units() {
+        assert_eq!(parse_size("512MiB"), Ok(512 << 20));
+        assert_eq!(parse_size("1.5g"), Ok(3 << 29));
+        assert_eq!(parse_size("4096"), Ok(4096));
+        assert!(["", "-1", "3 parsecs", "0"].iter().all(|text| parse_size(text).is_err()));
+    }
+}
