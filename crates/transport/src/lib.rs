@@ -1,1 +1,99 @@
-//! The `transport` layer of Cholla.
+//! Authenticated connections between nodes. Knows nothing of graphs or of the ledger.
+//!
+//! An [`Endpoint`] carries two kinds of traffic, never on the same connection:
+//!
+//! - **calls**, which are answered or fail, for consensus, heartbeats and datasets;
+//! - **parcels**, which go one way, most urgent first and at most once, for tiles.
+//!
+//! A connection is dialled on first use and closed when long idle. Both ends prove that they know the
+//! cluster's [`Secret`] before a frame is read. Frames are checksummed, but not encrypted.
+
+mod endpoint;
+mod frame;
+mod handshake;
+mod link;
+mod listener;
+mod outbox;
+mod pulse;
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use endpoint::Endpoint;
+pub use frame::{MAX_BODY, MAX_HEAD};
+pub use handshake::{Secret, ShortSecret};
+
+/// One incarnation of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    /// Drawn at random when the process starts and whenever it rejoins.
+    pub id: u64,
+    /// Where other nodes reach it.
+    pub address: SocketAddr,
+}
+
+impl std::fmt::Display for Peer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}@{}", self.id, self.address)
+    }
+}
+
+/// A one-way message.
+#[derive(Clone, Debug)]
+pub struct Parcel {
+    /// Smaller goes first; equal priorities keep their order.
+    pub priority: u64,
+    /// What the parcel is about, in at most [`MAX_HEAD`] bytes.
+    pub head: Bytes,
+    /// At most [`MAX_BODY`] bytes, written to the socket without a copy.
+    pub body: Bytes,
+}
+
+/// Why a call has no answer. Only after `TimedOut` and `Lost` may the handler have run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// No connection could be made.
+    #[error("cannot connect ({0}); check that the node is up and that its address is right")]
+    Unreachable(std::io::ErrorKind),
+    /// The handshake failed.
+    #[error("the node holds another cluster secret or speaks another protocol; check its secret file")]
+    Stranger,
+    /// The address now belongs to another incarnation.
+    #[error("the node has restarted")]
+    Restarted,
+    /// The answer did not come in time.
+    #[error("no answer in time")]
+    TimedOut,
+    /// The connection broke while the call was under way.
+    #[error("the connection was lost before the answer came")]
+    Lost,
+    /// The other node has no handler for the service yet.
+    #[error("the node is still starting; try again")]
+    Declined,
+    /// Too much is already waiting to be sent there.
+    #[error("too much is queued for the node; try again")]
+    Full,
+    /// The message exceeds the frame bounds.
+    #[error("a message of {0} bytes does not fit a frame; send it in pieces")]
+    TooLarge(usize),
+    /// This endpoint was closed.
+    #[error("this node is shutting down")]
+    Closed,
+}
+
+/// What an endpoint has done since it was bound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Bytes written in frames, headers included.
+    pub bytes_sent: u64,
+    /// Bytes read in frames, headers included.
+    pub bytes_received: u64,
+    /// Parcels given up before they were written.
+    pub parcels_dropped: u64,
+    /// Connections dropped for a bad checksum or length.
+    pub corrupt_frames: u64,
+    /// Incoming connections that did not prove the secret.
+    pub strangers: u64,
+}

@@ -1,0 +1,209 @@
+//! A node's one door to the others.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::{fmt, io, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tokio::net::TcpSocket;
+use tokio::runtime::Handle;
+use tokio::time::{MissedTickBehavior, interval};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::frame::{Frame, Kind};
+use crate::link::{Link, Route};
+use crate::{Counters, Error, Parcel, Peer, Secret, listener, pulse};
+
+/// Room for a whole cluster that starts at once.
+const BACKLOG: u32 = 4096;
+
+type Service = Arc<dyn Fn(u64, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
+type ParcelHandler = Arc<dyn Fn(u64, Bytes, Bytes) + Send + Sync>;
+
+/// A listening port and the links that lead out. Clones share them; dropping the last one closes them.
+#[derive(Clone)]
+pub struct Endpoint {
+    shared: Arc<Shared>,
+    _open: Arc<DropGuard>,
+}
+
+pub(crate) struct Shared {
+    pub secret: Secret,
+    pub services: RwLock<HashMap<u8, Service>>,
+    pub parcels: RwLock<Option<ParcelHandler>>,
+    pub counters: Mutex<Counters>,
+    pub open: CancellationToken,
+    address: SocketAddr,
+    runtime: Handle,
+    incarnation: Mutex<Incarnation>,
+}
+
+struct Incarnation {
+    id: u64,
+    /// Ends every connection that was proven under `id`.
+    life: CancellationToken,
+    links: HashMap<Route, (Arc<Link>, DropGuard)>,
+}
+
+impl Incarnation {
+    fn new(open: &CancellationToken) -> Self {
+        Self { id: rand::random(), life: open.child_token(), links: HashMap::new() }
+    }
+}
+
+impl Endpoint {
+    /// Listens on `listen`. Others are told to dial `advertise`, or else the address that was bound.
+    pub async fn bind(listen: SocketAddr, advertise: Option<SocketAddr>, secret: Secret) -> io::Result<Self> {
+        let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(listen)?;
+        let listener = socket.listen(BACKLOG)?;
+        let open = CancellationToken::new();
+        let shared = Arc::new(Shared {
+            secret,
+            services: RwLock::default(),
+            parcels: RwLock::default(),
+            counters: Mutex::default(),
+            address: advertise.unwrap_or(listener.local_addr()?),
+            runtime: Handle::current(),
+            incarnation: Mutex::new(Incarnation::new(&open)),
+            open: open.clone(),
+        });
+        tokio::spawn(shared.clone().run(listener));
+        Ok(Self { shared, _open: Arc::new(open.drop_guard()) })
+    }
+
+    /// This node as the others know it.
+    pub fn me(&self) -> Peer {
+        Peer { id: self.shared.incarnation.lock().id, address: self.shared.address }
+    }
+
+    /// Becomes a new incarnation. All connections end, and what was queued under the old id is dropped.
+    pub fn renew_identity(&self) -> Peer {
+        let fresh = Incarnation::new(&self.shared.open);
+        let me = Peer { id: fresh.id, address: self.shared.address };
+        std::mem::replace(&mut *self.shared.incarnation.lock(), fresh).life.cancel();
+        me
+    }
+
+    /// Closes the port and every connection, for all clones, and lets go of the handlers.
+    pub fn close(&self) {
+        self.shared.open.cancel();
+    }
+
+    /// Answers calls to `service` with `handler(caller's id, request)`, each on a task of its own.
+    pub fn serve<F>(&self, service: u8, handler: impl Fn(u64, Bytes) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Bytes> + Send + 'static,
+    {
+        let handler: Service = Arc::new(move |from, request| Box::pin(handler(from, request)));
+        self.shared.services.write().insert(service, handler);
+    }
+
+    /// Asks whoever listens at `address`. The request is sent at most once.
+    pub async fn call(
+        &self,
+        address: SocketAddr,
+        service: u8,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, Error> {
+        let answer = self.with_link(Route::Calls { address, service }, |link| link.call(request))?;
+        match tokio::time::timeout(timeout, answer).await {
+            Ok(answer) => answer.unwrap_or(Err(Error::Lost)),
+            Err(_) => Err(Error::TimedOut),
+        }
+    }
+
+    /// Calls `handler(sender's id, head, body)` for each parcel, on the task that read it, so it must be
+    /// quick. Parcels that come before a handler is set are lost.
+    pub fn on_parcel(&self, handler: impl Fn(u64, Bytes, Bytes) + Send + Sync + 'static) {
+        *self.shared.parcels.write() = Some(Arc::new(handler));
+    }
+
+    /// Queues a parcel for that incarnation alone, from any thread, without waiting. It is lost if the
+    /// queue is full or the connection breaks under it, so whoever needs it must ask again.
+    pub fn post(&self, to: &Peer, parcel: Parcel) {
+        let frame = Frame { kind: Kind::Parcel, call: 0, head: parcel.head, body: parcel.body };
+        if let Err(error) = self.with_link(Route::Parcels(*to), |link| link.post(parcel.priority, frame)) {
+            tracing::debug!(%to, %error, "a parcel was dropped");
+            self.shared.counters.lock().parcels_dropped += 1;
+        }
+    }
+
+    /// How long parcels and pings to `peer` have gone unacknowledged. Asking keeps the pings going, but
+    /// opens no link: a peer that nothing was posted to has no silence.
+    pub fn silence(&self, peer: &Peer) -> Duration {
+        let incarnation = self.shared.incarnation.lock();
+        incarnation.links.get(&Route::Parcels(*peer)).map_or(Duration::ZERO, |(link, _)| link.silence())
+    }
+
+    /// Totals since the endpoint was bound.
+    pub fn counters(&self) -> Counters {
+        *self.shared.counters.lock()
+    }
+
+    /// Acts under the table's lock, so that a link cannot be retired between finding and using it.
+    fn with_link<T>(&self, route: Route, act: impl FnOnce(&Link) -> Result<T, Error>) -> Result<T, Error> {
+        let mut incarnation = self.shared.incarnation.lock();
+        let Incarnation { id, life, links } = &mut *incarnation;
+        if self.shared.open.is_cancelled() {
+            return Err(Error::Closed);
+        }
+        let (link, _) = links.entry(route).or_insert_with(|| {
+            let link = Arc::new(Link::new(self.shared.clone(), route, *id));
+            let (running, life) = (link.clone(), life.child_token());
+            let guard = life.clone().drop_guard();
+            self.shared.runtime.spawn(async move { life.run_until_cancelled(running.run()).await });
+            (link, guard)
+        });
+        act(link)
+    }
+}
+
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Endpoint({})", self.me())
+    }
+}
+
+impl Shared {
+    async fn run(self: Arc<Self>, listener: tokio::net::TcpListener) {
+        tokio::select! {
+            () = self.open.cancelled() => {}
+            () = listener::accept(listener, self.clone()) => {}
+            () = self.keep_time() => {}
+        }
+        // Links and handlers refer back to the endpoint, and would keep it alive.
+        self.incarnation.lock().links.clear();
+        self.services.write().clear();
+        self.parcels.write().take();
+    }
+
+    async fn keep_time(&self) {
+        let mut ticks = interval(pulse::TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            self.incarnation.lock().links.retain(|_, (link, _)| link.tick());
+        }
+    }
+
+    pub fn incarnation(&self) -> (u64, CancellationToken) {
+        let incarnation = self.incarnation.lock();
+        (incarnation.id, incarnation.life.clone())
+    }
+
+    /// Notes why a connection ended.
+    pub fn broken(&self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!(%error, "dropped a connection");
+            self.counters.lock().corrupt_frames += 1;
+        } else {
+            tracing::debug!(%error, "a connection ended");
+        }
+    }
+}

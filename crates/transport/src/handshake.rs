@@ -1,0 +1,133 @@
+//! Mutual proof of the cluster's secret.
+//!
+//! ```text
+//! listener: magic, its id, a nonce
+//! dialler:  lane, its id, a nonce, HMAC("dialler", all of the above)
+//! listener: HMAC("listener", the same)
+//! ```
+//!
+//! The dialler proves first, so a stranger who connects gets nothing to guess the secret against.
+
+use std::{fmt, io, time::Duration};
+
+use bytes::{Buf, BufMut};
+use hmac::{Hmac, Mac};
+use sha2::Sha256;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::Error;
+
+/// Long enough for a node whose only core is busy.
+pub(crate) const DEADLINE: Duration = Duration::from_secs(5);
+
+/// Ends in the protocol's version.
+const MAGIC: &[u8; 8] = b"cholla/1";
+const NONCE: usize = 32;
+const PROOF: usize = 32;
+const GREETING: usize = MAGIC.len() + 8 + NONCE;
+const ANSWER: usize = 2 + 8 + NONCE;
+const SHORTEST_SECRET: usize = 16;
+
+/// The key that all nodes of a cluster share. It cannot be printed or read back.
+#[derive(Clone)]
+pub struct Secret(Hmac<Sha256>);
+
+/// A secret was short enough to guess.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster secret needs at least {SHORTEST_SECRET} bytes; make one with `openssl rand -hex 32`")]
+pub struct ShortSecret;
+
+impl Secret {
+    /// Takes the key as it is, but for surrounding whitespace, such as a file's last newline.
+    pub fn new(key: impl AsRef<[u8]>) -> Result<Self, ShortSecret> {
+        let key = key.as_ref().trim_ascii();
+        if key.len() < SHORTEST_SECRET {
+            return Err(ShortSecret);
+        }
+        Hmac::new_from_slice(key).map(Self).map_err(|_| ShortSecret)
+    }
+
+    fn proof(&self, role: &str, greeting: &[u8], answer: &[u8]) -> Hmac<Sha256> {
+        self.0.clone().chain_update(role).chain_update(greeting).chain_update(answer)
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// What a connection carries. Each service has its own, so a dataset never delays a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Lane {
+    Calls { service: u8 },
+    Parcels,
+}
+
+impl Lane {
+    fn encode(self) -> u16 {
+        match self {
+            Self::Calls { service } => service.into(),
+            Self::Parcels => u16::MAX,
+        }
+    }
+
+    fn decode(code: u16) -> Self {
+        u8::try_from(code).map_or(Self::Parcels, |service| Self::Calls { service })
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Unreachable(error.kind())
+    }
+}
+
+/// The dialler's side. Returns the listener's id.
+pub(crate) async fn open(stream: &mut TcpStream, secret: &Secret, me: u64, lane: Lane) -> Result<u64, Error> {
+    let mut greeting = [0; GREETING];
+    stream.read_exact(&mut greeting).await?;
+    let id = greeting.strip_prefix(MAGIC).ok_or(Error::Stranger)?.get_u64_le();
+
+    let mut answer = Vec::with_capacity(ANSWER + PROOF);
+    answer.put_u16_le(lane.encode());
+    answer.put_u64_le(me);
+    answer.put_slice(&rand::random::<[u8; NONCE]>());
+    let expected = secret.proof("listener", &greeting, &answer);
+    answer.extend(secret.proof("dialler", &greeting, &answer).finalize().into_bytes());
+    stream.write_all(&answer).await?;
+
+    let mut proof = [0; PROOF];
+    stream.read_exact(&mut proof).await?;
+    expected.verify_slice(&proof).map_err(|_| Error::Stranger)?;
+    Ok(id)
+}
+
+/// The listener's side. Returns the dialler's id and what it will send.
+pub(crate) async fn admit(stream: &mut TcpStream, secret: &Secret, me: u64) -> Result<(u64, Lane), Error> {
+    let greeting = [&MAGIC[..], &me.to_le_bytes(), &rand::random::<[u8; NONCE]>()].concat();
+    stream.write_all(&greeting).await?;
+
+    let mut received = [0; ANSWER + PROOF];
+    stream.read_exact(&mut received).await?;
+    let (mut answer, proof) = received.split_at(ANSWER);
+    if secret.proof("dialler", &greeting, answer).verify_slice(proof).is_err() {
+        // A blank proof lets a misconfigured node tell a wrong secret from a broken network.
+        stream.write_all(&[0; PROOF]).await?;
+        return Err(Error::Stranger);
+    }
+    stream.write_all(&secret.proof("listener", &greeting, answer).finalize().into_bytes()).await?;
+    let lane = Lane::decode(answer.get_u16_le());
+    Ok((answer.get_u64_le(), lane))
+}
+
+/// Sets the options of a fresh connection.
+pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
+    // What the kernel holds cannot be overtaken, so it gets little beyond what is in flight.
+    // This only sharpens priorities: a kernel without the option still works.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(256 << 10);
+    stream.set_nodelay(true)
+}

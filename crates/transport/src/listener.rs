@@ -1,0 +1,141 @@
+//! The listening side: admits connections, hands their frames to the handlers, and shows signs of life.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use crate::endpoint::Shared;
+use crate::frame::{self, Frame, Kind, Reader};
+use crate::handshake::{self, Lane};
+use crate::outbox::BATCH_FRAMES;
+use crate::pulse::TICK;
+
+/// Beyond this many the oldest is dropped, so idle strangers cannot lock members out.
+const MAX_UNPROVEN: usize = 512;
+/// Calls in hand on one connection, from the request until the reply is taken for writing.
+const MAX_CALLS: usize = 4096;
+/// Diallers close their idle connections; this clears up after those that vanished.
+const FORSAKEN: Duration = Duration::from_secs(300);
+
+pub(crate) async fn accept(listener: TcpListener, shared: Arc<Shared>) {
+    let mut unproven: VecDeque<oneshot::Sender<()>> = VecDeque::new();
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                unproven.pop_front();
+                sleep(TICK).await;
+                continue;
+            }
+        };
+        unproven.retain(|place| !place.is_closed());
+        if unproven.len() >= MAX_UNPROVEN {
+            unproven.pop_front();
+        }
+        let (place, evicted) = oneshot::channel();
+        unproven.push_back(place);
+        let (me, life) = shared.incarnation();
+        tokio::spawn(life.run_until_cancelled_owned(attend(stream, shared.clone(), me, evicted)));
+    }
+}
+
+async fn attend(mut stream: TcpStream, shared: Arc<Shared>, me: u64, evicted: oneshot::Receiver<()>) {
+    let proof = async {
+        handshake::tune(&stream)?;
+        handshake::admit(&mut stream, &shared.secret, me).await
+    };
+    let (from, lane) = tokio::select! {
+        proven = timeout(handshake::DEADLINE, proof) => match proven {
+            Ok(Ok(dialler)) => dialler,
+            _ => return shared.counters.lock().strangers += 1,
+        },
+        _ = evicted => return shared.counters.lock().strangers += 1,
+    };
+    let (replies, outgoing) = mpsc::channel(MAX_CALLS);
+    let connection = Connection { shared, from, lane, replies, unacknowledged: AtomicBool::new(false) };
+    let (reader, writer) = stream.split();
+    if let Err(error) = tokio::try_join!(connection.read(reader), connection.write(writer, outgoing)) {
+        connection.shared.broken(&error);
+    }
+}
+
+struct Connection {
+    shared: Arc<Shared>,
+    from: u64,
+    lane: Lane,
+    replies: mpsc::Sender<Frame>,
+    /// Bytes have come since the last write.
+    unacknowledged: AtomicBool,
+}
+
+impl Connection {
+    async fn read(&self, stream: ReadHalf<'_>) -> io::Result<()> {
+        let mut reader = Reader::new(stream, |_| self.unacknowledged.store(true, Relaxed));
+        loop {
+            let frame = reader.next().await?;
+            self.shared.counters.lock().bytes_received += frame.size() as u64;
+            match (frame.kind, self.lane) {
+                (Kind::Beat, _) => {}
+                (Kind::Request, Lane::Calls { service }) => self.answer(service, frame).await,
+                (Kind::Parcel, Lane::Parcels) => {
+                    let handler = self.shared.parcels.read().clone();
+                    if let Some(handler) = handler {
+                        handler(self.from, frame.head, frame.body);
+                    }
+                }
+                _ => return Err(frame::corrupt("a frame came on the wrong lane")),
+            }
+        }
+    }
+
+    async fn answer(&self, service: u8, request: Frame) {
+        let Ok(slot) = self.replies.clone().reserve_owned().await else { return };
+        let call = request.call;
+        let Some(handler) = self.shared.services.read().get(&service).cloned() else {
+            slot.send(Frame::new(Kind::Declined, call, Bytes::new()));
+            return;
+        };
+        let reply = handler(self.from, request.body);
+        // The handler outlives the connection: cancelling it half way could leave its state torn.
+        tokio::spawn(self.shared.open.clone().run_until_cancelled_owned(async move {
+            let reply = Frame::new(Kind::Reply, call, reply.await);
+            if reply.fits() {
+                slot.send(reply);
+            } else {
+                tracing::error!(service, bytes = reply.size(), "a reply does not fit a frame");
+            }
+        }));
+    }
+
+    async fn write(&self, mut stream: WriteHalf<'_>, mut outgoing: mpsc::Receiver<Frame>) -> io::Result<()> {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut quiet = Duration::ZERO;
+        while quiet < FORSAKEN {
+            let mut batch = Vec::new();
+            tokio::select! {
+                _ = outgoing.recv_many(&mut batch, BATCH_FRAMES) => {}
+                _ = ticks.tick() => {}
+            }
+            if self.unacknowledged.swap(false, Relaxed) && batch.is_empty() {
+                batch.push(Frame::beat());
+            }
+            if batch.is_empty() {
+                quiet += TICK;
+            } else {
+                quiet = Duration::ZERO;
+                let written = timeout(FORSAKEN, frame::write(&mut stream, &batch)).await??;
+                self.shared.counters.lock().bytes_sent += written as u64;
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+}

@@ -1,0 +1,100 @@
+//! Whether the far end of a link is answering. No clock: time is a count of ticks, so a process that was
+//! itself paused does not blame its peers for the time that it missed.
+
+use std::time::Duration;
+
+pub(crate) const TICK: Duration = Duration::from_millis(250);
+
+/// A link in use is asked for a sign of life after a second without one.
+const PING: u32 = 4;
+/// A link is in use for ten seconds after it was last wanted.
+const IN_USE: u32 = 40;
+/// It is closed after two minutes.
+const IDLE: u32 = 480;
+
+#[derive(Default)]
+pub(crate) struct Pulse {
+    since_wanted: u32,
+    since_heard: u32,
+    /// Ticks since the oldest frame that nothing has come back for.
+    unanswered: Option<u32>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Due {
+    Nothing,
+    Ping,
+    /// Nobody answers and nobody cares: let go of what is queued.
+    Abandon,
+    Close,
+}
+
+impl Pulse {
+    pub fn wanted(&mut self) {
+        self.since_wanted = 0;
+    }
+
+    pub fn sent(&mut self) {
+        self.unanswered.get_or_insert(0);
+    }
+
+    pub fn heard(&mut self) {
+        (self.since_heard, self.unanswered) = (0, None);
+    }
+
+    pub fn silence(&self) -> Duration {
+        TICK * self.unanswered.unwrap_or(0)
+    }
+
+    pub fn tick(&mut self) -> Due {
+        self.since_wanted = self.since_wanted.saturating_add(1);
+        self.since_heard = self.since_heard.saturating_add(1);
+        self.unanswered = self.unanswered.map(|ticks| ticks.saturating_add(1));
+        if self.since_wanted < IN_USE {
+            if self.since_heard.is_multiple_of(PING) { Due::Ping } else { Due::Nothing }
+        } else if self.since_heard < IN_USE {
+            Due::Nothing
+        } else if self.since_wanted < IDLE {
+            self.unanswered = None;
+            Due::Abandon
+        } else {
+            Due::Close
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_runs_from_the_first_unanswered_frame() {
+        let mut pulse = Pulse::default();
+        pulse.tick();
+        assert_eq!(pulse.silence(), Duration::ZERO);
+        for _ in 0..3 {
+            pulse.sent();
+            pulse.tick();
+        }
+        assert_eq!(pulse.silence(), 3 * TICK);
+        pulse.heard();
+        assert_eq!(pulse.silence(), Duration::ZERO);
+    }
+
+    #[test]
+    fn an_unwanted_link_goes_quiet_and_then_closes() {
+        let mut pulse = Pulse::default();
+        let mut life: Vec<_> = (0..IDLE).map(|_| pulse.tick()).filter(|due| *due != Due::Nothing).collect();
+        life.dedup();
+        assert_eq!(life, [Due::Ping, Due::Abandon, Due::Close]);
+    }
+
+    #[test]
+    fn a_slow_transfer_keeps_its_link() {
+        let mut pulse = Pulse::default();
+        for _ in 0..2 * IDLE {
+            pulse.heard();
+            assert_eq!(pulse.tick(), Due::Nothing);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Real endpoints on loopback, with a relay between them that can damage or swallow traffic.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use transport::{Endpoint, Error, Parcel, Peer, Secret};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const ECHO: u8 = 1;
+
+async fn endpoint_with(secret: &str) -> Endpoint {
+    let listen = "127.0.0.1:0".parse().unwrap();
+    let endpoint = Endpoint::bind(listen, None, Secret::new(secret).unwrap()).await.unwrap();
+    endpoint.serve(ECHO, |from, request: Bytes| async move {
+        if request == "never" {
+            std::future::pending::<()>().await;
+        }
+        [&from.to_le_bytes()[..], &request].concat().into()
+    });
+    endpoint
+}
+
+async fn endpoint() -> Endpoint {
+    endpoint_with("the cluster's own secret").await
+}
+
+async fn echo(from: &Endpoint, to: SocketAddr, request: &'static str) -> Result<Bytes, Error> {
+    from.call(to, ECHO, request.into(), PATIENCE).await
+}
+
+fn inbox(endpoint: &Endpoint) -> mpsc::Receiver<(u64, Bytes, Bytes)> {
+    let (sender, receiver) = mpsc::channel(10_000);
+    endpoint.on_parcel(move |from, head, body| sender.try_send((from, head, body)).unwrap());
+    receiver
+}
+
+fn note(head: &'static str) -> Parcel {
+    Parcel { priority: 0, head: head.into(), body: Bytes::new() }
+}
+
+async fn eventually(condition: impl Fn() -> bool) {
+    let wait = async {
+        while !condition() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.expect("the condition never held");
+}
+
+/// Faults on the way from the dialler to the listener.
+#[derive(Default)]
+struct Faults {
+    /// Connections that send while this is set are black holes for good.
+    cut: AtomicBool,
+    flip_once: AtomicBool,
+    connections: AtomicU64,
+}
+
+async fn relay(to: Peer) -> (Peer, Arc<Faults>) {
+    async fn pump(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, faults: Arc<Faults>) -> Option<()> {
+        let (mut buffer, mut dead) = ([0; 4096], false);
+        loop {
+            let read = from.read(&mut buffer).await.ok().filter(|&read| read > 0)?;
+            dead |= faults.cut.load(SeqCst);
+            buffer[read - 1] ^= u8::from(faults.flip_once.swap(false, SeqCst));
+            if !dead {
+                to.write_all(&buffer[..read]).await.ok()?;
+            }
+        }
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let front = Peer { address: listener.local_addr().unwrap(), ..to };
+    let faults = Arc::new(Faults::default());
+    let shared = faults.clone();
+    tokio::spawn(async move {
+        loop {
+            let near = listener.accept().await.unwrap().0.into_split();
+            let far = TcpStream::connect(to.address).await.unwrap().into_split();
+            shared.connections.fetch_add(1, SeqCst);
+            tokio::spawn(pump(near.0, far.1, shared.clone()));
+            tokio::spawn(pump(far.0, near.1, Arc::default()));
+        }
+    });
+    (front, faults)
+}
+
+#[tokio::test]
+async fn a_long_poll_blocks_no_other_call_and_keeps_its_connection() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let (b_front, faults) = relay(b.me()).await;
+    let poll = a.call(b_front.address, ECHO, "never".into(), Duration::from_secs(3));
+    let (poll, reply) = tokio::join!(poll, echo(&a, b_front.address, "hello"));
+    assert_eq!(poll, Err(Error::TimedOut));
+    assert_eq!(reply.unwrap(), [&a.me().id.to_le_bytes()[..], b"hello"].concat());
+    assert_eq!(faults.connections.load(SeqCst), 1);
+    assert_eq!(a.call(b.me().address, 9, Bytes::new(), PATIENCE).await, Err(Error::Declined));
+}
+
+#[tokio::test]
+async fn parcels_arrive_whole_and_most_urgent_first() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let mut inbox = inbox(&b);
+    let tile: Bytes = (0..12 << 20).map(|i| (i % 251) as u8).collect();
+    let body = |priority: u64| tile.slice(..tile.len() >> priority);
+    for priority in (0..30).rev() {
+        a.post(&b.me(), Parcel { priority, head: vec![priority as u8].into(), body: body(priority) });
+    }
+    for priority in 0..30 {
+        assert!(inbox.recv().await.unwrap() == (a.me().id, vec![priority as u8].into(), body(priority)));
+    }
+}
+
+#[tokio::test]
+async fn another_secret_is_turned_away() {
+    let (a, b) = (endpoint().await, endpoint_with("some other cluster's secret").await);
+    assert_eq!(echo(&a, b.me().address, "hello").await, Err(Error::Stranger));
+    assert_eq!(b.counters().bytes_received, 0);
+}
+
+#[tokio::test]
+async fn a_new_incarnation_gets_nothing_meant_for_the_old() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let mut inbox = inbox(&b);
+    let old = b.me();
+    a.post(&old, note("first"));
+    assert_eq!(inbox.recv().await.unwrap().1, "first");
+    let new = b.renew_identity();
+    a.post(&old, note("stale"));
+    eventually(|| a.silence(&old) >= Duration::from_secs(1)).await;
+    a.post(&new, note("fresh"));
+    assert_eq!(inbox.recv().await.unwrap().1, "fresh");
+}
+
+#[tokio::test]
+async fn a_corrupt_frame_drops_the_connection_and_the_next_call_works() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let (b_front, faults) = relay(b.me()).await;
+    echo(&a, b_front.address, "one").await.unwrap();
+    faults.flip_once.store(true, SeqCst);
+    assert_eq!(echo(&a, b_front.address, "two").await, Err(Error::Lost));
+    assert_eq!(b.counters().corrupt_frames, 1);
+    echo(&a, b_front.address, "three").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_one_way_black_hole_is_noticed_and_replaced() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let mut inbox = inbox(&b);
+    let (b_front, faults) = relay(b.me()).await;
+    a.post(&b_front, note("before"));
+    inbox.recv().await.unwrap();
+    faults.cut.store(true, SeqCst);
+    eventually(|| a.silence(&b_front) >= Duration::from_secs(1)).await;
+    faults.cut.store(false, SeqCst);
+    eventually(|| a.silence(&b_front).is_zero()).await;
+    a.post(&b_front, note("after"));
+    assert_eq!(inbox.recv().await.unwrap().1, "after");
+}
+
+#[tokio::test]
+async fn closing_frees_the_port() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let address = b.me().address;
+    drop(b);
+    eventually(|| std::net::TcpStream::connect(address).is_err()).await;
+    a.close();
+    assert_eq!(echo(&a, address, "hello").await, Err(Error::Closed));
+}
+
+#[tokio::test]
+async fn noise_and_idle_strangers_do_not_lock_members_out() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..500 {
+        let mut stream = TcpStream::connect(b.me().address).await.unwrap();
+        let length = 1 << random.random_range(0..14);
+        let noise: Vec<u8> = (0..random.random_range(0..length)).map(|_| random.random()).collect();
+        let _ = stream.write_all(&noise).await;
+    }
+    let mut idle = Vec::new();
+    for _ in 0..100 {
+        idle.push(TcpStream::connect(b.me().address).await.unwrap());
+    }
+    echo(&a, b.me().address, "hello").await.unwrap();
+    eventually(|| b.counters().strangers == 600).await;
+}
