@@ -1,1 +1,16 @@
-//! The `covariance` layer of Cholla.
+//! The statistical model: sites, their order, and the Matérn covariance between them.
+//!
+//! Every result has the same bits on every CPU, because nodes that never compare notes must agree
+//! on the matrix. So elementary functions come from `libm`, not from the platform.
+
+mod dataset;
+mod matern;
+mod order;
+mod parameters;
+mod sites;
+
+pub use dataset::{CellProblem, DataError, Dataset, MAX_BYTES, MAX_ROWS};
+pub use matern::Matern;
+pub use order::{coarse_to_fine, curve_order, tile_order};
+pub use parameters::{ParameterError, Parameters};
+pub use sites::{EARTH_RADIUS_KM, Sites};

@@ -1,0 +1,70 @@
+//! Why a file was refused, where, and what to do about it.
+
+use super::table::{MAX_BYTES, MAX_COLUMNS, MAX_FIELD_BYTES, MAX_ROWS};
+
+const LAYOUTS: &str = "`x,y,value`, `x,y,z,value` or `lon,lat,value`";
+
+/// A file that cannot be used. Rows count from 1 below the header, which is row 0.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message is the documentation")]
+pub enum DataError {
+    #[error("the file is empty; it needs a header such as {LAYOUTS}, then one row for each measurement")]
+    Empty,
+    #[error("the file has a header but no rows; add one row for each measurement")]
+    NoRows,
+    #[error(
+        "no column is named `{name}` in the header {header:?}; the first line must name the columns, \
+         separated by commas, with {LAYOUTS} and any covariates among them"
+    )]
+    MissingColumn { name: String, header: String },
+    #[error("two columns are named `{name}`; rename or remove one")]
+    RepeatedColumn { name: String },
+    #[error("the header has both `x,y` and `lon,lat`; rename the pair that should not set the distances")]
+    TwoGeometries,
+    #[error("row {row}, column `{column}`: {text:?} {problem}")]
+    Cell { row: usize, column: String, text: String, problem: CellProblem },
+    #[error(
+        "row {row} has {found} columns but the header has {expected}; fill in what is missing, or \
+         put quotes round text that contains a comma"
+    )]
+    Ragged { row: usize, found: usize, expected: usize },
+    #[error(
+        "row {row}, column {column}: a quote runs past the end of the line and would swallow the rows \
+         below; close the quote, or remove the line break"
+    )]
+    OpenQuote { row: usize, column: usize },
+    #[error(
+        "row {row}, column {column} is longer than {MAX_FIELD_BYTES} bytes; shorten it or drop the column"
+    )]
+    LongField { row: usize, column: usize },
+    #[error("row {row} is longer than 1 MiB; check that the file is CSV and that its quotes are closed")]
+    LongRow { row: usize },
+    #[error("the header has more than {MAX_COLUMNS} columns; drop those that the model does not use")]
+    TooManyColumns,
+    #[error("the file has more than {MAX_ROWS} rows; split the region or thin the data")]
+    TooManyRows,
+    #[error("the file holds more than {} MiB of text; drop the columns that the model does not use", MAX_BYTES >> 20)]
+    TooLarge,
+    #[error(
+        "the gzip stream is damaged or cut short at row {row} ({cause}); compress or copy the file again"
+    )]
+    Damaged { row: usize, cause: String },
+}
+
+/// What is wrong with one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message is the documentation")]
+pub enum CellProblem {
+    #[error("is a missing value; fill it in or remove the row")]
+    Missing,
+    #[error("is not a number; write it like 1.5 or -2e-3, or remove the row")]
+    NotANumber,
+    #[error("is infinite or too large to compute with; correct it, or rescale the column")]
+    TooLarge,
+    #[error("is too close to zero to measure distances with; round it to 0, or rescale the coordinates")]
+    TooSmall,
+    #[error("is not a longitude from -360 to 360 degrees; name projected coordinates `x` and `y`")]
+    Longitude,
+    #[error("is not a latitude from -90 to 90 degrees; check whether `lon` and `lat` are swapped")]
+    Latitude,
+}

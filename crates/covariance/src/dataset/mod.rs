@@ -1,0 +1,111 @@
+//! Measurements read from CSV. Every row is used, or the file is refused.
+
+mod error;
+mod table;
+
+use std::sync::Arc;
+
+pub use error::{CellProblem, DataError};
+use table::Table;
+pub use table::{MAX_BYTES, MAX_ROWS};
+
+use crate::sites::{Sites, on_sphere};
+
+/// Sites and the value measured at each, in the order of the file. Never empty.
+#[derive(Clone, Debug)]
+pub struct Dataset {
+    sites: Sites,
+    values: Vec<f64>,
+    geographic: bool,
+    /// Other columns are parsed only when asked for, so a bad cell in an unused one does no harm.
+    source: Arc<[u8]>,
+}
+
+impl Dataset {
+    /// Reads plain or gzipped CSV with columns `x,y,value`, `x,y,z,value` or `lon,lat,value`.
+    pub fn from_csv(bytes: &[u8]) -> Result<Self, DataError> {
+        let mut table = Table::open(bytes)?;
+        let geographic = table.has("lon") && table.has("lat");
+        if geographic && table.has("x") && table.has("y") {
+            return Err(DataError::TwoGeometries);
+        }
+        let axes: &[(&str, Domain)] = if geographic {
+            &[("lon", longitude), ("lat", latitude)]
+        } else if table.has("z") {
+            &[("x", coordinate), ("y", coordinate), ("z", coordinate)]
+        } else {
+            &[("x", coordinate), ("y", coordinate)]
+        };
+        let columns = axes.iter().map(|(name, _)| table.find(name)).collect::<Result<Vec<_>, _>>()?;
+        let value_column = table.find("value")?;
+
+        let (mut points, mut values) = (Vec::new(), Vec::new());
+        while table.advance()? {
+            let mut point = [0.0; 3];
+            for (axis, (&column, &(_, domain))) in columns.iter().zip(axes).enumerate() {
+                point[axis] = table.number(column, domain)?;
+            }
+            points.push(if geographic { on_sphere(point[0], point[1]) } else { point });
+            values.push(table.number(value_column, measurement)?);
+        }
+        if values.is_empty() {
+            return Err(DataError::NoRows);
+        }
+        Ok(Self { sites: Sites::from_points(points), values, geographic, source: bytes.into() })
+    }
+
+    /// The number of rows, at least one.
+    #[expect(clippy::len_without_is_empty, reason = "a dataset is never empty")]
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    /// Where each row was measured.
+    pub fn sites(&self) -> &Sites {
+        &self.sites
+    }
+
+    /// The `value` column.
+    pub fn values(&self) -> &[f64] {
+        &self.values
+    }
+
+    /// Whether the sites came as longitude and latitude, which puts distances in km.
+    pub fn is_geographic(&self) -> bool {
+        self.geographic
+    }
+
+    /// Parses any column of the file, such as a covariate.
+    pub fn column(&self, name: &str) -> Result<Vec<f64>, DataError> {
+        let mut table = Table::open(&self.source)?;
+        let column = table.find(name)?;
+        let mut numbers = Vec::with_capacity(self.len());
+        while table.advance()? {
+            numbers.push(table.number(column, measurement)?);
+        }
+        Ok(numbers)
+    }
+}
+
+/// Says what is wrong with a finite number in some column, if anything.
+type Domain = fn(f64) -> Option<CellProblem>;
+
+fn measurement(number: f64) -> Option<CellProblem> {
+    (number.abs() > 1e100).then_some(CellProblem::TooLarge)
+}
+
+/// Within these limits no squared distance overflows or underflows, even in units of the range.
+fn coordinate(number: f64) -> Option<CellProblem> {
+    if number.abs() > 1e50 {
+        return Some(CellProblem::TooLarge);
+    }
+    (number != 0.0 && number.abs() < 1e-80).then_some(CellProblem::TooSmall)
+}
+
+fn longitude(degrees: f64) -> Option<CellProblem> {
+    (degrees.abs() > 360.0).then_some(CellProblem::Longitude).or_else(|| coordinate(degrees))
+}
+
+fn latitude(degrees: f64) -> Option<CellProblem> {
+    (degrees.abs() > 90.0).then_some(CellProblem::Latitude).or_else(|| coordinate(degrees))
+}

@@ -1,0 +1,123 @@
+//! Rows of untrusted CSV, read in bounded memory.
+
+use std::io::{self, Read, Take};
+
+use csv::{ByteRecord, Reader, ReaderBuilder};
+use flate2::bufread::MultiGzDecoder;
+
+use super::{CellProblem, DataError, Domain};
+
+/// The most rows that a dataset may have.
+pub const MAX_ROWS: usize = 4_000_000;
+/// The most text that a dataset may hold, after decompression.
+pub const MAX_BYTES: u64 = 512 << 20;
+pub(super) const MAX_COLUMNS: usize = 1024;
+pub(super) const MAX_FIELD_BYTES: usize = 4096;
+const MAX_ROW_BYTES: u64 = 1 << 20;
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+
+pub(super) struct Table<'a> {
+    /// The allowance is renewed for each row, because the parser buffers a row whole.
+    reader: Reader<Take<Box<dyn Read + 'a>>>,
+    header: Vec<String>,
+    record: ByteRecord,
+    row: usize,
+}
+
+impl<'a> Table<'a> {
+    pub fn open(bytes: &'a [u8]) -> Result<Self, DataError> {
+        let text: Box<dyn Read> = if bytes.starts_with(&GZIP_MAGIC) {
+            Box::new(MultiGzDecoder::new(bytes))
+        } else {
+            Box::new(bytes)
+        };
+        let reader = ReaderBuilder::new().has_headers(false).flexible(true).from_reader(text.take(0));
+        let mut table = Self { reader, header: Vec::new(), record: ByteRecord::new(), row: 0 };
+        if !table.read()? {
+            return Err(DataError::Empty);
+        }
+        if table.record.len() > MAX_COLUMNS {
+            return Err(DataError::TooManyColumns);
+        }
+        let name = |field| String::from_utf8_lossy(field).trim_start_matches('\u{feff}').trim().to_owned();
+        table.header = table.record.iter().map(name).collect();
+        Ok(table)
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.header.iter().any(|column| column == name)
+    }
+
+    pub fn find(&self, name: &str) -> Result<usize, DataError> {
+        let mut matches = (0..self.header.len()).filter(|&column| self.header[column] == name);
+        match (matches.next(), matches.next()) {
+            (Some(column), None) => Ok(column),
+            (Some(_), Some(_)) => Err(DataError::RepeatedColumn { name: name.into() }),
+            (None, _) => {
+                Err(DataError::MissingColumn { name: name.into(), header: excerpt(&self.header.join(",")) })
+            }
+        }
+    }
+
+    /// Moves to the next row, if there is one. Blank lines are not rows.
+    pub fn advance(&mut self) -> Result<bool, DataError> {
+        self.row += 1;
+        if !self.read()? {
+            return Ok(false);
+        }
+        if self.row > MAX_ROWS {
+            return Err(DataError::TooManyRows);
+        }
+        let (found, expected) = (self.record.len(), self.header.len());
+        if found == expected { Ok(true) } else { Err(DataError::Ragged { row: self.row, found, expected }) }
+    }
+
+    pub fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
+        let text = String::from_utf8_lossy(self.record[column].trim_ascii());
+        let missing = || ["", "na", "n/a", "null", "none"].iter().any(|word| text.eq_ignore_ascii_case(word));
+        let problem = match text.parse::<f64>() {
+            Ok(number) if number.is_nan() => CellProblem::Missing,
+            Ok(number) if number.is_infinite() => CellProblem::TooLarge,
+            Ok(number) => match domain(number) {
+                None => return Ok(number),
+                Some(problem) => problem,
+            },
+            Err(_) if missing() => CellProblem::Missing,
+            Err(_) => CellProblem::NotANumber,
+        };
+        let column = self.header[column].clone();
+        Err(DataError::Cell { row: self.row, column, text: excerpt(&text), problem })
+    }
+
+    fn read(&mut self) -> Result<bool, DataError> {
+        let row = self.row;
+        self.reader.get_mut().set_limit(MAX_ROW_BYTES);
+        let more = self
+            .reader
+            .read_byte_record(&mut self.record)
+            .map_err(|error| DataError::Damaged { row, cause: io::Error::from(error).to_string() })?;
+        // A spent allowance looks like the end of the file, and must not be taken for it.
+        if self.reader.get_ref().limit() == 0 {
+            return Err(DataError::LongRow { row });
+        }
+        if self.reader.position().byte() > MAX_BYTES {
+            return Err(DataError::TooLarge);
+        }
+        for (field, column) in self.record.iter().zip(1..) {
+            if field.iter().any(|byte| matches!(byte, b'\n' | b'\r')) {
+                return Err(DataError::OpenQuote { row, column });
+            }
+            if field.len() > MAX_FIELD_BYTES {
+                return Err(DataError::LongField { row, column });
+            }
+        }
+        Ok(more)
+    }
+}
+
+fn excerpt(text: &str) -> String {
+    match text.char_indices().nth(80) {
+        Some((end, _)) => format!("{}...", &text[..end]),
+        None => text.into(),
+    }
+}
