@@ -56,7 +56,7 @@ impl Matern {
         let flat = row_sites.dimensions() == 2 && col_sites.dimensions() == 2;
         Dense::from_panels(rows.len(), cols.len(), |index, panel| {
             // Padding repeats the last site, so that it asks for no octave of its own.
-            let row = |lane| (rows.start + index * PANEL + lane).min(rows.end - 1);
+            let row = |lane: usize| (rows.start + index * PANEL + lane).min(rows.end - 1);
             let lanes = row_sites.axes().map(|axis| std::array::from_fn(|lane| axis[row(lane)]));
             if flat {
                 kernel::fill::<2>(self, &lanes, columns, panel);
