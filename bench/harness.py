@@ -1,0 +1,187 @@
+"""What the benchmarks share: a client, a local cluster and simulated data.
+
+Standard library only, so that it runs on a bare cluster node.
+"""
+
+import contextlib
+import http.client
+import itertools
+import json
+import math
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.parse
+import uuid
+from pathlib import Path
+
+TOLERANCE = 1e-8
+CASES = {
+    "medium": {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.05},
+    "strong": {"variance": 1.0, "range": 0.3, "smoothness": 0.5, "nugget": 0.05},
+    "cities": {"variance": 1.0, "range": 0.05, "smoothness": 0.8, "nugget": 0.1},
+}
+PATIENCE_SECONDS = 300
+
+
+class Refused(Exception):
+    """The cluster turned a request down for good, or never answered."""
+
+
+class Client:
+    """Talks to one node until it fails, then to the next. One for each thread."""
+
+    def __init__(self, urls, token, first=0):
+        self.urls, self.token = urls, token
+        self.index = first % len(urls)
+        self.connection = None
+        self.resends = 0
+
+    def call(self, method, path, body=None, timeout=60):
+        headers = {"Authorization": f"Bearer {self.token}"}
+        if method == "POST":
+            headers["Idempotency-Key"] = uuid.uuid4().hex
+            headers["Content-Type"] = "text/csv" if isinstance(body, bytes) else "application/json"
+            body = body if isinstance(body, bytes) else json.dumps(body or {}).encode()
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while True:
+            try:
+                status, answer = self._exchange(method, path, body, headers, timeout)
+                if status < 300:
+                    return answer
+                problem = answer["error"]
+                if not problem["retryable"]:
+                    raise Refused(f"{method} {path}: {problem['message']}")
+            except (OSError, http.client.HTTPException, ValueError) as error:
+                problem = error
+            if time.monotonic() > deadline:
+                raise Refused(f"{method} {path}: no node answered: {problem}")
+            self.resends += 1
+            self.connection.close()
+            self.connection = None
+            self.index = (self.index + 1) % len(self.urls)
+            time.sleep(0.1)
+
+    def _exchange(self, method, path, body, headers, timeout):
+        if self.connection is None:
+            host = urllib.parse.urlsplit(self.urls[self.index]).netloc
+            self.connection = http.client.HTTPConnection(host, timeout=timeout)
+        self.connection.request(method, path, body, headers)
+        response = self.connection.getresponse()
+        return response.status, json.loads(response.read())
+
+    def upload(self, csv):
+        return self.call("POST", "/v1/datasets", csv)["id"]
+
+    def open_fit(self, dataset):
+        return self.call("POST", "/v1/fits", {"dataset": dataset})["id"]
+
+    def submit(self, fit, parameters, **options):
+        request = {"parameters": parameters, **options}
+        return self.call("POST", f"/v1/fits/{fit}/evaluations", request)["seq"]
+
+    def read(self, fit, seq, wait=0):
+        return self.call("GET", f"/v1/fits/{fit}/evaluations/{seq}?wait={wait}")
+
+    def outcome(self, fit, seq):
+        while True:
+            evaluation = self.read(fit, seq, wait=20)
+            if evaluation["state"] in ("saved", "failed"):
+                return evaluation
+
+    def evaluate(self, fit, parameters, **options):
+        return self.outcome(fit, self.submit(fit, parameters, **options))
+
+
+class Cluster:
+    """Where the nodes are, and how to kill one."""
+
+    def __init__(self, urls, token, pids=None, kill_command=None):
+        self.urls, self.token = urls, token
+        self.pids, self.kill_command = pids, kill_command
+        self._clients = itertools.count()
+
+    def client(self):
+        return Client(self.urls, self.token, next(self._clients))
+
+    def kill(self, url):
+        if self.pids:
+            os.kill(self.pids[url], signal.SIGKILL)
+        else:
+            subprocess.run(self.kill_command.replace("{url}", url), shell=True, check=True)
+
+    def workers(self):
+        """Each live node's threads, busy seconds and peak memory, by its id."""
+        nodes = self.client().call("GET", "/v1/status")["nodes"]
+        return {node["id"]: node for node in nodes if node.get("busy_seconds") is not None}
+
+
+def add_cluster_arguments(parser):
+    built = Path(__file__).resolve().parent.parent / "target/release/cholla"
+    parser.add_argument("--server", help="URL[,URL...] of a running cluster; token in CHOLLA_TOKEN")
+    parser.add_argument("--nodes", type=int, default=16, help="nodes to start without --server")
+    parser.add_argument("--threads", type=int, default=1, help="workers on each started node")
+    parser.add_argument("--binary", default=os.environ.get("CHOLLA_BIN", str(built)))
+    parser.add_argument("--kill-command", help="with --server: shell command that kills {url}")
+    parser.add_argument("--seed", type=int, default=int.from_bytes(os.urandom(3), "big"))
+    parser.add_argument("--json", metavar="FILE", help="also write the figures here")
+
+
+@contextlib.contextmanager
+def cluster_from(options):
+    if options.server:
+        urls = options.server.split(",")
+        yield Cluster(urls, os.environ["CHOLLA_TOKEN"], kill_command=options.kill_command)
+        return
+    with tempfile.TemporaryDirectory(prefix="cholla-bench-") as folder:
+        command = [options.binary, "up", "--dir", folder]
+        command += ["--nodes", str(options.nodes), "--threads", str(options.threads)]
+        log = Path(folder, "up.log")
+        with log.open("w") as output:
+            up = subprocess.Popen(command, stdout=output, stderr=output)
+        try:
+            described = _await_description(up, Path(folder, "cluster.json"), log)
+            pids = {node["url"]: node["pid"] for node in described["nodes"]}
+            yield Cluster(list(pids), described["token"], pids)
+        finally:
+            up.terminate()
+            up.wait()
+
+
+def _await_description(up, path, log):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while up.poll() is None and time.monotonic() < deadline:
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            return json.loads(path.read_text())
+        time.sleep(0.05)
+    raise Refused(f"the cluster did not start:\n{log.read_text()[-2000:]}")
+
+
+def simulate(binary, case, sites, seed):
+    with tempfile.TemporaryDirectory(prefix="cholla-data-") as folder:
+        path = Path(folder, "data.csv")
+        command = [binary, "simulate", "--case", case, "--sites", str(sites)]
+        command += ["--seed", str(seed), "--output", str(path)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        return path.read_bytes()
+
+
+def flaws(evaluation, parameters, sites):
+    """What is wrong with a saved answer, as far as it shows without a reference."""
+    loglik = evaluation["loglik"]
+    parts = [sites * math.log(2 * math.pi), evaluation["logdet"], evaluation["quadratic"]]
+    found = []
+    if not 0 <= evaluation["error_bound"] <= TOLERANCE:
+        found.append(f"its bound is {evaluation['error_bound']}")
+    if not abs(loglik + sum(parts) / 2) <= 1e-14 * sum(map(abs, parts)):
+        found.append("loglik is not the sum of its parts")
+    if evaluation["parameters"] != parameters:
+        found.append(f"it answers {evaluation['parameters']}, not {parameters}")
+    return found
+
+
+def write_json(path, figures):
+    if path:
+        Path(path).write_text(json.dumps(figures, indent=2) + "\n")
