@@ -7,6 +7,7 @@ mod dataset;
 mod matern;
 mod order;
 mod parameters;
+pub mod simulate;
 mod sites;
 
 pub use dataset::{CellProblem, DataError, Dataset, MAX_BYTES, MAX_ROWS};

@@ -25,10 +25,11 @@ impl Dataset {
     /// Reads plain or gzipped CSV with columns `x,y,value`, `x,y,z,value` or `lon,lat,value`.
     pub fn from_csv(bytes: &[u8]) -> Result<Self, DataError> {
         let mut table = Table::open(bytes)?;
-        let geographic = table.has("lon") && table.has("lat");
-        if geographic && table.has("x") && table.has("y") {
+        let planar = table.has("x") && table.has("y");
+        if planar && table.has("lon") && table.has("lat") {
             return Err(DataError::TwoGeometries);
         }
+        let geographic = !planar && (table.has("lon") || table.has("lat"));
         let axes: &[(&str, Domain)] = if geographic {
             &[("lon", longitude), ("lat", latitude)]
         } else if table.has("z") {

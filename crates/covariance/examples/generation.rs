@@ -1,0 +1,41 @@
+//! Times simulation, ordering and generation: `generation SITES TILE`.
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use covariance::simulate::{Case, Layout, Simulation};
+use covariance::{Matern, Parameters, tile_order};
+
+fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
+    let start = Instant::now();
+    (work(), start.elapsed().as_secs_f64())
+}
+
+fn main() {
+    let arguments: Vec<usize> =
+        std::env::args().skip(1).map(|word| word.parse().expect("a number")).collect();
+    let [count, tile] = arguments[..] else { panic!("usage: generation SITES TILE") };
+    for layout in Layout::ALL {
+        let range = if layout == Layout::Sphere { 1000.0 } else { 0.05 };
+        let parameters = Parameters { range, ..Case::Cities.parameters() };
+        let (sample, simulation) = timed(|| Simulation { layout, parameters, sites: count, seed: 1 }.draw());
+        let sites = sample.expect("a valid request").sites();
+        let (sites, ordering) = timed(|| sites.select(&tile_order(&sites, tile)));
+        let matern = Matern::new(&parameters);
+        let ((), table) =
+            timed(|| (-30..3).for_each(|k| _ = matern.at_squared_distance(range * range * 2f64.powi(k + 6))));
+
+        let tiles = count / tile;
+        let lower = (0..tiles).flat_map(|i| (0..=i).map(move |j| (i * tile, j * tile)));
+        let chosen: Vec<_> = lower.step_by((tiles * tiles / 1000) | 1).collect();
+        let generate =
+            |&(i, j): &(usize, usize)| drop(black_box(matern.tile(&sites, i..i + tile, j..j + tile)));
+        let best = (0..5).map(|_| timed(|| chosen.iter().for_each(generate)).1).fold(f64::MAX, f64::min);
+        let entry = best * 1e9 / (chosen.len() * tile * tile) as f64;
+        println!(
+            "{layout:8} simulate {simulation:.2} s, order {:.1} ms, 33 octaves {:.2} ms, {entry:.2} ns an entry",
+            ordering * 1e3,
+            table * 1e3
+        );
+    }
+}

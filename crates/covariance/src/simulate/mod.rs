@@ -1,0 +1,96 @@
+//! Seeded data sets drawn from the model, the benchmark cases among them.
+
+mod field;
+mod layout;
+
+use std::io::{self, BufWriter, Write};
+
+pub use layout::{Case, Layout, UnknownName};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{MAX_ROWS, ParameterError, Parameters, Sites};
+
+/// What to draw. The same request always gives the same sample.
+#[derive(Clone, Copy, Debug)]
+pub struct Simulation {
+    /// Where the sites fall.
+    pub layout: Layout,
+    /// The true model.
+    pub parameters: Parameters,
+    /// How many sites.
+    pub sites: usize,
+    /// Chooses both the sites and the values.
+    pub seed: u64,
+}
+
+/// A request that cannot be drawn.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum SimulationError {
+    /// The model is not valid.
+    #[error(transparent)]
+    Parameter(#[from] ParameterError),
+    /// There are no sites, or too many.
+    #[error("cannot simulate {0} sites; ask for 1 to {MAX_ROWS}")]
+    Size(usize),
+}
+
+impl Simulation {
+    /// Draws the sample on all cores, in time that grows with the number of sites, not its cube.
+    pub fn draw(&self) -> Result<Sample, SimulationError> {
+        self.parameters.validate()?;
+        if !(1..=MAX_ROWS).contains(&self.sites) {
+            return Err(SimulationError::Size(self.sites));
+        }
+        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+        let coordinates = self.layout.scatter(self.sites, &mut random);
+        let mut sample = Sample { layout: self.layout, coordinates, values: Vec::new() };
+        sample.values = field::draw(&sample.sites(), &self.parameters, &mut random);
+        Ok(sample)
+    }
+}
+
+/// Simulated measurements, in no spatial order.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    layout: Layout,
+    /// As they are written: degrees on the sphere.
+    coordinates: Vec<[f64; 3]>,
+    values: Vec<f64>,
+}
+
+impl Sample {
+    /// The sites, exactly as they will be read back.
+    pub fn sites(&self) -> Sites {
+        let coordinates = self.coordinates.iter().copied();
+        match self.layout {
+            Layout::Sphere => Sites::from_lon_lat(coordinates.map(|[lon, lat, _]| [lon, lat])),
+            _ => Sites::from_points(coordinates),
+        }
+    }
+
+    /// The value at each site.
+    pub fn values(&self) -> &[f64] {
+        &self.values
+    }
+
+    /// Writes CSV that loses no bit. Does its own buffering.
+    pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
+        let (mut out, axes) = (BufWriter::new(out), self.layout.axes());
+        writeln!(out, "{},value", axes.join(","))?;
+        for (point, value) in self.coordinates.iter().zip(&self.values) {
+            for coordinate in &point[..axes.len()] {
+                write!(out, "{coordinate:?},")?;
+            }
+            writeln!(out, "{value:?}")?;
+        }
+        out.flush()
+    }
+
+    /// The same CSV, in memory.
+    pub fn to_csv(&self) -> Vec<u8> {
+        let mut csv = Vec::new();
+        self.write_csv(&mut csv).expect("writing to memory cannot fail");
+        csv
+    }
+}

@@ -1,0 +1,128 @@
+//! Every row is read exactly, or the file is refused with the place and a remedy.
+
+use std::io::Write;
+
+use covariance::simulate::{Case, Layout, Simulation};
+use covariance::{CellProblem, DataError, Dataset, MAX_ROWS};
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use proptest::prelude::*;
+
+fn gzip(text: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(text).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn refusal(text: impl AsRef<[u8]>) -> DataError {
+    Dataset::from_csv(text.as_ref()).map(|data| data.len()).unwrap_err()
+}
+
+#[test]
+fn reads_what_spreadsheets_and_r_write() {
+    let text =
+        "\u{feff}\"value\",\"\", y ,x,note\r\n 1.5 ,\"1\",2,\"3\",\"a, b\"\r\n\r\n-2e-3,\"2\",+4,.5,NA";
+    for bytes in [text.as_bytes(), &gzip(text.as_bytes())] {
+        let data = Dataset::from_csv(bytes).unwrap();
+        assert_eq!(data.values(), [1.5, -2e-3]);
+        assert!(data.sites().points().eq([[3.0, 2.0, 0.0], [0.5, 4.0, 0.0]]));
+    }
+}
+
+#[test]
+fn simulated_files_read_back_bit_for_bit() {
+    for layout in Layout::ALL {
+        let simulation = Simulation { layout, parameters: Case::Cities.parameters(), sites: 200, seed: 1 };
+        let data = Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap();
+        let again = simulation.draw().unwrap();
+        assert_eq!((data.sites(), data.values()), (&again.sites(), again.values()));
+    }
+}
+
+#[test]
+fn bad_cells_are_named() {
+    let cases = [
+        ("1,2,NaN", "value", CellProblem::Missing),
+        ("NA,2,3", "lon", CellProblem::Missing),
+        ("1,,3", "lat", CellProblem::Missing),
+        ("1,2,-inf", "value", CellProblem::TooLarge),
+        ("1,2,1e200", "value", CellProblem::TooLarge),
+        ("1e-200,2,3", "lon", CellProblem::TooSmall),
+        ("1,2,\"3,5\"", "value", CellProblem::NotANumber),
+        ("400,2,3", "lon", CellProblem::Longitude),
+        ("1,90.1,3", "lat", CellProblem::Latitude),
+    ];
+    for (line, name, expected) in cases {
+        let error = refusal(format!("lon,lat,value\n0,0,0\n{line}\n0,0,0\n"));
+        assert!(matches!(error, DataError::Cell { problem, .. } if problem == expected), "{error}");
+        assert!(error.to_string().starts_with(&format!("row 2, column `{name}`")), "{error}");
+    }
+}
+
+#[test]
+fn bad_shapes_are_named() {
+    assert_eq!(refusal(""), DataError::Empty);
+    assert_eq!(refusal("x,y,value\n\n"), DataError::NoRows);
+    assert_eq!(refusal("x,y,value\n1,2,3\n1,2"), DataError::Ragged { row: 2, found: 2, expected: 3 });
+    assert_eq!(refusal("x,y,value\n1,2,3,4"), DataError::Ragged { row: 1, found: 4, expected: 3 });
+    assert_eq!(refusal("x,y,value,y\n1,2,3,4"), DataError::RepeatedColumn { name: "y".into() });
+    assert_eq!(refusal("x,y,lon,lat,value\n1,2,3,4,5"), DataError::TwoGeometries);
+    assert_eq!(refusal("x,y,value,n\n1,2,3,\"a\n4,5,6,b\"\n"), DataError::OpenQuote { row: 1, column: 4 });
+    for (header, missing) in [("x;y;value", "x"), ("x,y,z", "value"), ("lon,latitude,value", "lat")] {
+        assert!(matches!(refusal(header), DataError::MissingColumn { name, .. } if name == missing));
+    }
+}
+
+#[test]
+fn other_columns_matter_only_when_asked_for() {
+    let data = Dataset::from_csv(b"x,y,value,height,age\n1,2,3,4,5\n6,7,8,9,NA\n").unwrap();
+    assert_eq!(data.column("height"), Ok(vec![4.0, 9.0]));
+    assert!(matches!(data.column("age"), Err(DataError::Cell { row: 2, .. })));
+    assert!(matches!(data.column("depth"), Err(DataError::MissingColumn { .. })));
+}
+
+#[test]
+fn sizes_are_bounded() {
+    let bomb = |start: &str, piece: &str, times| {
+        refusal([gzip(start.as_bytes()), gzip(piece.repeat(1000).as_bytes()).repeat(times)].concat())
+    };
+    assert_eq!(bomb("x,y,value", ",", 2), DataError::TooManyColumns);
+    assert_eq!(bomb("x,y,value\n1,2,", "0", 5), DataError::LongField { row: 1, column: 3 });
+    assert_eq!(bomb("x,y,value\n1,2,3", ",", 10_000), DataError::LongRow { row: 1 });
+    assert_eq!(bomb("x,y,value\n1,2,3", "\n", 10_000), DataError::LongRow { row: 2 });
+    assert_eq!(bomb("x,y,value\n", "1,2,3\n", MAX_ROWS / 1000 + 1), DataError::TooManyRows);
+    assert_eq!(bomb("x,y,value,note\n", &format!("1,2,3,{}\n", "a".repeat(4000)), 140), DataError::TooLarge);
+}
+
+#[test]
+fn a_gzip_file_cut_anywhere_is_refused() {
+    let whole = gzip(b"x,y,value\n1,2,3\n4,5,6\n7,8,9\n");
+    for length in 0..whole.len() {
+        refusal(&whole[..length]);
+    }
+}
+
+proptest! {
+    #[test]
+    fn arbitrary_bytes_never_panic(start in 0..3usize, bytes: Vec<u8>) {
+        let start: &[u8] = [b"".as_slice(), b"\x1f\x8b\x08", b"x,y,value\n"][start];
+        let _ = Dataset::from_csv(&[start, &bytes].concat()).map_err(|error| error.to_string());
+    }
+
+    #[test]
+    fn no_row_is_dropped(lines in prop::collection::vec("([0-9],){3}[a\"]{0,2}|[-0-9,.e\"# ]{0,8}", 0..6)) {
+        if let Ok(data) = Dataset::from_csv(format!("x,y,value,note\n{}", lines.join("\n")).as_bytes()) {
+            prop_assert_eq!(data.len(), lines.iter().filter(|line| !line.is_empty()).count());
+            prop_assert!(data.values().iter().all(|value| value.is_finite()));
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_in_gzip_changes_no_number(place: prop::sample::Index, bit in 0..8) {
+        let mut bytes = gzip(b"x,y,value\n1,2,3\n4,5,6\n");
+        *place.get_mut(&mut bytes) ^= 1u8 << bit;
+        if let Ok(data) = Dataset::from_csv(&bytes) {
+            prop_assert_eq!(data.values(), [3.0, 6.0]);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+import pytest
+from cluster import Cluster
+
+
+def pytest_addoption(parser):
+    group = parser.getgroup("accuracy")
+    group.addoption("--cases", type=int, default=200, help="how many varied cases to compare with the reference")
+    group.addoption("--hostile", type=int, default=40, help="how many hostile cases to compare")
+    group.addoption("--case-seed", default="1", help="a number, or 'fresh'")
+    group.addoption("--data", help="a folder of real data sets (*.csv.gz) to compare as well")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Three nodes shared by a module's tests, which must leave them healthy."""
+    with Cluster(3, tmp_path_factory.mktemp("cluster")) as running:
+        yield running
