@@ -1,0 +1,56 @@
+"""Starts a cluster on this machine, loads it, harms it, and judges the record."""
+
+import argparse
+import json
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import nemesis, network
+from .judge import judge_folder
+from .lab import Lab, default_binary
+from .load import Run
+
+
+def parse_arguments():
+    known = ", ".join(sorted(set(nemesis.schedule(0))))
+    parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--faults", help=f"in order, with commas; default: all of {known}")
+    parser.add_argument("--wide-sites", type=int, default=8000, help="size of the cluster-wide evaluations")
+    parser.add_argument("--binary", default=default_binary())
+    parser.add_argument("--out", type=Path, help="new folder for the record, the logs and the disks")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_arguments()
+    wiring = network.isolate(options.nodes)
+    folder = options.out or Path(tempfile.mkdtemp(prefix="cholla-checker-"))
+    faults = options.faults.split(",") if options.faults else nemesis.schedule(options.seed)
+    print(f"seed {options.seed}, record in {folder}", flush=True)
+    with Lab(options.binary, folder, wiring) as lab, ThreadPoolExecutor(1) as pool:
+        run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites)
+        harm = nemesis.Nemesis(lab, options.seed, folder / "faults.jsonl")
+        run.gone = harm.gone
+        working = pool.submit(run.work)
+        while not run.started.wait(0.1) and not working.done():
+            pass
+        try:
+            if not working.done():
+                harm.inflict(faults)
+        finally:
+            run.stop()
+        working.result()
+        harm.look_for_crashes()
+        harm.look_for_panics()
+
+    broken, covered = judge_folder(folder, folder / "faults.jsonl")
+    (folder / "verdict.json").write_text(json.dumps({"broken": broken, "covered": covered}, indent=2))
+    return 1 if broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

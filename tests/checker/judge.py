@@ -1,0 +1,84 @@
+"""Holds a record against each promise. Needs NumPy and SciPy, but no cluster."""
+
+import argparse
+import collections
+import sys
+from pathlib import Path
+
+from .history import History
+from .reference import Reference
+from .rules import answers, ledger, progress
+
+SHOWN = 4
+
+
+def judge(history, reference):
+    """The violations of each promise, by its name in README.md."""
+    found = {
+        "right_number": answers.right_number(history, reference),
+        "exactly_once": answers.exactly_once(history),
+        "deserved_error": answers.deserved_error(history),
+        "optimizer_survives": answers.optimizer_survives(history, reference),
+        "needs_token": answers.needs_token(history),
+        "never_changes": ledger.never_changes(history),
+        "never_vanishes": ledger.never_vanishes(history),
+        "in_order": ledger.in_order(history),
+        "once_for_each_key": ledger.once_for_each_key(history),
+        "needs_quorum": ledger.needs_quorum(history),
+        "one_loss": progress.one_loss(history),
+        "losses_are_real": progress.losses_are_real(history),
+        "all_work_ends": progress.all_work_ends(history),
+        "never_hangs": progress.never_hangs(history),
+        "keeps_serving": progress.keeps_serving(history),
+        "nodes_return": progress.nodes_return(history),
+    }
+    return {promise: list(violations) for promise, violations in found.items()}
+
+
+def coverage(history):
+    """What the run put to the test. A pass means little where these are zero."""
+    saved = history.outcomes("saved")
+    return {
+        "exchanges": len(history.exchanges),
+        "faults": len(history.faults),
+        "saved": len(saved),
+        "survived_a_loss": sum(view.evaluation["report"]["nodes_lost"] > 0 for view in saved),
+        "twins": sum("twin" in write.first for write in history.submissions.values()),
+        **collections.Counter(view.evaluation["error"]["code"] for view in history.outcomes("failed")),
+        "unavailable": sum(exchange["status"] == 503 for exchange in history.exchanges),
+        "keys_sent_again": sum(len(write.tries) > 1 for write in history.writes),
+        "datasets": len(history.files),
+        "optimized_fits": sum(map(history.is_optimized, history.fits)),
+    }
+
+
+def judge_folder(folder, faults=None):
+    """Prints the verdict. Returns the broken promises and the coverage."""
+    history = History.load(folder, faults)
+    verdict = judge(history, Reference(folder / "datasets"))
+    for fault in history.faults:
+        where = [sorted(side) for side in fault.sides] or sorted(fault.nodes)
+        span = f"{fault.start - history.began:7.1f} to {fault.end - history.began:5.1f} s"
+        print(f"{span}  {fault.kind} {where} {fault.note}")
+    for promise, violations in verdict.items():
+        if violations:
+            print(f"BROKEN {promise}, {len(violations)} times")
+            print(*(f"    {violation[:600]}" for violation in violations[:SHOWN]), sep="\n")
+    broken = {promise: violations for promise, violations in verdict.items() if violations}
+    covered = coverage(history)
+    print(", ".join(f"{count} {name}" for name, count in covered.items()))
+    print(f"{len(verdict) - len(broken)} of {len(verdict)} promises kept")
+    return broken, covered
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="the --out of checker.load")
+    parser.add_argument("--faults", type=Path, help="the fault log; see README.md")
+    options = parser.parse_args()
+    broken, _ = judge_folder(options.folder, options.faults)
+    return 1 if broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

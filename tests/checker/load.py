@@ -1,0 +1,221 @@
+"""Twelve clients and a probe of each node work on a cluster, and record all that they see.
+
+Standard library only. The token is read from CHOLLA_TOKEN.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import math
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import record, workload
+from .client import Client, Denied, GaveUp, is_success, new_key
+
+SHARED_SITES = [40, 300, 700, 1200]
+ORDINARY_CLIENTS, WIDE_CLIENTS = 9, 2  # The twelfth has the cluster optimize its fits.
+MOST_PROBES = 32
+HANG_SECONDS = 30
+MOST_TWINS = 6
+
+
+class Run:
+    """What the clients share."""
+
+    def __init__(self, urls, token, folder, seed, wide_sites=6000, patience=120):
+        self.urls, self.token, self.folder, self.seed = urls, token, Path(folder), seed
+        self.wide_sites, self.patience = wide_sites, patience
+        (self.folder / "datasets").mkdir(parents=True, exist_ok=True)
+        (self.folder / "run.json").write_text(json.dumps({"urls": urls, "seed": seed}))
+        self.log = record.Log(self.folder / "record.jsonl")
+        self.started, self.stopping = threading.Event(), threading.Event()
+        self.deadline = record.now() + patience
+        self.datasets, self.fits, self.ended, self.survivors = [], [], [], []
+        self.gone = set()  # Nodes known to be destroyed, which the audit need not wait for.
+
+    def is_out_of_patience(self):
+        return record.now() > self.deadline
+
+    def stop(self):
+        self.deadline = record.now() + self.patience
+        self.stopping.set()
+
+    def work(self):
+        """Loads the cluster until `stop`, lets all work end, and reads everything back."""
+        setup = Client("setup", self)
+        shared = [setup.upload(f"{n}.csv", workload.csv(n, self.seed + n)) for n in SHARED_SITES]
+        wide = setup.upload("wide.csv", workload.csv(self.wide_sites, self.seed))
+        jobs = [(ordinary_client, f"ordinary-{i}", shared) for i in range(ORDINARY_CLIENTS)]
+        jobs += [(wide_client, f"wide-{i}", wide) for i in range(WIDE_CLIENTS)]
+        jobs += [(optimizing_client, "optimizing", shared[1])]
+        probed = range(min(len(self.urls), MOST_PROBES))
+        jobs += [(probe, f"probe-{node}", node, setup.open_fit(shared[0])) for node in probed]
+        self.deadline = math.inf
+        self.started.set()
+        self._all_at_once(jobs)
+        self.deadline = record.now() + self.patience
+        self._all_at_once([(use_every_dataset, "datasets"), (repeat_calmly, "twins", wide, shared[1])])
+        self.deadline = record.now() + self.patience
+        self._all_at_once([(audit, f"audit-{node}", node) for node in probed])
+
+    def _all_at_once(self, jobs):
+        def attend(job, name, *arguments):
+            try:
+                job(Client(name, self), *arguments)
+            except GaveUp:
+                self.log.write(client=name, op="gave_up", done=record.now())
+            except Denied:
+                pass
+
+        with ThreadPoolExecutor(len(jobs)) as pool:
+            for future in [pool.submit(attend, *job) for job in jobs]:
+                future.result()
+
+
+def rounds(client):
+    """Counts until the run stops."""
+    return itertools.takewhile(lambda _: not client.run.stopping.is_set(), itertools.count())
+
+
+def ordinary_client(client, shared):
+    rng = client.rng
+    for turn in rounds(client):
+        with contextlib.suppress(Denied):
+            if rng.random() < 0.4:
+                csv = workload.csv(rng.randrange(20, 400), rng.random())
+                dataset = client.upload(f"{client.name}-{turn}.csv", csv)
+            else:
+                dataset = rng.choice(shared)
+            fit = client.open_fit(dataset)
+            for _ in itertools.islice(rounds(client), rng.randint(2, 6)):
+                run_batch(client, fit, [workload.ordinary(rng) for _ in range(rng.randint(1, 6))])
+                time.sleep(rng.uniform(0, 0.6))
+
+
+def wide_client(client, dataset):
+    fit, rng = client.open_fit(dataset), client.rng
+    for _ in rounds(client):
+        # The quick one behind the slow one ends first, and must not show first.
+        slow = workload.wide(rng, len(client.run.urls))
+        singular = {"parameters": {**workload.parameters(rng), "nugget": 0.0}}
+        behind = [singular] if rng.random() < 0.2 else []
+        with contextlib.suppress(Denied):
+            for request, evaluation in run_batch(client, fit, [slow, *behind]):
+                if evaluation["state"] == "saved" and evaluation["report"]["nodes_lost"]:
+                    client.run.survivors.append(request)
+
+
+def run_batch(client, fit, requests):
+    """Keeps a batch in flight, and resubmits whatever is refused as retryable."""
+    rng, ended = client.rng, []
+    while requests:
+        flying = [(client.submit(fit, request), request) for request in requests]
+        flying = [(seq, request) for seq, request in flying if seq is not None]
+        if flying and rng.random() < 0.12:
+            client.cancel(fit, rng.choice(flying)[0])
+        if rng.random() < 0.3:
+            client.list(fit)
+        requests = []
+        # Last first, then from other nodes: by then all the earlier ones must have ended too.
+        for seq, request in reversed(flying):
+            evaluation = client.outcome(fit, seq)
+            ended.append((request, evaluation))
+            if evaluation["state"] == "failed" and evaluation["error"]["retryable"]:
+                requests.append(request)
+            if rng.random() < 0.5:
+                client.hop()
+    return ended
+
+
+def optimizing_client(client, dataset):
+    for _ in rounds(client):
+        with contextlib.suppress(Denied):
+            client.follow(client.open_fit(dataset, optimize={}))
+
+
+def probe(client, node, fit):
+    """Never fails over, so it sees what a cut-off, stale or lonely node tells its clients."""
+
+    def write():
+        request = {"parameters": workload.parameters(client.rng)}
+        path = f"/v1/fits/{fit}/evaluations"
+        client.exchange(node, "submit", path, request, HANG_SECONDS, key=new_key(), fit=fit, once=True)
+
+    def read():
+        other, seq = client.rng.choice(client.run.ended[-30:])
+        path = f"/v1/fits/{other}/evaluations/{seq}"
+        client.exchange(node, "read", path, timeout=HANG_SECONDS, fit=other, seq=seq)
+
+    client.exchange(node, "intrude", f"/v1/fits/{fit}/evaluations", token=new_key())
+    with ThreadPoolExecutor(2 * HANG_SECONDS) as pool:
+        for turn in rounds(client):
+            if turn % 2 == 0:
+                pool.submit(write)
+            if client.run.ended:
+                pool.submit(read)
+            time.sleep(0.5)
+    for evaluation in (client.list(fit) or {}).get("evaluations", [])[-1:]:
+        client.outcome(fit, evaluation["seq"])
+
+
+def use_every_dataset(client):
+    for dataset in client.run.datasets:
+        with contextlib.suppress(Denied):
+            request = {"parameters": workload.parameters(client.rng, workload.SHAPES[:1])}
+            fit = client.open_fit(dataset)
+            client.outcome(fit, client.submit(fit, request))
+
+
+def repeat_calmly(client, wide, optimized):
+    """Fault-free twins of evaluations that lost a node, and of the optimized fits."""
+    survivors = client.run.survivors
+    for request in client.rng.sample(survivors, min(len(survivors), MOST_TWINS)):
+        fit = client.open_fit(wide)
+        client.outcome(fit, client.submit(fit, request, twin=True))
+    client.follow(client.open_fit(optimized, optimize={}))
+
+
+def audit(client, node):
+    """Reads every fit back from one node, unless it stays silent."""
+    reads = [("list", f"/v1/fits/{fit}/evaluations", {"fit": fit}) for fit in client.run.fits]
+    for op, path, about in [*reads, ("fits", "/v1/fits", {})]:
+        deadline = record.now() + HANG_SECONDS
+        while True:
+            status, answer = client.exchange(node, op, path, timeout=HANG_SECONDS, audit=True, **about)
+            if is_success(status) or answer.get("error", {}).get("retryable") is False:
+                break
+            if record.now() > deadline or node in client.run.gone:
+                return
+            time.sleep(0.5)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--server", required=True, help="URL,URL,...; fault logs count nodes in this order")
+    parser.add_argument("--out", required=True, help="folder for the record")
+    parser.add_argument("--seconds", type=float, default=120, help="heal all faults before these end")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--wide-sites", type=int, default=6000, help="size of the cluster-wide evaluations")
+    parser.add_argument("--patience", type=float, default=120, help="seconds for work to end afterwards")
+    options = parser.parse_args()
+    urls, token = options.server.split(","), os.environ["CHOLLA_TOKEN"]
+    run = Run(urls, token, options.out, options.seed, options.wide_sites, options.patience)
+    load_for(run, options.seconds)
+    print(f"recorded {len(run.ended)} outcomes in {options.out}")
+
+
+def load_for(run, seconds):
+    timer = threading.Thread(
+        target=lambda: (run.started.wait(), time.sleep(seconds), run.stop()), daemon=True
+    )
+    timer.start()
+    run.work()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,98 @@
+"""Where the nodes live: in network namespaces of our own if we may, else on loopback."""
+
+import os
+import socket
+import subprocess
+import sys
+import time
+
+_UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+_INSIDE = "CHOLLA_CHECKER_LEFT_NAMESPACE"
+
+
+def isolate(nodes):
+    """Starts this program afresh in new namespaces, so nothing that it does outlives it."""
+    here = os.readlink("/proc/self/ns/net")
+    if os.environ.get(_INSIDE, here) != here:
+        return Bridged(nodes)
+    trial = "ip link add name hub type bridge && nft add table ip trial && mount -t tmpfs none /mnt"
+    if (
+        os.geteuid() == 0
+        and subprocess.run(f"{' '.join(_UNSHARE)} sh -c '{trial}'", shell=True).returncode == 0
+    ):
+        os.execvpe("unshare", [*_UNSHARE, sys.executable, *sys.orig_argv[1:]], {**os.environ, _INSIDE: here})
+    print("SKIPPED: partitions and full disks need root, namespaces, ip and nft", flush=True)
+    return Loopback(nodes)
+
+
+class Loopback:
+    is_private = False
+
+    def __init__(self, nodes):
+        # Below the range of outgoing ports, or a client could take a port while its node is down.
+        ports = (port for port in range(10_000 + os.getpid() % 200 * 100, 32_000) if _is_free(port))
+        self.peers = [f"127.0.0.1:{next(ports)}" for _ in range(nodes)]
+        self.http = [f"127.0.0.1:{next(ports)}" for _ in range(nodes)]
+
+    def enter(self, node):
+        return []
+
+
+class Bridged:
+    """A namespace for each node, joined by a bridge. Clients are on the bridge and reach all."""
+
+    is_private = True
+
+    def __init__(self, nodes):
+        self.hosts = [f"10.0.0.{10 + node}" for node in range(nodes)]
+        self.peers = [f"{host}:7400" for host in self.hosts]
+        self.http = [f"{host}:7401" for host in self.hosts]
+        _ip(
+            [],
+            "link set lo up",
+            "link add name hub type bridge",
+            "addr add 10.0.0.1/24 dev hub",
+            "link set hub up",
+        )
+        self.holders = [_new_namespace() for _ in range(nodes)]
+        for node, host in enumerate(self.hosts):
+            pair = f"link add name port{node} type veth peer name eth0 netns {self.holders[node].pid}"
+            _ip([], pair, f"link set port{node} master hub up")
+            _ip(self.enter(node), "link set lo up", f"addr add {host}/24 dev eth0", "link set eth0 up")
+
+    def enter(self, node):
+        return ["nsenter", f"--net=/proc/{self.holders[node].pid}/ns/net"]
+
+    def cut(self, senders, receivers):
+        """Silently drops what the senders send to the receivers."""
+        sources = ", ".join(self.hosts[node] for node in senders)
+        chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} drop;"
+        for node in receivers:
+            self._nft(node, f"table ip cuts {{ chain input {{ {chain} }}; }}")
+
+    def heal(self):
+        for node in range(len(self.hosts)):
+            self._nft(node, "table ip cuts\ndelete table ip cuts")
+
+    def _nft(self, node, script):
+        subprocess.run([*self.enter(node), "nft", "-f", "-"], input=script + "\n", text=True, check=True)
+
+
+def _new_namespace():
+    holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
+    while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+        time.sleep(0.01)
+    return holder
+
+
+def _ip(prefix, *commands):
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def _is_free(port):
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True

@@ -1,0 +1,64 @@
+"""Datasets and requests, chosen so that the judge can know every answer.
+
+A request is one of a few shapes, scaled by a variance that nothing else uses. So every
+answer differs from every other, yet one dense factorization a shape checks them all.
+"""
+
+import math
+import random
+
+# Range, smoothness, and the nugget as a share of the variance.
+SHAPES = [(0.1, 0.5, 0.05), (0.2, 1.5, 0.1), (0.05, 0.8, 0.2)]
+WIDE_TILE = 256
+
+
+def csv(sites, seed):
+    """A smooth field with noise. The last row repeats the first site, with another value."""
+    rng = random.Random(seed)
+    waves = [(rng.gauss(0, 12), rng.gauss(0, 12), rng.uniform(0, 6.3)) for _ in range(30)]
+    waves += [(rng.gauss(0, 40), rng.gauss(0, 40), rng.uniform(0, 6.3)) for _ in range(10)]
+    points = [(rng.random(), rng.random()) for _ in range(sites - 1)]
+    rows = ["x,y,value"]
+    for x, y in points + points[:1]:
+        value = sum(math.cos(a * x + b * y + phase) for a, b, phase in waves) + rng.gauss(0, 1.2)
+        rows.append(f"{x:.9f},{y:.9f},{value:.6f}")
+    return "\n".join(rows).encode() + b"\n"
+
+
+def parameters(rng, shapes=SHAPES):
+    # A nugget of at least 0.5 keeps loglik far from zero, so `inaccurate` has no excuse.
+    reach, smoothness, share = rng.choice(shapes)
+    variance = rng.uniform(10, 30)
+    return {"variance": variance, "range": reach, "smoothness": smoothness, "nugget": share * variance}
+
+
+def ordinary(rng):
+    request = {"parameters": parameters(rng)}
+    dice = rng.random()
+    if dice < 0.05:
+        request["parameters"]["nugget"] = 0.0  # singular, because of the repeated site
+    elif dice < 0.08:
+        request["parameters"]["range"] = -1.0
+    elif dice < 0.2:
+        request["precision"] = "double"
+    elif dice < 0.4:
+        request.update(nodes=rng.choice([2, 3]), tile=64)
+    return request
+
+
+def wide(rng, nodes):
+    """Spans the cluster and lasts, so that whichever node fails is in the middle of one."""
+    return {
+        "parameters": parameters(rng, SHAPES[:2]),
+        "precision": rng.choice(["mixed", "double"]),
+        "nodes": nodes,
+        "tile": WIDE_TILE,
+    }
+
+
+def is_singular(parameters):
+    return parameters["nugget"] == 0
+
+
+def is_invalid(parameters):
+    return parameters["range"] <= 0
