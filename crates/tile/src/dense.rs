@@ -1,69 +1,140 @@
 //! The double-precision tile that work is done on.
 
-use crate::{PANEL, STRIP};
+use std::fmt;
+
+use crate::buffer::{Buffer, Shape};
+use crate::kernels::{convert, product, triangular};
+use crate::{Cast, PANEL, Precision};
+
+/// A Cholesky factorization met a pivot that was not positive and finite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("pivot {index} of the tile is not positive; use more precision or a larger nugget")]
+pub struct Pivot {
+    /// The row of the pivot within the tile, from zero.
+    pub index: usize,
+}
 
 /// A tile of doubles, stored as panels of [`PANEL`] rows, column after column within a panel.
-#[derive(Clone, Debug)]
+///
+/// Operations panic if the shapes of their operands do not agree, or if one that must be double is not.
+#[derive(Clone)]
 pub struct Dense {
-    rows: usize,
-    cols: usize,
-    data: Vec<[f64; PANEL]>,
+    pub(crate) shape: Shape,
+    pub(crate) buffer: Buffer,
 }
 
 impl Dense {
     /// A tile of zeros.
     pub fn zeros(rows: usize, cols: usize) -> Self {
-        let len = rows.next_multiple_of(STRIP) / PANEL * cols.next_multiple_of(STRIP);
-        Self { rows, cols, data: vec![[0.0; PANEL]; len] }
+        Self::from_panels(rows, cols, |_, _| ())
     }
 
     /// A tile whose entry in row `r` and column `c` is `entry(r, c)`.
     pub fn from_fn(rows: usize, cols: usize, mut entry: impl FnMut(usize, usize) -> f64) -> Self {
-        let mut tile = Self::zeros(rows, cols);
-        (0..rows).for_each(|r| (0..cols).for_each(|c| tile.set(r, c, entry(r, c))));
-        tile
+        Self::from_panels(rows, cols, |p, panel| {
+            for (c, column) in panel.iter_mut().enumerate() {
+                (p * PANEL..rows).zip(column).for_each(|(r, value)| *value = entry(r, c));
+            }
+        })
     }
 
-    /// Builds a tile without zeroing it first. `fill(p, columns)` must write every column of panel `p`,
-    /// whose old contents are arbitrary; what it leaves in rows past the last is discarded.
+    /// Builds a tile in one pass over its memory: `fill(p, columns)` writes panel `p` while it is in cache.
+    /// What it leaves in rows past the last is discarded.
     pub fn from_panels(rows: usize, cols: usize, mut fill: impl FnMut(usize, &mut [[f64; PANEL]])) -> Self {
-        let mut tile = Self::zeros(rows, cols);
-        for (p, panel) in tile.panels_mut().enumerate() {
+        assert!(rows > 0 && cols > 0, "a tile has at least one entry");
+        let shape = Shape { rows, cols };
+        assert!(
+            rows.checked_mul(cols).is_some_and(|n| n < isize::MAX as usize >> 13),
+            "{shape:?} is too large"
+        );
+        let mut buffer = Buffer::with_capacity::<f64>(shape.entries());
+        for p in 0..shape.panels() {
+            let panel = &mut buffer.grow::<[f64; PANEL]>(shape.width())[..cols];
             fill(p, panel);
-            panel.iter_mut().for_each(|column| column[(rows - p * PANEL).min(PANEL)..].fill(0.0));
+            if rows < (p + 1) * PANEL {
+                panel.iter_mut().for_each(|column| column[rows % PANEL..].fill(0.0));
+            }
         }
-        tile
+        buffer.grow::<f64>(shape.entries() - shape.panels() * PANEL * shape.width());
+        Self { shape, buffer }
     }
 
     /// The number of rows, without padding.
     pub fn rows(&self) -> usize {
-        self.rows
+        self.shape.rows
     }
 
     /// The number of columns, without padding.
     pub fn cols(&self) -> usize {
-        self.cols
+        self.shape.cols
     }
 
     /// One entry.
+    #[inline]
     pub fn get(&self, r: usize, c: usize) -> f64 {
-        self.data[r / PANEL * self.cols.next_multiple_of(STRIP) + c][r % PANEL]
+        self.buffer.entries::<[f64; PANEL]>()[self.shape.column_of(r, c)][r % PANEL]
     }
 
     /// Overwrites one entry.
+    #[inline]
     pub fn set(&mut self, r: usize, c: usize, value: f64) {
-        self.data[r / PANEL * self.cols.next_multiple_of(STRIP) + c][r % PANEL] = value;
+        self.buffer.entries_mut::<[f64; PANEL]>()[self.shape.column_of(r, c)][r % PANEL] = value;
     }
 
     /// The panels that hold at least one row, each indexed by column.
     pub fn panels(&self) -> impl Iterator<Item = &[[f64; PANEL]]> {
-        let panels = self.data.chunks(self.cols.next_multiple_of(STRIP));
-        panels.take(self.rows.div_ceil(PANEL)).map(|panel| &panel[..self.cols])
+        let shape = self.shape;
+        let panels = self.buffer.entries().chunks(shape.width());
+        panels.take(shape.panels()).map(move |panel| &panel[..shape.cols])
     }
 
     /// As [`Self::panels`]. The caller leaves rows past the last at zero.
     pub fn panels_mut(&mut self) -> impl Iterator<Item = &mut [[f64; PANEL]]> {
-        let panels = self.data.chunks_mut(self.cols.next_multiple_of(STRIP));
-        panels.take(self.rows.div_ceil(PANEL)).map(|panel| &mut panel[..self.cols])
+        let shape = self.shape;
+        let panels = self.buffer.entries_mut().chunks_mut(shape.width());
+        panels.take(shape.panels()).map(move |panel| &mut panel[..shape.cols])
+    }
+
+    /// The sum of squares of each [`STRIP`](crate::STRIP) of columns. The bits are the same on every CPU.
+    pub fn strip_squares(&self) -> Vec<f64> {
+        convert::strip_squares(self)
+    }
+
+    /// Adds a double tile of the same shape.
+    pub fn add(&mut self, other: &Cast) {
+        assert_eq!((other.header.shape, other.precision()), (self.shape, Precision::F64));
+        convert::add_doubles(self.buffer.entries_mut(), other.buffer.entries());
+    }
+
+    /// Replaces the tile by its lower Cholesky factor. Reads the lower half and zeroes the upper.
+    /// After an error the entries are arbitrary.
+    pub fn cholesky(&mut self) -> Result<(), Pivot> {
+        triangular::cholesky(self)
+    }
+
+    /// `self <- self inv(L)'`, by substitution, for a lower triangular double `L`.
+    pub fn solve_transposed(&mut self, l: &Cast) {
+        triangular::solve::<true>(self, l);
+    }
+
+    /// `self <- self inv(L)`, by substitution, for a lower triangular double `L`.
+    pub fn solve(&mut self, l: &Cast) {
+        triangular::solve::<false>(self, l);
+    }
+
+    /// `self += alpha A B'` in double arithmetic. `A` is double; `B` has any precision and is widened exactly.
+    pub fn add_product_transposed(&mut self, alpha: f64, a: &Cast, b: &Cast) {
+        product::add::<true>(self, alpha, a, b);
+    }
+
+    /// `self += alpha A B`, with operands as in [`Self::add_product_transposed`].
+    pub fn add_product(&mut self, alpha: f64, a: &Cast, b: &Cast) {
+        product::add::<false>(self, alpha, a, b);
+    }
+}
+
+impl fmt::Debug for Dense {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Dense({} x {})", self.rows(), self.cols())
     }
 }

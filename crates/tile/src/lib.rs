@@ -1,10 +1,35 @@
 //! Tiles of a matrix: their formats, the casts between them, and the kernels of a Cholesky factorization.
+//!
+//! A tile starts as a [`Dense`], takes its updates in an [`Accumulator`], is factored or solved, and ends as an
+//! immutable [`Original`]. Readers take a [`Cast`] of it, in the [`Precision`] that they need.
+//!
+//! Every format is a sequence of panels of [`PANEL`] rows, each stored column after column. The kernels read
+//! this layout as it is, on either side of a product, and it is also what travels between nodes.
+//! Entries should be at most about 1: the narrow formats give up range at the bottom, see [`Precision`].
 
+#[cfg(target_endian = "big")]
+compile_error!("tiles travel as they lie in memory, which must be little-endian");
+
+mod accumulator;
+mod buffer;
+mod cast;
 mod dense;
+mod format;
+#[allow(unsafe_code)]
+mod kernels;
+mod original;
 mod precision;
+#[cfg(test)]
+mod tests;
+mod wire;
 
-pub use dense::Dense;
+pub use accumulator::{Accumulator, Term};
+pub use cast::Cast;
+pub use dense::{Dense, Pivot};
+pub use kernels::family::{arithmetic, has_fast_bf16};
+pub use original::{Original, Widening};
 pub use precision::Precision;
+pub use wire::WireError;
 
 /// Rows that are stored together, column after column.
 pub const PANEL: usize = 16;

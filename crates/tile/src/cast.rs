@@ -1,0 +1,120 @@
+//! A finished tile in one precision, as the kernels read it and as it travels.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::buffer::{Buffer, LINE, Shape};
+use crate::format::{from_bf16_pair, from_f16};
+use crate::kernels::convert;
+use crate::wire::{Header, WireError};
+use crate::{Dense, PANEL, Precision};
+
+/// An immutable tile in one precision. Clones share their memory.
+///
+/// A cast comes from an [`Original`](crate::Original), by one rounding at most:
+///
+/// ```
+/// # use tile::{Cast, Dense, Original, Precision};
+/// let original = Original::new(Dense::zeros(4, 4), Precision::F64);
+/// let single: &Cast = original.cast(Precision::F32).unwrap();
+/// ```
+///
+/// It cannot be narrowed, which would round twice:
+///
+/// ```compile_fail,E0599
+/// fn narrow(single: &tile::Cast) {
+///     single.cast(tile::Precision::F16);
+/// }
+/// ```
+///
+/// Nor can it pass for a wider tile:
+///
+/// ```compile_fail,E0308
+/// fn widen(single: tile::Cast) {
+///     tile::Original::new(single, tile::Precision::F64);
+/// }
+/// ```
+#[derive(Clone)]
+pub struct Cast {
+    pub(crate) header: Header,
+    pub(crate) buffer: Arc<Buffer>,
+}
+
+impl Cast {
+    pub(crate) fn new(header: Header, mut buffer: Buffer) -> Self {
+        // The kernels rely on this for every address that they compute.
+        assert_eq!(buffer.bytes().len(), Self::size(header.shape.rows, header.shape.cols, header.precision));
+        *buffer.header_mut() = header.encode();
+        Self { header, buffer: Arc::new(buffer) }
+    }
+
+    /// The bytes that such a tile takes, in memory and on the wire.
+    pub fn size(rows: usize, cols: usize, precision: Precision) -> usize {
+        LINE + Shape { rows, cols }.entries() * precision.bytes()
+    }
+
+    /// The format of the entries.
+    pub fn precision(&self) -> Precision {
+        self.header.precision
+    }
+
+    /// The number of rows, without padding.
+    pub fn rows(&self) -> usize {
+        self.header.shape.rows
+    }
+
+    /// The number of columns, without padding.
+    pub fn cols(&self) -> usize {
+        self.header.shape.cols
+    }
+
+    /// The [size](Self::size) of this tile.
+    pub fn bytes(&self) -> usize {
+        self.buffer.bytes().len()
+    }
+
+    /// One entry, exactly.
+    pub fn get(&self, r: usize, c: usize) -> f64 {
+        let (column, lane) = (self.header.shape.column_of(r, c), r % PANEL);
+        match self.precision() {
+            Precision::F64 => self.buffer.entries::<[f64; PANEL]>()[column][lane],
+            Precision::F32 => self.buffer.entries::<[f32; PANEL]>()[column][lane].into(),
+            Precision::F16 => {
+                let half = self.buffer.entries::<[u16; PANEL]>()[column][lane];
+                f64::from(from_f16(half)) * self.header.scale.factor()
+            }
+            Precision::Bf16 => {
+                from_bf16_pair(self.buffer.entries::<[u32; PANEL]>()[column / 2][lane])[column % 2].into()
+            }
+        }
+    }
+
+    /// A new work tile with exactly these values.
+    pub fn to_dense(&self) -> Dense {
+        Dense { shape: self.header.shape, buffer: convert::widened(self) }
+    }
+
+    /// The tile as bytes that any CPU can read, without a copy.
+    pub fn to_wire(&self) -> Bytes {
+        struct Shared(Arc<Buffer>);
+        impl AsRef<[u8]> for Shared {
+            fn as_ref(&self) -> &[u8] {
+                self.0.bytes()
+            }
+        }
+        Bytes::from_owner(Shared(Arc::clone(&self.buffer)))
+    }
+
+    /// Copies a tile out of what [`Self::to_wire`] gave.
+    pub fn from_wire(bytes: &[u8]) -> Result<Self, WireError> {
+        Ok(Self::new(Header::decode(bytes)?, Buffer::copy_of(bytes)))
+    }
+}
+
+impl fmt::Debug for Cast {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Cast({} x {}, {:?})", self.rows(), self.cols(), self.precision())
+    }
+}

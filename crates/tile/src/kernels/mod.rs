@@ -1,0 +1,35 @@
+//! The arithmetic. All `unsafe` code is in here, behind functions that check shapes.
+//!
+//! The unit of work is the *square*: 16 consecutive stored columns of one panel, which are contiguous in every
+//! format. (bfloat16 stores two columns to a word, so its square is a whole strip.) One micro-kernel, in
+//! [`block`], multiplies runs of squares for every precision and every operation. It is written once against
+//! [`simd`], and compiled for each [`family`] of CPUs.
+
+#[cfg(target_arch = "x86_64")]
+mod amx;
+mod block;
+pub(crate) mod convert;
+pub(crate) mod family;
+mod prefetch;
+pub(crate) mod product;
+mod simd;
+pub(crate) mod triangular;
+pub(crate) mod update;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use crate::PANEL;
+
+/// The words in a square.
+const SQUARE: usize = PANEL * PANEL;
+
+/// Repeats a block for each listed value, where the compiler would not unroll a loop.
+macro_rules! unroll {
+    ($name:ident in [$($value:literal)*] $body:block) => {
+        $({
+            let $name: usize = $value;
+            $body
+        })*
+    };
+}
+use unroll;

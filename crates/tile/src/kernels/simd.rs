@@ -1,0 +1,114 @@
+//! The little that the kernels ask of an instruction set, and a portable way to do it.
+
+use crate::PANEL;
+use crate::format::from_f16;
+
+/// A register of sums, or of operands.
+///
+/// # Safety
+/// Every method needs the CPU features of the implementing type. Pointers must be valid for `LANES` values.
+pub(super) trait Vector: Copy {
+    /// What one lane of an operand holds.
+    type Word: Copy;
+    const LANES: usize;
+    /// The columns of the result whose sums fit in registers, at two vectors to a column: 4, 6 or 8.
+    const COLUMNS: usize;
+
+    unsafe fn zero() -> Self;
+    unsafe fn load(from: *const Self::Word) -> Self;
+    unsafe fn splat(word: Self::Word) -> Self;
+    /// `self * b + sum`.
+    unsafe fn mul_add(self, b: Self, sum: Self) -> Self;
+}
+
+/// A vector of sums that can be added to entries of type `T`. Safety is as for [`Vector`].
+pub(super) trait AddTo<T>: Vector {
+    /// `entries += alpha * self`.
+    unsafe fn add_to(self, entries: *mut T, alpha: T);
+}
+
+/// What substitution needs besides. Safety is as for [`Vector`].
+pub(super) trait Doubles: Vector<Word = f64> + AddTo<f64> {
+    unsafe fn store(self, to: *mut f64);
+    unsafe fn mul(self, b: Self) -> Self;
+}
+
+/// An instruction set. A value proves that the CPU has it.
+pub(super) trait Isa: Copy {
+    type Double: Doubles;
+    type Single: Vector<Word = f32> + AddTo<f32> + AddTo<f64>;
+
+    fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL];
+}
+
+/// Plain arrays, which the compiler maps to 128-bit registers. Products are rounded before they are added.
+#[derive(Clone, Copy)]
+pub(super) struct Portable;
+
+impl Isa for Portable {
+    type Double = [f64; 2];
+    type Single = [f32; 4];
+
+    #[inline(always)]
+    fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {
+        halves.map(from_f16)
+    }
+}
+
+impl<T, const N: usize> Vector for [T; N]
+where
+    T: Copy + Default + std::ops::Add<Output = T> + std::ops::Mul<Output = T>,
+{
+    type Word = T;
+    const LANES: usize = N;
+    const COLUMNS: usize = 4;
+
+    #[inline(always)]
+    unsafe fn zero() -> Self {
+        [T::default(); N]
+    }
+
+    #[inline(always)]
+    unsafe fn load(from: *const T) -> Self {
+        // SAFETY: the caller vouches for N values.
+        unsafe { from.cast::<Self>().read() }
+    }
+
+    #[inline(always)]
+    unsafe fn splat(word: T) -> Self {
+        [word; N]
+    }
+
+    #[inline(always)]
+    unsafe fn mul_add(self, b: Self, sum: Self) -> Self {
+        std::array::from_fn(|i| self[i] * b[i] + sum[i])
+    }
+}
+
+impl<S: Copy, T, const N: usize> AddTo<T> for [S; N]
+where
+    Self: Vector,
+    T: Copy + From<S> + std::ops::AddAssign + std::ops::Mul<Output = T>,
+{
+    #[inline(always)]
+    unsafe fn add_to(self, entries: *mut T, alpha: T) {
+        // SAFETY: the caller vouches for N values.
+        let entries = unsafe { &mut *entries.cast::<[T; N]>() };
+        for i in 0..N {
+            entries[i] += alpha * T::from(self[i]);
+        }
+    }
+}
+
+impl Doubles for [f64; 2] {
+    #[inline(always)]
+    unsafe fn store(self, to: *mut f64) {
+        // SAFETY: the caller vouches for two values.
+        unsafe { to.cast::<Self>().write(self) }
+    }
+
+    #[inline(always)]
+    unsafe fn mul(self, b: Self) -> Self {
+        [self[0] * b[0], self[1] * b[1]]
+    }
+}

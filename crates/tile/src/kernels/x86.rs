@@ -1,0 +1,162 @@
+//! AVX2 and AVX-512.
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::family::Job;
+use super::simd::{AddTo, Doubles, Isa, Vector};
+use crate::PANEL;
+
+pub(super) fn has_avx2() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") && is_x86_feature_detected!("f16c")
+}
+
+pub(super) fn has_avx512() -> bool {
+    has_avx2()
+        && is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512dq")
+        && is_x86_feature_detected!("avx512vl")
+}
+
+pub(super) fn is_amd() -> bool {
+    let vendor = __cpuid(0);
+    [vendor.ebx, vendor.edx, vendor.ecx].map(u32::to_le_bytes).as_flattened() == b"AuthenticAMD"
+}
+
+#[target_feature(enable = "avx2,fma,f16c")]
+pub(super) fn with_avx2<J: Job>(job: J) -> J::Output {
+    job.run(Avx2)
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl")]
+pub(super) fn with_avx512<J: Job>(job: J) -> J::Output {
+    job.run(Avx512)
+}
+
+#[derive(Clone, Copy)]
+struct Avx2;
+
+#[derive(Clone, Copy)]
+struct Avx512;
+
+impl Isa for Avx2 {
+    type Double = __m256d;
+    type Single = __m256;
+
+    #[inline(always)]
+    fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {
+        let [low, high]: [__m128i; 2] = bytemuck::cast(*halves);
+        // SAFETY: `self` proves F16C.
+        bytemuck::cast(unsafe { [_mm256_cvtph_ps(low), _mm256_cvtph_ps(high)] })
+    }
+}
+
+impl Isa for Avx512 {
+    type Double = __m512d;
+    type Single = __m512;
+
+    #[inline(always)]
+    fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {
+        // SAFETY: `self` proves AVX-512, and any 64 bytes are 16 singles.
+        unsafe { transmute::<__m512, [f32; PANEL]>(_mm512_cvtph_ps(bytemuck::cast(*halves))) }
+    }
+}
+
+/// Implements trait methods that are one use of intrinsics each.
+macro_rules! methods {
+    ($(fn $name:ident $arguments:tt $(-> $result:ty)? $body:block)*) => {$(
+        #[inline(always)]
+        unsafe fn $name $arguments $(-> $result)? {
+            // SAFETY: the trait's caller vouches for the CPU features and for any pointer.
+            unsafe { $body }
+        }
+    )*};
+}
+
+macro_rules! vector {
+    ($register:ty, $word:ty, $columns:literal: $zero:ident $load:ident $store:ident $splat:ident $fma:ident) => {
+        impl Vector for $register {
+            type Word = $word;
+            const LANES: usize = size_of::<Self>() / size_of::<$word>();
+            const COLUMNS: usize = $columns;
+
+            methods! {
+                fn zero() -> Self { $zero() }
+                fn load(from: *const $word) -> Self { $load(from) }
+                fn splat(word: $word) -> Self { $splat(word) }
+                fn mul_add(self, b: Self, sum: Self) -> Self { $fma(self, b, sum) }
+            }
+        }
+
+        impl AddTo<$word> for $register {
+            methods! {
+                fn add_to(self, entries: *mut $word, alpha: $word) {
+                    $store(entries, $fma(self, $splat(alpha), $load(entries)))
+                }
+            }
+        }
+    };
+}
+
+vector!(__m256d, f64, 6: _mm256_setzero_pd _mm256_loadu_pd _mm256_storeu_pd _mm256_set1_pd _mm256_fmadd_pd);
+vector!(__m256, f32, 6: _mm256_setzero_ps _mm256_loadu_ps _mm256_storeu_ps _mm256_set1_ps _mm256_fmadd_ps);
+vector!(__m512d, f64, 8: _mm512_setzero_pd _mm512_loadu_pd _mm512_storeu_pd _mm512_set1_pd _mm512_fmadd_pd);
+vector!(__m512, f32, 8: _mm512_setzero_ps _mm512_loadu_ps _mm512_storeu_ps _mm512_set1_ps _mm512_fmadd_ps);
+
+impl Doubles for __m256d {
+    methods! {
+        fn store(self, to: *mut f64) { _mm256_storeu_pd(to, self) }
+        fn mul(self, b: Self) -> Self { _mm256_mul_pd(self, b) }
+    }
+}
+
+impl Doubles for __m512d {
+    methods! {
+        fn store(self, to: *mut f64) { _mm512_storeu_pd(to, self) }
+        fn mul(self, b: Self) -> Self { _mm512_mul_pd(self, b) }
+    }
+}
+
+impl AddTo<f64> for __m256 {
+    methods! {
+        fn add_to(self, entries: *mut f64, alpha: f64) {
+            _mm256_cvtps_pd(_mm256_castps256_ps128(self)).add_to(entries, alpha);
+            _mm256_cvtps_pd(_mm256_extractf128_ps::<1>(self)).add_to(entries.add(4), alpha);
+        }
+    }
+}
+
+impl AddTo<f64> for __m512 {
+    methods! {
+        fn add_to(self, entries: *mut f64, alpha: f64) {
+            _mm512_cvtps_pd(_mm512_castps512_ps256(self)).add_to(entries, alpha);
+            _mm512_cvtps_pd(_mm512_extractf32x8_ps::<1>(self)).add_to(entries.add(8), alpha);
+        }
+    }
+}
+
+/// Two bfloat16s to a lane as an operand, and a single as a sum. Needs AVX512-BF16.
+#[derive(Clone, Copy)]
+pub(super) struct Bf16Pairs(__m512);
+
+impl Vector for Bf16Pairs {
+    type Word = f32;
+    const LANES: usize = 16;
+    const COLUMNS: usize = 8;
+
+    methods! {
+        fn zero() -> Self { Self(_mm512_setzero_ps()) }
+        fn load(from: *const f32) -> Self { Self(_mm512_loadu_ps(from)) }
+        fn splat(word: f32) -> Self { Self(_mm512_set1_ps(word)) }
+        fn mul_add(self, b: Self, sum: Self) -> Self {
+            Self(_mm512_dpbf16_ps(sum.0, transmute::<__m512, __m512bh>(self.0), transmute::<__m512, __m512bh>(b.0)))
+        }
+    }
+}
+
+impl AddTo<f32> for Bf16Pairs {
+    methods! {
+        fn add_to(self, entries: *mut f32, alpha: f32) { self.0.add_to(entries, alpha) }
+    }
+}

@@ -1,0 +1,93 @@
+//! A finished tile, from which every copy is made.
+
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+
+use crate::format::Scale;
+use crate::kernels::convert;
+use crate::wire::{Header, WireError};
+use crate::{Cast, Dense, Precision};
+
+/// A tile was asked for in more precision than it was kept in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "a tile kept in {kept:?} cannot be read in {wanted:?}; keep it in the widest format that a reader needs"
+)]
+pub struct Widening {
+    /// The precision of the original.
+    pub kept: Precision,
+    /// The precision that was asked for.
+    pub wanted: Precision,
+}
+
+/// A finished tile: immutable, and the only thing that can be narrowed.
+#[derive(Debug)]
+pub struct Original {
+    whole: Cast,
+    /// Indexed by precision.
+    narrowed: [OnceLock<Cast>; 3],
+}
+
+impl Original {
+    /// Finishes a tile with one correct rounding of each entry. A double tile stays where it lies.
+    pub fn new(tile: Dense, precision: Precision) -> Self {
+        let Dense { shape, mut buffer } = tile;
+        let mut scale = Scale::default();
+        if precision == Precision::F64 {
+            convert::flush_doubles(buffer.entries_mut());
+        } else {
+            (buffer, scale) = convert::narrowed(&buffer, precision);
+        }
+        let whole = Cast::new(Header { shape, precision, scale, whole: true }, buffer);
+        Self { whole, narrowed: Default::default() }
+    }
+
+    /// The precision that the tile is kept in.
+    pub fn precision(&self) -> Precision {
+        self.whole.precision()
+    }
+
+    /// A hash of the shape, the format and every bit of the entries. Each call reads the whole tile.
+    pub fn checksum(&self) -> u64 {
+        twox_hash::XxHash3_64::oneshot(self.whole.buffer.bytes())
+    }
+
+    /// The tile as it is kept.
+    pub fn whole(&self) -> &Cast {
+        &self.whole
+    }
+
+    /// The tile correctly rounded to `precision`: made on first use, and then kept.
+    pub fn cast(&self, precision: Precision) -> Result<&Cast, Widening> {
+        if precision > self.precision() {
+            return Err(Widening { kept: self.precision(), wanted: precision });
+        }
+        if precision == self.precision() {
+            return Ok(&self.whole);
+        }
+        Ok(self.narrowed[precision as usize].get_or_init(|| {
+            let (buffer, scale) = convert::recast(&self.whole, precision);
+            Cast::new(Header { precision, scale, whole: false, ..self.whole.header }, buffer)
+        }))
+    }
+
+    /// The bytes held now, with those of the casts made so far.
+    pub fn bytes(&self) -> usize {
+        self.whole.bytes() + self.narrowed.iter().filter_map(OnceLock::get).map(Cast::bytes).sum::<usize>()
+    }
+
+    /// The tile as bytes from which an exact replica can be made, without a copy.
+    pub fn to_wire(&self) -> Bytes {
+        self.whole.to_wire()
+    }
+
+    /// An exact replica, whose casts have the same bits as the owner's. Refuses a narrowed copy.
+    pub fn from_wire(bytes: &[u8]) -> Result<Self, WireError> {
+        let header = Header::decode(bytes)?;
+        if !header.whole {
+            return Err(WireError::Narrowed(header.precision));
+        }
+        Ok(Self { whole: Cast::from_wire(bytes)?, narrowed: Default::default() })
+    }
+}

@@ -1,0 +1,43 @@
+//! Tiles as bytes.
+
+use super::*;
+use crate::WireError;
+
+#[test]
+fn a_replica_narrows_as_its_owner_does_on_any_cpu() {
+    for kept in Precision::ALL {
+        let owner = Original::new(random(40, 70, 1), kept);
+        assert_eq!(owner.to_wire().len(), Cast::size(40, 70, kept));
+        // Off by one byte, as in a network buffer.
+        let frame = [&[0], &owner.to_wire()[..]].concat();
+        for_each_family(|| {
+            let replica = Original::from_wire(&frame[1..]).unwrap();
+            assert_eq!(replica.checksum(), owner.checksum());
+            for precision in Precision::ALL.into_iter().filter(|precision| *precision <= kept) {
+                assert!(
+                    replica.cast(precision).unwrap().to_wire() == owner.cast(precision).unwrap().to_wire()
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn a_relayed_copy_is_unchanged_and_is_still_no_original() {
+    let sent = Original::new(random(5, 5, 1), Precision::F64).cast(Precision::F16).unwrap().to_wire();
+    let relayed = Cast::from_wire(&sent).unwrap().to_wire();
+    assert!(relayed == sent);
+    assert_eq!(Original::from_wire(&relayed).err(), Some(WireError::Narrowed(Precision::F16)));
+}
+
+#[test]
+fn damaged_bytes_are_refused_or_change_the_checksum() {
+    let original = Original::new(random(5, 5, 1), Precision::Bf16);
+    let bytes = original.to_wire();
+    assert!((0..bytes.len()).all(|len| Cast::from_wire(&bytes[..len]).is_err()));
+    for bit in 0..8 * bytes.len() {
+        let mut damaged = bytes.to_vec();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(!Original::from_wire(&damaged).is_ok_and(|tile| tile.checksum() == original.checksum()));
+    }
+}

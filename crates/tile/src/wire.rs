@@ -1,0 +1,86 @@
+//! The header that makes a tile's memory self-describing.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::buffer::{LINE, Shape};
+use crate::format::Scale;
+use crate::{Cast, Precision};
+
+const MAGIC: [u8; 5] = *b"tile1";
+/// Far beyond any tile in use, and small enough that sizes cannot overflow.
+const LONGEST_SIDE: u32 = 1 << 28;
+
+/// Why some bytes are not the tile that was asked for.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    /// The bytes do not start with a valid header.
+    #[error("not a tile header; check that every node runs the same version")]
+    Header,
+    /// The bytes are more or fewer than the header says.
+    #[error("a tile of {expected} bytes arrived with {found}; ask for it again")]
+    Length {
+        /// What the header implies.
+        expected: usize,
+        /// What arrived.
+        found: usize,
+    },
+    /// An original was wanted, and this is a rounded copy of one.
+    #[error("this {0:?} tile is a narrowed copy; ask its owner for the whole original")]
+    Narrowed(Precision),
+}
+
+/// All that is known of a finished tile besides its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    pub shape: Shape,
+    pub precision: Precision,
+    pub scale: Scale,
+    /// Whether this is the original itself, and not a narrowed copy.
+    pub whole: bool,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Encoded {
+    magic: [u8; 5],
+    precision: u8,
+    scale: i8,
+    whole: u8,
+    rows: u32,
+    cols: u32,
+    unused: [u8; LINE - 16],
+}
+
+impl Header {
+    pub fn encode(self) -> [u8; LINE] {
+        bytemuck::cast(Encoded {
+            magic: MAGIC,
+            precision: self.precision as u8,
+            scale: self.scale.0,
+            whole: self.whole.into(),
+            rows: self.shape.rows as u32,
+            cols: self.shape.cols as u32,
+            unused: [0; _],
+        })
+    }
+
+    /// Reads the header of a tile, and checks that exactly its entries follow.
+    pub fn decode(tile: &[u8]) -> Result<Self, WireError> {
+        let line = tile.get(..LINE).ok_or(WireError::Header)?;
+        let Encoded { precision, scale, whole, rows, cols, .. } = bytemuck::pod_read_unaligned(line);
+        let header = Self {
+            shape: Shape { rows: rows as usize, cols: cols as usize },
+            precision: *Precision::ALL.get(usize::from(precision)).ok_or(WireError::Header)?,
+            scale: Scale(scale),
+            whole: whole != 0,
+        };
+        if header.encode() != line || ![rows, cols].iter().all(|side| (1..=LONGEST_SIDE).contains(side)) {
+            return Err(WireError::Header);
+        }
+        let expected = Cast::size(header.shape.rows, header.shape.cols, header.precision);
+        if tile.len() != expected {
+            return Err(WireError::Length { expected, found: tile.len() });
+        }
+        Ok(header)
+    }
+}
