@@ -44,7 +44,9 @@ impl<const TRANSPOSED: bool> Job for Solve<'_, TRANSPOSED> {
         (0..shape.cols).for_each(|c| reciprocals[c / PANEL][c % PANEL] = 1.0 / l.get(c, c));
         let l = l.buffer.entries::<Square>();
         let mut wanted = Wanted::default();
-        for (i, panel) in x.buffer.entries_mut().chunks_exact_mut(across).take(shape.panels()).enumerate() {
+        for (i, panel) in
+            x.buffer.entries_mut::<Square>().chunks_exact_mut(across).take(shape.panels()).enumerate()
+        {
             wanted.clear();
             if i + 1 < shape.panels() {
                 wanted.push(panel.as_ptr_range().end.cast(), size_of_val(panel));
@@ -180,9 +182,8 @@ fn factor(square: &mut Square, order: usize) -> Result<[f64; PANEL], usize> {
             *entry = if r == k { root } else { below };
         }
         square[k] = column;
-        for j in k + 1..order {
-            let multiplier = square[k][j];
-            for (entry, factor) in square[j].iter_mut().zip(column) {
+        for (later, multiplier) in square[k + 1..order].iter_mut().zip(&column[k + 1..]) {
+            for (entry, factor) in later.iter_mut().zip(column) {
                 *entry -= factor * multiplier;
             }
         }
