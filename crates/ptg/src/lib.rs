@@ -1,1 +1,16 @@
-//! The `ptg` layer of Cholla.
+//! A dataflow runtime for parameterized task graphs.
+//!
+//! A [`Graph`] describes tiles, and the chain of tasks that makes each, as functions of their indices.
+//! Every node runs an [`Engine`] over the same graph. The engine takes events and returns actions; it has
+//! no socket, thread or clock, so the same code runs in a cluster and in the seeded [`sim`]ulator.
+
+mod engine;
+mod graph;
+mod placement;
+mod protocol;
+pub mod sim;
+
+pub use engine::{Engine, Limits, Stall};
+pub use graph::{Form, Graph, Inputs, Kernel, Outcome, Plan, Read, Reads, Run, Step};
+pub use placement::{Grid, Home, Node};
+pub use protocol::{Action, Note, Order};

@@ -1,0 +1,69 @@
+//! The state of a tile that is being worked on.
+
+use std::collections::VecDeque;
+
+use crate::{Graph, Kernel, Read, Reads};
+
+/// One node's tiles, opened in order. A survivor has a second lane for its share of a lost node's, so that
+/// tiles which wait for those cannot keep them from being opened.
+pub(super) struct Lane<G: Graph> {
+    tiles: std::iter::Fuse<Box<dyn Iterator<Item = G::Tile> + Send>>,
+    pub open: usize,
+}
+
+impl<G: Graph> Lane<G> {
+    pub fn new(tiles: Box<dyn Iterator<Item = G::Tile> + Send>) -> Self {
+        Self { tiles: tiles.fuse(), open: 0 }
+    }
+
+    pub fn next(&mut self, most_open: usize) -> Option<G::Tile> {
+        if self.open < most_open { self.tiles.next() } else { None }
+    }
+}
+
+/// A step that has its room, and waits for its copies or its turn.
+pub(super) struct Planned<G: Graph> {
+    pub index: u32,
+    pub task: G::Task,
+    pub reads: Reads<G>,
+    /// The reads that are copies of other nodes' tiles.
+    pub pins: Reads<G>,
+}
+
+pub(super) struct Chain<K: Kernel> {
+    pub lane: usize,
+    pub steps: u32,
+    /// Every step before this one has been skipped or handed to a worker, and never is again.
+    pub applied: u32,
+    /// The next step to plan.
+    pub next: u32,
+    pub planned: VecDeque<Planned<K::Graph>>,
+    pub pins_in_use: Vec<Read<K::Graph>>,
+    pub state: Option<K::State>,
+    /// Queued to be planned.
+    pub planning: bool,
+    /// Queued to run, or running.
+    pub busy: bool,
+}
+
+impl<K: Kernel> Chain<K> {
+    pub fn new(lane: usize, steps: u32) -> Self {
+        Self {
+            lane,
+            steps,
+            applied: 0,
+            next: 0,
+            planned: VecDeque::new(),
+            pins_in_use: Vec::new(),
+            state: None,
+            planning: false,
+            busy: false,
+        }
+    }
+
+    /// Takes back the steps that no worker has, and yields their pins.
+    pub fn unplan(&mut self) -> impl Iterator<Item = Read<K::Graph>> {
+        self.next = self.applied;
+        self.planned.drain(..).flat_map(|planned| planned.pins)
+    }
+}

@@ -1,0 +1,198 @@
+//! Copies of other nodes' tiles, within a budget of bytes.
+//!
+//! A copy takes its room from the moment that it is pulled. It is pinned while a planned step reads it, and
+//! after that is kept for later readers until it expires or its room is needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+
+use super::Tile;
+use crate::protocol::OrderOf;
+use crate::{Kernel, Read};
+
+/// Who waits for a copy that is on its way.
+pub(super) struct Waiting<K: Kernel> {
+    pub tiles: Vec<Tile<K>>,
+    /// Other nodes' orders, to be relayed.
+    pub orders: Vec<OrderOf<K::Graph>>,
+}
+
+enum Content<K: Kernel> {
+    InTransit(OrderOf<K::Graph>, Waiting<K>),
+    Here(K::Data),
+}
+
+struct Copy<K: Kernel> {
+    content: Content<K>,
+    room: u64,
+    /// One for each planned step that reads it, and one while it is in transit.
+    pins: u32,
+    last_reader: u64,
+    released: u64,
+}
+
+pub(super) struct Copies<K: Kernel> {
+    copies: FxHashMap<Read<K::Graph>, Copy<K>>,
+    /// Unpinned copies, by when they were released and by when they expire.
+    by_release: BTreeMap<u64, Read<K::Graph>>,
+    by_expiry: BTreeSet<(u64, Read<K::Graph>)>,
+    releases: u64,
+    bytes: u64,
+    pinned_bytes: u64,
+}
+
+impl<K: Kernel> Default for Copies<K> {
+    fn default() -> Self {
+        Self {
+            copies: FxHashMap::default(),
+            by_release: BTreeMap::new(),
+            by_expiry: BTreeSet::new(),
+            releases: 0,
+            bytes: 0,
+            pinned_bytes: 0,
+        }
+    }
+}
+
+impl<K: Kernel> Copies<K> {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn contains(&self, read: Read<K::Graph>) -> bool {
+        self.copies.contains_key(&read)
+    }
+
+    pub fn get(&self, read: Read<K::Graph>) -> Option<&K::Data> {
+        match &self.copies.get(&read)?.content {
+            Content::Here(data) => Some(data),
+            Content::InTransit(..) => None,
+        }
+    }
+
+    pub fn have_come(&self, reads: &[Read<K::Graph>]) -> bool {
+        reads.iter().all(|&read| self.get(read).is_some())
+    }
+
+    pub fn in_transit(&self) -> impl Iterator<Item = OrderOf<K::Graph>> {
+        self.copies.values().filter_map(|copy| match copy.content {
+            Content::InTransit(order, _) => Some(order),
+            Content::Here(_) => None,
+        })
+    }
+
+    /// Whether these can be pinned together. With nothing else pinned they always can, or nothing ever would.
+    pub fn admits(
+        &self,
+        reads: &[Read<K::Graph>],
+        room: impl Fn(Read<K::Graph>) -> u64,
+        budget: u64,
+    ) -> bool {
+        let extra = |&read| match self.copies.get(&read) {
+            Some(copy) if copy.pins > 0 => 0,
+            Some(copy) => copy.room,
+            None => room(read),
+        };
+        let extra: u64 = reads.iter().map(extra).sum();
+        extra == 0 || self.pinned_bytes == 0 || self.pinned_bytes + extra <= budget
+    }
+
+    /// Pins a copy for a step of `reader`. False if there is no such copy yet.
+    pub fn pin(&mut self, read: Read<K::Graph>, reader: Tile<K>) -> bool {
+        let Some(copy) = self.copies.get_mut(&read) else { return false };
+        if copy.pins == 0 {
+            self.by_release.remove(&copy.released);
+            self.by_expiry.remove(&(copy.last_reader, read));
+            self.pinned_bytes += copy.room;
+        }
+        copy.pins += 1;
+        if let Content::InTransit(_, waiting) = &mut copy.content {
+            waiting.tiles.push(reader);
+        }
+        true
+    }
+
+    pub fn unpin(&mut self, read: Read<K::Graph>) {
+        let copy = self.copies.get_mut(&read).expect("a pinned copy is never dropped");
+        copy.pins -= 1;
+        if copy.pins == 0 {
+            self.releases += 1;
+            copy.released = self.releases;
+            self.by_release.insert(copy.released, read);
+            self.by_expiry.insert((copy.last_reader, read));
+            self.pinned_bytes -= copy.room;
+        }
+    }
+
+    /// Sets room aside for a copy that is being pulled, pinned for a step of `reader`.
+    pub fn reserve(&mut self, order: OrderOf<K::Graph>, room: u64, last_reader: u64, reader: Tile<K>) {
+        let content = Content::InTransit(order, Waiting { tiles: vec![reader], orders: Vec::new() });
+        self.copies
+            .insert((order.tile, order.form), Copy { content, room, pins: 2, last_reader, released: 0 });
+        self.bytes += room;
+        self.pinned_bytes += room;
+    }
+
+    /// Puts a copy in its room and returns who waited for it, or nothing if it was not awaited.
+    pub fn arrive(&mut self, read: Read<K::Graph>, data: &K::Data) -> Option<Waiting<K>> {
+        let copy =
+            self.copies.get_mut(&read).filter(|copy| matches!(copy.content, Content::InTransit(..)))?;
+        let before = std::mem::replace(&mut copy.content, Content::Here(data.clone()));
+        self.unpin(read);
+        match before {
+            Content::InTransit(_, waiting) => Some(waiting),
+            Content::Here(_) => None,
+        }
+    }
+
+    /// Holds another node's order until the copy comes. False if it is not coming.
+    pub fn relay_on_arrival(&mut self, order: OrderOf<K::Graph>) -> bool {
+        let Some(Copy { content: Content::InTransit(_, waiting), .. }) =
+            self.copies.get_mut(&(order.tile, order.form))
+        else {
+            return false;
+        };
+        waiting.orders.retain(|held| held.reader != order.reader);
+        waiting.orders.push(order);
+        true
+    }
+
+    /// Gives up every copy in transit, which no step may still pin, and returns the orders held for them.
+    pub fn abandon_transfers(&mut self) -> Vec<OrderOf<K::Graph>> {
+        let mut orders = Vec::new();
+        for (_, copy) in self.copies.extract_if(|_, copy| matches!(copy.content, Content::InTransit(..))) {
+            assert_eq!(copy.pins, 1, "a step still waits for an abandoned copy");
+            self.bytes -= copy.room;
+            self.pinned_bytes -= copy.room;
+            if let Content::InTransit(_, waiting) = copy.content {
+                orders.extend(waiting.orders);
+            }
+        }
+        orders
+    }
+
+    /// Drops the longest unused copies until `extra` more bytes fit.
+    pub fn make_room(&mut self, extra: u64, budget: u64) {
+        while self.bytes + extra > budget
+            && let Some((_, &read)) = self.by_release.first_key_value()
+        {
+            self.evict(read);
+        }
+    }
+
+    /// Drops the copies whose last reader ranks before `frontier`.
+    pub fn expire(&mut self, frontier: u64) {
+        while let Some(&(_, read)) = self.by_expiry.first().filter(|(last_reader, _)| *last_reader < frontier)
+        {
+            self.evict(read);
+        }
+    }
+
+    fn evict(&mut self, read: Read<K::Graph>) {
+        let copy = self.copies.remove(&read).expect("an unpinned copy is held");
+        self.by_release.remove(&copy.released);
+        self.by_expiry.remove(&(copy.last_reader, read));
+        self.bytes -= copy.room;
+    }
+}

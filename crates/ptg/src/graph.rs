@@ -1,0 +1,126 @@
+//! What an application tells the runtime: the shape of its graph, and how to run a task.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+use crate::Home;
+
+/// The finished tiles that one task depends on.
+pub type Inputs<G> = ArrayVec<<G as Graph>::Tile, 2>;
+
+/// The copies that one task reads: each input, in as many forms as it needs.
+pub type Reads<G> = ArrayVec<Read<G>, MAX_READS>;
+
+/// A tile in one form.
+pub type Read<G> = (<G as Graph>::Tile, Form<<G as Graph>::Format>);
+
+pub(crate) const MAX_READS: usize = 6;
+
+/// A task graph, described from indices and never unrolled.
+///
+/// Each tile is written by a chain of tasks, numbered from zero, that run in order where the tile lives.
+/// Tasks read only finished tiles, and a finished tile never changes. An edge is stated once, at its reader.
+pub trait Graph: Sized + 'static {
+    /// A task class with its indices: the name of the tile that it writes.
+    type Tile: Copy + Ord + Hash + Debug + Send;
+    /// What is announced about a finished tile: enough to decide whether and how to read it.
+    type Summary: Clone + Send;
+    /// A format that a tile can be narrowed to.
+    type Format: Copy + Ord + Hash + Debug + Send;
+    /// What the kernel is to do in one step.
+    type Task: Send;
+
+    /// How many nodes the graph is laid out for.
+    fn nodes(&self) -> usize;
+
+    /// Where a tile lives.
+    fn home(&self, tile: Self::Tile) -> Home;
+
+    /// The tiles whose home is `node`, in order of [`rank`](Self::rank).
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = Self::Tile> + Send>;
+
+    /// A tile's place in one order of all tiles, in which inputs come before their readers.
+    fn rank(&self, tile: Self::Tile) -> u64;
+
+    /// A rank after which no tile is expected to read this one. Only a hint for dropping copies.
+    fn last_reader(&self, tile: Self::Tile) -> u64;
+
+    /// Orders a tile's tasks and their transfers among others that are ready. Smaller goes first.
+    fn priority(&self, tile: Self::Tile) -> u64;
+
+    /// The length of a tile's chain. Its last task must finish the tile.
+    fn steps(&self, tile: Self::Tile) -> u32;
+
+    /// The tiles that must be finished before this step is planned.
+    fn inputs(&self, tile: Self::Tile, step: u32) -> Inputs<Self>;
+
+    /// Decides what a step does, from the summaries of its inputs. Must depend on nothing else.
+    fn plan(&self, tile: Self::Tile, step: u32, inputs: &[&Self::Summary]) -> Plan<Self>;
+
+    /// The most bytes that a received copy can occupy.
+    fn room(&self, read: Read<Self>, summary: &Self::Summary) -> u64;
+}
+
+/// The form in which a task wants a tile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Form<F> {
+    /// Bit for bit what the owner keeps. This serves for any other form too.
+    Whole,
+    /// Narrowed by the owner before it is sent.
+    Narrowed(F),
+}
+
+/// What a step comes to, once its inputs are known.
+pub enum Plan<G: Graph> {
+    /// Nothing: no transfer and no kernel.
+    Skip,
+    /// Fetch these copies and run the task.
+    Run(G::Task, Reads<G>),
+    /// Run a task that finishes the tile early, from no copies. The rest of the chain is dropped.
+    Conclude(G::Task),
+}
+
+/// The arithmetic behind a graph.
+pub trait Kernel {
+    /// The graph whose tasks this runs.
+    type Graph: Graph;
+    /// A tile that is being worked on.
+    type State: Send;
+    /// A finished tile, or a copy of one. Cloning must be cheap.
+    type Data: Clone + Send;
+
+    /// Applies consecutive steps of one chain. The bits of the result must not depend on how a chain is cut
+    /// into runs, or a tile rebuilt after a loss would differ from the one that others have already read.
+    fn run(&self, run: Run<Self>) -> Outcome<Self>;
+}
+
+/// Consecutive steps of one chain, with all that they read.
+pub struct Run<K: Kernel + ?Sized> {
+    /// The tile being written.
+    pub tile: <K::Graph as Graph>::Tile,
+    /// What the previous run left; nothing before the first.
+    pub state: Option<K::State>,
+    /// The steps that were not skipped, in order.
+    pub steps: Vec<Step<K>>,
+}
+
+/// One task, ready to run.
+pub struct Step<K: Kernel + ?Sized> {
+    /// Its number in the chain.
+    pub index: u32,
+    /// What to do.
+    pub task: <K::Graph as Graph>::Task,
+    /// One for each planned read: the form asked for, or else the whole tile.
+    pub operands: ArrayVec<K::Data, MAX_READS>,
+}
+
+/// What a run leaves.
+pub enum Outcome<K: Kernel + ?Sized> {
+    /// More steps are to come.
+    Open(K::State),
+    /// The tile is finished. It has no data if its summary says all.
+    Finished(<K::Graph as Graph>::Summary, Option<K::Data>),
+}

@@ -1,0 +1,46 @@
+//! What engines say to each other.
+//!
+//! A reader *watches* a tile, hears that it is *finished*, decides what form it needs, reserves room and
+//! *pulls*. The reader starts every exchange and the answer never changes, so any message may be lost,
+//! repeated or overtaken: a reader that hears nothing asks again.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Form, Graph, Kernel, Node};
+
+/// A small message about a tile `T`, with summary `S` and formats `F`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note<T, S, F> {
+    /// Tell me when this tile is finished.
+    Watch(T),
+    /// The answer to a watch.
+    Finished(T, S),
+    /// To the owner: fill this order, or have a node that pulled earlier relay it.
+    Pull(Order<T, F>),
+    /// Fill this order from what you hold; if you hold nothing, pass it to the owner.
+    Deliver(Order<T, F>),
+}
+
+/// A request for one copy, for which its reader has reserved room.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Order<T, F> {
+    /// The tile wanted.
+    pub tile: T,
+    /// The form wanted.
+    pub form: Form<F>,
+    /// Who wants it.
+    pub reader: Node,
+    /// The priority of the task that waits for it.
+    pub priority: u64,
+}
+
+pub(crate) type NoteOf<G> = Note<<G as Graph>::Tile, <G as Graph>::Summary, <G as Graph>::Format>;
+pub(crate) type OrderOf<G> = Order<<G as Graph>::Tile, <G as Graph>::Format>;
+
+/// Something that an engine wants sent.
+pub enum Action<K: Kernel> {
+    /// Send a note to a node.
+    Tell(Node, NoteOf<K::Graph>),
+    /// Send data to the order's reader, narrowing it first if it is whole and the order is not.
+    Send(OrderOf<K::Graph>, K::Data),
+}

@@ -1,0 +1,125 @@
+//! What goes wrong in a simulated run.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::Time;
+use crate::Node;
+
+/// A schedule of faults. The default has none.
+#[derive(Clone, Debug, Default)]
+pub struct Faults {
+    /// Seeds the fate of each message.
+    pub seed: u64,
+    /// The chance that a message is lost.
+    pub drop: f64,
+    /// The chance that a message comes twice.
+    pub duplicate: f64,
+    /// Each message is held up to this much longer, so that messages overtake each other.
+    pub jitter: Time,
+    /// Nodes that stand still for a while.
+    pub pauses: Vec<Pause>,
+    /// Links that carry nothing for a while.
+    pub cuts: Vec<Cut>,
+    /// The node that the others are told to do without.
+    pub loss: Option<Loss>,
+}
+
+/// A node that handles no event for a while.
+#[derive(Clone, Debug)]
+pub struct Pause {
+    /// Which.
+    pub node: Node,
+    /// When.
+    pub during: Range<Time>,
+}
+
+/// One direction of one link, dead for a while.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    /// The sender.
+    pub from: Node,
+    /// The receiver.
+    pub to: Node,
+    /// When.
+    pub during: Range<Time>,
+}
+
+/// A node that is declared lost.
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    /// Which.
+    pub node: Node,
+    /// When.
+    pub at: Time,
+    /// Each survivor hears of it at its own time, up to this much later.
+    pub noticed_within: Time,
+    /// If it has not really crashed, it goes on computing and sending as if nothing had happened.
+    pub crashed: bool,
+}
+
+impl Faults {
+    /// Draws a schedule for a run that would take `span` without faults.
+    pub fn draw(seed: u64, nodes: usize, span: Time) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let node = |rng: &mut ChaCha8Rng| rng.random_range(0..nodes);
+        let during = |rng: &mut ChaCha8Rng| {
+            let start = rng.random_range(0..span);
+            start..start + rng.random_range(0..span)
+        };
+        let sometimes =
+            |rng: &mut ChaCha8Rng, most| if rng.random() { rng.random_range(0.0..most) } else { 0.0 };
+        let mut faults = Self {
+            seed,
+            drop: sometimes(rng, 0.1),
+            duplicate: sometimes(rng, 0.3),
+            jitter: sometimes(rng, span as f64 / 20.0) as Time,
+            ..Self::default()
+        };
+        for _ in 0..rng.random_range(0..3) {
+            faults.pauses.push(Pause { node: node(rng), during: during(rng) });
+        }
+        for _ in 0..rng.random_range(0..4) {
+            faults.cuts.push(Cut { from: node(rng), to: node(rng), during: during(rng) });
+        }
+        if nodes > 1 && rng.random_bool(0.8) {
+            // Other faults stretch the run, so late losses must be drawn well past `span`.
+            let at = rng.random_range(0..span) << rng.random_range(0..4);
+            let noticed_within = rng.random_range(0..span);
+            faults.loss = Some(Loss { node: node(rng), at, noticed_within, crashed: rng.random() });
+        }
+        faults
+    }
+
+    pub(super) fn is_lost(&self, node: Node, now: Time) -> bool {
+        self.loss.is_some_and(|loss| loss.node == node && loss.at <= now)
+    }
+
+    pub(super) fn has_crashed(&self, node: Node, now: Time) -> bool {
+        self.is_lost(node, now) && self.loss.is_some_and(|loss| loss.crashed)
+    }
+
+    pub(super) fn paused_until(&self, node: Node, now: Time) -> Option<Time> {
+        let pause = self.pauses.iter().find(|pause| pause.node == node && pause.during.contains(&now))?;
+        Some(pause.during.end)
+    }
+
+    /// The extra delay of each time that a message is delivered.
+    pub(super) fn deliveries(
+        &self,
+        from: Node,
+        to: Node,
+        now: Time,
+        rng: &mut impl Rng,
+    ) -> ArrayVec<Time, 2> {
+        let is_cut = |cut: &Cut| (cut.from, cut.to) == (from, to) && cut.during.contains(&now);
+        if self.cuts.iter().any(is_cut) || rng.random_bool(self.drop) {
+            return ArrayVec::new();
+        }
+        let times = 1 + usize::from(rng.random_bool(self.duplicate));
+        (0..times).map(|_| rng.random_range(0..=self.jitter)).collect()
+    }
+}

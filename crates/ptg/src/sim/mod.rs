@@ -1,0 +1,233 @@
+//! Real engines on a simulated clock and network. A seed replays a run exactly.
+
+mod faults;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub use self::faults::{Cut, Faults, Loss, Pause};
+use crate::protocol::NoteOf;
+use crate::{Action, Engine, Graph, Kernel, Limits, Node, Outcome, Read, Run};
+
+/// Simulated time, in nanoseconds.
+pub type Time = u64;
+
+type Tile<K> = <<K as Kernel>::Graph as Graph>::Tile;
+type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
+
+/// What the simulator must know about a kernel, to charge for it.
+pub trait Costs: Kernel {
+    /// How long a run takes.
+    fn duration(&self, run: &Run<Self>) -> Time;
+
+    /// What the reader gets when `data` is sent as `read`, and how many bytes travel.
+    fn transfer(&self, read: Read<Self::Graph>, data: &Self::Data) -> (Self::Data, u64);
+}
+
+/// The simulated machines.
+#[derive(Clone, Copy, Debug)]
+pub struct Cluster {
+    /// Workers on each node.
+    pub workers: usize,
+    /// One-way delay of any message.
+    pub latency: Time,
+    /// What one node can send. It sends one copy at a time, most urgent first.
+    pub bytes_per_second: f64,
+    /// Time between an engine's ticks.
+    pub tick: Time,
+    /// The bounds of every engine.
+    pub limits: Limits,
+}
+
+/// What was seen from outside the engines.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Measures {
+    /// When the goal was finished.
+    pub elapsed: Time,
+    /// The share of worker time in which no task ran.
+    pub idle_fraction: f64,
+    /// Bytes of copies sent.
+    pub bytes_moved: u64,
+    /// The most that any node held, or had on its way.
+    pub peak_receive_bytes: u64,
+}
+
+enum Event<K: Kernel> {
+    Note(Node, NoteOf<K::Graph>),
+    Copy(Node, Read<K::Graph>, K::Data),
+    Ran(Tile<K>, Outcome<K>),
+    LinkFree,
+    Tick,
+    Lose(Node),
+}
+
+/// A copy that waits for its sender's link: its reader, what it is, and its bytes.
+type Outgoing<K> = (Node, Read<<K as Kernel>::Graph>, <K as Kernel>::Data, u64);
+
+struct Machine<K: Kernel> {
+    engine: Engine<K>,
+    kernel: K,
+    free_workers: usize,
+    outgoing: BTreeMap<(u64, u64), Outgoing<K>>,
+    sending: bool,
+}
+
+/// One run of one graph.
+pub struct Simulation<K: Costs> {
+    cluster: Cluster,
+    faults: Faults,
+    rng: ChaCha8Rng,
+    machines: Vec<Machine<K>>,
+    /// When, a number that breaks ties, and the event's place in `events`.
+    agenda: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    events: Vec<Option<(Node, Event<K>)>>,
+    free_places: Vec<usize>,
+    sequence: u64,
+    now: Time,
+    busy: Time,
+    measures: Measures,
+}
+
+impl<K: Costs> Simulation<K> {
+    /// Sets up one machine for each of the graph's nodes, with the kernel that `kernel` makes for it.
+    pub fn new(graph: &Arc<K::Graph>, cluster: Cluster, faults: Faults, kernel: impl Fn(Node) -> K) -> Self {
+        let machine = |node| Machine {
+            engine: Engine::new(graph.clone(), node, cluster.limits),
+            kernel: kernel(node),
+            free_workers: cluster.workers,
+            outgoing: BTreeMap::new(),
+            sending: false,
+        };
+        let mut simulation = Self {
+            cluster,
+            rng: ChaCha8Rng::seed_from_u64(faults.seed),
+            faults,
+            machines: (0..graph.nodes()).map(machine).collect(),
+            agenda: BinaryHeap::new(),
+            events: Vec::new(),
+            free_places: Vec::new(),
+            sequence: 0,
+            now: 0,
+            busy: 0,
+            measures: Measures::default(),
+        };
+        for node in 0..graph.nodes() {
+            simulation.schedule(0, node, Event::Tick);
+            if let Some(loss) = simulation.faults.loss.filter(|loss| loss.node != node) {
+                let heard = loss.at + simulation.rng.random_range(0..=loss.noticed_within);
+                simulation.schedule(heard, node, Event::Lose(loss.node));
+            }
+        }
+        simulation
+    }
+
+    /// Runs until a node that has not been lost finishes `goal`.
+    ///
+    /// # Errors
+    /// What each node was waiting for, if `deadline` passes first.
+    pub fn run(mut self, goal: Tile<K>, deadline: Time) -> Result<(Summary<K>, Measures), String> {
+        while let Some(Reverse((at, _, place))) = self.agenda.pop().filter(|next| next.0.0 <= deadline) {
+            self.now = at;
+            let (node, event) = self.events[place].take().expect("each event is on the agenda once");
+            self.free_places.push(place);
+            if self.faults.has_crashed(node, at) {
+                continue;
+            }
+            if let Some(wakes) = self.faults.paused_until(node, at) {
+                self.schedule(wakes, node, event);
+                continue;
+            }
+            let finished = matches!(event, Event::Ran(tile, Outcome::Finished(..)) if tile == goal);
+            self.handle(node, event);
+            if finished && !self.faults.is_lost(node, at) {
+                let summary = self.machines[node].engine.summary(goal).expect("just finished").clone();
+                let capacity = (at * (self.machines.len() * self.cluster.workers) as u64).max(1);
+                let idle_fraction = 1.0 - self.busy as f64 / capacity as f64;
+                return Ok((summary, Measures { elapsed: at, idle_fraction, ..self.measures }));
+            }
+        }
+        let stalls: Vec<_> = self.machines.iter().map(|machine| machine.engine.stall()).collect();
+        Err(format!("no result by {deadline} ns; the nodes wait for {stalls:?}"))
+    }
+
+    fn handle(&mut self, node: Node, event: Event<K>) {
+        let machine = &mut self.machines[node];
+        match event {
+            Event::Note(from, note) => machine.engine.hear(from, note),
+            Event::Copy(from, read, data) => machine.engine.receive(from, read, data),
+            Event::Ran(tile, outcome) => {
+                machine.free_workers += 1;
+                machine.engine.complete(tile, outcome);
+            }
+            Event::LinkFree => machine.sending = false,
+            Event::Lose(lost) => machine.engine.lose(lost),
+            Event::Tick => {
+                machine.engine.tick();
+                self.schedule(self.now + self.cluster.tick, node, Event::Tick);
+            }
+        }
+        self.start_runs(node);
+        self.send(node);
+        let held = self.machines[node].engine.received_bytes();
+        self.measures.peak_receive_bytes = self.measures.peak_receive_bytes.max(held);
+    }
+
+    fn start_runs(&mut self, node: Node) {
+        while self.machines[node].free_workers > 0
+            && let Some(run) = self.machines[node].engine.take_run()
+        {
+            let machine = &mut self.machines[node];
+            machine.free_workers -= 1;
+            let duration = machine.kernel.duration(&run);
+            let ran = Event::Ran(run.tile, machine.kernel.run(run));
+            self.busy += duration;
+            self.schedule(self.now + duration, node, ran);
+        }
+    }
+
+    fn send(&mut self, node: Node) {
+        for action in self.machines[node].engine.actions().collect::<Vec<_>>() {
+            match action {
+                Action::Tell(to, note) => self.post(node, to, 0, || Event::Note(node, note.clone())),
+                Action::Send(order, data) => {
+                    let (machine, read) = (&mut self.machines[node], (order.tile, order.form));
+                    let (data, bytes) = machine.kernel.transfer(read, &data);
+                    self.sequence += 1;
+                    machine
+                        .outgoing
+                        .insert((order.priority, self.sequence), (order.reader, read, data, bytes));
+                }
+            }
+        }
+        let machine = &mut self.machines[node];
+        if !machine.sending
+            && let Some((_, (to, read, data, bytes))) = machine.outgoing.pop_first()
+        {
+            machine.sending = true;
+            self.measures.bytes_moved += bytes;
+            let on_the_wire = (bytes as f64 * 1e9 / self.cluster.bytes_per_second) as Time;
+            self.schedule(self.now + on_the_wire, node, Event::LinkFree);
+            self.post(node, to, on_the_wire, || Event::Copy(node, read, data.clone()));
+        }
+    }
+
+    fn post(&mut self, from: Node, to: Node, after: Time, event: impl Fn() -> Event<K>) {
+        for delay in self.faults.deliveries(from, to, self.now, &mut self.rng) {
+            self.schedule(self.now + after + self.cluster.latency + delay, to, event());
+        }
+    }
+
+    fn schedule(&mut self, at: Time, node: Node, event: Event<K>) {
+        let place = self.free_places.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[place] = Some((node, event));
+        self.sequence += 1;
+        self.agenda.push(Reverse((at, self.sequence, place)));
+    }
+}
