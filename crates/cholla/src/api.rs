@@ -51,6 +51,19 @@ pub enum Code {
     Conflict,
 }
 
+impl Code {
+    /// The code with this name in JSON. One from a later version counts as `Unavailable`.
+    pub fn named(name: &str) -> Self {
+        serde_json::from_value(name.into()).unwrap_or(Self::Unavailable)
+    }
+}
+
+impl std::fmt::Display for Code {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
 /// The body of every answer with a 4xx or 5xx status.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
@@ -259,6 +272,9 @@ pub struct Evaluation {
     /// Until it is final: what holds it up, if anything.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
+    /// While it runs: the URLs of its nodes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gang: Vec<String>,
 }
 
 /// A fit's evaluations.
@@ -343,14 +359,34 @@ pub struct Node {
     pub address: String,
     /// Where clients reach it.
     pub url: String,
+    /// Its part in the ledger.
+    pub role: NodeRole,
+    /// It finishes its runs and takes no more.
+    pub leaving: bool,
+    /// It did not answer just now, so `busy_seconds` and `peak_rss_bytes` are 0.
+    pub silent: bool,
     /// Worker threads.
     pub threads: u64,
     /// Bytes that evaluations may be admitted to.
     pub memory: u64,
     /// Time that its workers have spent in tasks, summed over them.
     pub busy_seconds: f64,
+    /// Since its process started.
+    pub peak_rss_bytes: u64,
     /// How many gangs it is in.
     pub runs: u64,
+}
+
+/// A node's part in the ledger. All nodes compute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// The voter that decides.
+    Leader,
+    /// It keeps a copy of the ledger.
+    Voter,
+    /// It keeps none.
+    Other,
 }
 
 /// The answer of a node that takes work.

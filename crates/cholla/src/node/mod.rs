@@ -2,4 +2,4 @@
 
 mod options;
 
-pub use options::Options;
+pub use options::{Options, parse_size};

@@ -53,12 +53,17 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "4")]
     pub failure_timeout: std::time::Duration,
 
+    /// Most evaluations that may wait for a gang; the same on every node
+    #[arg(long, value_name = "COUNT")]
+    pub queue_limit: Option<usize>,
+
     /// Write logs as JSON lines; $CHOLLA_LOG sets the level
     #[arg(long)]
     pub log_json: bool,
 }
 
-fn parse_size(text: &str) -> Result<u64, String> {
+/// Reads a number of bytes, with or without a binary unit.
+pub fn parse_size(text: &str) -> Result<u64, String> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let shift = match unit.to_ascii_lowercase().as_str() {
         "" | "b" => Some(0),
