@@ -56,7 +56,7 @@ mod avx512 {
 
     use super::Lanes;
     use crate::Matern;
-    use crate::matern::octave::{ARGUMENT_BITS, DEGREE, HALF_WIDTH, OCTAVE_SHIFT, PIECE_SHIFT};
+    use crate::matern::octave::{ARGUMENT_BITS, DEGREE, HALF_WIDTH, OCTAVE_SHIFT, Octave, PIECE_SHIFT};
 
     const WIDTH: usize = 8;
     const BLOCK_COLUMNS: usize = 16;
@@ -71,7 +71,8 @@ mod avx512 {
     ) {
         let mut scratch = [_mm512_setzero_pd(); BLOCK_VECTORS];
         for (index, block) in panel.chunks_mut(BLOCK_COLUMNS).enumerate() {
-            let columns = [0, 1, 2].map(|axis| &columns[axis][index * BLOCK_COLUMNS..][..block.len()]);
+            let along = |axis: usize| &columns[axis][index * BLOCK_COLUMNS..][..block.len()];
+            let columns = [along(0), along(1), along(2)];
             let (entries, _) = block.as_flattened_mut().as_chunks_mut::<WIDTH>();
             let squares = &mut scratch[..entries.len()];
             let (nearest, furthest) = measure::<AXES>(rows, columns, squares);
@@ -145,23 +146,16 @@ mod avx512 {
     }
 
     /// The coefficients of two adjacent octaves. The exponent's last bit chooses between them.
-    struct Window {
-        even: [__m512d; DEGREE + 1],
-        odd: [__m512d; DEGREE + 1],
+    struct Window<'a> {
+        even: &'a Octave,
+        odd: &'a Octave,
     }
 
-    impl Window {
+    impl<'a> Window<'a> {
         #[inline]
-        #[target_feature(enable = "avx512f")]
-        fn new(matern: &Matern, lower: usize, upper: usize) -> Self {
+        fn new(matern: &'a Matern, lower: usize, upper: usize) -> Self {
             let (even, odd) = if lower.is_multiple_of(2) { (lower, upper) } else { (upper, lower) };
-            let (even, odd) = (matern.octave(even), matern.octave(odd));
-            let mut window = Self { even: [_mm512_setzero_pd(); _], odd: [_mm512_setzero_pd(); _] };
-            for power in 0..=DEGREE {
-                window.even[power] = load(&even.coefficients[power]);
-                window.odd[power] = load(&odd.coefficients[power]);
-            }
-            window
+            Self { even: matern.octave(even), odd: matern.octave(odd) }
         }
 
         #[inline]
@@ -172,7 +166,10 @@ mod avx512 {
             let tail = _mm512_and_si512(bits, _mm512_set1_epi64(ARGUMENT_BITS as i64));
             let mantissa = _mm512_or_si512(tail, _mm512_castpd_si512(_mm512_set1_pd(1.0)));
             let argument = _mm512_sub_pd(_mm512_castsi512_pd(mantissa), _mm512_set1_pd(1.0 + HALF_WIDTH));
-            let coefficient = |power: usize| _mm512_permutex2var_pd(self.even[power], piece, self.odd[power]);
+            let coefficient = |power: usize| {
+                let (even, odd) = (&self.even.coefficients[power], &self.odd.coefficients[power]);
+                _mm512_permutex2var_pd(load(even), piece, load(odd))
+            };
             let mut sum = coefficient(DEGREE);
             for power in (0..DEGREE).rev() {
                 sum = _mm512_fmadd_pd(sum, argument, coefficient(power));

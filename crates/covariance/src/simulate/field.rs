@@ -13,7 +13,7 @@ use rstar::primitives::GeomWithData;
 
 use crate::{Matern, Parameters, Sites};
 
-const EXACT_SITES: usize = 1500;
+const EXACT_SITES: usize = 1000;
 const NEIGHBOURS: usize = 47;
 /// Bounds the memory that weights take while they wait to be applied.
 const BATCH: usize = 1 << 16;
@@ -105,10 +105,10 @@ mod tests {
         ];
         for (layout, range, smoothness, nugget) in cases {
             let parameters = Parameters { variance: 3.0, range, smoothness, nugget };
-            let sample = Simulation { layout, parameters, sites: 3000, seed: 7 }.draw().unwrap();
+            let sample = Simulation { layout, parameters, sites: 2000, seed: 7 }.draw().unwrap();
             let mut white = Vec::new();
             for (row, value) in
-                cholesky(&Matern::new(&parameters), &sample.sites(), 3000).iter().zip(sample.values())
+                cholesky(&Matern::new(&parameters), &sample.sites(), 2000).iter().zip(sample.values())
             {
                 white.push((value - dot(&white, row)) / row[white.len()]);
             }
