@@ -1,1 +1,29 @@
-//! The `likelihood` layer of Cholla.
+//! The Gaussian log-likelihood as a task graph: factor in mixed precision, solve, and check the answer.
+//!
+//! An [`Attempt`] on a [`Problem`] makes an [`Evaluation`]: the graph that every node of a gang runs with its
+//! [`Kernels`]. The graph's last tile says what was measured, and [`Evaluation::verdict`] judges that.
+
+mod attempt;
+mod check;
+mod demand;
+mod evaluation;
+pub mod graph;
+mod kernels;
+mod layout;
+mod memory;
+mod pilot;
+mod problem;
+mod report;
+mod rule;
+mod verdict;
+
+pub use attempt::{Attempt, Mode, Request};
+pub use demand::{Demand, demand};
+pub use evaluation::{Evaluation, Gang};
+pub use kernels::{Held, Kernels, Work};
+pub use layout::Layout;
+pub use memory::{Allowance, Pool};
+pub use problem::Problem;
+pub use report::{Bytes, Report, Span, Tally, Updates};
+pub use rule::Rule;
+pub use verdict::{Answer, Refusal, Verdict};

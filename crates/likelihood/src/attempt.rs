@@ -1,0 +1,69 @@
+//! What was asked for, and how carefully to try for it this time.
+
+use covariance::Parameters;
+use serde::{Deserialize, Serialize};
+
+use crate::Tally;
+
+/// Which precisions an evaluation may use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// The cheapest that keep the promise.
+    #[default]
+    Mixed,
+    /// Double throughout.
+    Double,
+}
+
+/// One evaluation, as submitted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Where to evaluate the likelihood.
+    pub parameters: Parameters,
+    /// Which precisions may be used.
+    pub precision: Mode,
+    /// Sites in a tile; chosen automatically if not given.
+    pub tile: Option<usize>,
+    /// Whether to record a timeline.
+    pub trace: bool,
+}
+
+/// Where an attempt's error budget comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Care {
+    /// From a pilot on a sample of the sites.
+    Predicted,
+    /// From what the previous attempt measured.
+    Budget(f64),
+    /// There is none: all is in double.
+    Double,
+}
+
+/// One try at a request. Every node of a gang builds the same graph from it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub(crate) request: Request,
+    /// How many came before.
+    pub(crate) number: u32,
+    pub(crate) care: Care,
+    /// How many times the memory that such a factor usually takes to ask for.
+    pub(crate) roominess: f64,
+    /// What the earlier attempts cost.
+    pub(crate) spent: Tally,
+}
+
+impl Attempt {
+    /// The first try.
+    pub fn first(request: Request) -> Self {
+        let care = match request.precision {
+            Mode::Mixed => Care::Predicted,
+            Mode::Double => Care::Double,
+        };
+        Self { request, number: 0, care, roominess: 1.0, spent: Tally::default() }
+    }
+
+    /// What was asked for.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+}

@@ -1,0 +1,159 @@
+//! One attempt from end to end: choosing its error budget, and judging what it measured.
+
+use std::f64::consts::{LN_2, TAU};
+use std::sync::Arc;
+
+use covariance::{Matern, Parameters};
+
+use crate::attempt::Care;
+use crate::check::{self, Checked, TOLERANCE};
+use crate::graph::{Ending, Failure, LikelihoodGraph};
+use crate::pilot::Pilot;
+use crate::problem::Ordered;
+use crate::rule::knob;
+use crate::{Answer, Attempt, Layout, Problem, Refusal, Report, Rule, Tally, Verdict, demand};
+
+/// Attempts in mixed precision before all double is tried.
+const MIXED_ATTEMPTS: u32 = 3;
+/// The share of the tolerance that an attempt aims to use. Time grows slowly with care; a retry doubles it.
+const AIM: f64 = 0.4;
+/// How far the pilot's log-likelihood may be off, for each site.
+const PILOT_DOUBT: f64 = 0.05;
+/// The log-likelihood for each site that is assumed when the pilot cannot tell it from zero.
+const NEAR_ZERO: f64 = 0.02;
+/// Asking for more than this many times the usual memory would not be asking for more.
+const MOST_ROOMINESS: f64 = 30.0;
+
+/// What the graph needs to know about its nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Gang {
+    /// How many.
+    pub nodes: usize,
+    /// Whether all multiply bfloat16 faster than single.
+    pub fast_bf16: bool,
+}
+
+/// One attempt, ready to run. Every node of the gang builds its own.
+pub struct Evaluation {
+    pub(crate) graph: Arc<LikelihoodGraph>,
+    pub(crate) data: Arc<Ordered>,
+    pub(crate) matern: Matern,
+    /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
+    /// diagonal near 1, where every format has range to spare.
+    exponent: i32,
+    attempt: Attempt,
+}
+
+impl Evaluation {
+    /// Orders the sites if that is not yet done, and sets the error budget.
+    pub fn new(problem: &Problem, attempt: Attempt, gang: Gang) -> Self {
+        let given = attempt.request.parameters;
+        let exponent = ((given.variance + given.nugget).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
+        let scale = 2_f64.powi(-exponent);
+        let (variance, nugget) = (given.variance * scale * scale, given.nugget * scale * scale);
+        let matern = Matern::new(&Parameters { variance, nugget, ..given }, problem.dataset().sites().diameter());
+        let layout = Layout::choose(problem.dataset().len(), &attempt, gang.nodes);
+        let budget = match attempt.care {
+            Care::Predicted => Pilot::run(problem.sample(), &matern, scale)
+                .map_or(0.0, |pilot| predict_budget(&pilot, &layout, log_scale(exponent))),
+            Care::Budget(budget) => budget,
+            Care::Double => 0.0,
+        };
+        let graph = LikelihoodGraph { layout, rule: Rule::new(layout.tile, budget, gang.fast_bf16) };
+        Self { graph: Arc::new(graph), data: problem.coarse_to_fine(layout.tile), matern, exponent, attempt }
+    }
+
+    /// The graph to run.
+    pub fn graph(&self) -> &Arc<LikelihoodGraph> {
+        &self.graph
+    }
+
+    /// Judges what the graph's last tile says.
+    pub fn verdict(&self, ending: &Ending) -> Verdict {
+        let mut spent = self.attempt.spent.clone();
+        spent.add(&ending.tally);
+        let is_double = self.graph.rule.budget() == 0.0;
+        let sums = match ending.sums {
+            Ok(sums) => sums,
+            Err(Failure::Memory) => return self.with_more_room(spent),
+            Err(Failure::Pivot { site }) if is_double => {
+                return Verdict::Refused(Refusal::NotPositiveDefinite { row: self.data.rows[site] as usize + 1 });
+            }
+            Err(Failure::Pivot { .. }) => return self.tightened(0.0, spent),
+        };
+        let checked = Checked::new(&sums, self.graph.layout.n, log_scale(self.exponent));
+        if checked.passes() {
+            Verdict::Answer(Answer {
+                loglik: checked.loglik,
+                logdet: checked.logdet,
+                quadratic: checked.quadratic,
+                error_bound: checked.error() / checked.loglik.abs(),
+                checksum: sums.checksum,
+                report: Report::new(&self.graph.layout, &spent),
+                trace: self.attempt.request.trace.then_some(spent.spans),
+            })
+        } else if is_double {
+            Verdict::Refused(refusal(&checked, self.graph.layout.n))
+        } else {
+            let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
+            self.tightened(AIM * allowed / checked.factor_error, spent)
+        }
+    }
+
+    /// A value of the data, scaled to go with the matrix.
+    pub(crate) fn value(&self, site: usize) -> f64 {
+        self.data.values[site] * 2_f64.powi(-self.exponent)
+    }
+
+    /// Seeds the probes: the same on every node, and new for every point and attempt.
+    pub(crate) fn seed(&self) -> [u8; 32] {
+        let Parameters { variance, range, smoothness, nugget } = self.attempt.request.parameters;
+        let words = [variance, range, smoothness, nugget].map(f64::to_bits);
+        let bytes = words.map(|word| word.wrapping_add(self.attempt.number.into()).to_le_bytes());
+        bytes.as_flattened().try_into().expect("four words")
+    }
+
+    /// The next attempt, with the budget multiplied by `factor`; all double if no budget would do.
+    fn tightened(&self, factor: f64, spent: Tally) -> Verdict {
+        let budget = self.graph.rule.budget() * factor;
+        let hopeful = self.attempt.number + 1 < MIXED_ATTEMPTS && budget > f64::EPSILON;
+        Verdict::Again(self.next(if hopeful { Care::Budget(budget) } else { Care::Double }, spent))
+    }
+
+    fn with_more_room(&self, spent: Tally) -> Verdict {
+        if self.attempt.roominess > MOST_ROOMINESS {
+            let admitted = demand(self.graph.layout.n, &self.attempt).bytes;
+            return Verdict::Refused(Refusal::OutOfMemory { admitted });
+        }
+        Verdict::Again(Attempt { roominess: 2.0 * self.attempt.roominess, ..self.next(self.attempt.care, spent) })
+    }
+
+    fn next(&self, care: Care, spent: Tally) -> Attempt {
+        let spent = Tally { strips: [0; 4], spans: Vec::new(), ..spent };
+        Attempt { number: self.attempt.number + 1, care, spent, ..self.attempt.clone() }
+    }
+}
+
+fn log_scale(exponent: i32) -> f64 {
+    2.0 * f64::from(exponent) * LN_2
+}
+
+/// The error that each tile may have, if all `tiles^2` of them are to add up to what the check tolerates.
+fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
+    let per_site = (0.5 * (TAU.ln() + log_scale + pilot.deviance)).abs();
+    // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
+    let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
+    let budget = knob("AIM", AIM) * check::tolerated_norm(per_site * layout.n as f64) / (pilot.precision * layout.tiles() as f64);
+    if knob("SAY", 0.0) > 0.0 { eprintln!("pilot ll/n {:.3} precision {:.2} budget {budget:.2e}", -0.5 * (TAU.ln() + log_scale + pilot.deviance), pilot.precision); }
+    if budget > f64::EPSILON { budget } else { 0.0 }
+}
+
+fn refusal(checked: &Checked, n: usize) -> Refusal {
+    if !checked.loglik.is_finite() {
+        Refusal::Overflow
+    } else if checked.error() < TOLERANCE * NEAR_ZERO * n as f64 {
+        Refusal::NearZero { loglik: checked.loglik, bound: checked.error() }
+    } else {
+        Refusal::IllConditioned { bound: checked.error() / checked.loglik.abs() }
+    }
+}

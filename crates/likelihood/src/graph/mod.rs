@@ -1,0 +1,178 @@
+//! The task graph of one evaluation: the [`cholesky`] factor, three [`sweeps`] through it, and the [`ending`].
+
+pub mod cholesky;
+pub mod ending;
+mod order;
+pub mod sweeps;
+
+use std::sync::Arc;
+
+use ptg::{Form, Graph, Home, Inputs, Plan, Read};
+use serde::{Deserialize, Serialize};
+use tile::{Cast, Precision};
+
+pub use self::ending::Ending;
+use self::sweeps::Sweep;
+pub use crate::check::Sums;
+pub use crate::rule::{Norms, Part};
+use crate::{Layout, Rule, Tally};
+
+/// A tile row or column, a row or column of the grid, or a node.
+pub type Index = u16;
+
+/// Every tile of the graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant explains its indices")]
+pub enum Tile {
+    /// `L_ij`, for `i >= j`.
+    Factor { i: Index, j: Index },
+    /// What one row or column of the grid, the `lane`, contributes to block `t` of a sweep.
+    Partial { sweep: Sweep, t: Index, lane: Index },
+    /// Block `t` of a sweep's result.
+    Solved { sweep: Sweep, t: Index },
+    /// The check's sums over all sites.
+    Total,
+    /// One node's counters.
+    Tally { node: Index },
+    /// The total and all the tallies: the graph's goal.
+    Ending,
+}
+
+/// Why a factorization stopped. Every tile that depends on a failed one fails in the same way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// A pivot was not positive.
+    Pivot {
+        /// Its place in the matrix.
+        site: usize,
+    },
+    /// The factor outgrew a node's memory.
+    Memory,
+}
+
+/// What is announced about a finished tile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Summary {
+    /// It is zero, or as good as zero, and is neither kept nor sent.
+    Nothing,
+    /// A tile of the factor.
+    Factor(Norms),
+    /// A block of vectors.
+    Vectors {
+        /// Of the factor's tiles that went into it, in the first sweep.
+        checksum: u64,
+    },
+    /// The check's sums over one block, or over all.
+    Sums(Sums),
+    /// A node's counters.
+    Tally(Arc<Tally>),
+    /// The graph's result.
+    Ending(Arc<Ending>),
+    /// See [`Failure`].
+    Failed(Failure),
+}
+
+/// What a kernel is asked to do.
+#[derive(Clone, Debug)]
+pub enum Task {
+    /// On a tile of the factor.
+    Cholesky(cholesky::Task),
+    /// On a block of vectors.
+    Sweep(sweeps::Task),
+    /// On sums and counters.
+    Ending(ending::Task),
+    /// Finish the tile with this summary and no data.
+    Announce(Summary),
+}
+
+/// The graph of one attempt.
+#[derive(Clone, Debug)]
+pub struct LikelihoodGraph {
+    /// Tiles and their placement.
+    pub layout: Layout,
+    /// The precision of each update.
+    pub rule: Rule,
+}
+
+impl LikelihoodGraph {
+    /// About how much of the work is done when a node's oldest unfinished tile is `frontier`.
+    pub fn progress(&self, frontier: Tile) -> f64 {
+        order::progress(&self.layout, frontier)
+    }
+}
+
+impl Graph for LikelihoodGraph {
+    type Tile = Tile;
+    type Summary = Summary;
+    type Format = Precision;
+    type Task = Task;
+
+    fn nodes(&self) -> usize {
+        self.layout.nodes
+    }
+
+    fn home(&self, tile: Tile) -> Home {
+        match tile {
+            Tile::Factor { i, j } => self.layout.grid.home(i.into(), j.into()),
+            Tile::Partial { sweep, t, lane } => sweeps::partial_home(&self.layout, sweep, t, lane),
+            Tile::Solved { t, .. } => self.layout.grid.home(t.into(), t.into()),
+            Tile::Tally { node } => Home { node: node.into(), strand: 0 },
+            Tile::Total | Tile::Ending => Home { node: 0, strand: 0 },
+        }
+    }
+
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = Tile> + Send> {
+        Box::new(order::tiles(self.layout, node))
+    }
+
+    fn rank(&self, tile: Tile) -> u64 {
+        order::rank(&self.layout, tile)
+    }
+
+    fn last_reader(&self, tile: Tile) -> u64 {
+        order::last_reader(&self.layout, tile)
+    }
+
+    fn priority(&self, tile: Tile) -> u64 {
+        order::priority(&self.layout, tile)
+    }
+
+    fn steps(&self, tile: Tile) -> u32 {
+        match tile {
+            Tile::Factor { j, .. } => cholesky::steps(j),
+            Tile::Partial { .. } | Tile::Solved { .. } => sweeps::steps(&self.layout, tile),
+            Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::steps(&self.layout, tile),
+        }
+    }
+
+    fn inputs(&self, tile: Tile, step: u32) -> Inputs<Self> {
+        match tile {
+            Tile::Factor { i, j } => cholesky::inputs(i, j, step),
+            Tile::Partial { .. } | Tile::Solved { .. } => sweeps::inputs(&self.layout, tile, step),
+            Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::inputs(tile, step),
+        }
+    }
+
+    fn plan(&self, tile: Tile, step: u32, inputs: &[&Summary]) -> Plan<Self> {
+        let failed = inputs.iter().find(|input| matches!(input, Summary::Failed(_)));
+        match (tile, failed) {
+            (Tile::Tally { .. } | Tile::Ending, _) | (Tile::Total, None) => ending::plan(tile, inputs),
+            (_, Some(&failed)) => Plan::Conclude(Task::Announce(failed.clone())),
+            (Tile::Factor { i, j }, None) => cholesky::plan(&self.rule, i, j, step, inputs),
+            (Tile::Partial { .. } | Tile::Solved { .. }, None) => sweeps::plan(&self.layout, tile, step, inputs),
+        }
+    }
+
+    fn room(&self, (_, form): Read<Self>, summary: &Summary) -> u64 {
+        let size = |rows, precision| Cast::size(rows, self.layout.tile, precision) as u64;
+        let tile = |precision| size(self.layout.tile, precision);
+        match (form, summary) {
+            (Form::Narrowed(precision), _) => tile(precision),
+            // A whole tile keeps the narrowings that its readers make of it.
+            (Form::Whole, Summary::Factor(norms)) => {
+                tile(norms.kept) + self.rule.narrowings(norms.kept).map(tile).sum::<u64>()
+            }
+            (Form::Whole, _) => size(crate::check::VECTORS, Precision::F64),
+        }
+    }
+}

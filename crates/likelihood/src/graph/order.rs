@@ -1,0 +1,98 @@
+//! The order in which tiles are opened, and which of the open ones go first.
+//!
+//! The factor is made left-looking: a window of columns at a time, and in a window row by row. So a tile
+//! exists in double only while it is open, and the dense trailing matrix never does.
+
+use super::sweeps::Sweep;
+use super::{Index, Tile};
+use crate::Layout;
+
+/// Tiles this near the diagonal are on the critical path.
+const CRITICAL_BAND: Index = 1;
+/// Sorts after every tile column.
+const AFTER_ROW: usize = Index::MAX as usize - 1;
+
+fn key(phase: u64, major: usize, minor: usize, least: usize) -> u64 {
+    phase << 56 | (major as u64) << 40 | (minor as u64) << 24 | least as u64
+}
+
+pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
+    let (sweep, t, place) = match tile {
+        Tile::Factor { i, j } => return key(0, usize::from(j) / layout.window, i.into(), j.into()),
+        Tile::Partial { sweep, t, lane } => (sweep, usize::from(t), usize::from(lane)),
+        Tile::Solved { sweep, t } => (sweep, usize::from(t), layout.nodes),
+        Tile::Total => return key(3, 0, 0, 0),
+        Tile::Tally { node } => return key(4, 0, 0, node.into()),
+        Tile::Ending => return key(5, 0, 0, 0),
+    };
+    match sweep {
+        // The first sweep follows each row as it is finished, so that its latency is hidden.
+        Sweep::Whiten => key(0, t / layout.window, t, AFTER_ROW + place),
+        Sweep::Back => key(1, 0, layout.tiles() - 1 - t, place),
+        Sweep::Check => key(2, 0, t, place),
+    }
+}
+
+/// Oldest first, except that what the next column or block waits for overtakes all else.
+pub(super) fn priority(layout: &Layout, tile: Tile) -> u64 {
+    let critical = match tile {
+        Tile::Factor { i, j } => i - j <= CRITICAL_BAND,
+        Tile::Partial { .. } => false,
+        _ => true,
+    };
+    u64::from(!critical) << 60 | rank(layout, tile)
+}
+
+pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
+    match tile {
+        // Row i is last read by column i.
+        Tile::Factor { i, .. } => key(0, usize::from(i) / layout.window + 1, 0, 0) - 1,
+        Tile::Partial { sweep, t, .. } => rank(layout, Tile::Solved { sweep, t }),
+        Tile::Solved { sweep: Sweep::Whiten, .. } => key(1, 0, 0, 0),
+        _ => rank(layout, Tile::Total),
+    }
+}
+
+pub(super) fn tiles(layout: Layout, node: usize) -> impl Iterator<Item = Tile> + Send {
+    let on_grid = layout.grid.position(node).into_iter().flat_map(move |(r, c)| tiles_at(layout, r, c));
+    let if_first = move |tile| (node == 0).then_some(tile);
+    on_grid.chain(if_first(Tile::Total)).chain([Tile::Tally { node: node as Index }]).chain(if_first(Tile::Ending))
+}
+
+/// The tiles of the node in row `r` and column `c` of the grid.
+fn tiles_at(layout: Layout, r: usize, c: usize) -> impl Iterator<Item = Tile> + Send {
+    let (count, grid) = (layout.tiles(), layout.grid);
+    let block = move |sweep, t: usize, lane: usize| {
+        let partial = Tile::Partial { sweep, t: t as Index, lane: lane as Index };
+        let is_diagonal = (t % grid.rows, t % grid.cols) == (r, c);
+        [partial].into_iter().chain(is_diagonal.then_some(Tile::Solved { sweep, t: t as Index }))
+    };
+    let factor = (0..count).step_by(layout.window).flat_map(move |first| {
+        let end = first + layout.window;
+        cyclic(first, count, r, grid.rows).flat_map(move |i| {
+            let columns = cyclic(first, end.min(i + 1), c, grid.cols);
+            let row = columns.map(move |j| Tile::Factor { i: i as Index, j: j as Index });
+            row.chain((i < end).then(|| block(Sweep::Whiten, i, c)).into_iter().flatten())
+        })
+    });
+    let back = cyclic(0, count, c, grid.cols).rev().flat_map(move |t| block(Sweep::Back, t, r));
+    let check = cyclic(0, count, r, grid.rows).flat_map(move |t| block(Sweep::Check, t, c));
+    factor.chain(back).chain(check)
+}
+
+/// The indices in `start..end` that fall to `place` of `period`.
+fn cyclic(start: usize, end: usize, place: usize, period: usize) -> impl DoubleEndedIterator<Item = usize> {
+    (start + (place + period - start % period) % period..end).step_by(period)
+}
+
+pub(super) fn progress(layout: &Layout, frontier: Tile) -> f64 {
+    let share = |t: Index| f64::from(t) / layout.tiles() as f64;
+    match frontier {
+        Tile::Factor { j: t, .. }
+        | Tile::Partial { sweep: Sweep::Whiten, t, .. }
+        | Tile::Solved { sweep: Sweep::Whiten, t } => 0.8 * (1.0 - (1.0 - share(t)).powi(2)),
+        Tile::Partial { sweep: Sweep::Back, t, .. } | Tile::Solved { sweep: Sweep::Back, t } => 0.85 - 0.05 * share(t),
+        Tile::Partial { t, .. } | Tile::Solved { t, .. } => 0.85 + 0.15 * share(t),
+        Tile::Total | Tile::Tally { .. } | Tile::Ending => 1.0,
+    }
+}

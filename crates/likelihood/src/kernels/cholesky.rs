@@ -1,0 +1,80 @@
+//! The tasks on a tile of the factor.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ptg::{Outcome, Run};
+use tile::{Accumulator, Cast, Dense, Original, Precision, Term};
+
+use super::{Held, Kernels, Work};
+use crate::graph::{self, Failure, Norms, Summary, cholesky::Task};
+
+impl Kernels {
+    pub(super) fn run_cholesky(&self, i: usize, j: usize, run: Run<Self>) -> Outcome<Self> {
+        let mut accumulator = match run.state {
+            Some(Work::Factor(accumulator)) => accumulator,
+            _ if i == j => Accumulator::lower(self.generate(i, j)),
+            _ => Accumulator::new(self.generate(i, j)),
+        };
+        let mut terms = Vec::new();
+        for step in &run.steps {
+            if let graph::Task::Cholesky(Task::Update { parts, row_reads }) = &step.task {
+                let (row, column) = step.operands.split_at(*row_reads);
+                for part in parts {
+                    self.strips[part.precision as usize].fetch_add(part.strips.len() as u64, Relaxed);
+                    let (a, b) = (operand(row, part.precision), operand(column, part.precision));
+                    terms.push(Term { a, b, strips: part.strips.clone() });
+                }
+            }
+        }
+        accumulator.subtract(&terms);
+        let last = run.steps.last().expect("a run has a step");
+        match &last.task {
+            graph::Task::Cholesky(Task::Potrf) => self.potrf(j, accumulator.finish()),
+            graph::Task::Cholesky(Task::Trsm(norms)) => {
+                self.trsm(j, accumulator.finish(), last.operands[0].numbers(), norms)
+            }
+            _ => Outcome::Open(Work::Factor(accumulator)),
+        }
+    }
+
+    /// A tile of the covariance matrix.
+    pub(super) fn generate(&self, i: usize, j: usize) -> Dense {
+        let layout = &self.evaluation.graph.layout;
+        self.evaluation.matern.tile(&self.evaluation.data.sites, layout.sites(i), layout.sites(j))
+    }
+
+    fn potrf(&self, j: usize, mut tile: Dense) -> Outcome<Self> {
+        let graph = &self.evaluation.graph;
+        match tile.cholesky() {
+            Ok(()) => self.keep(graph.rule.measure(&tile), tile),
+            Err(pivot) => failed(Failure::Pivot { site: graph.layout.sites(j).start + pivot.index }),
+        }
+    }
+
+    fn trsm(&self, j: usize, mut tile: Dense, diagonal: &Cast, norms: &Norms) -> Outcome<Self> {
+        let graph = &self.evaluation.graph;
+        if graph.rule.vanishes(&tile) {
+            return Outcome::Finished(Summary::Nothing, None);
+        }
+        tile.solve_transposed(diagonal);
+        let sites_each = (graph.layout.tiles() as f64 / (j + 1) as f64).min(graph.layout.tile as f64);
+        self.keep(graph.rule.keep(&tile, norms, sites_each), tile)
+    }
+
+    fn keep(&self, norms: Norms, tile: Dense) -> Outcome<Self> {
+        let formats = self.evaluation.graph.rule.narrowings(norms.kept).chain([norms.kept]);
+        if !self.memory.take(formats.map(|format| Cast::size(tile.rows(), tile.cols(), format) as u64).sum()) {
+            return failed(Failure::Memory);
+        }
+        Outcome::Finished(Summary::Factor(norms), Some(Held::Whole(Arc::new(Original::new(tile, norms.kept)))))
+    }
+}
+
+fn operand(forms: &[Held], precision: Precision) -> &Cast {
+    forms.iter().find_map(|held| held.cast(precision)).expect("the plan reads each precision that it uses")
+}
+
+fn failed(failure: Failure) -> Outcome<Kernels> {
+    Outcome::Finished(Summary::Failed(failure), None)
+}

@@ -1,0 +1,134 @@
+//! What an evaluation cost, counted where it happens.
+
+use serde::{Deserialize, Serialize};
+use tile::Precision;
+
+use crate::graph::Tile;
+
+/// Bytes sent between nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bytes {
+    /// Tiles of the factor in double.
+    pub f64: u64,
+    /// Tiles of the factor in single.
+    pub f32: u64,
+    /// Tiles of the factor in either 16-bit format.
+    pub f16: u64,
+    /// Blocks of vectors, and notes.
+    pub other: u64,
+}
+
+impl Bytes {
+    /// Counts one copy of a tile.
+    pub fn count(&mut self, tile: Tile, precision: Precision, bytes: u64) {
+        *match (tile, precision) {
+            (Tile::Factor { .. }, Precision::F64) => &mut self.f64,
+            (Tile::Factor { .. }, Precision::F32) => &mut self.f32,
+            (Tile::Factor { .. }, Precision::F16 | Precision::Bf16) => &mut self.f16,
+            _ => &mut self.other,
+        } += bytes;
+    }
+}
+
+/// Tile updates by precision. One that is split between precisions counts in part towards each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Updates {
+    /// In double.
+    pub f64: u64,
+    /// In single.
+    pub f32: u64,
+    /// In either 16-bit format.
+    pub f16: u64,
+    /// Too small to matter.
+    pub skipped: u64,
+}
+
+/// One run of tasks on a timeline.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Span {
+    /// The node's place in the gang.
+    pub node: u32,
+    /// The worker's number on that node.
+    pub worker: u32,
+    /// The tile written.
+    pub tile: Tile,
+    /// How many tasks were run.
+    pub tasks: u32,
+    /// Microseconds since the node took up the attempt.
+    pub start: u64,
+    /// Microseconds.
+    pub duration: u64,
+}
+
+/// The counters of one node, or their sum over several.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// Bytes sent.
+    pub bytes: Bytes,
+    /// Strips of updates that were run, in each of [`Precision::ALL`].
+    pub strips: [u64; 4],
+    /// Wall time, times the number of workers.
+    pub worker_seconds: f64,
+    /// Worker time spent on tasks of any evaluation.
+    pub busy_seconds: f64,
+    /// Worker time spent on tasks of this evaluation.
+    pub task_seconds: f64,
+    /// The most bytes of copies that a node held.
+    pub peak_receive_bytes: u64,
+    /// The most resident memory that a node had.
+    pub peak_rss_bytes: u64,
+    /// The timeline, if one was asked for.
+    pub spans: Vec<Span>,
+}
+
+impl Tally {
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.bytes.f64 += other.bytes.f64;
+        self.bytes.f32 += other.bytes.f32;
+        self.bytes.f16 += other.bytes.f16;
+        self.bytes.other += other.bytes.other;
+        self.strips = std::array::from_fn(|tier| self.strips[tier] + other.strips[tier]);
+        self.worker_seconds += other.worker_seconds;
+        self.busy_seconds += other.busy_seconds;
+        self.task_seconds += other.task_seconds;
+        self.peak_receive_bytes = self.peak_receive_bytes.max(other.peak_receive_bytes);
+        self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
+        self.spans.extend_from_slice(&other.spans);
+    }
+}
+
+/// What an answer cost, over all its attempts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Sites in a tile.
+    pub tile: usize,
+    /// Bytes sent between nodes.
+    pub bytes_moved: Bytes,
+    /// The updates of the last attempt.
+    pub updates: Updates,
+    /// The share of the gang's worker time in which no task ran.
+    pub idle_fraction: f64,
+    /// Worker time spent on this evaluation's tasks.
+    pub task_seconds: f64,
+    /// The most bytes of copies that a node held.
+    pub peak_receive_bytes: u64,
+    /// The most resident memory that a node had.
+    pub peak_rss_bytes: u64,
+}
+
+impl Report {
+    pub(crate) fn new(layout: &crate::Layout, tally: &Tally) -> Self {
+        let strips = layout.tile.div_ceil(tile::STRIP) as u64;
+        let [bf16, f16, f32, f64] = tally.strips;
+        let [f16, f32, f64] = [bf16 + f16, f32, f64].map(|count| count.div_ceil(strips));
+        Self {
+            tile: layout.tile,
+            bytes_moved: tally.bytes,
+            updates: Updates { f64, f32, f16, skipped: layout.updates().saturating_sub(f64 + f32 + f16) },
+            idle_fraction: (1.0 - tally.busy_seconds / tally.worker_seconds.max(1e-9)).clamp(0.0, 1.0),
+            task_seconds: tally.task_seconds,
+            peak_receive_bytes: tally.peak_receive_bytes,
+            peak_rss_bytes: tally.peak_rss_bytes,
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Which precision each update gets, and in which each finished tile is kept.
+//!
+//! With `E = Sigma - L L'`, the check sees `F = inv(L) E inv(L)'`. Errors that are unrelated to each other add
+//! in squares and are magnified by the diagonal of `inv(Sigma)`, so a tolerance on `|F|` becomes a budget for
+//! each tile of `E`, and a share of that for each of its updates. The rule only predicts; the check decides.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+use tile::{Dense, Precision, STRIP};
+
+/// A tile's columns are judged in at most this many bands.
+pub(crate) const BANDS: usize = 16;
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(format!("K_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
+}
+
+/// What is announced about a finished tile of the factor.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Norms {
+    /// The Frobenius norm of each band of columns.
+    pub bands: [f32; BANDS],
+    /// The precision that the tile is kept in.
+    pub kept: Precision,
+}
+
+/// Adjacent strips of one update, and their precision.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// The columns of the two inputs, in strips.
+    pub strips: Range<usize>,
+    /// The precision that both are read in.
+    pub precision: Precision,
+}
+
+/// The parts of an update that are not skipped.
+pub type Parts = Vec<Part>;
+
+/// The precision rule of one attempt.
+#[derive(Clone, Debug)]
+pub struct Rule {
+    strips: usize,
+    /// The error allowed in one tile of `E`; zero for all double.
+    budget: f64,
+    /// A band whose two norms have a product below this is skipped.
+    skip_below: f32,
+    /// The formats below double, narrowest first, each with the largest such product that it may take.
+    ladder: ArrayVec<(Precision, f32), 3>,
+    keep: f64,
+    vanish: f64,
+    reach: f64,
+}
+
+impl Rule {
+    /// Keeps the error in each `tile` by `tile` block near `budget`. Only uses bfloat16 if it is `fast_bf16`.
+    pub fn new(tile: usize, budget: f64, fast_bf16: bool) -> Self {
+        let share = budget * knob("SHARE", 0.2);
+        let formats = [Precision::Bf16, Precision::F16, Precision::F32];
+        let rounding = knob("ROUND", 0.2);
+        let limit = |precision: Precision| (share / (rounding * precision.unit_roundoff() * if precision == Precision::F32 { knob("R32", 3.0) } else { 1.0 })) as f32;
+        let usable = formats.into_iter().filter(|&format| (fast_bf16 || format != Precision::Bf16) && (format != Precision::F16 || knob("F16", 1.0) > 0.0));
+        Self {
+            strips: tile.div_ceil(STRIP),
+            budget,
+            skip_below: (share / knob("SKIP", 0.5)) as f32,
+            ladder: usable.map(|format| (format, limit(format))).collect(),
+            keep: knob("KEEP", 0.5),
+            vanish: knob("VANISH", 1.0),
+            reach: knob("REACH", 0.5),
+        }
+    }
+
+    pub(crate) fn budget(&self) -> f64 {
+        self.budget
+    }
+
+    /// Gives each band of `a b'` the cheapest precision that its size allows, or none.
+    pub(crate) fn split(&self, a: &Norms, b: &Norms) -> Parts {
+        let (mut parts, width) = (Parts::new(), self.band_width());
+        for band in 0..self.strips.div_ceil(width) {
+            let size = a.bands[band] * b.bands[band];
+            if size < self.skip_below {
+                continue;
+            }
+            let precision = self.cheapest(size).min(a.kept).min(b.kept);
+            let strips = band * width..self.strips.min((band + 1) * width);
+            match parts.last_mut() {
+                Some(last) if last.precision == precision && last.strips.end == strips.start => {
+                    last.strips.end = strips.end;
+                }
+                _ => parts.push(Part { strips, precision }),
+            }
+        }
+        parts
+    }
+
+    /// Whether a fully updated tile is too small to be worth solving for.
+    pub(crate) fn vanishes(&self, updated: &Dense) -> bool {
+        updated.strip_squares().iter().sum::<f64>().sqrt() < self.budget * self.vanish
+    }
+
+    /// The norms of a diagonal tile, which is always kept in double.
+    pub(crate) fn measure(&self, tile: &Dense) -> Norms {
+        let mut bands = [0.0; BANDS];
+        for (band, squares) in bands.iter_mut().zip(tile.strip_squares().chunks(self.band_width())) {
+            *band = squares.iter().sum::<f64>().sqrt() as f32;
+        }
+        Norms { bands, kept: Precision::F64 }
+    }
+
+    /// The norms of a panel tile, and the widest format that a reader is expected to need.
+    ///
+    /// Rounding it errs by its product with the diagonal tile. Readers multiply it by other tiles of its
+    /// column, which are larger than the diagonal one when each site of the column stands for many:
+    /// `sites_each` of them.
+    pub(crate) fn keep(&self, tile: &Dense, diagonal: &Norms, sites_each: f64) -> Norms {
+        let norms = self.measure(tile);
+        let sizes = norms.bands.iter().zip(diagonal.bands).map(|(a, b)| f64::from(a * b).powi(2));
+        let size = sizes.sum::<f64>().sqrt() * self.keep * (self.reach * sites_each).sqrt().max(1.0);
+        Norms { kept: self.cheapest(size as f32), ..norms }
+    }
+
+    /// The formats that a tile kept in `kept` may come to be narrowed to.
+    pub(crate) fn narrowings(&self, kept: Precision) -> impl Iterator<Item = Precision> {
+        self.ladder.iter().filter(move |rung| rung.0 < kept && rung.1 > 0.0).map(|rung| rung.0)
+    }
+
+    fn cheapest(&self, size: f32) -> Precision {
+        self.ladder.iter().find(|(_, limit)| size < *limit).map_or(Precision::F64, |(format, _)| *format)
+    }
+
+    fn band_width(&self) -> usize {
+        self.strips.div_ceil(BANDS)
+    }
+}
