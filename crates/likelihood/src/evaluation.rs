@@ -51,7 +51,7 @@ impl Evaluation {
         let exponent = ((given.variance + given.nugget).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);
         let (variance, nugget) = (given.variance * scale * scale, given.nugget * scale * scale);
-        let matern = Matern::new(&Parameters { variance, nugget, ..given }, problem.dataset().sites().diameter());
+        let matern = Matern::new(&Parameters { variance, nugget, ..given });
         let layout = Layout::choose(problem.dataset().len(), &attempt, gang.nodes);
         let budget = match attempt.care {
             Care::Predicted => Pilot::run(problem.sample(), &matern, scale)
@@ -77,7 +77,9 @@ impl Evaluation {
             Ok(sums) => sums,
             Err(Failure::Memory) => return self.with_more_room(spent),
             Err(Failure::Pivot { site }) if is_double => {
-                return Verdict::Refused(Refusal::NotPositiveDefinite { row: self.data.rows[site] as usize + 1 });
+                return Verdict::Refused(Refusal::NotPositiveDefinite {
+                    row: self.data.rows[site] as usize + 1,
+                });
             }
             Err(Failure::Pivot { .. }) => return self.tightened(0.0, spent),
         };
@@ -125,7 +127,10 @@ impl Evaluation {
             let admitted = demand(self.graph.layout.n, &self.attempt).bytes;
             return Verdict::Refused(Refusal::OutOfMemory { admitted });
         }
-        Verdict::Again(Attempt { roominess: 2.0 * self.attempt.roominess, ..self.next(self.attempt.care, spent) })
+        Verdict::Again(Attempt {
+            roominess: 2.0 * self.attempt.roominess,
+            ..self.next(self.attempt.care, spent)
+        })
     }
 
     fn next(&self, care: Care, spent: Tally) -> Attempt {
@@ -143,8 +148,15 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     let per_site = (0.5 * (TAU.ln() + log_scale + pilot.deviance)).abs();
     // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
     let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
-    let budget = knob("AIM", AIM) * check::tolerated_norm(per_site * layout.n as f64) / (pilot.precision * layout.tiles() as f64);
-    if knob("SAY", 0.0) > 0.0 { eprintln!("pilot ll/n {:.3} precision {:.2} budget {budget:.2e}", -0.5 * (TAU.ln() + log_scale + pilot.deviance), pilot.precision); }
+    let budget = knob("AIM", AIM) * check::tolerated_norm(per_site * layout.n as f64)
+        / (pilot.precision * layout.tiles() as f64);
+    if knob("SAY", 0.0) > 0.0 {
+        eprintln!(
+            "pilot ll/n {:.3} precision {:.2} budget {budget:.2e}",
+            -0.5 * (TAU.ln() + log_scale + pilot.deviance),
+            pilot.precision
+        );
+    }
     if budget > f64::EPSILON { budget } else { 0.0 }
 }
 

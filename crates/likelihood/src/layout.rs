@@ -35,7 +35,13 @@ impl Layout {
         let grid = grid(nodes);
         let row_bytes = (n * tile) as f64 * bytes_per_entry(n, attempt) / 2.0;
         let rows_held = (WINDOW_BYTES / row_bytes).clamp(1.0, crate::rule::knob("ROWS", 8.0)) as usize;
-        Self { n, tile, nodes, grid, window: if grid.cols == 1 { crate::rule::knob("W", 1.0) as usize } else { grid.cols * rows_held } }
+        Self {
+            n,
+            tile,
+            nodes,
+            grid,
+            window: if grid.cols == 1 { crate::rule::knob("W", 1.0) as usize } else { grid.cols * rows_held },
+        }
     }
 
     /// Tiles along one side.

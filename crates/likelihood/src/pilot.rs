@@ -45,6 +45,9 @@ impl Pilot {
                 settled += 1;
             }
         }
-        Some(Self { precision: precision / sample.values.len() as f64, deviance: deviance / f64::from(settled) })
+        Some(Self {
+            precision: precision / sample.values.len() as f64,
+            deviance: deviance / f64::from(settled),
+        })
     }
 }

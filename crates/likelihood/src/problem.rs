@@ -17,7 +17,6 @@ pub(crate) struct Ordered {
 /// A dataset that is ready to be evaluated on.
 pub struct Problem {
     dataset: Dataset,
-    curve: OnceLock<Vec<u32>>,
     sample: OnceLock<Ordered>,
     /// For the tile size used last; a dataset rarely sees two.
     ordered: Mutex<Option<(usize, Arc<Ordered>)>>,
@@ -26,7 +25,7 @@ pub struct Problem {
 impl Problem {
     /// Cheap: the sites are ordered when first needed.
     pub fn new(dataset: Dataset) -> Self {
-        Self { dataset, curve: OnceLock::new(), sample: OnceLock::new(), ordered: Mutex::new(None) }
+        Self { dataset, sample: OnceLock::new(), ordered: Mutex::new(None) }
     }
 
     /// The data, as uploaded.
@@ -39,18 +38,14 @@ impl Problem {
         match &*cached {
             Some((size, ordered)) if *size == tile => ordered.clone(),
             _ => {
-                let ordered = self.select(covariance::coarse_to_fine(self.curve(), tile));
+                let ordered = self.select(covariance::tile_order(self.dataset.sites(), tile));
                 cached.insert((tile, Arc::new(ordered))).1.clone()
             }
         }
     }
 
     pub(crate) fn sample(&self) -> &Ordered {
-        self.sample.get_or_init(|| self.select(pilot::sample(self.curve())))
-    }
-
-    fn curve(&self) -> &[u32] {
-        self.curve.get_or_init(|| covariance::curve_order(self.dataset.sites()))
+        self.sample.get_or_init(|| self.select(pilot::sample(&covariance::curve_order(self.dataset.sites()))))
     }
 
     fn select(&self, rows: Vec<u32>) -> Ordered {

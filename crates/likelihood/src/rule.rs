@@ -59,8 +59,15 @@ impl Rule {
         let share = budget * knob("SHARE", 0.2);
         let formats = [Precision::Bf16, Precision::F16, Precision::F32];
         let rounding = knob("ROUND", 0.2);
-        let limit = |precision: Precision| (share / (rounding * precision.unit_roundoff() * if precision == Precision::F32 { knob("R32", 3.0) } else { 1.0 })) as f32;
-        let usable = formats.into_iter().filter(|&format| (fast_bf16 || format != Precision::Bf16) && (format != Precision::F16 || knob("F16", 1.0) > 0.0));
+        let limit = |precision: Precision| {
+            (share
+                / (rounding
+                    * precision.unit_roundoff()
+                    * if precision == Precision::F32 { knob("R32", 3.0) } else { 1.0 })) as f32
+        };
+        let usable = formats.into_iter().filter(|&format| {
+            (fast_bf16 || format != Precision::Bf16) && (format != Precision::F16 || knob("F16", 1.0) > 0.0)
+        });
         Self {
             strips: tile.div_ceil(STRIP),
             budget,

@@ -83,11 +83,16 @@ pub enum Refusal {
         budget: u64,
     },
     /// The factor outgrew the memory that was set aside for it, again and again.
-    #[error("the factor needs more than the {admitted} bytes that the nodes could give it; add nodes or memory")]
+    #[error(
+        "the factor needs more than the {admitted} bytes that the nodes could give it; add nodes or memory"
+    )]
     OutOfMemory {
         /// What the last attempt was given.
         admitted: u64,
     },
+    /// A kernel panicked. The evaluation ends, so that it cannot take down one node after another.
+    #[error("a fault in Cholla stopped the evaluation ({0}); please report it")]
+    Bug(String),
 }
 
 impl Refusal {
@@ -97,6 +102,7 @@ impl Refusal {
             Self::NotPositiveDefinite { .. } => "not_positive_definite",
             Self::IllConditioned { .. } | Self::NearZero { .. } | Self::Overflow => "inaccurate",
             Self::ReceiveBudget { .. } | Self::OutOfMemory { .. } => "too_large",
+            Self::Bug(_) => "internal",
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod ending;
 mod order;
 pub mod sweeps;
 
+use std::fmt;
 use std::sync::Arc;
 
 use ptg::{Form, Graph, Home, Inputs, Plan, Read};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, Precision};
 
 pub use self::ending::Ending;
+pub use self::order::is_critical;
 use self::sweeps::Sweep;
 pub use crate::check::Sums;
 pub use crate::rule::{Norms, Part};
@@ -36,6 +38,37 @@ pub enum Tile {
     Tally { node: Index },
     /// The total and all the tallies: the graph's goal.
     Ending,
+}
+
+impl Tile {
+    /// The kind of work that it takes, for a timeline.
+    pub fn class(self) -> &'static str {
+        match self {
+            Self::Factor { i, j } if i == j => "diagonal",
+            Self::Factor { .. } => "panel",
+            Self::Partial { sweep, .. } | Self::Solved { sweep, .. } => match sweep {
+                Sweep::Whiten => "whiten",
+                Sweep::Back => "back",
+                Sweep::Check => "check",
+            },
+            Self::Total | Self::Tally { .. } | Self::Ending => "ending",
+        }
+    }
+}
+
+impl fmt::Display for Tile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Factor { i, j } => write!(f, "tile ({i}, {j})"),
+            Self::Partial { t, lane, .. } => {
+                write!(f, "part {lane} of block {t} of the {} sweep", self.class())
+            }
+            Self::Solved { t, .. } => write!(f, "block {t} of the {} sweep", self.class()),
+            Self::Total => write!(f, "the check's sums"),
+            Self::Tally { node } => write!(f, "the counters of node {node}"),
+            Self::Ending => write!(f, "the result"),
+        }
+    }
 }
 
 /// Why a factorization stopped. Every tile that depends on a failed one fails in the same way.
@@ -159,7 +192,9 @@ impl Graph for LikelihoodGraph {
             (Tile::Tally { .. } | Tile::Ending, _) | (Tile::Total, None) => ending::plan(tile, inputs),
             (_, Some(&failed)) => Plan::Conclude(Task::Announce(failed.clone())),
             (Tile::Factor { i, j }, None) => cholesky::plan(&self.rule, i, j, step, inputs),
-            (Tile::Partial { .. } | Tile::Solved { .. }, None) => sweeps::plan(&self.layout, tile, step, inputs),
+            (Tile::Partial { .. } | Tile::Solved { .. }, None) => {
+                sweeps::plan(&self.layout, tile, step, inputs)
+            }
         }
     }
 

@@ -9,6 +9,8 @@ use crate::Layout;
 
 /// Tiles this near the diagonal are on the critical path.
 const CRITICAL_BAND: Index = 1;
+/// Added to the priority of all that is not on it.
+const ROUTINE: u64 = 1 << 60;
 /// Sorts after every tile column.
 const AFTER_ROW: usize = Index::MAX as usize - 1;
 
@@ -40,7 +42,12 @@ pub(super) fn priority(layout: &Layout, tile: Tile) -> u64 {
         Tile::Partial { .. } => false,
         _ => true,
     };
-    u64::from(!critical) << 60 | rank(layout, tile)
+    rank(layout, tile) + if critical { 0 } else { ROUTINE }
+}
+
+/// Whether a priority is that of a task on the critical path.
+pub fn is_critical(priority: u64) -> bool {
+    priority < ROUTINE
 }
 
 pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
@@ -56,7 +63,10 @@ pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
 pub(super) fn tiles(layout: Layout, node: usize) -> impl Iterator<Item = Tile> + Send {
     let on_grid = layout.grid.position(node).into_iter().flat_map(move |(r, c)| tiles_at(layout, r, c));
     let if_first = move |tile| (node == 0).then_some(tile);
-    on_grid.chain(if_first(Tile::Total)).chain([Tile::Tally { node: node as Index }]).chain(if_first(Tile::Ending))
+    on_grid
+        .chain(if_first(Tile::Total))
+        .chain([Tile::Tally { node: node as Index }])
+        .chain(if_first(Tile::Ending))
 }
 
 /// The tiles of the node in row `r` and column `c` of the grid.
@@ -91,7 +101,9 @@ pub(super) fn progress(layout: &Layout, frontier: Tile) -> f64 {
         Tile::Factor { j: t, .. }
         | Tile::Partial { sweep: Sweep::Whiten, t, .. }
         | Tile::Solved { sweep: Sweep::Whiten, t } => 0.8 * (1.0 - (1.0 - share(t)).powi(2)),
-        Tile::Partial { sweep: Sweep::Back, t, .. } | Tile::Solved { sweep: Sweep::Back, t } => 0.85 - 0.05 * share(t),
+        Tile::Partial { sweep: Sweep::Back, t, .. } | Tile::Solved { sweep: Sweep::Back, t } => {
+            0.85 - 0.05 * share(t)
+        }
         Tile::Partial { t, .. } | Tile::Solved { t, .. } => 0.85 + 0.15 * share(t),
         Tile::Total | Tile::Tally { .. } | Tile::Ending => 1.0,
     }

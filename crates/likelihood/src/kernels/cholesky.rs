@@ -64,10 +64,14 @@ impl Kernels {
 
     fn keep(&self, norms: Norms, tile: Dense) -> Outcome<Self> {
         let formats = self.evaluation.graph.rule.narrowings(norms.kept).chain([norms.kept]);
-        if !self.memory.take(formats.map(|format| Cast::size(tile.rows(), tile.cols(), format) as u64).sum()) {
+        if !self.memory.take(formats.map(|format| Cast::size(tile.rows(), tile.cols(), format) as u64).sum())
+        {
             return failed(Failure::Memory);
         }
-        Outcome::Finished(Summary::Factor(norms), Some(Held::Whole(Arc::new(Original::new(tile, norms.kept)))))
+        Outcome::Finished(
+            Summary::Factor(norms),
+            Some(Held::Whole(Arc::new(Original::new(tile, norms.kept)))),
+        )
     }
 }
 

@@ -117,7 +117,9 @@ impl Kernel for Kernels {
         }
         match run.tile {
             Tile::Factor { i, j } => self.run_cholesky(i.into(), j.into(), run),
-            Tile::Partial { sweep, t, .. } | Tile::Solved { sweep, t } => self.run_sweep(sweep, t.into(), run),
+            Tile::Partial { sweep, t, .. } | Tile::Solved { sweep, t } => {
+                self.run_sweep(sweep, t.into(), run)
+            }
             Tile::Total | Tile::Tally { .. } | Tile::Ending => self.run_ending(run),
         }
     }

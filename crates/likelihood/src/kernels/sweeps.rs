@@ -56,7 +56,9 @@ impl Kernels {
                     let sigma = Original::new(self.generate(t, k.into()), Precision::F64);
                     block.vectors.add_product_transposed(1.0, operand(0), sigma.whole());
                 }
-                (Task::Eliminate { .. }, Sweep::Back) => block.vectors.add_product(-1.0, operand(1), operand(0)),
+                (Task::Eliminate { .. }, Sweep::Back) => {
+                    block.vectors.add_product(-1.0, operand(1), operand(0))
+                }
                 (Task::Eliminate { k }, _) => {
                     block.vectors.add_product_transposed(-1.0, operand(1), operand(0));
                     if sweep == Sweep::Whiten {

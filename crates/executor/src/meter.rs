@@ -1,0 +1,99 @@
+//! Counts what a run costs this node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use likelihood::graph::Tile;
+use likelihood::{Span, Tally};
+use parking_lot::Mutex;
+use tile::Precision;
+
+/// A node's timeline travels in one note, so it stops here.
+const MOST_SPANS: usize = 100_000;
+
+/// The time that a node's workers have spent in tasks of any run.
+pub(crate) struct BusyClock {
+    workers: usize,
+    nanoseconds: AtomicU64,
+}
+
+impl BusyClock {
+    pub fn new(workers: usize) -> Self {
+        Self { workers, nanoseconds: AtomicU64::new(0) }
+    }
+
+    pub fn add(&self, time: Duration) {
+        self.nanoseconds.fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.nanoseconds.load(Relaxed) as f64 * 1e-9
+    }
+}
+
+struct Counts {
+    tally: Tally,
+    since: Instant,
+    busy_before: f64,
+}
+
+pub(crate) struct Meter {
+    clock: Arc<BusyClock>,
+    node: u32,
+    /// When the timeline starts, if there is one.
+    traced_from: Option<Instant>,
+    counts: Mutex<Counts>,
+}
+
+impl Meter {
+    pub fn new(clock: Arc<BusyClock>, node: usize, trace: bool) -> Self {
+        let counts = Counts { tally: Tally::default(), since: Instant::now(), busy_before: clock.seconds() };
+        Self {
+            clock,
+            node: node as u32,
+            traced_from: trace.then_some(counts.since),
+            counts: Mutex::new(counts),
+        }
+    }
+
+    pub fn ran(&self, worker: usize, tile: Tile, tasks: usize, started: Instant, took: Duration) {
+        let tally = &mut self.counts.lock().tally;
+        tally.task_seconds += took.as_secs_f64();
+        if let Some(from) = self.traced_from.filter(|_| tally.spans.len() < MOST_SPANS) {
+            let (start, duration) = ((started - from).as_micros() as u64, took.as_micros() as u64);
+            let (node, worker, tasks) = (self.node, worker as u32, tasks as u32);
+            tally.spans.push(Span { node, worker, tile, tasks, start, duration });
+        }
+    }
+
+    pub fn sent_copy(&self, tile: Tile, precision: Precision, bytes: usize) {
+        self.counts.lock().tally.bytes.count(tile, precision, bytes as u64);
+    }
+
+    pub fn sent_notes(&self, bytes: usize) {
+        self.counts.lock().tally.bytes.other += bytes as u64;
+    }
+
+    pub fn holds(&self, received_bytes: u64) {
+        let peak = &mut self.counts.lock().tally.peak_receive_bytes;
+        *peak = received_bytes.max(*peak);
+    }
+
+    pub fn sample_memory(&self) {
+        let resident = memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64);
+        let peak = &mut self.counts.lock().tally.peak_rss_bytes;
+        *peak = resident.max(*peak);
+    }
+
+    /// All since the last call. A node that also answers for a lost one is asked twice.
+    pub fn take(&self) -> Tally {
+        self.sample_memory();
+        let fresh =
+            Counts { tally: Tally::default(), since: Instant::now(), busy_before: self.clock.seconds() };
+        let (now, busy) = (fresh.since, fresh.busy_before);
+        let Counts { tally, since, busy_before } = std::mem::replace(&mut *self.counts.lock(), fresh);
+        let worker_seconds = (now - since).as_secs_f64() * self.clock.workers as f64;
+        Tally { worker_seconds, busy_seconds: busy - busy_before, ..tally }
+    }
+}
