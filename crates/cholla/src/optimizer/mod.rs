@@ -1,0 +1,283 @@
+//! The search for the maximum of the likelihood: Powell's BOBYQA, with the variance profiled out.
+//!
+//! A [`Search`] does no I/O, and what it asks for depends only on what it has been told, on any CPU. So a
+//! node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
+
+mod space;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use bobyqa::{Bobyqa, Config, Status};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Code, Error, Optimize, Parameters};
+use space::Space;
+use survey::Survey;
+
+const DEFAULT_EVALUATIONS: u32 = 150;
+const MOST_EVALUATIONS: u32 = 1000;
+const FIRST_RADIUS: f64 = 0.5;
+/// A cost that meets BOBYQA's target, and so halts it at a point that has yet to be evaluated.
+const STOP: f64 = -1e29;
+/// Evaluating at this multiple of the best variance lowers the log-likelihood by about 1 a site.
+const AWAY_FROM_ZERO: f64 = 20.0;
+
+/// What the search needs of a saved evaluation.
+#[derive(Clone, Copy, Debug)]
+pub struct Value {
+    /// The log-likelihood.
+    pub loglik: f64,
+    /// The log-determinant of the covariance matrix.
+    pub logdet: f64,
+    /// `v' inv(Sigma) v`.
+    pub quadratic: f64,
+}
+
+/// The end of a search.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Estimate {
+    /// The best point found.
+    pub parameters: Parameters,
+    /// The log-likelihood there.
+    pub loglik: f64,
+    /// Whether the optimizer met its tolerance.
+    pub converged: bool,
+    /// What to know before trusting it.
+    pub warnings: Vec<String>,
+}
+
+/// What a search wants next.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    /// Evaluate these, side by side, and tell their outcomes in order.
+    Evaluate(Vec<Parameters>),
+    /// Nothing: this is the maximum.
+    Done(Estimate),
+    /// Nothing: there is no estimate to be had.
+    Failed(Error),
+}
+
+/// One search for a maximum.
+#[derive(Clone, Debug)]
+pub struct Search {
+    survey: Survey,
+    space: Space,
+    budget: usize,
+    told: usize,
+    asked: VecDeque<Query>,
+    trials: Vec<Trial>,
+    /// The outcome of the evaluation at the estimates themselves.
+    confirmation: Option<Result<Value, Error>>,
+}
+
+#[derive(Clone, Debug)]
+struct Query {
+    purpose: Purpose,
+    parameters: Parameters,
+}
+
+#[derive(Clone, Debug)]
+enum Purpose {
+    Trial(Vec<f64>),
+    /// The same point at another variance, in case it was refused for a log-likelihood near zero.
+    SecondChance(Vec<f64>),
+    Confirmation,
+}
+
+/// A point of the space whose outcome is known.
+#[derive(Clone, Debug)]
+struct Trial {
+    x: Vec<f64>,
+    outcome: Result<Peak, Error>,
+}
+
+/// The best that a point can do over all variances, or just its value if the variance is not profiled.
+#[derive(Clone, Copy, Debug)]
+struct Peak {
+    parameters: Parameters,
+    loglik: f64,
+}
+
+impl Search {
+    /// Guesses the start and the bounds from the data.
+    pub fn new(dataset: &covariance::Dataset, options: &Optimize) -> Result<Self, Error> {
+        let budget = options.max_evaluations.unwrap_or(DEFAULT_EVALUATIONS);
+        if !(2..=MOST_EVALUATIONS).contains(&budget) {
+            let message = format!("max_evaluations is {budget}; it must be from 2 to {MOST_EVALUATIONS}");
+            return Err(Error::new(Code::InvalidInput, message));
+        }
+        let survey = Survey::of(dataset);
+        let space = Space::new(&survey, options)?;
+        let (asked, trials) = Default::default();
+        Ok(Self { survey, space, budget: budget as usize, told: 0, asked, trials, confirmation: None })
+    }
+
+    /// The next step. Asking again before telling gives the same one.
+    pub fn ask(&mut self) -> Step {
+        if self.asked.is_empty() {
+            let mut refusals = self.trials.iter().filter_map(|trial| trial.outcome.as_ref().err());
+            if let Some(error) = refusals.clone().find(|error| ends_the_search(error)) {
+                return Step::Failed(error.clone());
+            }
+            if let (None, Some(error)) = (self.best(), refusals.next()) {
+                let message = format!("every starting point was refused; the first because {error}");
+                return Step::Failed(Error { message, ..error.clone() });
+            }
+            let (wanted, converged) = self.replay();
+            let variance = self.trial_variance();
+            let queries = wanted.into_iter().take(self.room()).map(|x| Query {
+                parameters: self.space.parameters(&x, variance),
+                purpose: Purpose::Trial(x),
+            });
+            self.asked = queries.collect();
+            if self.asked.is_empty()
+                && let Some(end) = self.conclude(converged)
+            {
+                return end;
+            }
+        }
+        Step::Evaluate(self.asked.iter().map(|query| query.parameters).collect())
+    }
+
+    /// Takes the final outcome of the oldest point that was asked for and not yet told.
+    pub fn tell(&mut self, outcome: Result<Value, Error>) {
+        let Some(Query { purpose, parameters }) = self.asked.pop_front() else { return };
+        self.told += 1;
+        let inaccurate = outcome.as_ref().is_err_and(|error| error.code == Code::Inaccurate);
+        match purpose {
+            Purpose::Confirmation => self.confirmation = Some(outcome),
+            Purpose::Trial(x) if inaccurate && self.space.profiles() && self.room() > 0 => {
+                let parameters = self.space.parameters(&x, parameters.variance * AWAY_FROM_ZERO);
+                self.asked.push_back(Query { purpose: Purpose::SecondChance(x), parameters });
+            }
+            Purpose::Trial(x) | Purpose::SecondChance(x) => {
+                let outcome = outcome.map(|value| self.peak(&x, parameters, value));
+                self.trials.push(Trial { x, outcome });
+            }
+        }
+    }
+
+    /// How many more trials the budget allows, with one evaluation kept for the confirmation.
+    fn room(&self) -> usize {
+        self.budget.saturating_sub(self.told + self.asked.len() + usize::from(self.space.profiles()))
+    }
+
+    /// Scaling the matrix by `s` adds `n log s` to the log-determinant and divides the quadratic by `s`.
+    fn peak(&self, x: &[f64], parameters: Parameters, value: Value) -> Peak {
+        if !self.space.profiles() {
+            return Peak { parameters, loglik: value.loglik };
+        }
+        let n = self.survey.sites;
+        let scale = value.quadratic / n;
+        Peak {
+            parameters: self.space.parameters(x, parameters.variance * scale),
+            loglik: -0.5 * (value.logdet + n * (libm::log(std::f64::consts::TAU * scale) + 1.0)),
+        }
+    }
+
+    fn best(&self) -> Option<(&[f64], Peak)> {
+        let peaks = self.trials.iter().filter_map(|t| Some((t.x.as_slice(), *t.outcome.as_ref().ok()?)));
+        peaks.max_by(|(_, a), (_, b)| a.loglik.total_cmp(&b.loglik))
+    }
+
+    /// Any variance gives the same profile. But the tolerance is relative to the log-likelihood, so one
+    /// near zero is slow or refused, and the search steps aside from it.
+    fn trial_variance(&self) -> f64 {
+        match self.best() {
+            None => self.space.first_variance(),
+            Some((_, peak)) if peak.loglik.abs() < 0.5 * self.survey.sites => {
+                peak.parameters.variance * AWAY_FROM_ZERO
+            }
+            Some((_, peak)) => peak.parameters.variance,
+        }
+    }
+
+    /// Runs BOBYQA from its start over the known trials. Returns the points that it wants next, and
+    /// whether it converged instead.
+    fn replay(&self) -> (Vec<Vec<f64>>, bool) {
+        let (mut x, lower, upper) = self.space.limits();
+        let dimensions = x.len();
+        if dimensions == 0 {
+            return if self.trials.is_empty() { (vec![x], false) } else { (Vec::new(), true) };
+        }
+        let mut config = Config::new(dimensions);
+        // A full quadratic model: the parameters are too entangled for a diagonal one.
+        config.npt = (dimensions + 1) * (dimensions + 2) / 2;
+        config.prima_parity = false;
+        config.rho_begin = FIRST_RADIUS;
+        // The peak narrows as the root of the number of sites.
+        config.rho_end = (0.1 / self.survey.sites.sqrt()).min(2e-3);
+        config.max_fun = 2 * MOST_EVALUATIONS as usize;
+        config.f_target = STOP;
+        // The start and its neighbours along each axis do not depend on any value.
+        let opening = 2 * dimensions + 1;
+        let (mut wanted, mut costs) = (Vec::new(), Vec::new());
+        let cost = |x: &[f64]| {
+            let cost = match self.trials.iter().find(|trial| trial.x == x).map(|trial| &trial.outcome) {
+                Some(Ok(peak)) => -peak.loglik,
+                Some(Err(_)) => self.penalty(&costs, opening),
+                None => {
+                    wanted.push(x.to_vec());
+                    if costs.len() + 1 < opening { 0.0 } else { STOP }
+                }
+            };
+            costs.push(cost);
+            cost
+        };
+        let status = Bobyqa::new(dimensions, config)
+            .map_or_else(|status| status, |mut solver| solver.minimize(cost, &mut x, &lower, &upper).status);
+        let converged = wanted.is_empty() && status == Status::Converged;
+        (wanted, converged)
+    }
+
+    /// The cost of a refused point: a little worse than its neighbours. Infinity would wreck the model.
+    fn penalty(&self, costs: &[f64], opening: usize) -> f64 {
+        let worst = if costs.len() < opening {
+            let peaks = self.trials.iter().take(opening).filter_map(|trial| trial.outcome.as_ref().ok());
+            peaks.map(|peak| -peak.loglik).reduce(f64::max)
+        } else {
+            costs.iter().rev().take(opening).copied().reduce(f64::max)
+        };
+        worst.unwrap_or(0.0) + 1.0
+    }
+
+    /// The end of the search, or nothing if the estimates have yet to be evaluated.
+    fn conclude(&mut self, converged: bool) -> Option<Step> {
+        let Some((x, Peak { parameters, mut loglik })) = self.best() else {
+            return Some(Step::Failed(Error::new(Code::InvalidInput, "the search could not start")));
+        };
+        let mut warnings = self.space.bounds_met(x);
+        match &self.confirmation {
+            None if self.space.profiles() => {
+                self.asked.push_back(Query { purpose: Purpose::Confirmation, parameters });
+                return None;
+            }
+            None => {}
+            Some(Ok(value)) => loglik = value.loglik,
+            Some(Err(error)) if ends_the_search(error) => return Some(Step::Failed(error.clone())),
+            Some(Err(error)) => warnings.push(format!(
+                "the log-likelihood is rescaled from an evaluation at another variance, and is not vouched \
+                 for to 1e-8, because the one at the estimates was refused: {error}"
+            )),
+        }
+        let refused = self.trials.iter().filter(|trial| trial.outcome.is_err()).count();
+        if refused > 0 {
+            warnings.push(format!(
+                "the search went round refused points ({refused}), which may hide a higher peak"
+            ));
+        }
+        if !converged {
+            warnings.push("the search had not converged; start another from these estimates".into());
+        }
+        warnings.extend(self.survey.warning());
+        Some(Step::Done(Estimate { parameters, loglik, converged, warnings }))
+    }
+}
+
+/// Whether other parameters would fare no better.
+fn ends_the_search(error: &Error) -> bool {
+    !matches!(error.code, Code::NotPositiveDefinite | Code::Inaccurate)
+}

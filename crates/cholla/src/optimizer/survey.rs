@@ -1,0 +1,48 @@
+//! The scales of a dataset, from which a search takes its start and bounds.
+
+use covariance::{Dataset, Sites};
+
+/// How many sites have their nearest neighbour sought.
+const PROBES: usize = 101;
+
+#[derive(Clone, Debug)]
+pub struct Survey {
+    pub sites: f64,
+    /// Zero if all rows are at one site.
+    pub diameter: f64,
+    /// The median distance to the nearest other site.
+    pub spacing: f64,
+    pub mean: f64,
+    pub mean_square: f64,
+}
+
+impl Survey {
+    pub fn of(dataset: &Dataset) -> Self {
+        let (values, sites) = (dataset.values(), dataset.len() as f64);
+        Self {
+            sites,
+            diameter: dataset.sites().diameter(),
+            spacing: spacing(dataset.sites()).unwrap_or(1.0),
+            mean: values.iter().sum::<f64>() / sites,
+            mean_square: values.iter().map(|value| value * value).sum::<f64>() / sites,
+        }
+    }
+
+    /// The model's mean is zero, so it can only explain an offset by a huge variance and range.
+    pub fn warning(&self) -> Option<String> {
+        (self.mean * self.mean > 0.8 * self.mean_square).then(|| {
+            format!("the values have mean {:.4}, but the model's is zero; subtract it first", self.mean)
+        })
+    }
+}
+
+fn spacing(sites: &Sites) -> Option<f64> {
+    let nearest = |probe: [f64; 3]| {
+        let squared = |site: [f64; 3]| (0..3).map(|a| (site[a] - probe[a]) * (site[a] - probe[a])).sum();
+        sites.points().map(squared).filter(|&squared: &f64| squared > 0.0).reduce(f64::min)
+    };
+    let probes = sites.points().step_by(sites.len().div_ceil(PROBES).max(1));
+    let mut gaps: Vec<_> = probes.filter_map(nearest).collect();
+    gaps.sort_by(f64::total_cmp);
+    gaps.get(gaps.len() / 2).map(|squared| squared.sqrt())
+}

@@ -1,0 +1,145 @@
+//! Searches over the real likelihood of a dataset that fits one tile.
+
+use covariance::simulate::{Case, Simulation};
+use covariance::{Dataset, Matern};
+use tile::{Dense, Original, Precision};
+
+use super::*;
+use crate::api::SomeParameters;
+
+const SITES: usize = 300;
+
+fn dataset(variance: f64) -> Dataset {
+    let parameters = covariance::Parameters { variance, range: 0.1, smoothness: 1.0, nugget: 0.1 * variance };
+    let simulation = Simulation { layout: Case::Medium.layout(), parameters, sites: SITES, seed: 1 };
+    Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap()
+}
+
+fn evaluate(dataset: &Dataset, parameters: Parameters) -> Result<Value, Error> {
+    let Parameters { variance, range, smoothness, nugget } = parameters;
+    let parameters = covariance::Parameters { variance, range, smoothness, nugget };
+    parameters.validate().unwrap();
+    let mut factor = Matern::new(&parameters).tile(dataset.sites(), 0..SITES, 0..SITES);
+    factor.cholesky().map_err(|_| Error::new(Code::NotPositiveDefinite, "a pivot failed"))?;
+    let logdet: f64 = (0..SITES).map(|i| 2.0 * factor.get(i, i).ln()).sum();
+    let mut solved = Dense::from_fn(1, SITES, |_, i| dataset.values()[i]);
+    solved.solve_transposed(Original::new(factor, Precision::F64).whole());
+    let quadratic: f64 = (0..SITES).map(|i| solved.get(0, i).powi(2)).sum();
+    let loglik = -0.5 * (SITES as f64 * std::f64::consts::TAU.ln() + logdet + quadratic);
+    Ok(Value { loglik, logdet, quadratic })
+}
+
+/// The search's end, and every point that it asked for.
+fn search(
+    dataset: &Dataset,
+    options: &Optimize,
+    objective: impl Fn(Parameters) -> Result<Value, Error>,
+) -> (Result<Estimate, Error>, Vec<Parameters>) {
+    let (mut search, mut path) = (Search::new(dataset, options).unwrap(), Vec::new());
+    loop {
+        let step = search.ask();
+        assert_eq!(step, search.ask());
+        match step {
+            Step::Evaluate(points) => {
+                points.iter().for_each(|&point| search.tell(objective(point)));
+                path.extend(points);
+            }
+            Step::Done(estimate) => return (Ok(estimate), path),
+            Step::Failed(error) => return (Err(error), path),
+        }
+    }
+}
+
+fn maximum(dataset: &Dataset) -> Estimate {
+    search(dataset, &Optimize::default(), |point| evaluate(dataset, point)).0.unwrap()
+}
+
+#[test]
+fn the_estimate_is_a_peak_and_was_itself_evaluated() {
+    let data = dataset(1.0);
+    let (estimate, path) = search(&data, &Optimize::default(), |point| evaluate(&data, point));
+    let Estimate { parameters: top, loglik, converged, warnings } = estimate.unwrap();
+    assert!(converged && warnings.is_empty(), "{warnings:?}");
+    assert_eq!(path.last(), Some(&top));
+    assert_eq!(evaluate(&data, top).unwrap().loglik, loglik);
+    for by in [0.98, 1.02] {
+        for neighbour in [
+            Parameters { variance: top.variance * by, ..top },
+            Parameters { range: top.range * by, ..top },
+            Parameters { smoothness: top.smoothness * by, ..top },
+            Parameters { nugget: top.nugget * by, ..top },
+        ] {
+            assert!(evaluate(&data, neighbour).unwrap().loglik < loglik);
+        }
+    }
+}
+
+#[test]
+fn fixing_any_parameters_at_their_estimates_finds_the_same_peak() {
+    let data = dataset(1.0);
+    let Estimate { parameters: top, loglik, .. } = maximum(&data);
+    for subset in 1..16 {
+        let hold = |bit: u32, value| (subset >> bit & 1 == 1).then_some(value);
+        let fixed = SomeParameters {
+            variance: hold(0, top.variance),
+            range: hold(1, top.range),
+            smoothness: hold(2, top.smoothness),
+            nugget: hold(3, top.nugget),
+        };
+        let (estimate, path) =
+            search(&data, &Optimize { fixed, ..Optimize::default() }, |p| evaluate(&data, p));
+        let estimate = estimate.unwrap();
+        assert!(estimate.converged && (estimate.loglik - loglik).abs() < 1e-3, "{fixed:?}: {estimate:?}");
+        for point in path {
+            let held = [fixed.variance, fixed.range, fixed.smoothness, fixed.nugget];
+            let used = [point.variance, point.range, point.smoothness, point.nugget];
+            assert!(held.iter().zip(used).all(|(held, used)| held.is_none_or(|held| held == used)));
+        }
+    }
+}
+
+#[test]
+fn refused_points_are_gone_round_even_at_the_start() {
+    let data = dataset(1.0);
+    let best = maximum(&data);
+    let objective = |point: Parameters| match point.smoothness < 0.8 * best.parameters.smoothness {
+        true => Err(Error::new(Code::NotPositiveDefinite, "refused")),
+        false => evaluate(&data, point),
+    };
+    let start = SomeParameters { smoothness: Some(0.75 * best.parameters.smoothness), ..Default::default() };
+    let estimate = search(&data, &Optimize { start, ..Optimize::default() }, objective).0.unwrap();
+    assert!((estimate.loglik - best.loglik).abs() < 0.01, "{estimate:?} against {best:?}");
+    assert!(estimate.warnings[0].contains("refused"));
+}
+
+#[test]
+fn a_maximum_of_zero_is_found_though_nothing_near_zero_is_answered() {
+    let data = dataset((2.0 * maximum(&dataset(1.0)).loglik / SITES as f64).exp());
+    let objective = |point| match evaluate(&data, point)? {
+        value if value.loglik.abs() < 30.0 => Err(Error::new(Code::Inaccurate, "too near zero")),
+        value => Ok(value),
+    };
+    let estimate = search(&data, &Optimize::default(), objective).0.unwrap();
+    assert!(estimate.converged && estimate.loglik.abs() < 0.01, "{estimate:?}");
+    assert!((evaluate(&data, estimate.parameters).unwrap().loglik - estimate.loglik).abs() < 1e-8);
+    assert!(estimate.warnings[0].contains("rescaled"));
+}
+
+#[test]
+fn the_budget_is_kept() {
+    let data = dataset(1.0);
+    for budget in [2, 5, 15] {
+        let options = Optimize { max_evaluations: Some(budget), ..Optimize::default() };
+        let (estimate, path) = search(&data, &options, |point| evaluate(&data, point));
+        assert_eq!((estimate.unwrap().converged, path.len()), (false, budget as usize));
+    }
+}
+
+#[test]
+fn a_hopeless_search_ends_with_the_reason() {
+    for code in [Code::TooLarge, Code::NotPositiveDefinite, Code::Inaccurate] {
+        let (end, path) = search(&dataset(1.0), &Optimize::default(), |_| Err(Error::new(code, "no")));
+        assert_eq!(end.unwrap_err().code, code);
+        assert!(path.len() <= 14);
+    }
+}
