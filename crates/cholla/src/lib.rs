@@ -1,4 +1,6 @@
 //! The `cholla` program: a cluster node, its HTTP API, and the command line that talks to it.
 
 pub mod api;
+pub mod client;
 pub mod node;
+pub mod optimizer;

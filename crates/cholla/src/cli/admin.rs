@@ -1,0 +1,156 @@
+//! Looking after a running cluster: `status`, `fits`, `token` and `leave`.
+
+use indicatif::HumanBytes;
+
+use super::fit;
+use super::output::{Failure, Output, count, table};
+use super::session::Server;
+use crate::api;
+
+#[derive(clap::Args)]
+pub struct FitsOptions {
+    #[command(subcommand)]
+    action: Option<FitsAction>,
+    #[command(flatten)]
+    server: Server,
+}
+
+#[derive(clap::Subcommand)]
+enum FitsAction {
+    /// List your fits, or everyone's for an operator (the default)
+    List,
+    /// Watch a fit until it ends, and print its estimates
+    Follow {
+        /// As `cholla fits` lists it
+        id: String,
+    },
+    /// Stop a fit; what it has saved stays
+    Cancel {
+        /// As `cholla fits` lists it
+        id: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct TokenOptions {
+    #[command(subcommand)]
+    action: TokenAction,
+    #[command(flatten)]
+    server: Server,
+}
+
+#[derive(clap::Subcommand)]
+enum TokenAction {
+    /// Make a token and print it, this once
+    Issue {
+        /// Whose it is; tokens with one name see the same fits
+        name: String,
+        /// Let it see all fits and manage tokens and nodes
+        #[arg(long)]
+        operator: bool,
+    },
+    /// List the tokens in force
+    List,
+    /// Withdraw a token
+    Revoke {
+        /// As `cholla token list` shows it
+        id: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct LeaveOptions {
+    /// The node's id, as `cholla status` shows it
+    node: String,
+    #[command(flatten)]
+    server: Server,
+}
+
+pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
+    output.result(&server.client()?.status().await?, |status| {
+        let nodes = count(status.nodes.len() as u64, "node");
+        let mut text = format!("{nodes}; evaluations: {} running, {} queued", status.running, status.queued);
+        if !status.saved_twice {
+            text += "\nNothing is saved twice: losing this node's disk loses every dataset and result.";
+        }
+        text += &format!("\n\n{}", node_table(status));
+        if !status.fits.is_empty() {
+            text += &format!("\n\n{}", fit_table(&status.fits));
+        }
+        text
+    });
+    Ok(())
+}
+
+pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
+    let mut client = options.server.client()?;
+    match options.action.unwrap_or(FitsAction::List) {
+        FitsAction::List => output.result(&client.fits().await?, |list| fit_table(&list.fits)),
+        FitsAction::Follow { id } => {
+            client.discover().await?;
+            fit::conclude(&fit::follow(&mut client, &id).await?, output)?;
+        }
+        FitsAction::Cancel { id } => {
+            output.result(&client.cancel_fit(&id).await?, |fit| format!("Fit {id} is {}", state(fit)));
+        }
+    }
+    Ok(())
+}
+
+pub async fn token(options: TokenOptions, output: Output) -> Result<(), Failure> {
+    let mut client = options.server.client()?;
+    match options.action {
+        TokenAction::Issue { name, operator } => {
+            let token = client.issue_token(&api::NewToken { name, operator }).await?;
+            output.result(&token, |token| token.token.clone().unwrap_or_default());
+        }
+        TokenAction::List => output.result(&client.tokens().await?, |list| {
+            let rows = list.tokens.iter().map(|token| {
+                let role = if token.operator { "operator" } else { "analyst" };
+                [token.id.clone(), token.name.clone(), role.into()]
+            });
+            titled(["TOKEN", "NAME", "ROLE"], rows)
+        }),
+        TokenAction::Revoke { id } => {
+            let token = client.revoke_token(&id).await?;
+            output.result(&token, |token| format!("Revoked token {id} of {}", token.name));
+        }
+    }
+    Ok(())
+}
+
+pub async fn leave(options: LeaveOptions, output: Output) -> Result<(), Failure> {
+    let node = options.server.client()?.dismiss(&options.node).await?;
+    output.result(&node, |node| format!("The node at {} is leaving", node.url));
+    Ok(())
+}
+
+fn node_table(status: &api::Status) -> String {
+    let rows = status.nodes.iter().map(|node| {
+        let ledger = match (status.leader.as_ref() == Some(&node.id), status.voters.contains(&node.id)) {
+            (true, _) => "leader",
+            (false, true) => "voter",
+            (false, false) => "-",
+        };
+        let (threads, memory) = (node.threads.to_string(), HumanBytes(node.memory).to_string());
+        [node.id.clone(), node.url.clone(), ledger.into(), threads, memory, node.runs.to_string()]
+    });
+    titled(["NODE", "URL", "LEDGER", "THREADS", "MEMORY", "GANGS"], rows)
+}
+
+fn fit_table(fits: &[api::Fit]) -> String {
+    let rows = fits.iter().map(|fit| {
+        let best = fit.loglik.map_or("-".into(), |loglik| format!("{loglik:.4}"));
+        let evaluations = format!("{}/{}", fit.ended, fit.evaluations);
+        [fit.id.clone(), fit.owner.clone(), state(fit), evaluations, best]
+    });
+    titled(["FIT", "OWNER", "STATE", "ENDED", "LOGLIK"], rows)
+}
+
+fn state(fit: &api::Fit) -> String {
+    format!("{:?}", fit.state).to_lowercase()
+}
+
+fn titled<const N: usize>(titles: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    table(std::iter::once(titles.map(String::from)).chain(rows))
+}

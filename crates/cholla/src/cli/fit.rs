@@ -1,0 +1,150 @@
+//! `cholla fit`: has the cluster search for the maximum, and watches it do so.
+
+use std::path::PathBuf;
+
+use super::invalid;
+use super::output::{self, Failure, Output, count, figure};
+use super::session::{Interrupts, Place, Session};
+use crate::api::{self, Code, Error, Fit, FitState, SomeParameters};
+use crate::client::Client;
+
+#[derive(clap::Args)]
+#[command(allow_negative_numbers = true)]
+pub struct Options {
+    /// CSV, plain or gzipped, with columns x,y[,z],value or lon,lat,value
+    data: PathBuf,
+
+    /// Hold parameters fixed, as in smoothness=0.5,nugget=0
+    #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
+    fix: Vec<String>,
+
+    /// Start the search here [default: guessed from the data]
+    #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
+    start: Vec<String>,
+
+    /// Give up after this many evaluations [default: 150]
+    #[arg(long, value_name = "N")]
+    max_evaluations: Option<u32>,
+
+    /// The arithmetic; both keep the 1e-8 promise
+    #[arg(long, value_enum, default_value_t)]
+    precision: api::Precision,
+
+    /// Sites along a tile's side [default: chosen from the data]
+    #[arg(long, value_name = "B")]
+    tile: Option<usize>,
+
+    /// Print the fit's id and leave it running on the server
+    #[arg(long, conflicts_with = "nodes")]
+    detach: bool,
+
+    #[command(flatten)]
+    place: Place,
+}
+
+pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    let optimize = api::Optimize {
+        start: settings(&options.start)?,
+        fixed: settings(&options.fix)?,
+        max_evaluations: options.max_evaluations,
+        precision: options.precision,
+        tile: options.tile,
+    };
+    let mut interrupts = Interrupts::catch()?;
+    let mut session = interrupts.guard(Session::open(&options.place, &options.data)).await?;
+    if options.detach && !session.is_remote() {
+        return Err(invalid("--detach needs a cluster that stays up; pass --server URL").into());
+    }
+    let new = api::NewFit { dataset: session.dataset.id.clone(), optimize: Some(optimize) };
+    let fit = session.attend(&mut interrupts, async |client| client.open_fit(&new).await).await?;
+    if options.detach {
+        output.result(&fit, |fit| fit.id.clone());
+        return Ok(());
+    }
+    let id = &fit.id;
+    output::note(format_args!("Fitting {}", count(session.dataset.n, "site")));
+    if session.is_remote() {
+        output::note(format_args!("The fit goes on without you: `cholla fits follow {id}` returns to it"));
+    }
+    match session.attend(&mut interrupts, async |client| follow(client, id).await).await {
+        Ok(fit) => conclude(&fit, output),
+        Err(error) if session.is_remote() => Err(Failure::of(&fit, error)),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn settings(pairs: &[String]) -> Result<SomeParameters, Error> {
+    let mut some = SomeParameters::default();
+    for pair in pairs {
+        let malformed =
+            || invalid(format!("`{pair}` is not NAME=NUMBER for variance, range, smoothness or nugget"));
+        let (name, value) = pair.split_once('=').ok_or_else(malformed)?;
+        let slot = match name.trim() {
+            "variance" => &mut some.variance,
+            "range" => &mut some.range,
+            "smoothness" => &mut some.smoothness,
+            "nugget" => &mut some.nugget,
+            _ => return Err(malformed()),
+        };
+        *slot =
+            Some(value.trim().parse().ok().filter(|value: &f64| value.is_finite()).ok_or_else(malformed)?);
+    }
+    Ok(some)
+}
+
+/// Shows each clear improvement until the search is over.
+pub async fn follow(client: &mut Client, id: &str) -> Result<Fit, Error> {
+    let spinner = output::spinner("waiting for the first evaluation");
+    let (mut ended, mut shown) = (0, f64::NEG_INFINITY);
+    loop {
+        let fit = client.await_fit(id, ended).await?;
+        match fit.state {
+            FitState::Running => {}
+            FitState::Open if fit.ended < fit.evaluations => {}
+            _ => return Ok(fit),
+        }
+        ended = fit.ended;
+        if let (Some(loglik), Some(parameters)) = (fit.loglik, &fit.parameters) {
+            spinner.set_message(format!("{}, best {loglik:.3}", count(ended, "evaluation")));
+            if loglik > shown + 0.01 {
+                let point = output::point(parameters);
+                spinner.suspend(|| output::note(format_args!("{ended:>4}  loglik {loglik:.3}  {point}")));
+                shown = loglik;
+            }
+        }
+    }
+}
+
+/// Prints the estimates of a fit that is over, or says why it has none.
+pub fn conclude(fit: &Fit, output: Output) -> Result<(), Failure> {
+    let (parameters, loglik) = match (fit.state, fit.parameters, fit.loglik) {
+        (FitState::Done | FitState::Open, Some(parameters), Some(loglik)) => (parameters, loglik),
+        (FitState::Cancelled, ..) => {
+            return Err(Failure::of(fit, Error::new(Code::Cancelled, "the fit was cancelled")));
+        }
+        _ => {
+            let empty = || Error::new(Code::NotFound, "the fit has no saved evaluation");
+            return Err(Failure::of(fit, fit.error.clone().unwrap_or_else(empty)));
+        }
+    };
+    output.result(fit, |fit| {
+        let rows = [
+            ("variance", figure(parameters.variance)),
+            ("range", figure(parameters.range)),
+            ("smoothness", figure(parameters.smoothness)),
+            ("nugget", figure(parameters.nugget)),
+            ("log-likelihood", format!("{loglik:.4}")),
+        ];
+        let verdict = match fit.converged {
+            Some(true) => "Converged after",
+            Some(false) => "Not converged after",
+            None => "The best of",
+        };
+        let estimates = output::table(rows.map(|(name, value)| [format!("  {name}"), value]));
+        format!("{verdict} {}:\n\n{estimates}", count(fit.evaluations, "evaluation"))
+    });
+    for warning in &fit.warnings {
+        output::note(format_args!("warning: {warning}"));
+    }
+    Ok(())
+}

@@ -1,0 +1,227 @@
+//! Clusters of node processes on this machine: lasting ones for `up`, and scratch ones for one command.
+
+mod ports;
+pub mod scratch;
+pub mod up;
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+
+use super::output::{self, count};
+use super::{cannot, invalid};
+use crate::api::{Code, Error};
+use crate::client::Client;
+use crate::node::{parse_size, usable_memory};
+use ports::Ports;
+
+/// Generous, because a thousand processes may be starting on a few cores.
+const STARTUP: Duration = Duration::from_secs(180);
+const POLL: Duration = Duration::from_millis(10);
+/// The nodes that found the ledger and hold it at first.
+const SEEDS: usize = 3;
+
+/// What each local node may use.
+#[derive(clap::Args)]
+pub struct Resources {
+    /// Worker threads a node [default: its share of the cores]
+    #[arg(long, value_name = "T", value_parser = clap::value_parser!(u16).range(1..=4096))]
+    threads: Option<u16>,
+
+    /// Memory a node, such as 3GiB [default: its share of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+
+    /// Most memory that a node holds in tiles from others [default: 512MiB, or a quarter of --memory]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    receive_budget: Option<u64>,
+}
+
+impl Resources {
+    pub fn any(&self) -> bool {
+        self.threads.is_some() || self.memory.is_some() || self.receive_budget.is_some()
+    }
+
+    /// The flags that give a node its part of the machine.
+    pub fn share(&self, nodes: usize, useful_threads: usize) -> Vec<String> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads.map_or((cores.min(useful_threads) / nodes).max(1), usize::from);
+        let memory = self.memory.unwrap_or_else(|| usable_memory() / nodes as u64);
+        let budget = self.receive_budget.unwrap_or((memory / 4).clamp(1, 512 << 20));
+        vec![
+            format!("--threads={threads}"),
+            format!("--memory={memory}"),
+            format!("--receive-budget={budget}"),
+        ]
+    }
+}
+
+/// A node as `cluster.json` describes it.
+#[derive(Serialize)]
+struct Node {
+    pid: u32,
+    url: String,
+    data: PathBuf,
+    log: PathBuf,
+    command: Vec<String>,
+    #[serde(skip)]
+    process: Child,
+}
+
+impl Node {
+    fn obituary(&self, status: ExitStatus) -> String {
+        let log = fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        format!(
+            "the node at {} ended ({status}); it last said: {}",
+            self.url,
+            log.lines().last().unwrap_or("")
+        )
+    }
+}
+
+/// Node processes, which are killed when this is dropped.
+#[derive(Serialize)]
+struct Cluster {
+    token: String,
+    nodes: Vec<Node>,
+    #[serde(skip)]
+    ports: Ports,
+}
+
+impl Cluster {
+    /// Starts a node on each pair of ports, with its files in `dir`. `adjust` has the last word on each.
+    fn spawn(
+        dir: &Path,
+        ports: Ports,
+        flags: &[String],
+        adjust: impl Fn(&mut Command) -> io::Result<()>,
+    ) -> Result<Self, Error> {
+        let program = std::env::current_exe().map_err(cannot("find this program"))?;
+        let (secret_file, token_file) = (dir.join("secret"), dir.join("token"));
+        secret(&secret_file)?;
+        let seeds: Vec<_> = (0..ports.seeds()).map(|index| ports.node(index).to_string()).collect();
+        let mut cluster = Self { token: secret(&token_file)?, nodes: Vec::new(), ports };
+        for index in 0..cluster.ports.nodes() {
+            let (data, log) = (dir.join(format!("node-{index}")), dir.join(format!("node-{index}.log")));
+            let http = cluster.ports.http(index);
+            let mut command = vec![program.display().to_string(), "node".into()];
+            for (flag, value) in [
+                ("--data", data.display().to_string()),
+                ("--listen", cluster.ports.node(index).to_string()),
+                ("--http", http.to_string()),
+                ("--seeds", seeds.join(",")),
+                ("--secret-file", secret_file.display().to_string()),
+                ("--token-file", token_file.display().to_string()),
+            ] {
+                command.extend([flag.into(), value]);
+            }
+            command.extend_from_slice(flags);
+            let process = launch(&command, &log, &adjust).map_err(cannot(format!("start node {index}")))?;
+            let url = format!("http://{http}");
+            cluster.nodes.push(Node { pid: process.id(), url, data, log, command, process });
+        }
+        Ok(cluster)
+    }
+
+    fn urls(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.url.clone()).collect()
+    }
+
+    /// Waits until every node takes work, and until the ledger can spare any one of them.
+    async fn ready(&mut self) -> Result<Client, Error> {
+        let nodes = self.nodes.len();
+        let _spinner = output::spinner(format!("starting {}", count(nodes as u64, "node")));
+        let client = Client::new(&self.urls(), &self.token)?;
+        let voters = if nodes < SEEDS { 1 } else { SEEDS as u64 };
+        let start = Instant::now();
+        for index in 0..nodes {
+            let whole = |ready: crate::api::Ready| ready.nodes >= nodes as u64 && ready.voters >= voters;
+            while !client.ready(index).await.is_ok_and(whole) {
+                if let Some(death) = self.deaths().into_iter().next() {
+                    return Err(invalid(death));
+                }
+                if start.elapsed() > STARTUP {
+                    let log = self.nodes[index].log.display();
+                    return Err(Error::new(
+                        Code::Unavailable,
+                        format!("the cluster did not form; see {log}"),
+                    ));
+                }
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(client)
+    }
+
+    /// Forgets the nodes that have ended, and says how each did.
+    fn deaths(&mut self) -> Vec<String> {
+        let mut deaths = Vec::new();
+        self.nodes.retain_mut(|node| {
+            let Ok(Some(status)) = node.process.try_wait() else { return true };
+            deaths.push(node.obituary(status));
+            false
+        });
+        deaths
+    }
+
+    /// Asks the nodes to stop, and gives them `grace` to do so. SIGTERM would have them leave the cluster.
+    async fn stop(mut self, grace: Duration) {
+        for node in &self.nodes {
+            for signal in [Signal::INT, Signal::CONT] {
+                let _ = kill_process(Pid::from_child(&node.process), signal);
+            }
+        }
+        let start = Instant::now();
+        while !self.nodes.is_empty() && start.elapsed() < grace {
+            tokio::time::sleep(POLL).await;
+            self.deaths();
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.iter_mut().for_each(|node| _ = node.process.kill());
+        self.nodes.iter_mut().for_each(|node| _ = node.process.wait());
+    }
+}
+
+fn launch(
+    words: &[String],
+    log: &Path,
+    adjust: impl Fn(&mut Command) -> io::Result<()>,
+) -> io::Result<Child> {
+    let log = File::options().create(true).append(true).open(log)?;
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+    adjust(&mut command)?;
+    command.spawn()
+}
+
+/// The secret in that file, which is made if it is missing.
+fn secret(path: &Path) -> Result<String, Error> {
+    if !path.exists() {
+        let secret = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
+        write_private(path, secret.as_bytes())?;
+    }
+    Ok(fs::read_to_string(path).map_err(cannot(format!("read {}", path.display())))?.trim().into())
+}
+
+/// Writes a file for its owner's eyes only. It appears whole or not at all.
+fn write_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    let draft = path.with_extension("draft");
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().map_err(cannot(format!("write {}", path.display())))
+}

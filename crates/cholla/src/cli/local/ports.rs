@@ -1,0 +1,95 @@
+//! Loopback ports that a node finds free again when it restarts.
+//!
+//! Ports are taken in aligned blocks outside the range that the kernel hands to outgoing connections.
+//! Whoever runs a cluster listens on the first port of each of its blocks, so other clusters keep off
+//! the whole block, even while one of its nodes is down.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
+
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+use super::SEEDS;
+use crate::api::{Code, Error};
+
+const BLOCK: u16 = 20;
+/// Two ports each, after the claim.
+const NODES_A_BLOCK: usize = (BLOCK as usize - 1) / 2;
+/// Well-known services live below this.
+const LOWEST: u16 = 10_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ports {
+    nodes: usize,
+    /// Fixed when the cluster is founded: every node must be given the same seeds for good.
+    seeds: usize,
+    blocks: Vec<u16>,
+    #[serde(skip)]
+    claims: Vec<TcpListener>,
+}
+
+impl Ports {
+    /// Claims the blocks that this cluster already had, and more until there is room for `nodes`.
+    pub fn claim(mut self, nodes: usize) -> Result<Self, Error> {
+        for &block in &self.blocks {
+            self.claims.push(TcpListener::bind(loopback(block)).map_err(|error| {
+                Error::new(
+                    Code::Conflict,
+                    format!("port {block} is taken ({error}); is this cluster up already?"),
+                )
+            })?);
+        }
+        let mut candidates = candidates().into_iter();
+        while self.blocks.len() * NODES_A_BLOCK < nodes {
+            let exhausted = || Error::new(Code::Unavailable, "too few ports are free; start fewer nodes");
+            let block = candidates.next().ok_or_else(exhausted)?;
+            if let Ok(claim) = TcpListener::bind(loopback(block))
+                && (block + 1..block + BLOCK).all(|port| TcpListener::bind(loopback(port)).is_ok())
+            {
+                self.blocks.push(block);
+                self.claims.push(claim);
+            }
+        }
+        if self.nodes == 0 {
+            self.seeds = nodes.min(SEEDS);
+        }
+        self.nodes = nodes;
+        Ok(self)
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.nodes
+    }
+
+    pub fn seeds(&self) -> usize {
+        self.seeds
+    }
+
+    pub fn http(&self, index: usize) -> SocketAddr {
+        loopback(self.blocks[index / NODES_A_BLOCK] + 1 + (index % NODES_A_BLOCK) as u16)
+    }
+
+    pub fn node(&self, index: usize) -> SocketAddr {
+        loopback(self.http(index).port() + BLOCK / 2)
+    }
+}
+
+fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+/// All blocks in random order, those among the ephemeral ports last.
+fn candidates() -> Vec<u16> {
+    let ephemeral = ephemeral().unwrap_or(32_768..=u16::MAX);
+    let mut blocks: Vec<_> = (LOWEST..u16::MAX - BLOCK).step_by(BLOCK.into()).collect();
+    blocks.shuffle(&mut rand::rng());
+    blocks.sort_by_key(|&block| ephemeral.contains(&block) || ephemeral.contains(&(block + BLOCK - 1)));
+    blocks
+}
+
+fn ephemeral() -> Option<RangeInclusive<u16>> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let mut ends = range.split_whitespace().map(str::parse);
+    Some(ends.next()?.ok()?..=ends.next()?.ok()?)
+}

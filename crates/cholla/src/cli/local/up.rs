@@ -1,0 +1,95 @@
+//! `cholla up`: a lasting cluster in a folder.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use serde_json::json;
+
+use super::{Cluster, Ports, Resources, write_private};
+use crate::api::{Code, Error};
+use crate::cli::output::{Failure, Output, count, note};
+use crate::cli::session::Interrupts;
+use crate::cli::{cannot, invalid};
+
+/// How long nodes get to stop before they are killed, which loses nothing that was acknowledged.
+const GRACE: Duration = Duration::from_secs(5);
+const WATCH: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// How many node processes; three or more survive the loss of any one
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=2000))]
+    nodes: u16,
+
+    /// Where the cluster keeps everything; the same folder brings the same cluster back
+    #[arg(long)]
+    dir: PathBuf,
+
+    #[command(flatten)]
+    resources: Resources,
+
+    /// More flags for every `cholla node`
+    #[arg(last = true, value_name = "NODE FLAGS")]
+    node_flags: Vec<String>,
+}
+
+pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    let mut interrupts = Interrupts::catch()?;
+    let nodes = usize::from(options.nodes);
+    let dir = fs::create_dir_all(&options.dir).and_then(|()| std::path::absolute(&options.dir));
+    let dir = dir.map_err(cannot(format!("make {}", options.dir.display())))?;
+    let ports = claim_ports(&dir, nodes)?;
+    // Its presence says that the cluster takes work.
+    let description = dir.join("cluster.json");
+    let _ = fs::remove_file(&description);
+
+    let flags = [options.resources.share(nodes, usize::MAX), options.node_flags].concat();
+    let mut cluster = Cluster::spawn(&dir, ports, &flags, |_| Ok(()))?;
+    interrupts.guard(cluster.ready()).await?;
+    write_private(&description, &serde_json::to_vec_pretty(&cluster).map_err(invalid)?)?;
+
+    let urls = cluster.urls();
+    output.result(&json!({ "cluster": description, "urls": urls }), |_| {
+        format!(
+            "{} up. To use the cluster from another shell:\n\n  export CHOLLA_SERVER={}\n  \
+             export CHOLLA_TOKEN=$(cat '{}')\n\nCtrl-C stops it.",
+            count(nodes as u64, "node"),
+            urls[..cluster.ports.seeds()].join(","),
+            dir.join("token").display(),
+        )
+    });
+    if nodes == 1 {
+        note("warning: with one node, nothing is saved twice");
+    }
+    while tokio::time::timeout(WATCH, interrupts.next()).await.is_err() {
+        cluster.deaths().into_iter().for_each(note);
+    }
+    cluster.stop(GRACE).await;
+    Ok(())
+}
+
+/// The ledger knows its voters by address, so a folder keeps its ports for good.
+fn claim_ports(dir: &Path, nodes: usize) -> Result<Ports, Error> {
+    let path = dir.join("ports.json");
+    let former = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ports::default()),
+        read => read.and_then(|json| Ok(serde_json::from_slice(&json)?)),
+    };
+    let former = former.map_err(cannot(format!("read {}", path.display())))?;
+    let (dir, had) = (dir.display(), former.nodes());
+    if nodes < had {
+        return Err(invalid(format!("{dir} holds {had} nodes; pass --nodes {had} or more, or a new --dir")));
+    }
+    let ports = former.claim(nodes)?;
+    if let Some(taken) =
+        (0..had).map(|index| ports.node(index)).find(|a| std::net::TcpListener::bind(a).is_err())
+    {
+        return Err(Error::new(
+            Code::Conflict,
+            format!("{taken} is taken; stop the nodes of {dir} that still run"),
+        ));
+    }
+    write_private(&path, &serde_json::to_vec(&ports).map_err(invalid)?)?;
+    Ok(ports)
+}

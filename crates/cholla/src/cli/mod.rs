@@ -1,0 +1,149 @@
+//! The command line. Results go to standard output, and everything else to standard error.
+
+mod admin;
+mod fit;
+mod local;
+mod loglik;
+mod output;
+mod session;
+mod simulate;
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::api::{Code, Error};
+use crate::node;
+use output::Output;
+
+const EXAMPLES: &str = "\
+Examples:
+  cholla simulate --case medium --sites 5000 --output data.csv
+  cholla fit data.csv
+  cholla loglik data.csv --variance 1 --range 0.1 --smoothness 0.5 --nugget 0.05 --nodes 4
+  cholla up --nodes 4 --dir cluster";
+
+/// Fits Matérn models to large spatial datasets, with every log-likelihood checked to 1e-8
+#[derive(Parser)]
+#[command(name = "cholla", version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+
+    /// Print one JSON object on standard output, on failure too
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Find the maximum-likelihood variance, range, smoothness and nugget
+    Fit(fit::Options),
+    /// Evaluate one log-likelihood
+    Loglik(loglik::Options),
+    /// Write a dataset drawn from the model
+    Simulate(simulate::Options),
+    /// Run a whole cluster on this machine until interrupted
+    Up(local::up::Options),
+    /// Run one node of a cluster
+    Node {
+        #[command(flatten)]
+        options: node::Options,
+        /// Exit as soon as standard input closes
+        #[arg(long, hide = true)]
+        tethered: bool,
+    },
+    /// Show a cluster's nodes, queue and fits
+    Status(session::Server),
+    /// List, follow or cancel a cluster's fits
+    Fits(admin::FitsOptions),
+    /// Issue, list or revoke tokens (operators only)
+    Token(admin::TokenOptions),
+    /// Have a node hand over its work and leave the cluster (operators only)
+    Leave(admin::LeaveOptions),
+    /// Print a completion script for a shell
+    Completions {
+        /// The shell that will source it
+        shell: clap_complete::Shell,
+    },
+    /// Make a temporary folder, print its path, and remove it when standard input closes
+    #[command(hide = true)]
+    Scratch,
+}
+
+/// Runs the command that this process was given. The status is 0 only for a result, and 2 for bad usage.
+pub fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) => {
+            if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
+                let message = error.render().to_string();
+                Output::Json.failure_object(&invalid(message.trim_start_matches("error: ").trim_end()));
+            }
+            error.exit();
+        }
+    };
+    // A node of a large cluster holds more connections than the usual soft limit of 1,024 files.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+
+    let output = if cli.json { Output::Json } else { Output::Text };
+    match run(cli.command, output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => {
+            output.failure(&failure);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command, output: Output) -> Result<(), output::Failure> {
+    match command {
+        Command::Fit(options) => block_on(fit::run(options, output)),
+        Command::Loglik(options) => block_on(loglik::run(options, output)),
+        Command::Simulate(options) => Ok(simulate::run(&options, output)?),
+        Command::Up(options) => block_on(local::up::run(options, output)),
+        Command::Node { options, tethered } => {
+            if tethered {
+                local::scratch::tether();
+            }
+            Ok(node::run(options).map_err(invalid)?)
+        }
+        Command::Status(server) => block_on(admin::status(server, output)),
+        Command::Fits(options) => block_on(admin::fits(options, output)),
+        Command::Token(options) => block_on(admin::token(options, output)),
+        Command::Leave(options) => block_on(admin::leave(options, output)),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "cholla", &mut script);
+            Ok(std::io::stdout().write_all(&script).map_err(cannot("write the script"))?)
+        }
+        Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),
+    }
+}
+
+fn block_on<E: From<Error>>(command: impl Future<Output = Result<(), E>>) -> Result<(), E> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(cannot("start"))?.block_on(command)
+}
+
+fn invalid(message: impl ToString) -> Error {
+    Error::new(Code::InvalidInput, message)
+}
+
+/// Words a failure of this machine: "cannot read data.csv: No such file or directory".
+fn cannot(action: impl std::fmt::Display) -> impl FnOnce(std::io::Error) -> Error {
+    move |error| invalid(format!("cannot {action}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_flags_are_consistent() {
+        Cli::command().debug_assert();
+    }
+}

@@ -1,0 +1,111 @@
+//! What the user sees: one JSON object or readable text, and progress.
+
+use std::io::Write;
+use std::time::Duration;
+
+use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::api::{Error, Parameters};
+
+#[derive(Clone, Copy)]
+pub enum Output {
+    Text,
+    Json,
+}
+
+/// Why a command has no result.
+pub struct Failure {
+    error: Error,
+    /// The evaluation or fit that failed, if it came that far.
+    record: Value,
+}
+
+impl Failure {
+    pub fn of(record: &impl Serialize, error: Error) -> Self {
+        Self { error, record: json!(record) }
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, record: json!({ "state": "failed" }) }
+    }
+}
+
+impl Output {
+    pub fn result<T: Serialize>(self, result: &T, readable: impl FnOnce(&T) -> String) {
+        let text = match self {
+            Self::Text => readable(result),
+            Self::Json => serde_json::to_string(result).expect("the API's types have string keys"),
+        };
+        // A reader that has left, as `head` does, is no error of ours.
+        let _ = writeln!(std::io::stdout(), "{text}");
+    }
+
+    pub fn failure(self, failure: &Failure) {
+        note(format_args!("error: {}", failure.error));
+        if let Self::Json = self {
+            let mut record = failure.record.clone();
+            record["error"] = json!(failure.error);
+            self.result(&record, Value::to_string);
+        }
+    }
+
+    /// For an error that standard error hears of in another way.
+    pub fn failure_object(self, error: &Error) {
+        self.result(&json!({ "state": "failed", "error": error }), Value::to_string);
+    }
+}
+
+/// A line on standard error.
+pub fn note(line: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr(), "{line}");
+}
+
+/// A bar out of 1,000, drawn only on a terminal and gone when dropped.
+pub fn bar() -> ProgressBar {
+    progress("{spinner} {elapsed:>3} [{bar:30}] {percent:>3}% {wide_msg}")
+}
+
+/// As [`bar`], for work of unknown length.
+pub fn spinner(message: impl Into<String>) -> ProgressBar {
+    progress("{spinner} {elapsed:>3} {wide_msg}").with_message(message.into())
+}
+
+fn progress(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("a fixed template").progress_chars("=> ");
+    let bar = ProgressBar::new(1000).with_style(style).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(120));
+    bar
+}
+
+/// Aligned columns without rules.
+pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+/// Six significant digits.
+pub fn figure(value: f64) -> String {
+    match value.abs() {
+        0.0 => "0".into(),
+        size @ 1e-4..1e6 => format!("{value:.*}", (5.0 - size.log10().floor()) as usize),
+        _ => format!("{value:.5e}"),
+    }
+}
+
+/// "1 node", "2 nodes".
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+pub fn point(parameters: &Parameters) -> String {
+    let Parameters { variance, range, smoothness, nugget } = *parameters;
+    let [variance, range, smoothness, nugget] = [variance, range, smoothness, nugget].map(figure);
+    format!("variance {variance}  range {range}  smoothness {smoothness}  nugget {nugget}")
+}

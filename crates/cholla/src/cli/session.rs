@@ -1,0 +1,139 @@
+//! Where a command runs: on a cluster that is up, or on one started for the purpose.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use super::local::{Resources, scratch::ScratchCluster};
+use super::{cannot, invalid, output};
+use crate::api::{self, Code, Error};
+use crate::client::Client;
+
+/// Fewer sites than this a thread leave the extra threads idle.
+const SITES_A_THREAD: usize = 500;
+
+/// A cluster that is up.
+#[derive(clap::Args)]
+pub struct Server {
+    /// Any nodes of the cluster; the token is read from $CHOLLA_TOKEN [default: $CHOLLA_SERVER]
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', global = true)]
+    server: Vec<String>,
+}
+
+impl Server {
+    fn urls(&self) -> Vec<String> {
+        match std::env::var("CHOLLA_SERVER") {
+            Ok(urls) if self.server.is_empty() => urls.split_terminator(',').map(String::from).collect(),
+            _ => self.server.clone(),
+        }
+    }
+
+    pub fn client(&self) -> Result<Client, Error> {
+        let token = std::env::var("CHOLLA_TOKEN").unwrap_or_default();
+        let client = Client::new(&self.urls(), &token)?;
+        if token.is_empty() {
+            let remedy = "set CHOLLA_TOKEN to your token; `cholla up` keeps one in DIR/token";
+            return Err(Error::new(Code::Unauthorized, remedy));
+        }
+        Ok(client)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Where to compute [default: on this machine]")]
+pub struct Place {
+    #[command(flatten)]
+    server: Server,
+
+    /// Start this many node processes, and stop them afterwards
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=2000))]
+    #[arg(conflicts_with = "server")]
+    pub nodes: Option<u16>,
+
+    #[command(flatten)]
+    resources: Resources,
+}
+
+/// A cluster with the command's dataset on it.
+pub struct Session {
+    pub client: Client,
+    pub dataset: api::Dataset,
+    /// Held for its lifetime: the nodes stop when it is dropped.
+    scratch: Option<ScratchCluster>,
+}
+
+impl Session {
+    pub async fn open(place: &Place, data: &Path) -> Result<Self, Error> {
+        let csv = Bytes::from(std::fs::read(data).map_err(cannot(format!("read {}", data.display())))?);
+        let for_this_machine = place.nodes.is_some() || place.resources.any();
+        let (mut client, scratch) = if for_this_machine || place.server.urls().is_empty() {
+            if !place.server.server.is_empty() {
+                return Err(invalid("a running cluster has its own threads and memory; drop those flags"));
+            }
+            // Bad data is reported before any process is started for it.
+            let sites = covariance::Dataset::from_csv(&csv).map_err(invalid)?.len();
+            // One process shares tiles without copying them, so more nodes on one machine only cost.
+            let nodes = place.nodes.map_or(1, usize::from);
+            let share = place.resources.share(nodes, sites.div_ceil(SITES_A_THREAD));
+            let (cluster, client) = ScratchCluster::start(nodes, &share).await?;
+            (client, Some(cluster))
+        } else {
+            let mut client = place.server.client()?;
+            client.discover().await?;
+            (client, None)
+        };
+        let _spinner = output::spinner("storing the data");
+        Ok(Self { dataset: client.upload(csv).await?, client, scratch })
+    }
+
+    /// Whether the cluster outlives this command.
+    pub fn is_remote(&self) -> bool {
+        self.scratch.is_none()
+    }
+
+    /// Runs `work`, unless the user interrupts it or every node of a scratch cluster dies.
+    pub async fn attend<T>(
+        &mut self,
+        interrupts: &mut Interrupts,
+        work: impl AsyncFnOnce(&mut Client) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let extinct = async {
+            match &mut self.scratch {
+                Some(cluster) => cluster.extinct().await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            outcome = interrupts.guard(work(&mut self.client)) => outcome,
+            error = extinct => Err(error),
+        }
+    }
+}
+
+/// Ctrl-C and SIGTERM, caught from the moment that this is made.
+pub struct Interrupts([Signal; 2]);
+
+impl Interrupts {
+    pub fn catch() -> Result<Self, Error> {
+        let catch = |kind| signal(kind).map_err(cannot("catch signals"));
+        Ok(Self([catch(SignalKind::interrupt())?, catch(SignalKind::terminate())?]))
+    }
+
+    pub async fn next(&mut self) {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
+
+    /// Runs `work`, or drops it at an interrupt.
+    pub async fn guard<T>(&mut self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        tokio::select! {
+            biased;
+            () = self.next() => Err(Error::new(Code::Cancelled, "interrupted")),
+            outcome = work => outcome,
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! A client of the HTTP API that fails over between nodes.
+//!
+//! Every request carries one idempotency key through all its retries, so it has its effect once.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use reqwest::{Method, Url};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::api::{self, Code, Error};
+
+/// How long to keep trying: enough for an election, or for a whole cluster to restart.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Servers that have never answered are more likely a mistyped address than an outage.
+const FIRST_PATIENCE: Duration = Duration::from_secs(3);
+const CONNECT: Duration = Duration::from_secs(3);
+/// Longer than a node takes to say that it has no quorum.
+const ANSWER: Duration = Duration::from_secs(15);
+/// The slowest upload that is waited for.
+const BYTES_A_SECOND: u64 = 250_000;
+const PAUSE: Duration = Duration::from_millis(200);
+/// How many nodes to know of, if the caller named fewer.
+const SERVERS: usize = 5;
+
+/// Talks to one node of a cluster, and moves to the next when that one fails.
+pub struct Client {
+    http: reqwest::Client,
+    servers: Vec<Url>,
+    current: usize,
+    token: String,
+    patience: Duration,
+}
+
+struct Request<'a> {
+    method: Method,
+    path: &'a str,
+    content_type: &'static str,
+    body: Bytes,
+    key: String,
+}
+
+impl<'a> Request<'a> {
+    fn new(method: Method, path: &'a str, body: Bytes) -> Self {
+        let key = format!("{:032x}", rand::random::<u128>());
+        Self { method, path, content_type: "application/json", body, key }
+    }
+}
+
+impl Client {
+    /// A client of the cluster behind `servers`, which are URLs or `HOST:PORT`. Nothing is sent yet.
+    pub fn new(servers: &[String], token: &str) -> Result<Self, Error> {
+        let invalid = |message: &str| Error::new(Code::InvalidInput, message);
+        if servers.is_empty() {
+            return Err(invalid("no server was given; pass --server URL"));
+        }
+        let token = token.trim().to_owned();
+        if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(invalid("the token holds spaces or control characters; copy it again"));
+        }
+        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT).build().map_err(outage)?;
+        let servers = servers.iter().map(|server| parse_url(server)).collect::<Result<_, _>>()?;
+        Ok(Self { http, servers, current: 0, token, patience: FIRST_PATIENCE })
+    }
+
+    /// Learns of a few more nodes, so that losing the only one named does not end a long wait.
+    pub async fn discover(&mut self) -> Result<(), Error> {
+        if self.servers.len() < SERVERS {
+            let nodes = self.status().await?.nodes;
+            for url in nodes.iter().filter_map(|node| parse_url(&node.url).ok()) {
+                if self.servers.len() < SERVERS && !self.servers.contains(&url) {
+                    self.servers.push(url);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether that one of the servers takes work. Asks once.
+    pub async fn ready(&self, server: usize) -> Result<api::Ready, Error> {
+        let request = Request::new(Method::GET, "/v1/ready", Bytes::new());
+        let (status, body) = self.exchange(&self.servers[server], &request).await?;
+        decode(status, &body)
+    }
+
+    /// The nodes, the queue and the fits in hand.
+    pub async fn status(&mut self) -> Result<api::Status, Error> {
+        self.get("/v1/status").await
+    }
+
+    /// Stores a CSV file, plain or gzipped.
+    pub async fn upload(&mut self, csv: Bytes) -> Result<api::Dataset, Error> {
+        self.send(Request { content_type: "text/csv", ..Request::new(Method::POST, "/v1/datasets", csv) })
+            .await
+    }
+
+    /// Opens a fit.
+    pub async fn open_fit(&mut self, fit: &api::NewFit) -> Result<api::Fit, Error> {
+        self.post("/v1/fits", fit).await
+    }
+
+    /// The fits that this token may see.
+    pub async fn fits(&mut self) -> Result<api::Fits, Error> {
+        self.get("/v1/fits").await
+    }
+
+    /// A fit, once it is over or more than `ended` of its evaluations are, or else after a few seconds.
+    pub async fn await_fit(&mut self, fit: &str, ended: u64) -> Result<api::Fit, Error> {
+        self.get(&format!("/v1/fits/{fit}?wait=2&ended={ended}")).await
+    }
+
+    /// Cancels a fit and its unfinished evaluations.
+    pub async fn cancel_fit(&mut self, fit: &str) -> Result<api::Fit, Error> {
+        self.send(Request::new(Method::POST, &format!("/v1/fits/{fit}/cancel"), Bytes::new())).await
+    }
+
+    /// Queues an evaluation.
+    pub async fn submit(&mut self, fit: &str, new: &api::NewEvaluation) -> Result<api::Evaluation, Error> {
+        self.post(&format!("/v1/fits/{fit}/evaluations"), new).await
+    }
+
+    /// An evaluation, once it is final, or else after a second.
+    pub async fn await_evaluation(&mut self, fit: &str, seq: u64) -> Result<api::Evaluation, Error> {
+        self.get(&format!("/v1/fits/{fit}/evaluations/{seq}?wait=1")).await
+    }
+
+    /// The timeline of an evaluation that asked for one.
+    pub async fn trace(&mut self, fit: &str, seq: u64) -> Result<Box<serde_json::value::RawValue>, Error> {
+        self.get(&format!("/v1/fits/{fit}/evaluations/{seq}/trace")).await
+    }
+
+    /// Issues a token.
+    pub async fn issue_token(&mut self, token: &api::NewToken) -> Result<api::Token, Error> {
+        self.post("/v1/tokens", token).await
+    }
+
+    /// The tokens in force.
+    pub async fn tokens(&mut self) -> Result<api::Tokens, Error> {
+        self.get("/v1/tokens").await
+    }
+
+    /// Revokes a token.
+    pub async fn revoke_token(&mut self, id: &str) -> Result<api::Token, Error> {
+        self.send(Request::new(Method::DELETE, &format!("/v1/tokens/{id}"), Bytes::new())).await
+    }
+
+    /// Has a node hand over its work, its vote and its copies, and stop.
+    pub async fn dismiss(&mut self, node: &str) -> Result<api::Node, Error> {
+        self.send(Request::new(Method::POST, &format!("/v1/nodes/{node}/leave"), Bytes::new())).await
+    }
+
+    async fn get<T: DeserializeOwned>(&mut self, path: &str) -> Result<T, Error> {
+        self.send(Request::new(Method::GET, path, Bytes::new())).await
+    }
+
+    async fn post<T: DeserializeOwned>(&mut self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        let body = serde_json::to_vec(body).map_err(|error| Error::new(Code::InvalidInput, error))?;
+        self.send(Request::new(Method::POST, path, body.into())).await
+    }
+
+    async fn send<T: DeserializeOwned>(&mut self, request: Request<'_>) -> Result<T, Error> {
+        let start = Instant::now();
+        let mut tries = 0;
+        loop {
+            let outcome = self.exchange(&self.servers[self.current], &request).await;
+            if outcome.is_ok() {
+                self.patience = PATIENCE;
+            }
+            tries += 1;
+            let round_over = tries % self.servers.len() == 0;
+            match outcome.and_then(|(status, body)| decode(status, &body)) {
+                Err(error) if error.retryable && !(round_over && start.elapsed() > self.patience) => {}
+                outcome => return outcome,
+            }
+            self.current = (self.current + 1) % self.servers.len();
+            if round_over {
+                tokio::time::sleep(PAUSE).await;
+            }
+        }
+    }
+
+    async fn exchange(&self, server: &Url, request: &Request<'_>) -> Result<(u16, Bytes), Error> {
+        let url = format!("{}{}", server.as_str().trim_end_matches('/'), request.path);
+        let response = (self.http.request(request.method.clone(), url))
+            .bearer_auth(&self.token)
+            .header("Idempotency-Key", &request.key)
+            .header("Content-Type", request.content_type)
+            .timeout(ANSWER + Duration::from_secs(request.body.len() as u64 / BYTES_A_SECOND))
+            .body(request.body.clone())
+            .send()
+            .await
+            .map_err(outage)?;
+        Ok((response.status().as_u16(), response.bytes().await.map_err(outage)?))
+    }
+}
+
+fn parse_url(server: &str) -> Result<Url, Error> {
+    let scheme = if server.contains("://") { "" } else { "http://" };
+    Url::parse(&format!("{scheme}{server}")).ok().filter(|url| url.scheme() == "http").ok_or_else(|| {
+        Error::new(Code::InvalidInput, format!("`{server}` is not a server; write it as http://HOST:PORT"))
+    })
+}
+
+fn decode<T: DeserializeOwned>(status: u16, body: &[u8]) -> Result<T, Error> {
+    let foreign = |_| {
+        let code = if status >= 500 { Code::Unavailable } else { Code::InvalidInput };
+        Error::new(code, format!("the answer (status {status}) is not Cholla's; check the server's URL"))
+    };
+    if (200..300).contains(&status) {
+        serde_json::from_slice(body).map_err(foreign)
+    } else {
+        Err(serde_json::from_slice::<api::Failure>(body).map_err(foreign)?.error)
+    }
+}
+
+fn outage(error: reqwest::Error) -> Error {
+    let server = error.url().map_or("the server", Url::authority);
+    let mut cause: &dyn std::error::Error = &error;
+    while let Some(deeper) = cause.source() {
+        cause = deeper;
+    }
+    Error::new(Code::Unavailable, format!("no answer from {server} ({cause}); check that the cluster is up"))
+}
