@@ -42,6 +42,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         bench.updates(precision);
         bench.products(precision);
     }
+    bench.mixed_updates();
     bench.triangles();
     bench.passes();
     Ok(())
@@ -108,6 +109,18 @@ impl Bench {
                 );
             }
         }
+    }
+
+    /// Every precision in turn, two strips of each, as when a tile's columns decay.
+    fn mixed_updates(&self) {
+        let mut supplies = Precision::ALL.map(|precision| self.operands(precision, true));
+        let mut tile = Accumulator::new(Dense::zeros(self.size, self.size));
+        self.time(
+            "subtract mixed cold, 2 strips",
+            Some(2 * self.size * self.size * 2 * STRIP * TERMS_IN_A_CALL),
+            || std::array::from_fn::<_, TERMS_IN_A_CALL, _>(|t| (supplies[t % 4](), supplies[t % 4]())),
+            |pairs| tile.subtract(&pairs.each_ref().map(|(a, b)| Term { a, b, strips: 0..2 })),
+        );
     }
 
     fn products(&self, precision: Precision) {

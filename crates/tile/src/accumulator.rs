@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use crate::buffer::Buffer;
+use crate::kernels::convert;
 use crate::kernels::update::{self, Part};
-use crate::kernels::{convert, family::Family};
-use crate::{Cast, Dense, Precision};
+use crate::{Cast, Dense, Precision, has_fast_bf16};
 
 /// One update: `A[:, strips] B[:, strips]'`, with both operands in one precision.
 #[derive(Clone, Debug)]
@@ -25,20 +25,20 @@ pub struct Term<'a> {
 pub struct Accumulator {
     tile: Dense,
     part: Part,
-    /// The sum of the 16-bit terms, in single precision and in the layout of the tile.
-    small_terms: Option<Buffer>,
+    /// The sum of the terms that ran on a bfloat16 unit, in single precision and in the layout of the tile.
+    bf16_sum: Option<Buffer>,
 }
 
 impl Accumulator {
     /// Starts from `tile`.
     pub fn new(tile: Dense) -> Self {
-        Self { tile, part: Part::Whole, small_terms: None }
+        Self { tile, part: Part::Whole, bf16_sum: None }
     }
 
     /// Starts from a diagonal tile. Entries above the diagonal end with arbitrary values.
     pub fn lower(tile: Dense) -> Self {
         assert_eq!(tile.rows(), tile.cols(), "a diagonal tile is square");
-        Self { tile, part: Part::Lower, small_terms: None }
+        Self { tile, part: Part::Lower, bf16_sum: None }
     }
 
     /// Subtracts each term. Long lists are faster: a term is fetched while the one before it is computed.
@@ -46,21 +46,19 @@ impl Accumulator {
     /// # Panics
     /// If the operands of a term differ in precision, or do not fit the tile or the strips.
     pub fn subtract(&mut self, terms: &[Term]) {
-        let (family, shape) = (Family::current(), self.tile.shape);
-        let (small, large): (Vec<_>, Vec<_>) = terms
-            .iter()
-            .filter(|term| !term.strips.is_empty())
-            .partition(|term| term.a.precision() < Precision::F32);
-        update::subtract_large(family, self.tile.buffer.entries_mut(), shape, self.part, &large);
-        if !small.is_empty() {
-            let sum = self.small_terms.get_or_insert_with(|| Buffer::zeros::<f32>(shape.entries()));
-            update::add_small(family, sum.entries_mut(), shape, self.part, &small);
+        let (shape, is_fast) = (self.tile.shape, has_fast_bf16());
+        let (bf16, others): (Vec<_>, Vec<_>) =
+            terms.iter().partition(|term| is_fast && term.a.precision() == Precision::Bf16);
+        update::subtract(self.tile.buffer.entries_mut(), shape, self.part, &others);
+        if !bf16.is_empty() {
+            let sum = self.bf16_sum.get_or_insert_with(|| Buffer::zeros::<f32>(shape.entries()));
+            update::add_bf16(sum.entries_mut(), shape, self.part, &bf16);
         }
     }
 
     /// The tile less all of the terms.
     pub fn finish(mut self) -> Dense {
-        if let Some(sum) = &self.small_terms {
+        if let Some(sum) = &self.bf16_sum {
             convert::subtract_singles(self.tile.buffer.entries_mut(), sum.entries());
         }
         self.tile

@@ -8,12 +8,9 @@ use std::arch::x86_64::*;
 
 use super::block::Run;
 use super::prefetch::{self, Ahead, Wanted};
-use super::update::{Part, Update, batches, want};
+use super::update::{Part, Update, stored, want};
 use crate::buffer::LINE;
 use crate::{PANEL, STRIP};
-
-/// The most strips in a batch: two transposed panels, this deep, stay in the first-level cache.
-const DEPTH: usize = 16;
 
 type Square = [__m512; PANEL];
 
@@ -55,18 +52,16 @@ static CONFIGURATION: [u8; 64] = {
 /// [`request`] succeeded, and the terms are bfloat16.
 #[target_feature(enable = "avx512f")]
 pub(super) unsafe fn add(update: &Update<f32>) {
-    let runs = update.runs(DEPTH / 2);
     let (high, wide) = (update.shape.rows.div_ceil(STRIP), update.shape.cols.div_ceil(STRIP));
-    let mut transposed: Vec<[Square; 2]> = Vec::with_capacity(DEPTH);
+    let mut transposed: Vec<[Square; 2]> = Vec::new();
     let mut wanted = Wanted::default();
     // SAFETY: the caller vouches for the unit, and the configuration is valid.
     unsafe { asm!("ldtilecfg [{}]", in(reg) CONFIGURATION.as_ptr(), options(nostack, readonly)) };
-    let mut batches = batches(&runs, DEPTH).peekable();
-    while let Some(batch) = batches.next() {
-        let next = batches.peek().copied().unwrap_or_default();
+    for (batch, next) in update.batches() {
+        let runs: Vec<_> = batch.iter().map(|term| stored(term, STRIP)).collect();
         for j in 0..wide {
             transposed.clear();
-            for run in batch {
+            for run in &runs {
                 let [left, right] = [2 * j, 2 * j + 1].map(|p| run.b.panel(p).cast::<Square>());
                 for s in 0..run.squares {
                     // SAFETY: the run lies within B, whose panels come in pairs and are aligned.
@@ -74,14 +69,14 @@ pub(super) unsafe fn add(update: &Update<f32>) {
                 }
             }
             wanted.clear();
-            let (runs, beside) = if j + 1 < wide { (batch, j + 1) } else { (next, 0) };
-            want::<u32>(&mut wanted, runs, |run| run.b, 2 * beside..2 * beside + 2);
-            want::<u32>(&mut wanted, next, |run| run.a, 2 * j..2 * high.min(j + 1));
+            let (terms, beside) = if j + 1 < wide { (batch, j + 1) } else { (next, 0) };
+            want(&mut wanted, terms, |term| term.b, 2 * beside..2 * beside + 2);
+            want(&mut wanted, next, |term| term.a, 2 * j..2 * j + 2);
             let mut ahead = wanted.ahead();
             for i in if update.part == Part::Lower { j } else { 0 }..high {
                 let entries = [0, PANEL].map(|below| update.target.entry(i * STRIP + below, j * STRIP));
                 // SAFETY: the unit is configured, and the block lies within the padded tile.
-                unsafe { block(entries, 2 * i, batch, &transposed, &mut ahead) };
+                unsafe { block(entries, 2 * i, &runs, &transposed, &mut ahead) };
             }
         }
     }

@@ -227,17 +227,11 @@ pub(super) fn widen_to_doubles<I: Isa>(isa: I, tile: &Cast, start: usize, wide: 
     }
 }
 
-/// Copies some strips of a 16-bit tile to the start of each panel of `wide`, which has `width` columns.
+/// Copies some strips of a 16-bit tile to `wide`, as a tile of their own.
 #[inline(always)]
-pub(super) fn widen_to_singles<I: Isa>(
-    isa: I,
-    tile: &Cast,
-    columns: Range<usize>,
-    wide: &mut [f32],
-    width: usize,
-) {
-    for (p, panel) in wide.chunks_exact_mut(width * PANEL).enumerate() {
+pub(super) fn widen_to_singles<I: Isa>(isa: I, tile: &Cast, columns: Range<usize>, wide: &mut [f32]) {
+    for (p, panel) in wide.chunks_exact_mut(columns.len() * PANEL).enumerate() {
         let start = (p * tile.header.shape.width() + columns.start) * PANEL;
-        widen(isa, tile, start, &mut panel[..columns.len() * PANEL]);
+        widen(isa, tile, start, panel);
     }
 }

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use super::SQUARE;
 use super::block::{self, Operand, Run, Target};
 use super::convert::widen_to_singles;
 use super::family::{Family, Job};
@@ -17,8 +16,8 @@ use super::{amx, family::Kind, x86::Bf16Pairs};
 use crate::buffer::{Buffer, Shape};
 use crate::{Cast, PANEL, Precision, STRIP, Term};
 
-/// The most squares in a batch. A band of A, this deep, stays in the first-level cache while B streams past.
-const DEPTH: usize = 8;
+/// The most columns in a batch. A band of A, this deep, stays in the first-level cache while B streams past.
+const DEPTH: usize = 128;
 
 /// The entries of a tile that matter.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,38 +26,35 @@ pub(crate) enum Part {
     Lower,
 }
 
-/// A tile, borrowed mutably, with terms of one precision that have been checked against its shape.
+/// A tile, borrowed mutably, with terms that have been checked against its shape.
 pub(super) struct Update<'a, T> {
     pub target: Target<T>,
     pub shape: Shape,
     pub part: Part,
-    terms: &'a [&'a Term<'a>],
+    /// The terms, cut to the depth of a batch.
+    pieces: Vec<Term<'a>>,
+    strips_in_batch: usize,
 }
 
-/// Subtracts double and single terms from a tile of doubles.
-pub(crate) fn subtract_large(family: Family, tile: &mut [f64], shape: Shape, part: Part, terms: &[&Term]) {
-    for terms in terms.chunk_by(|x, y| x.a.precision() == y.a.precision()) {
-        family.run(Update::new(tile, -1.0, shape, part, terms));
-    }
+/// Subtracts terms of any precision from a tile of doubles. The 16-bit ones are widened to single.
+pub(crate) fn subtract(tile: &mut [f64], shape: Shape, part: Part, terms: &[&Term]) {
+    Family::current().run(Update::new(tile, -1.0, shape, part, terms, DEPTH / STRIP));
 }
 
-/// Adds 16-bit terms to a tile of singles.
-pub(crate) fn add_small(family: Family, tile: &mut [f32], shape: Shape, part: Part, terms: &[&Term]) {
-    for terms in terms.chunk_by(|x, y| x.a.precision() == y.a.precision()) {
-        let update = Update::new(tile, 1.0, shape, part, terms);
-        #[cfg(target_arch = "x86_64")]
-        if update.precision() == Precision::Bf16 {
-            match family.kind() {
-                // SAFETY: the family proves the features, and the terms are bfloat16.
-                Kind::Amx => unsafe { amx::add(&update) },
-                // SAFETY: likewise.
-                Kind::Avx512Bf16 => unsafe { add_bf16_pairs(&update) },
-                _ => family.run(update),
-            }
-            continue;
-        }
-        family.run(update);
+/// Adds bfloat16 terms to a tile of singles, on a CPU that [has them fast](crate::has_fast_bf16).
+pub(crate) fn add_bf16(tile: &mut [f32], shape: Shape, part: Part, terms: &[&Term]) {
+    assert!(terms.iter().all(|term| term.a.precision() == Precision::Bf16));
+    // Two columns share a word, so twice as many fit.
+    let update = Update::new(tile, 1.0, shape, part, terms, 2 * DEPTH / STRIP);
+    #[cfg(target_arch = "x86_64")]
+    match Family::current().kind() {
+        // SAFETY: the family proves the features, and the terms are bfloat16.
+        Kind::Amx => return unsafe { amx::add(&update) },
+        // SAFETY: likewise.
+        Kind::Avx512Bf16 => return unsafe { add_bf16_pairs(&update) },
+        _ => (),
     }
+    unreachable!("no unit for {} bfloat16 terms", update.pieces.len());
 }
 
 /// # Safety
@@ -66,161 +62,158 @@ pub(crate) fn add_small(family: Family, tile: &mut [f32], shape: Shape, part: Pa
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512f,avx512bf16")]
 unsafe fn add_bf16_pairs(update: &Update<f32>) {
-    // SAFETY: this function has the features, and the caller vouches for the format.
-    unsafe { update.apply::<Bf16Pairs>() }
+    let mut wanted = Wanted::default();
+    for (batch, next) in update.batches() {
+        let runs: Vec<_> = batch.iter().map(|term| stored(term, STRIP)).collect();
+        // SAFETY: this function has the features, and the caller vouches for the format.
+        unsafe { update.apply::<Bf16Pairs>(&runs, batch, next, &mut wanted) };
+    }
 }
 
 impl Job for Update<'_, f64> {
     type Output = ();
 
     #[inline(always)]
-    fn run<I: Isa>(self, _: I) {
-        // SAFETY: the argument proves the features, and each vector reads the format of the terms.
-        unsafe {
-            match self.precision() {
-                Precision::F64 => self.apply::<I::Double>(),
-                Precision::F32 => self.apply::<I::Single>(),
-                narrow => unreachable!("{narrow:?} terms are summed apart"),
-            }
-        }
-    }
-}
-
-/// Without hardware for 16-bit products, a few strips at a time are widened to single.
-impl Job for Update<'_, f32> {
-    type Output = ();
-
-    #[inline(always)]
     fn run<I: Isa>(self, isa: I) {
-        const WIDTH: usize = DEPTH * PANEL;
-        let [a_shape, b_shape] = [self.shape.rows, self.shape.cols].map(|rows| Shape { rows, cols: WIDTH });
-        let mut scratch = Buffer::zeros::<f32>(a_shape.entries() + b_shape.entries());
-        let (a, b) = scratch.entries_mut::<f32>().split_at_mut(a_shape.entries());
-        let (stored, mut wanted) = (self.runs(WIDTH / STRIP), Wanted::default());
-        for (index, (term, strips)) in self.pieces(WIDTH / STRIP).enumerate() {
-            let columns = strips.start * STRIP..strips.end * STRIP;
-            widen_to_singles(isa, term.a, columns.clone(), a, WIDTH);
-            widen_to_singles(isa, term.b, columns.clone(), b, WIDTH);
-            let stride = a_shape.stride(Precision::F32);
-            let [a, b] = [&*a, &*b].map(|wide| Operand { start: wide.as_ptr().cast(), stride });
-            let run = [Run { a, b, squares: columns.len() / PANEL }];
-            let band = block::band::<I::Single>();
-            for i in (0..self.shape.panels()).step_by(band) {
-                wanted.clear();
-                let next = stored.get(index + 1..index + 2).unwrap_or_default();
-                want::<f32>(&mut wanted, next, |run| run.a, i..i + band);
-                want::<f32>(&mut wanted, next, |run| run.b, i..(i + band).min(self.squares_across()));
-                // SAFETY: `isa` proves the features, and the scratch has every panel of both operands.
-                unsafe { self.sweep::<I::Single>(i, &run, &wanted) };
+        let is_narrow = |batch: &[Term]| batch[0].a.precision() < Precision::F32;
+        let narrow = self.batches().map(|(batch, _)| batch).filter(|batch| is_narrow(batch));
+        let deepest = narrow.map(|batch| batch.iter().map(|term| term.strips.len()).sum()).max().unwrap_or(0);
+        let height = self.shape.rows.next_multiple_of(STRIP) + self.shape.width();
+        let mut scratch = Buffer::zeros::<f32>(height * deepest * STRIP);
+        let (mut runs, mut wanted) = (Vec::new(), Wanted::default());
+        for (batch, next) in self.batches() {
+            runs.clear();
+            let mut room = scratch.entries_mut();
+            for term in batch {
+                runs.push(if is_narrow(batch) { widened(isa, term, &mut room) } else { stored(term, PANEL) });
+            }
+            // SAFETY: `isa` proves the features, and the runs of a batch are all doubles or all singles.
+            unsafe {
+                match batch[0].a.precision() {
+                    Precision::F64 => self.apply::<I::Double>(&runs, batch, next, &mut wanted),
+                    _ => self.apply::<I::Single>(&runs, batch, next, &mut wanted),
+                }
             }
         }
     }
 }
 
 impl<'a, T: Copy> Update<'a, T> {
-    fn new(tile: &'a mut [T], alpha: T, shape: Shape, part: Part, terms: &'a [&'a Term<'a>]) -> Self {
+    fn new(
+        tile: &'a mut [T],
+        alpha: T,
+        shape: Shape,
+        part: Part,
+        terms: &[&Term<'a>],
+        strips_in_batch: usize,
+    ) -> Self {
         assert_eq!(tile.len(), shape.entries());
-        for Term { a, b, strips } in terms {
+        let mut pieces = Vec::new();
+        for &&Term { a, b, ref strips } in terms {
             assert_eq!(a.precision(), b.precision(), "the operands of a term have one precision");
             assert_eq!((a.rows(), b.rows(), a.cols()), (shape.rows, shape.cols, b.cols()), "a term must fit");
             assert!(strips.end <= a.cols().div_ceil(STRIP), "strips {strips:?} are outside {a:?}");
+            for start in strips.clone().step_by(strips_in_batch) {
+                pieces.push(Term { a, b, strips: start..strips.end.min(start + strips_in_batch) });
+            }
         }
         let target = Target { start: tile.as_mut_ptr(), stride: shape.width() * PANEL, alpha };
-        Self { target, shape, part, terms }
+        Self { target, shape, part, pieces, strips_in_batch }
     }
 
-    fn precision(&self) -> Precision {
-        self.terms[0].a.precision()
-    }
-
-    fn squares_across(&self) -> usize {
-        self.shape.cols.div_ceil(PANEL)
-    }
-
-    /// The terms, cut to at most `longest` strips.
-    fn pieces(&self, longest: usize) -> impl Iterator<Item = (&Term<'_>, Range<usize>)> {
-        self.terms.iter().flat_map(move |&term| {
-            let starts = term.strips.clone().step_by(longest);
-            starts.map(move |start| (term, start..(start + longest).min(term.strips.end)))
-        })
-    }
-
-    /// Where the [`Self::pieces`] are stored. A strip of a 16-bit format is as large as one square of singles.
-    pub fn runs(&self, longest: usize) -> Vec<Run> {
-        let run = |(term, strips): (&Term, Range<usize>)| {
-            let operand = |tile: &Cast| {
-                let skipped = strips.start * STRIP * PANEL * tile.precision().bytes();
-                let stride = tile.header.shape.stride(tile.precision());
-                Operand { start: tile.buffer.entries::<u8>()[skipped..].as_ptr(), stride }
+    /// Consecutive pieces of one precision, each batch with the one that follows it.
+    pub fn batches(&self) -> impl Iterator<Item = (&[Term<'a>], &[Term<'a>])> {
+        let mut rest = &self.pieces[..];
+        let mut take = move || {
+            let (mut strips, all) = (0, rest);
+            let fits = |term: &&Term| {
+                strips += term.strips.len();
+                strips <= self.strips_in_batch && term.a.precision() == all[0].a.precision()
             };
-            Run { a: operand(term.a), b: operand(term.b), squares: strips.len() * self.squares_in_strip() }
+            let batch;
+            (batch, rest) = all.split_at(all.iter().take_while(fits).count());
+            batch
         };
-        self.pieces(longest).map(run).collect()
+        let first = (take(), take());
+        std::iter::successors(Some(first), move |(_, next)| Some((*next, take())))
+            .take_while(|(batch, _)| !batch.is_empty())
     }
 
-    fn squares_in_strip(&self) -> usize {
-        if self.precision() < Precision::F32 { 1 } else { STRIP / PANEL }
-    }
-
+    /// Adds the runs of a batch, a band at a time, and meanwhile fetches the next batch.
+    ///
     /// # Safety
-    /// The CPU has the features of `V`, which reads the format of the terms.
+    /// The CPU has the features of `V`. The runs hold its words, in a panel for each of the padded tile's.
     #[inline(always)]
-    unsafe fn apply<V: AddTo<T>>(&self) {
-        let runs = self.runs(DEPTH / self.squares_in_strip());
-        let (band, panels) = (block::band::<V>(), self.shape.panels());
-        let mut wanted = Wanted::default();
-        let mut batches = batches(&runs, DEPTH).peekable();
-        while let Some(batch) = batches.next() {
-            let next = batches.peek().copied().unwrap_or_default();
-            for i in (0..panels).step_by(band) {
-                // Each band fetches the next one's part of A, and its share of the next batch's B.
-                wanted.clear();
-                let (runs, below) = if i + band < panels { (batch, i + band) } else { (next, 0) };
-                want::<V::Word>(&mut wanted, runs, |run| run.a, below..below + band);
-                want::<V::Word>(&mut wanted, next, |run| run.b, i..(i + band).min(self.squares_across()));
-                // SAFETY: the runs lie within terms that fit the tile; the caller vouches for the rest.
-                unsafe { self.sweep::<V>(i, batch, &wanted) };
+    unsafe fn apply<V: AddTo<T>>(&self, runs: &[Run], batch: &[Term], next: &[Term], wanted: &mut Wanted) {
+        let (band, panels, across) =
+            (block::band::<V>(), self.shape.panels(), self.shape.cols.div_ceil(PANEL));
+        // Widening reads all of A before the first band. Otherwise A comes just in time, to spare the cache.
+        let is_widened =
+            |batch: &[Term]| batch.first().is_some_and(|term| term.a.precision() == Precision::F16);
+        for i in (0..panels).step_by(band) {
+            wanted.clear();
+            if !is_widened(batch) {
+                want(wanted, batch, |term| term.a, i + band..i + 2 * band);
+            }
+            if is_widened(next) {
+                want(wanted, next, |term| term.a, i..i + band);
+            } else if i + band >= panels {
+                want(wanted, next, |term| term.a, 0..STRIP / PANEL);
+            }
+            want(wanted, next, |term| term.b, i..i + band);
+            let mut ahead = wanted.ahead();
+            for j in 0..if self.part == Part::Lower { across.min(i + band) } else { across } {
+                // SAFETY: a band is at most a strip high, and tiles are padded to strips.
+                unsafe { block::multiply::<V, T, true>(self.target, (i, j), runs, &mut ahead) };
             }
         }
     }
-
-    /// Updates the band that starts at panel `i`.
-    ///
-    /// # Safety
-    /// The CPU has the features of `V`, and the runs have a panel for each of the padded tile's.
-    #[inline(always)]
-    unsafe fn sweep<V: AddTo<T>>(&self, i: usize, runs: &[Run], wanted: &Wanted) {
-        let squares = match self.part {
-            Part::Whole => self.squares_across(),
-            Part::Lower => self.squares_across().min(i + block::band::<V>()),
-        };
-        let mut ahead = wanted.ahead();
-        for j in 0..squares {
-            // SAFETY: a band is at most a strip high, and tiles are padded to strips.
-            unsafe { block::multiply::<V, T, true>(self.target, (i, j), runs, &mut ahead) };
-        }
-    }
 }
 
-/// Gathers consecutive runs while they hold at most `depth` squares in all.
-pub(super) fn batches(mut runs: &[Run], depth: usize) -> impl Iterator<Item = &[Run]> {
-    std::iter::from_fn(move || {
-        let mut squares = runs.first()?.squares;
-        let fits = |run: &&Run| {
-            squares += run.squares;
-            squares <= depth
-        };
-        let len = 1 + runs[1..].iter().take_while(fits).count();
-        runs.split_off(..len)
-    })
+/// Where some strips of a tile lie.
+fn operand(tile: &Cast, strips: &Range<usize>) -> Operand {
+    let start = tile.buffer.entries::<u8>()[strips.start * strip_bytes(tile)..].as_ptr();
+    Operand { start, stride: tile.header.shape.stride(tile.precision()) }
 }
 
-/// Marks some panels of one side of each run, whose words are `W`, to be prefetched.
+fn strip_bytes(tile: &Cast) -> usize {
+    STRIP * PANEL * tile.precision().bytes()
+}
+
+/// A term as it is stored, with so many columns to a square.
+pub(super) fn stored(Term { a, b, strips }: &Term, columns: usize) -> Run {
+    Run { a: operand(a, strips), b: operand(b, strips), squares: strips.len() * STRIP / columns }
+}
+
+/// A term, copied as singles to the front of `room`.
 #[inline(always)]
-pub(super) fn want<W>(wanted: &mut Wanted, runs: &[Run], side: fn(&Run) -> Operand, panels: Range<usize>) {
+fn widened<I: Isa>(isa: I, term: &Term, room: &mut &mut [f32]) -> Run {
+    let columns = term.strips.start * STRIP..term.strips.end * STRIP;
+    let mut operands =
+        [Operand { start: std::ptr::null(), stride: columns.len() * PANEL * size_of::<f32>() }; 2];
+    for (operand, tile) in operands.iter_mut().zip([term.a, term.b]) {
+        let entries = Shape { rows: tile.rows(), cols: columns.len() }.entries();
+        let wide = room.split_off_mut(..entries).expect("there is room for the deepest batch");
+        widen_to_singles(isa, tile, columns.clone(), wide);
+        operand.start = wide.as_ptr().cast();
+    }
+    Run { a: operands[0], b: operands[1], squares: columns.len() / PANEL }
+}
+
+/// Marks one side of each term to be prefetched, in those of `panels` that it has.
+#[inline(always)]
+pub(super) fn want<'a>(
+    wanted: &mut Wanted,
+    terms: &[Term<'a>],
+    side: fn(&Term<'a>) -> &'a Cast,
+    panels: Range<usize>,
+) {
     for p in panels {
-        for run in runs {
-            wanted.push(side(run).panel(p), run.squares * SQUARE * size_of::<W>());
+        for term in terms.iter().filter(|term| p < side(term).header.shape.panels()) {
+            wanted.push(
+                operand(side(term), &term.strips).panel(p),
+                term.strips.len() * strip_bytes(side(term)),
+            );
         }
     }
 }
