@@ -1,0 +1,125 @@
+"""`cholla fit` against the maximum that SciPy finds with a dense likelihood."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+import reference
+from cluster import cholla
+from scipy.linalg import solve_triangular
+from scipy.optimize import minimize
+from scipy.spatial.distance import pdist, squareform
+
+SITES = 5000
+KNOTS = 200_000
+
+
+class DenseProfile:
+    """The log-likelihood at its best variance, by log range, log smoothness and log(nugget / variance).
+
+    A Bessel call for each entry would take most of the time, so the search reads the correlation from a fine
+    table. The point that it ends on is evaluated without the table.
+    """
+
+    def __init__(self, points, values):
+        self.points, self.values = points, values
+        distances = pdist(points)
+        self.repeats = np.flatnonzero(distances == 0)
+        distances[self.repeats] = self.diameter = distances.max()
+        logs = np.log(distances)
+        self.knots = np.linspace(logs.min(), logs.max() + 1e-9, KNOTS)
+        self.fraction, cell = np.modf((logs - self.knots[0]) / (self.knots[-1] - self.knots[0]) * (KNOTS - 1))
+        self.cell = cell.astype(np.intp)
+
+    def peak(self, x):
+        """Returns the log-likelihood and the variance that gives it."""
+        length, smoothness, ratio = np.exp(x)
+        table = reference.correlation(np.exp(self.knots) / length, smoothness)
+        table[table < 1e-30] = 0
+        entries = table[self.cell] + self.fraction * np.diff(table)[self.cell]
+        entries[self.repeats] = 1
+        matrix = squareform(entries)
+        np.fill_diagonal(matrix, 1 + ratio)
+        if (lower := reference.factor(matrix)) is None:
+            return -np.inf, np.nan
+        white = solve_triangular(lower, self.values, lower=True, check_finite=False)
+        n = len(white)
+        variance = white @ white / n
+        return -n / 2 * (np.log(2 * np.pi * variance) + 1) - np.log(lower.diagonal()).sum(), variance
+
+    def maximum(self, start):
+        bounds = np.log([(1e-6 * self.diameter, 100 * self.diameter), (0.05, 10), (1e-8, 1e3)])
+        options = {"initial_tr_radius": 0.3, "final_tr_radius": 1e-3, "maxfev": 400}
+        x = minimize(lambda x: -self.peak(x)[0], np.log(start), method="COBYQA", bounds=bounds, options=options).x
+        (length, smoothness, ratio), variance = np.exp(x), self.peak(x)[1]
+        parameters = {"variance": variance, "range": length, "smoothness": smoothness, "nugget": ratio * variance}
+        return reference.loglik(self.points, self.values, parameters)
+
+
+def fit(*arguments):
+    done = cholla("fit", *arguments, "--json", timeout=1800)
+    assert done.returncode == 0, done.stderr
+    return json.loads(done.stdout)
+
+
+def simulate(path, sites, *flags):
+    assert cholla("simulate", "--sites", sites, "--seed", 1, "--output", path, *flags).returncode == 0
+    table = pd.read_csv(path, float_precision="round_trip")
+    return table[["x", "y"]].to_numpy(), table["value"].to_numpy()
+
+
+def check(name, result, points, values, maximum):
+    print(f"{name}: SciPy {maximum:.5f}, Cholla {result['loglik']:.5f} in {result['evaluations']} evaluations")
+    assert result["converged"] and result["evaluations"] <= 150
+    assert result["loglik"] == pytest.approx(reference.loglik(points, values, result["parameters"]), rel=1e-8)
+    assert result["loglik"] > maximum - 0.01
+
+
+def test_simulated_data_reach_scipys_maximum(tmp_path):
+    points, values = simulate(tmp_path / "data.csv", SITES, "--case", "cities")
+    result = fit(tmp_path / "data.csv", "--nodes", 2)
+    check("cities", result, points, values, DenseProfile(points, values).maximum([0.05, 0.8, 0.1]))
+
+
+def test_real_data_reach_scipys_maximum(request, tmp_path):
+    if not (folder := request.config.getoption("--data")):
+        pytest.skip("needs --data FOLDER")
+    for path in sorted(Path(folder).glob("*.csv.gz")):
+        # A repeated row makes the likelihood unbounded, and the model's mean is zero.
+        table = pd.read_csv(path).drop_duplicates(["lon", "lat", "value"]).sample(SITES, random_state=1)
+        table["value"] -= table["value"].mean()
+        table.to_csv(tmp_path / "data.csv", index=False)
+        result = fit(tmp_path / "data.csv")
+        points, values = reference.on_sphere(table[["lon", "lat"]].to_numpy()), table["value"].to_numpy()
+        profile, found = DenseProfile(points, values), result["parameters"]
+        ratio = np.clip(found["nugget"] / found["variance"], 1e-8, 1e3)
+        starts = [[profile.diameter / 10, 0.5, 0.1], [found["range"], found["smoothness"], ratio]]
+        check(path.name, result, points, values, max(map(profile.maximum, starts)))
+
+
+def test_fixed_parameters_stay_fixed(tmp_path):
+    points, values = simulate(tmp_path / "data.csv", 600)
+    result = fit(tmp_path / "data.csv", "--fix", "smoothness=0.5,nugget=0.05")
+    assert (result["parameters"]["smoothness"], result["parameters"]["nugget"]) == (0.5, 0.05)
+    for name in "variance", "range":
+        for factor in 0.98, 1.02:
+            beside = result["parameters"] | {name: factor * result["parameters"][name]}
+            assert reference.loglik(points, values, beside) < result["loglik"]
+
+
+def test_an_estimate_on_a_bound_is_flagged(tmp_path):
+    points, _ = simulate(tmp_path / "data.csv", 400)
+    noiseless = pd.DataFrame({"x": points[:, 0], "y": points[:, 1], "value": np.sin(3 * points).sum(axis=1)})
+    noiseless.to_csv(tmp_path / "data.csv", index=False)
+    warnings = fit(tmp_path / "data.csv")["warnings"]
+    assert any("bound" in warning or "refused" in warning for warning in warnings)
+
+
+def test_a_maximum_near_zero_is_reached(tmp_path):
+    points, values = simulate(tmp_path / "data.csv", 600)
+    values = values * np.exp(fit(tmp_path / "data.csv")["loglik"] / len(values))
+    pd.DataFrame({"x": points[:, 0], "y": points[:, 1], "value": values}).to_csv(tmp_path / "zero.csv", index=False)
+    result = fit(tmp_path / "zero.csv")
+    assert result["converged"] and abs(result["loglik"]) < 0.01
