@@ -2,6 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use crate::slab::Block;
 use crate::{PANEL, Precision, STRIP};
 
 pub(crate) const LINE: usize = 64;
@@ -41,20 +42,15 @@ impl Shape {
     }
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-struct Line([u8; LINE]);
-
 /// Aligned memory with room for a header, so that a tile can be sent from where it lies.
-#[derive(Clone)]
-pub(crate) struct Buffer(Vec<Line>);
+pub(crate) struct Buffer(Block);
 
 impl Buffer {
-    /// A blank header, and room to append `len` values.
+    /// A blank header, and room to append `len` values, which fill whole lines.
     pub fn with_capacity<T>(len: usize) -> Self {
-        let mut lines = Vec::with_capacity(1 + len * size_of::<T>() / LINE);
-        lines.push(Line::zeroed());
-        Self(lines)
+        let mut buffer = Self(Block::new(LINE + len * size_of::<T>()));
+        buffer.grow::<u8>(LINE);
+        buffer
     }
 
     pub fn zeros<T: Pod>(len: usize) -> Self {
@@ -63,32 +59,61 @@ impl Buffer {
         buffer
     }
 
-    /// Copies a header and its entries, which fill whole lines.
+    /// Copies a header and its entries.
     pub fn copy_of(bytes: &[u8]) -> Self {
-        Self(bytes.as_chunks().0.iter().copied().map(Line).collect())
+        let mut block = Block::new(bytes.len());
+        block.bytes.extend_from_slice(bytes);
+        Self(block)
     }
 
-    /// Appends `len` zeros, which fill whole lines, and returns them.
+    /// Appends `len` zeros and returns them.
     pub fn grow<T: Pod>(&mut self, len: usize) -> &mut [T] {
-        let old = self.0.len();
-        self.0.resize(old + len * size_of::<T>() / LINE, Line::zeroed());
-        bytemuck::cast_slice_mut(&mut self.0[old..])
+        let bytes = &mut self.0.bytes;
+        let (old, new) = (bytes.len(), bytes.len() + len * size_of::<T>());
+        assert!(new <= bytes.capacity(), "a buffer that moved would lose its alignment");
+        bytes.resize(new, 0);
+        bytemuck::cast_slice_mut(&mut bytes[old..])
     }
 
-    pub fn header_mut(&mut self) -> &mut [u8; LINE] {
-        &mut self.0[0].0
+    pub fn set_header(&mut self, header: [u8; LINE]) {
+        self.0.bytes[..LINE].copy_from_slice(&header);
     }
 
+    #[inline]
     pub fn entries<T: Pod>(&self) -> &[T] {
-        bytemuck::cast_slice(&self.0[1..])
+        bytemuck::cast_slice(&self.0.bytes[LINE..])
     }
 
+    #[inline]
     pub fn entries_mut<T: Pod>(&mut self) -> &mut [T] {
-        bytemuck::cast_slice_mut(&mut self.0[1..])
+        bytemuck::cast_slice_mut(&mut self.0.bytes[LINE..])
     }
 
     /// The header and the entries.
     pub fn bytes(&self) -> &[u8] {
-        bytemuck::cast_slice(&self.0)
+        &self.0.bytes
+    }
+}
+
+impl Clone for Buffer {
+    fn clone(&self) -> Self {
+        Self::copy_of(self.bytes())
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Line([u8; LINE]);
+
+/// Aligned memory that lasts for one call of a kernel.
+pub(crate) struct Scratch(Vec<Line>);
+
+impl Scratch {
+    pub fn zeros<T>(len: usize) -> Self {
+        Self(vec![Line::zeroed(); (len * size_of::<T>()).div_ceil(LINE)])
+    }
+
+    pub fn entries_mut<T: Pod>(&mut self) -> &mut [T] {
+        bytemuck::cast_slice_mut(&mut self.0)
     }
 }

@@ -46,7 +46,7 @@ impl Cast {
     pub(crate) fn new(header: Header, mut buffer: Buffer) -> Self {
         // The kernels rely on this for every address that they compute.
         assert_eq!(buffer.bytes().len(), Self::size(header.shape.rows, header.shape.cols, header.precision));
-        *buffer.header_mut() = header.encode();
+        buffer.set_header(header.encode());
         Self { header, buffer: Arc::new(buffer) }
     }
 

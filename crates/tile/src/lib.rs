@@ -19,6 +19,7 @@ mod format;
 mod kernels;
 mod original;
 mod precision;
+mod slab;
 #[cfg(test)]
 mod tests;
 mod wire;

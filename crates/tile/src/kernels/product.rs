@@ -6,7 +6,7 @@ use super::convert::widen_to_doubles;
 use super::family::{Family, Job};
 use super::prefetch::Wanted;
 use super::simd::Isa;
-use crate::buffer::Buffer;
+use crate::buffer::Scratch;
 use crate::{Cast, Dense, PANEL, Precision};
 
 /// The most squares of B that are widened at once. They stay in the first-level cache while A streams past.
@@ -41,7 +41,7 @@ impl<const TRANSPOSED: bool> Job for Product<'_, TRANSPOSED> {
         let across = b.header.shape.width() / PANEL;
         let square = |j: usize, k: usize| if TRANSPOSED { j * across + k } else { k * across + j };
         let square_bytes = SQUARE * b.precision().bytes();
-        let (mut scratch, mut wanted) = (Buffer::zeros::<f64>(DEPTH * SQUARE), Wanted::default());
+        let (mut scratch, mut wanted) = (Scratch::zeros::<f64>(DEPTH * SQUARE), Wanted::default());
         let cuts = (0..depth).step_by(DEPTH).map(|k| k..depth.min(k + DEPTH));
         let mut steps =
             cuts.flat_map(|ks| (0..shape.cols.div_ceil(PANEL)).map(move |j| (j, ks.clone()))).peekable();
@@ -61,7 +61,7 @@ impl<const TRANSPOSED: bool> Job for Product<'_, TRANSPOSED> {
             let start = a.buffer.entries::<f64>()[ks.start * SQUARE..].as_ptr().cast();
             let run = Run {
                 a: Operand { start, stride: a.header.shape.stride(Precision::F64) },
-                b: Operand { start: scratch.entries().as_ptr(), stride: SQUARE * size_of::<f64>() },
+                b: Operand { start: scratch.entries_mut().as_ptr(), stride: SQUARE * size_of::<f64>() },
                 squares: ks.len(),
             };
             let (target, mut ahead) =

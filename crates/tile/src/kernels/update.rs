@@ -13,7 +13,7 @@ use super::prefetch::Wanted;
 use super::simd::{AddTo, Isa};
 #[cfg(target_arch = "x86_64")]
 use super::{amx, family::Kind, x86::Bf16Pairs};
-use crate::buffer::{Buffer, Shape};
+use crate::buffer::{Scratch, Shape};
 use crate::{Cast, PANEL, Precision, STRIP, Term};
 
 /// The most columns in a batch. A band of A, this deep, stays in the first-level cache while B streams past.
@@ -79,7 +79,7 @@ impl Job for Update<'_, f64> {
         let narrow = self.batches().map(|(batch, _)| batch).filter(|batch| is_narrow(batch));
         let deepest = narrow.map(|batch| batch.iter().map(|term| term.strips.len()).sum()).max().unwrap_or(0);
         let height = self.shape.rows.next_multiple_of(STRIP) + self.shape.width();
-        let mut scratch = Buffer::zeros::<f32>(height * deepest * STRIP);
+        let mut scratch = Scratch::zeros::<f32>(height * deepest * STRIP);
         let (mut runs, mut wanted) = (Vec::new(), Wanted::default());
         for (batch, next) in self.batches() {
             runs.clear();
