@@ -46,7 +46,7 @@ impl Run {
         }
         let limits = Limits {
             receive_bytes: 0,
-            open_tiles: 2 * shared.config.threads + if gang.nodes > 1 { knob("OPEN", 30) } else { 0 },
+            open_tiles: 2 * shared.config.threads + knob("OPEN", layout.open_tiles()),
             run_length: knob("RUN", 64),
             fan_out: knob("FAN", 4),
         };

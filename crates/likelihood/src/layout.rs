@@ -6,12 +6,13 @@ use ptg::Grid;
 use tile::{Cast, Precision};
 
 use crate::Attempt;
-use crate::demand::bytes_per_entry;
 
 /// Tile indices are 16 bits wide. No cluster could hold this many tiles anyway.
 const MOST_TILES: usize = 30_000;
-/// What a window's rows of the factor may take of a node's receive budget.
-const WINDOW_BYTES: f64 = 192e6;
+/// What the tiles of a patch may take while they are open.
+const PATCH_BYTES: usize = 256 << 20;
+/// What one stride of a patch may take of a node's receive budget.
+const STRIDE_BYTES: usize = 64 << 20;
 
 /// The shape of one attempt. It depends on nothing that the nodes of a gang could disagree about.
 #[derive(Clone, Copy, Debug)]
@@ -26,22 +27,29 @@ pub struct Layout {
     pub grid: Grid,
     /// Tile columns that are finished together, row by row, so that a row is fetched once for all of them.
     pub window: usize,
+    /// This many of a node's rows in a window are a *patch*: tiles that go through their updates together.
+    pub patch_rows: usize,
+    /// The updates that a tile of a patch takes at a turn.
+    pub stride: usize,
 }
 
 impl Layout {
     /// Chooses the shape for `n` sites on `nodes` nodes.
     pub fn choose(n: usize, attempt: &Attempt, nodes: usize) -> Self {
-        let tile = tile_size(n, attempt);
-        let grid = grid(nodes);
-        let row_bytes = (n * tile) as f64 * bytes_per_entry(n, attempt) / 2.0;
-        let rows_held = (WINDOW_BYTES / row_bytes).clamp(1.0, crate::rule::knob("ROWS", 8.0)) as usize;
-        Self {
-            n,
-            tile,
-            nodes,
-            grid,
-            window: if grid.cols == 1 { crate::rule::knob("W", 1.0) as usize } else { grid.cols * rows_held },
-        }
+        let (tile, grid) = (tile_size(n, attempt), grid(nodes));
+        let side = (PATCH_BYTES / (12 * tile * tile)).isqrt().clamp(4, 8);
+        let (patch_rows, patch_cols) = if grid.cols == 1 { (2 * side, 1) } else { (side, side) };
+        let (patch_rows, patch_cols) = (
+            crate::rule::knob("PR", patch_rows as f64) as usize,
+            crate::rule::knob("PC", patch_cols as f64) as usize,
+        );
+        let stride = (STRIDE_BYTES / ((patch_rows + patch_cols) * 8 * tile * tile)).max(1);
+        Self { n, tile, nodes, grid, window: grid.cols * patch_cols, patch_rows, stride }
+    }
+
+    /// How many tiles a node should have open, so that one patch can start while another ends.
+    pub fn open_tiles(&self) -> usize {
+        if self.nodes == 1 { 0 } else { 2 * self.patch_rows * self.window / self.grid.cols }
     }
 
     /// Tiles along one side.
@@ -60,9 +68,11 @@ impl Layout {
         (t * t * t - t) / 6
     }
 
-    /// The receive budget below which one task's inputs may not fit: four tiles in double.
+    /// The receive budget below which one task's inputs may not fit: two tiles in every format, which is
+    /// about four in double.
     pub fn least_receive_bytes(&self) -> u64 {
-        4 * Cast::size(self.tile.max(crate::check::VECTORS), self.tile, Precision::F64) as u64
+        let size = |precision| Cast::size(self.tile.max(crate::check::VECTORS), self.tile, precision) as u64;
+        2 * Precision::ALL.into_iter().map(size).sum::<u64>()
     }
 }
 

@@ -48,8 +48,8 @@ pub trait Graph: Sized + 'static {
     /// A rank after which no tile is expected to read this one. Only a hint for dropping copies.
     fn last_reader(&self, tile: Self::Tile) -> u64;
 
-    /// Orders a tile's tasks and their transfers among others that are ready. Smaller goes first.
-    fn priority(&self, tile: Self::Tile) -> u64;
+    /// Orders a task, its claim to room and its transfers among others that are ready. Smaller goes first.
+    fn priority(&self, tile: Self::Tile, step: u32) -> u64;
 
     /// The length of a tile's chain. Its last task must finish the tile.
     fn steps(&self, tile: Self::Tile) -> u32;

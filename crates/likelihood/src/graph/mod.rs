@@ -166,8 +166,8 @@ impl Graph for LikelihoodGraph {
         order::last_reader(&self.layout, tile)
     }
 
-    fn priority(&self, tile: Tile) -> u64 {
-        order::priority(&self.layout, tile)
+    fn priority(&self, tile: Tile, step: u32) -> u64 {
+        order::priority(&self.layout, tile, step)
     }
 
     fn steps(&self, tile: Tile) -> u32 {

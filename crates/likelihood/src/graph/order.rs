@@ -35,14 +35,17 @@ pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
     }
 }
 
-/// Oldest first, except that what the next column or block waits for overtakes all else.
-pub(super) fn priority(layout: &Layout, tile: Tile) -> u64 {
-    let critical = match tile {
-        Tile::Factor { i, j } => i - j <= CRITICAL_BAND,
-        Tile::Partial { .. } => false,
-        _ => true,
-    };
-    rank(layout, tile) + if critical { 0 } else { ROUTINE }
+/// What the next column or block waits for overtakes all else. Otherwise the oldest patch goes first, and in
+/// a patch the oldest step, so that its tiles want the same copies at the same time.
+pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
+    let (patch, stride) = (layout.patch_rows * layout.grid.rows, step as usize / layout.stride);
+    match tile {
+        Tile::Factor { i, j } if i - j > CRITICAL_BAND => {
+            ROUTINE + key(0, usize::from(j) / layout.window, usize::from(i) / patch * patch, stride)
+        }
+        Tile::Partial { .. } => ROUTINE + rank(layout, tile),
+        _ => rank(layout, tile),
+    }
 }
 
 /// Whether a priority is that of a task on the critical path.

@@ -6,8 +6,7 @@ mod sweeps;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ptg::sim::{Costs, Time};
-use ptg::{Form, Graph, Kernel, Outcome, Read, Run};
+use ptg::{Form, Graph, Kernel, Outcome, Run};
 use tile::{Accumulator, Cast, Original, Precision};
 
 use crate::graph::{Ending, LikelihoodGraph, Summary, Sums, Task, Tile, ending};
@@ -122,18 +121,5 @@ impl Kernel for Kernels {
             }
             Tile::Total | Tile::Tally { .. } | Tile::Ending => self.run_ending(run),
         }
-    }
-}
-
-/// For simulations with real tiles, where only the order of events matters.
-impl Costs for Kernels {
-    fn duration(&self, run: &Run<Self>) -> Time {
-        1_000 * run.steps.len() as Time
-    }
-
-    fn transfer(&self, (_, form): Read<LikelihoodGraph>, data: &Held) -> (Held, u64) {
-        let copy = data.in_form(form).expect("a copy is relayed only in its own form");
-        let bytes = copy.numbers().bytes() as u64;
-        (copy, bytes)
     }
 }

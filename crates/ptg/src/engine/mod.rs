@@ -272,14 +272,13 @@ impl<K: Kernel> Engine<K> {
             }
         }
         self.copies.expire(self.open_ranks.first().copied().unwrap_or(u64::MAX));
-        while let Some(&Reverse((priority, tile))) = self.to_plan.peek() {
+        while let Some(Reverse((priority, tile))) = self.to_plan.pop() {
             let had_room = self.plan(tile, priority);
             self.queue_to_run(tile);
             if !had_room {
                 // Nothing less urgent may take the room that this tile waits for.
-                return;
+                return self.to_plan.push(Reverse((priority, tile)));
             }
-            self.to_plan.pop();
         }
     }
 
@@ -306,13 +305,19 @@ impl<K: Kernel> Engine<K> {
         }
     }
 
-    /// Plans a chain as far as it goes. False if it stopped for want of room.
+    /// Plans a chain as far as it goes at this priority. False if it stopped for want of room.
     fn plan(&mut self, tile: Tile<K>, priority: u64) -> bool {
+        let mut has_had_turn = false;
         loop {
             let Some(chain) = self.chains.get_mut(&tile) else { return true };
             let index = chain.next;
             if index == chain.steps || chain.planned.len() >= self.limits.run_length {
                 chain.planning = false;
+                return true;
+            }
+            if has_had_turn && self.graph.priority(tile, index) > priority {
+                chain.planning = false;
+                self.queue_to_plan(tile);
                 return true;
             }
             let inputs = self.graph.inputs(tile, index);
@@ -338,6 +343,7 @@ impl<K: Kernel> Engine<K> {
             let chain = self.chains.get_mut(&tile).expect("looked up above");
             chain.planned.push_back(Planned { index, task, reads, pins });
             chain.next = next;
+            has_had_turn = true;
         }
     }
 
@@ -381,15 +387,18 @@ impl<K: Kernel> Engine<K> {
     fn queue_to_plan(&mut self, tile: Tile<K>) {
         if let Some(chain) = self.chains.get_mut(&tile).filter(|chain| !chain.planning) {
             chain.planning = true;
-            self.to_plan.push(Reverse((self.graph.priority(tile), tile)));
+            self.to_plan.push(Reverse((self.graph.priority(tile, chain.next), tile)));
         }
     }
 
     fn queue_to_run(&mut self, tile: Tile<K>) {
         let Some(chain) = self.chains.get_mut(&tile) else { return };
-        if !chain.busy && chain.planned.front().is_some_and(|planned| self.copies.have_come(&planned.pins)) {
+        if let Some(first) = chain.planned.front()
+            && !chain.busy
+            && self.copies.have_come(&first.pins)
+        {
             chain.busy = true;
-            self.to_run.push(Reverse((self.graph.priority(tile), tile)));
+            self.to_run.push(Reverse((self.graph.priority(tile, first.index), tile)));
         }
     }
 

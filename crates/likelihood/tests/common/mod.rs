@@ -1,0 +1,127 @@
+//! Runs evaluations with real tiles under the simulator.
+#![allow(dead_code, reason = "each test binary uses its own part")]
+
+use std::sync::Arc;
+
+use covariance::simulate::{Case, Simulation as Draw};
+use covariance::{Dataset, Parameters};
+use likelihood::graph::{LikelihoodGraph, Summary, Tile};
+use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
+use likelihood::{Answer, Verdict, Work};
+use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
+use ptg::{Kernel, Limits, Node, Outcome, Read, Run, Step};
+
+pub const CLUSTER: Cluster = Cluster {
+    workers: 1,
+    latency: 2_000,
+    bytes_per_second: 4e9,
+    tick: 100_000,
+    limits: Limits { receive_bytes: 1 << 30, open_tiles: 8, run_length: 16, fan_out: 2 },
+};
+
+pub fn problem(case: Case, sites: usize) -> Problem {
+    let sample =
+        Draw { layout: case.layout(), parameters: case.parameters(), sites, seed: 1 }.draw().unwrap();
+    Problem::new(Dataset::from_csv(&sample.to_csv()).unwrap())
+}
+
+pub fn attempt(parameters: Parameters, precision: Mode, tile: usize) -> Attempt {
+    Attempt::first(Request { parameters, precision, tile: Some(tile), trace: false })
+}
+
+/// Stands between the engine and the real kernels, to watch or to meddle.
+pub trait Spy: Clone {
+    fn before(&self, _node: Node, _run: &mut Run<Kernels>) {}
+    fn after(&self, _node: Node, _tile: Tile, _outcome: &mut Outcome<Kernels>) {}
+}
+
+impl Spy for () {}
+
+struct Watched<S> {
+    node: Node,
+    kernels: Kernels,
+    spy: S,
+}
+
+impl<S: Spy> Kernel for Watched<S> {
+    type Graph = LikelihoodGraph;
+    type State = Work;
+    type Data = Held;
+
+    fn run(&self, Run { tile, state, steps }: Run<Self>) -> Outcome<Self> {
+        let steps = steps.into_iter().map(|Step { index, task, operands }| Step { index, task, operands });
+        let mut run = Run { tile, state, steps: steps.collect() };
+        self.spy.before(self.node, &mut run);
+        let mut outcome = self.kernels.run(run);
+        self.spy.after(self.node, tile, &mut outcome);
+        match outcome {
+            Outcome::Open(state) => Outcome::Open(state),
+            Outcome::Finished(summary, data) => Outcome::Finished(summary, data),
+        }
+    }
+}
+
+impl<S: Spy> Costs for Watched<S> {
+    fn duration(&self, run: &Run<Self>) -> Time {
+        1_000 * run.steps.len() as Time
+    }
+
+    fn transfer(&self, (_, form): Read<LikelihoodGraph>, data: &Held) -> (Held, u64) {
+        let copy = data.in_form(form).expect("a copy is relayed only in its own form");
+        let bytes = copy.numbers().bytes() as u64;
+        (copy, bytes)
+    }
+}
+
+/// A gang and its surroundings.
+#[derive(Clone)]
+pub struct Trial {
+    pub gang: Gang,
+    pub cluster: Cluster,
+    pub faults: Faults,
+    pub memory: u64,
+}
+
+impl Trial {
+    pub fn on(nodes: usize) -> Self {
+        let gang = Gang { nodes, fast_bf16: true };
+        Self { gang, cluster: CLUSTER, faults: Faults::default(), memory: u64::MAX }
+    }
+
+    pub fn run(
+        &self,
+        problem: &Problem,
+        attempt: Attempt,
+        spy: impl Spy,
+    ) -> Result<(Verdict, Measures), String> {
+        let evaluation = Arc::new(Evaluation::new(problem, attempt, self.gang));
+        let kernel = |node| {
+            let memory = Allowance::new(Pool::new(self.memory), 0);
+            Watched {
+                node,
+                kernels: Kernels::new(evaluation.clone(), memory, Tally::default),
+                spy: spy.clone(),
+            }
+        };
+        let simulation = Simulation::new(evaluation.graph(), self.cluster, self.faults.clone(), kernel);
+        match simulation.run(Tile::Ending, 100_000_000_000)? {
+            (Summary::Ending(ending), measures) => Ok((evaluation.verdict(&ending), measures)),
+            (other, _) => Err(format!("the graph ended in {other:?}")),
+        }
+    }
+
+    /// Follows the attempts to the last.
+    pub fn settle(&self, problem: &Problem, attempt: Attempt) -> Verdict {
+        match self.run(problem, attempt, ()).unwrap().0 {
+            Verdict::Again(next) => self.settle(problem, next),
+            last => last,
+        }
+    }
+
+    pub fn answer(&self, problem: &Problem, attempt: Attempt) -> Answer {
+        match self.settle(problem, attempt) {
+            Verdict::Answer(answer) => answer,
+            other => panic!("no answer: {other:?}"),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The graph is well formed on any gang, and gives the same factor on all.
+
+mod common;
+
+use std::collections::BTreeSet;
+
+use common::{Trial, attempt, problem};
+use covariance::Parameters;
+use covariance::simulate::Case;
+use likelihood::graph::LikelihoodGraph;
+use likelihood::{Layout, Mode, Refusal, Rule, Verdict};
+use ptg::Graph;
+
+#[test]
+fn every_input_is_made_once_and_ranks_before_its_reader() {
+    for (n, nodes) in [(1, 1), (1, 5), (3, 40), (50, 1), (50, 7), (50, 16), (61, 23), (130, 12)] {
+        let layout = Layout::choose(n, &attempt(Case::Medium.parameters(), Mode::Mixed, 2), nodes);
+        let graph = LikelihoodGraph { layout, rule: Rule::new(2, 0.0, false) };
+        let mut all = BTreeSet::new();
+        for node in 0..nodes {
+            let tiles: Vec<_> = graph.tiles(node).collect();
+            assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{layout:?}");
+            assert!(tiles.into_iter().all(|tile| graph.home(tile).node == node && all.insert(tile)));
+        }
+        for &tile in &all {
+            for input in (0..graph.steps(tile)).flat_map(|step| graph.inputs(tile, step)) {
+                assert!(all.contains(&input) && graph.rank(input) < graph.rank(tile), "{tile} reads {input}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_factor_has_the_same_bits_on_any_gang() {
+    let problem = problem(Case::Cities, 1_500);
+    let attempt = attempt(Case::Cities.parameters(), Mode::Mixed, 64);
+    let alone = Trial::on(1).answer(&problem, attempt.clone());
+    let updates = alone.report.updates;
+    assert!(updates.f64.min(updates.f32).min(updates.f16).min(updates.skipped) > 0, "{updates:?}");
+    for nodes in [4, 7, 16, 45] {
+        let answer = Trial::on(nodes).answer(&problem, attempt.clone());
+        assert_eq!((answer.checksum, answer.report.updates), (alone.checksum, updates));
+        assert!((answer.loglik / alone.loglik - 1.0).abs() < 1e-12);
+    }
+}
+
+#[test]
+fn the_least_receive_budget_is_kept_and_is_enough() {
+    let problem = problem(Case::Medium, 1_200);
+    let attempt = attempt(Case::Medium.parameters(), Mode::Mixed, 64);
+    for nodes in [3, 16] {
+        let mut trial = Trial::on(nodes);
+        let budget = Layout::choose(1_200, &attempt, nodes).least_receive_bytes();
+        trial.cluster.limits.receive_bytes = budget;
+        let (verdict, measures) = trial.run(&problem, attempt.clone(), ()).unwrap();
+        assert!(matches!(verdict, Verdict::Answer(_)));
+        assert!(measures.peak_receive_bytes <= budget, "{} of {budget}", measures.peak_receive_bytes);
+    }
+}
+
+#[test]
+fn a_singular_matrix_is_refused() {
+    let parameters = Parameters { variance: 1.0, range: 10.0, smoothness: 5.0, nugget: 0.0 };
+    let verdict = Trial::on(4).settle(&problem(Case::Medium, 500), attempt(parameters, Mode::Mixed, 32));
+    assert!(matches!(verdict, Verdict::Refused(Refusal::NotPositiveDefinite { .. })), "{verdict:?}");
+}
+
+#[test]
+fn a_factor_that_outgrows_memory_asks_for_more_and_at_last_is_refused() {
+    let trial = Trial { memory: 100_000, ..Trial::on(2) };
+    let verdict =
+        trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.parameters(), Mode::Mixed, 32));
+    assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory { .. })), "{verdict:?}");
+}

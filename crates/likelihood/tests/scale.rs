@@ -1,0 +1,195 @@
+//! The first user's graph on the first user's cluster, with real engines and stand-in kernels.
+//!
+//! The full size takes minutes: `cargo test --release --test scale -- --ignored --nocapture`.
+
+mod common;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use covariance::simulate::Case;
+use likelihood::graph::{LikelihoodGraph, Norms, Summary, Task, Tile, cholesky};
+use likelihood::{Layout, Mode, Rule};
+use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
+use ptg::{Graph, Home, Inputs, Kernel, Limits, Outcome, Plan, Read, Run};
+use tile::Precision;
+
+const TILE: usize = 1_250;
+const FLOPS_PER_NANOSECOND: f64 = 100.0;
+
+/// The all-double graph, with the option of serving tasks in the order that they become ready.
+struct Scheduled {
+    graph: LikelihoodGraph,
+    arrivals: Option<AtomicU64>,
+}
+
+impl Graph for Scheduled {
+    type Tile = Tile;
+    type Summary = Summary;
+    type Format = Precision;
+    type Task = Task;
+
+    fn nodes(&self) -> usize {
+        self.graph.nodes()
+    }
+    fn home(&self, tile: Tile) -> Home {
+        self.graph.home(tile)
+    }
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = Tile> + Send> {
+        self.graph.tiles(node)
+    }
+    fn rank(&self, tile: Tile) -> u64 {
+        self.graph.rank(tile)
+    }
+    fn last_reader(&self, tile: Tile) -> u64 {
+        self.graph.last_reader(tile)
+    }
+    fn priority(&self, tile: Tile, step: u32) -> u64 {
+        self.arrivals
+            .as_ref()
+            .map_or_else(|| self.graph.priority(tile, step), |count| count.fetch_add(1, Relaxed))
+    }
+    fn steps(&self, tile: Tile) -> u32 {
+        self.graph.steps(tile)
+    }
+    fn inputs(&self, tile: Tile, step: u32) -> Inputs<Self> {
+        self.graph.inputs(tile, step)
+    }
+    fn plan(&self, tile: Tile, step: u32, inputs: &[&Summary]) -> Plan<Self> {
+        match self.graph.plan(tile, step, inputs) {
+            Plan::Skip => Plan::Skip,
+            Plan::Run(task, reads) => Plan::Run(task, reads),
+            Plan::Conclude(task) => Plan::Conclude(task),
+        }
+    }
+    fn room(&self, read: Read<Self>, summary: &Summary) -> u64 {
+        self.graph.room(read, summary)
+    }
+}
+
+/// Computes nothing. A tile's state is the step that it expects next.
+struct StandIn {
+    graph: Arc<Scheduled>,
+    tasks: Rc<Cell<u64>>,
+}
+
+impl StandIn {
+    fn summary(tile: Tile) -> Summary {
+        match tile {
+            Tile::Factor { .. } => Summary::Factor(Norms { bands: [1.0; 16], kept: Precision::F64 }),
+            _ => Summary::Vectors { checksum: 0 },
+        }
+    }
+}
+
+impl Kernel for StandIn {
+    type Graph = Scheduled;
+    type State = u32;
+    type Data = ();
+
+    fn run(&self, run: Run<Self>) -> Outcome<Self> {
+        let first = run.state.unwrap_or(0);
+        let next = first + run.steps.len() as u32;
+        assert!(
+            run.steps.iter().map(|step| step.index).eq(first..next),
+            "{} lost or repeated a task",
+            run.tile
+        );
+        if matches!(run.tile, Tile::Factor { .. }) {
+            self.tasks.set(self.tasks.get() + run.steps.len() as u64);
+        }
+        if next == self.graph.steps(run.tile) {
+            Outcome::Finished(Self::summary(run.tile), Some(()))
+        } else {
+            Outcome::Open(next)
+        }
+    }
+}
+
+impl Costs for StandIn {
+    fn duration(&self, run: &Run<Self>) -> Time {
+        let side = TILE as f64;
+        let flops_per_entry = |task: &Task| match (task, run.tile) {
+            (Task::Cholesky(cholesky::Task::Update { .. }), Tile::Factor { i, j }) if i != j => 2.0 * side,
+            (Task::Cholesky(cholesky::Task::Update { .. } | cholesky::Task::Trsm(_)), _) => side,
+            (Task::Cholesky(cholesky::Task::Potrf), _) => side / 3.0,
+            _ => 128.0,
+        };
+        let flops: f64 = run.steps.iter().map(|step| flops_per_entry(&step.task) * side * side).sum();
+        (flops / FLOPS_PER_NANOSECOND) as Time
+    }
+
+    fn transfer(&self, read: Read<Scheduled>, (): &()) -> ((), u64) {
+        ((), self.graph.room(read, &Self::summary(read.0)))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Design {
+    AsBuilt,
+    /// Every tile is open, and every copy is pulled as soon as it is announced.
+    NoFlowControl,
+    /// Every tile is open, and ready tasks run in the order that they became so.
+    FirstInFirstOut,
+}
+
+fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> Measures {
+    let layout =
+        Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), Mode::Double, TILE), nodes);
+    let built = Limits { receive_bytes: budget, open_tiles: layout.open_tiles(), run_length: 4, fan_out: 4 };
+    let limits = match design {
+        Design::AsBuilt => built,
+        Design::NoFlowControl => {
+            Limits { receive_bytes: u64::MAX / 2, open_tiles: usize::MAX, run_length: usize::MAX, ..built }
+        }
+        Design::FirstInFirstOut => Limits { open_tiles: usize::MAX, ..built },
+    };
+    let arrivals = matches!(design, Design::FirstInFirstOut).then(AtomicU64::default);
+    let graph = Arc::new(Scheduled {
+        graph: LikelihoodGraph { layout, rule: Rule::new(TILE, 0.0, false) },
+        arrivals,
+    });
+    let cluster =
+        Cluster { workers: 1, latency: 50_000, bytes_per_second: 1.25e9, tick: 60_000_000_000, limits };
+    let tasks = Rc::new(Cell::new(0));
+    let kernel = |_| StandIn { graph: graph.clone(), tasks: tasks.clone() };
+    let (_, measures) =
+        Simulation::new(&graph, cluster, Faults::default(), kernel).run(Tile::Ending, Time::MAX).unwrap();
+    assert_eq!(tasks.get(), layout.updates() + (tiles * (tiles + 1)) as u64);
+    println!(
+        "{design:?}, {tiles} tiles a side on {:?}: {} tasks, {:.0} s, idle {:.3}, moved {:.1} TB, peak receive {:.2} GiB",
+        layout.grid,
+        tasks.get(),
+        measures.elapsed as f64 / 1e9,
+        measures.idle_fraction,
+        measures.bytes_moved as f64 / 1e12,
+        measures.peak_receive_bytes as f64 / f64::from(1 << 30),
+    );
+    measures
+}
+
+fn compare(tiles: usize, nodes: usize) {
+    let budget = 1 << 30;
+    let [built, flooded, starved] = std::thread::scope(|scope| {
+        let designs = [Design::AsBuilt, Design::NoFlowControl, Design::FirstInFirstOut];
+        designs
+            .map(|design| scope.spawn(move || simulate(tiles, nodes, budget, design)))
+            .map(|run| run.join().unwrap())
+    });
+    assert!(built.peak_receive_bytes <= budget && starved.peak_receive_bytes <= budget);
+    assert!(flooded.peak_receive_bytes > 4 * budget);
+    assert!(starved.idle_fraction > built.idle_fraction);
+}
+
+#[test]
+fn a_sixth_of_the_size() {
+    compare(108, 24);
+}
+
+#[test]
+#[ignore = "takes minutes and 20 GB"]
+fn full_size() {
+    compare(640, 512);
+}

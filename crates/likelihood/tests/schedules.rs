@@ -1,0 +1,134 @@
+//! Real engines and real tiles through seeded schedules of crashes, pauses, cuts, duplicates and delays.
+//!
+//! `CHOLLA_SEEDS=0..10000` chooses the seeds, and `CHOLLA_SEEDS=17..18` replays one.
+
+mod common;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use common::{Spy, Trial, attempt, problem};
+use covariance::simulate::Case;
+use likelihood::graph::Tile;
+use likelihood::{Answer, Kernels, Layout, Mode, Problem, Verdict};
+use ptg::sim::{Faults, Measures};
+use ptg::{Node, Outcome, Run};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// What the kernels were asked to do to one tile on one node, and what came of it.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Life {
+    steps: Vec<u32>,
+    /// Once it is finished: its bytes, if it has any.
+    bytes: Option<Option<Vec<u8>>>,
+}
+
+/// Counts from outside the engine.
+#[derive(Clone, Default)]
+struct Witness(Rc<RefCell<BTreeMap<(Tile, Node), Life>>>);
+
+impl Spy for Witness {
+    fn before(&self, node: Node, run: &mut Run<Kernels>) {
+        let mut lives = self.0.borrow_mut();
+        lives.entry((run.tile, node)).or_default().steps.extend(run.steps.iter().map(|step| step.index));
+    }
+
+    fn after(&self, node: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if let Outcome::Finished(_, data) = outcome {
+            let bytes = data.as_ref().map(|held| held.numbers().to_wire().to_vec());
+            self.0.borrow_mut().get_mut(&(tile, node)).unwrap().bytes = Some(bytes);
+        }
+    }
+}
+
+type Record = (Answer, Measures, BTreeMap<(Tile, Node), Life>);
+
+fn record(trial: &Trial, case: Case, problem: &Problem, tile: usize) -> Result<Record, String> {
+    let witness = Witness::default();
+    match trial.run(problem, attempt(case.parameters(), Mode::Mixed, tile), witness.clone())? {
+        (Verdict::Answer(answer), measures) => Ok((answer, measures, witness.0.take())),
+        (other, _) => Err(format!("no answer: {other:?}")),
+    }
+}
+
+/// Returns whether a lost node's tiles were made again.
+fn survives(seed: u64, problems: &[(Case, Problem)]) -> Result<bool, String> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
+    let (case, problem) = problems.choose(rng).unwrap();
+    let (nodes, tile) = (*[2, 3, 4, 5, 7, 9, 12, 16].choose(rng).unwrap(), rng.random_range(20..=32));
+    let layout =
+        Layout::choose(problem.dataset().len(), &attempt(case.parameters(), Mode::Mixed, tile), nodes);
+    let mut trial = Trial::on(nodes);
+    trial.gang.fast_bf16 = rng.random();
+    trial.cluster.workers = rng.random_range(1..=3);
+    let limits = &mut trial.cluster.limits;
+    limits.receive_bytes = layout.least_receive_bytes() << rng.random_range(0..6);
+    (limits.open_tiles, limits.run_length) = (1 << rng.random_range(0..6), 1 << rng.random_range(0..5));
+    limits.fan_out = rng.random_range(1..=3);
+    let (expected, calm, lives) = record(&trial, *case, problem, tile)?;
+    let expected_lives: BTreeMap<_, _> =
+        lives.into_iter().map(|((tile, node), life)| (tile, (node, life))).collect();
+
+    trial.faults = Faults::draw(seed, nodes, calm.elapsed);
+    let (answer, measures, lives) = record(&trial, *case, problem, tile)?;
+    let lost = trial.faults.loss.map(|loss| loss.node);
+    let mut makers = BTreeMap::<Tile, Vec<Node>>::new();
+    for ((tile, node), life) in lives {
+        let (home, expected) = &expected_lives[&tile];
+        let is_right =
+            if life.bytes.is_some() { life == *expected } else { expected.steps.starts_with(&life.steps) };
+        if !is_right {
+            return Err(format!(
+                "{tile} on node {node} took steps {:?}, not {:?}, or has other bits",
+                life.steps, expected.steps
+            ));
+        }
+        if node != *home && lost != Some(*home) {
+            return Err(format!("{tile} was redone by node {node}, though its owner was not lost"));
+        }
+        makers.entry(tile).or_default().extend((node != *home).then_some(node));
+    }
+    let bits = |answer: &Answer| (answer.checksum, answer.loglik.to_bits(), answer.error_bound.to_bits());
+    if makers.values().any(|heirs| heirs.len() > 1) {
+        Err("a tile was rebuilt twice".into())
+    } else if bits(&answer) != bits(&expected) {
+        Err(format!("the answer was {answer:?}, not {expected:?}"))
+    } else if measures.peak_receive_bytes > trial.cluster.limits.receive_bytes {
+        Err(format!("a node held {} bytes", measures.peak_receive_bytes))
+    } else {
+        Ok(makers.values().any(|heirs| !heirs.is_empty()))
+    }
+}
+
+fn seeds() -> Range<u64> {
+    let range = std::env::var("CHOLLA_SEEDS").unwrap_or_else(|_| "0..400".into());
+    let (start, end) = range.split_once("..").expect("CHOLLA_SEEDS is START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn faults_change_no_bit_and_each_update_is_applied_once() {
+    let problems = [(Case::Medium, 90), (Case::Strong, 300), (Case::Cities, 450)];
+    let problems = problems.map(|(case, sites)| (case, problem(case, sites)));
+    let (seeds, repairs) = (seeds(), AtomicU64::new(0));
+    let next = AtomicU64::new(seeds.start);
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().unwrap().get() {
+            scope.spawn(|| {
+                for seed in
+                    std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end)
+                {
+                    let repaired =
+                        survives(seed, &problems).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+                    repairs.fetch_add(repaired.into(), Relaxed);
+                }
+            });
+        }
+    });
+    println!("seeds {seeds:?} passed; {repairs:?} of them rebuilt a lost node's tiles");
+}

@@ -1,0 +1,137 @@
+//! The check catches what the runtime is built never to do.
+
+mod common;
+
+use std::sync::Arc;
+
+use common::{Spy, Trial, attempt, problem};
+use covariance::Parameters;
+use covariance::simulate::Case;
+use likelihood::graph::sweeps::Sweep;
+use likelihood::graph::{Task, Tile, cholesky};
+use likelihood::{Held, Kernels, Mode, Verdict};
+use ptg::{Node, Outcome, Run, Step};
+use tile::{Dense, Original, Precision};
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    LostUpdate,
+    DoubledUpdate,
+    /// To bfloat16 by way of binary16, and then used as if it were what the reader needed.
+    CastTwice,
+    /// Narrowed, then widened again and passed off as the tile itself.
+    CastTheWrongWay(Precision),
+    FlippedBit(u32),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Tamper {
+    harm: Harm,
+    tile: Tile,
+    /// The update that is lost or doubled.
+    step: u32,
+}
+
+impl Spy for Tamper {
+    fn before(&self, _: Node, run: &mut Run<Kernels>) {
+        let at = run.steps.iter().position(|step| step.index == self.step);
+        let Some(at) = at.filter(|_| run.tile == self.tile) else { return };
+        let Step { index, task, operands } = &mut run.steps[at];
+        match (self.harm, task) {
+            (Harm::LostUpdate, Task::Cholesky(cholesky::Task::Update { parts, .. })) => parts.clear(),
+            (Harm::DoubledUpdate, task @ Task::Cholesky(cholesky::Task::Update { .. })) => {
+                let again = Step { index: *index, task: task.clone(), operands: operands.clone() };
+                run.steps.insert(at, again);
+            }
+            _ => {}
+        }
+    }
+
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        let Outcome::Finished(_, Some(held)) = outcome else { return };
+        if tile != self.tile {
+            return;
+        }
+        let through = |numbers: Dense, precision| Original::new(numbers, precision).whole().to_dense();
+        let mut numbers = held.numbers().to_dense();
+        match self.harm {
+            Harm::LostUpdate | Harm::DoubledUpdate => return,
+            Harm::CastTwice => numbers = through(through(numbers, Precision::F16), Precision::Bf16),
+            Harm::CastTheWrongWay(precision) => numbers = through(numbers, precision),
+            Harm::FlippedBit(bit) => {
+                numbers.set(0, 0, f64::from_bits(numbers.get(0, 0).to_bits() ^ 1 << bit))
+            }
+        }
+        *held = Held::Whole(Arc::new(Original::new(numbers, held.numbers().precision())));
+    }
+}
+
+fn is_caught(harm: Harm) {
+    assert!(
+        times_stopped(harm, Case::Medium.parameters()) > 0,
+        "{harm:?} never mattered, so this shows nothing"
+    );
+}
+
+/// Does one harm in many places. No answer may be off by more than its bound.
+fn times_stopped(harm: Harm, parameters: Parameters) -> usize {
+    let (problem, trial) = (problem(Case::Medium, 768), Trial::on(3));
+    let with = |mode| attempt(parameters, mode, 32);
+    let truth = trial.answer(&problem, with(Mode::Double)).loglik;
+    let factor = [(1, 1), (2, 1), (5, 5), (9, 4), (12, 11), (20, 3), (21, 10), (23, 14), (23, 22), (23, 23)];
+    let factor = factor.map(|(i, j)| (Tile::Factor { i, j }, [1, u32::from(j)]));
+    let vectors =
+        [Sweep::Whiten, Sweep::Back, Sweep::Check].map(|sweep| (Tile::Solved { sweep, t: 7 }, [0, 0]));
+    let mut stopped = 0;
+    for (tile, step) in
+        factor.into_iter().chain(vectors).flat_map(|(tile, steps)| steps.map(|step| (tile, step)))
+    {
+        let tamper = Tamper { harm, tile, step };
+        for mode in [Mode::Mixed, Mode::Double] {
+            match trial.run(&problem, with(mode), tamper).unwrap().0 {
+                Verdict::Answer(answer) => {
+                    let error = (answer.loglik / truth - 1.0).abs();
+                    assert!(
+                        error <= answer.error_bound + 1e-13,
+                        "{tamper:?} passed with an error of {error:e}"
+                    );
+                }
+                Verdict::Again(next) => {
+                    assert!((trial.answer(&problem, next).loglik / truth - 1.0).abs() < 1e-8);
+                    stopped += 1;
+                }
+                Verdict::Refused(_) => stopped += 1,
+            }
+        }
+    }
+    stopped
+}
+
+#[test]
+fn a_lost_update_is_caught() {
+    is_caught(Harm::LostUpdate);
+}
+
+#[test]
+fn a_doubled_update_is_caught() {
+    is_caught(Harm::DoubledUpdate);
+}
+
+#[test]
+fn a_tile_cast_twice_is_caught() {
+    is_caught(Harm::CastTwice);
+}
+
+#[test]
+fn a_tile_cast_the_wrong_way_is_caught() {
+    is_caught(Harm::CastTheWrongWay(Precision::F16));
+    // One tile in single is within the tolerance here, and only matters to a worse-conditioned matrix.
+    let (harm, medium) = (Harm::CastTheWrongWay(Precision::F32), Case::Medium.parameters());
+    times_stopped(harm, medium);
+    assert!(times_stopped(harm, Parameters { smoothness: 2.5, nugget: 1e-4, ..medium }) > 0);
+}
+
+#[test]
+fn a_flipped_bit_is_caught() {
+    [36, 44, 51, 55, 62, 63].into_iter().for_each(|bit| is_caught(Harm::FlippedBit(bit)));
+}
