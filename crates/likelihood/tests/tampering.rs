@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{Spy, Trial, attempt, problem};
+use common::{Spy, Trial, attempt, drawn};
 use covariance::Parameters;
 use covariance::simulate::Case;
 use likelihood::graph::sweeps::Sweep;
@@ -75,7 +75,7 @@ fn is_caught(harm: Harm) {
 
 /// Does one harm in many places. No answer may be off by more than its bound.
 fn times_stopped(harm: Harm, parameters: Parameters) -> usize {
-    let (problem, trial) = (problem(Case::Medium, 768), Trial::on(3));
+    let (problem, trial) = (drawn(Case::Medium, parameters, 768), Trial::on(3));
     let with = |mode| attempt(parameters, mode, 32);
     let truth = trial.answer(&problem, with(Mode::Double)).loglik;
     let factor = [(1, 1), (2, 1), (5, 5), (9, 4), (12, 11), (20, 3), (21, 10), (23, 14), (23, 22), (23, 23)];

@@ -20,8 +20,11 @@ pub const CLUSTER: Cluster = Cluster {
 };
 
 pub fn problem(case: Case, sites: usize) -> Problem {
-    let sample =
-        Draw { layout: case.layout(), parameters: case.parameters(), sites, seed: 1 }.draw().unwrap();
+    drawn(case, case.parameters(), sites)
+}
+
+pub fn drawn(case: Case, parameters: Parameters, sites: usize) -> Problem {
+    let sample = Draw { layout: case.layout(), parameters, sites, seed: 1 }.draw().unwrap();
     Problem::new(Dataset::from_csv(&sample.to_csv()).unwrap())
 }
 
