@@ -12,6 +12,6 @@ mod sites;
 
 pub use dataset::{CellProblem, DataError, Dataset, MAX_BYTES, MAX_ROWS};
 pub use matern::Matern;
-pub use order::{coarse_to_fine, curve_order, tile_order};
+pub use order::{curve_order, tile_order};
 pub use parameters::{ParameterError, Parameters};
 pub use sites::{EARTH_RADIUS_KM, Sites};

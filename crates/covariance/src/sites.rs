@@ -60,7 +60,7 @@ impl Sites {
 
     /// The diagonal of the bounding box: no two sites are further apart.
     pub fn diameter(&self) -> f64 {
-        squared_distance(extent(self.points()), [0.0; 3]).sqrt()
+        Bounds::of(self.points()).diagonal()
     }
 
     pub(crate) fn axes(&self) -> [&[f64]; 3] {
@@ -75,16 +75,35 @@ pub(crate) fn squared_distance(a: [f64; 3], b: [f64; 3]) -> f64 {
     z.mul_add(z, y.mul_add(y, x * x))
 }
 
-/// The sides of the bounding box.
-pub(crate) fn extent(points: impl Iterator<Item = [f64; 3]>) -> [f64; 3] {
-    let (mut low, mut high) = ([f64::INFINITY; 3], [f64::NEG_INFINITY; 3]);
-    for point in points {
-        for axis in 0..3 {
-            low[axis] = low[axis].min(point[axis]);
-            high[axis] = high[axis].max(point[axis]);
+/// The smallest box round some points.
+pub(crate) struct Bounds {
+    low: [f64; 3],
+    high: [f64; 3],
+}
+
+impl Bounds {
+    pub fn of(points: impl Iterator<Item = [f64; 3]>) -> Self {
+        let (mut low, mut high) = ([f64::INFINITY; 3], [f64::NEG_INFINITY; 3]);
+        for point in points {
+            for axis in 0..3 {
+                low[axis] = low[axis].min(point[axis]);
+                high[axis] = high[axis].max(point[axis]);
+            }
         }
+        Self { low, high }
     }
-    [0, 1, 2].map(|axis| (high[axis] - low[axis]).max(0.0))
+
+    pub fn sides(&self) -> [f64; 3] {
+        [0, 1, 2].map(|axis| (self.high[axis] - self.low[axis]).max(0.0))
+    }
+
+    pub fn diagonal(&self) -> f64 {
+        squared_distance(self.sides(), [0.0; 3]).sqrt()
+    }
+
+    pub fn squared_distance_to(&self, point: [f64; 3]) -> f64 {
+        squared_distance(point, [0, 1, 2].map(|axis| point[axis].clamp(self.low[axis], self.high[axis])))
+    }
 }
 
 pub(crate) fn on_sphere(lon: f64, lat: f64) -> [f64; 3] {
