@@ -1,1 +1,33 @@
-//! The `ledger` layer of Cholla.
+//! The replicated record of a cluster: who is alive, what was submitted, who computes it, and the results.
+//! Knows nothing of tiles.
+//!
+//! Three or five nodes are *voters* and keep the record with Raft. The others only call its leader. Every
+//! node holds a [`Ledger`], which is the same on all of them.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `state` | the record, as a pure state machine |
+//! | `admission` | which evaluations start where, as a pure function |
+//! | `seat` | a voter's disk, its Raft, and the gate that keeps a stale disk from voting |
+//! | `leader` | answering calls, detecting failures, replacing voters |
+//! | `route`, `presence` | finding the leader, and staying a member |
+
+mod admission;
+mod config;
+mod context;
+mod directory;
+mod error;
+mod handle;
+mod leader;
+mod presence;
+mod record;
+mod route;
+mod seat;
+mod state;
+mod wire;
+
+pub use config::Config;
+pub use error::{Error, Kind};
+pub use handle::Ledger;
+pub use record::*;
+pub use seat::{Recovered, force_recovery};

@@ -1,0 +1,60 @@
+//! A node's settings for the ledger.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::record::Profile;
+
+/// A node's settings for the ledger. Give every node the same timeouts.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The data folder.
+    pub dir: PathBuf,
+    /// The first nodes' addresses, the same on every node. The lowest founds the cluster, and only if all of
+    /// them answer that they have never been in one. None means this node alone.
+    pub seeds: Vec<SocketAddr>,
+    /// What this node offers.
+    pub profile: Profile,
+    /// How long a member may be silent. Heartbeats, elections and retries are all scaled from it.
+    pub failure_timeout: Duration,
+    /// How long a call looks for a leader before it fails as unavailable.
+    pub call_timeout: Duration,
+    /// How long a node that believes itself alone listens for a cluster that it may have forgotten.
+    pub founding_wait: Duration,
+    /// How long a restarted voter waits to compare disks with all the others, before it settles for a
+    /// majority that show no sign of being stale. `None` means three failure timeouts; [`Duration::MAX`]
+    /// leaves that step to an operator.
+    pub patience: Option<Duration>,
+    /// Evaluations that may be unfinished at once. One owner may have a quarter of them.
+    pub queue_limit: usize,
+    /// Log entries between snapshots.
+    pub snapshot_every: u64,
+}
+
+impl Config {
+    /// The default settings.
+    pub fn new(dir: PathBuf, seeds: Vec<SocketAddr>, profile: Profile) -> Self {
+        Self {
+            dir,
+            seeds,
+            profile,
+            failure_timeout: Duration::from_secs(4),
+            call_timeout: Duration::from_secs(10),
+            founding_wait: Duration::from_millis(1500),
+            patience: None,
+            queue_limit: 8192,
+            snapshot_every: 8192,
+        }
+    }
+
+    /// The longest that the leader holds a long poll, and so the time between a member's heartbeats.
+    pub(crate) fn beat(&self) -> Duration {
+        self.failure_timeout / 4
+    }
+
+    /// The time between the leader's checks on the members.
+    pub(crate) fn tick(&self) -> Duration {
+        self.failure_timeout / 16
+    }
+}

@@ -1,0 +1,55 @@
+//! What a node knows of its cluster. It travels with every call and every answer.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// Names a cluster, and one unbroken history of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lineage {
+    cluster: u64,
+    recoveries: u32,
+    /// Orders two forced recoveries that did not know of each other.
+    draw: u32,
+}
+
+impl Lineage {
+    pub fn found() -> Self {
+        Self { cluster: rand::random(), recoveries: 0, draw: 0 }
+    }
+
+    /// The lineage after a forced recovery, which every node prefers to this one.
+    pub fn recovered(self) -> Self {
+        Self { cluster: self.cluster, recoveries: self.recoveries + 1, draw: rand::random() }
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    pub lineage: Option<Lineage>,
+    pub voters: Vec<SocketAddr>,
+    /// The log index at which these became the voters.
+    pub as_of: u64,
+    /// The highest log index known to be committed. Any node is a witness against a log that is shorter.
+    pub witnessed: u64,
+}
+
+impl Directory {
+    /// Takes in another node's knowledge. Returns whether the lineage or the voters changed.
+    pub fn learn(&mut self, other: &Self) -> bool {
+        let Some(theirs) = other.lineage else { return false };
+        if self.lineage.is_none_or(|ours| ours.cluster == theirs.cluster && ours < theirs) {
+            self.clone_from(other);
+            return true;
+        }
+        if self.lineage != other.lineage {
+            return false;
+        }
+        self.witnessed = self.witnessed.max(other.witnessed);
+        let newer = other.as_of > self.as_of;
+        if newer {
+            (self.voters, self.as_of) = (other.voters.clone(), other.as_of);
+        }
+        newer
+    }
+}

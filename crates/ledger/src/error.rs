@@ -1,0 +1,79 @@
+//! Why a call to the ledger was turned down.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a call to the ledger was turned down.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// No leader answered in time. A write may still take effect, so repeat it with the same key.
+    #[error("the cluster has no quorum; try again, with the same idempotency key")]
+    Unavailable,
+    /// Too many evaluations are waiting.
+    #[error("the queue is full ({limit} evaluations); try again when some have ended")]
+    QueueFull {
+        /// The bound that was reached.
+        limit: usize,
+    },
+    /// It does not exist, or belongs to another analyst.
+    #[error("there is no such {0}")]
+    NotFound(Kind),
+    /// The call needs an operator.
+    #[error("only an operator may do this")]
+    Forbidden,
+    /// The idempotency key was first sent with another request.
+    #[error("this idempotency key was used for a different request; choose a new one")]
+    KeyReused,
+    /// The fit has ended.
+    #[error("this fit has ended; create a new one")]
+    FitClosed,
+    /// The fit's evaluations are its optimizer's to submit, one after another.
+    #[error("this fit is run by the cluster's optimizer; create a fit without one to submit evaluations")]
+    OutOfTurn,
+    /// A dataset was offered on one disk, in a cluster that saves everything twice.
+    #[error("the dataset could not be saved on two disks; try again")]
+    TooFewCopies,
+    /// The run or the optimizer is no longer this member's. Nothing was changed.
+    #[error("the work was given to another node")]
+    Superseded,
+    /// The request is too long to record.
+    #[error("the ledger takes at most {limit} bytes at once")]
+    TooLong {
+        /// The bound, in bytes.
+        limit: usize,
+    },
+}
+
+/// What was not found.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Kind {
+    /// A dataset.
+    #[error("dataset")]
+    Dataset,
+    /// A fit.
+    #[error("fit")]
+    Fit,
+    /// An evaluation.
+    #[error("evaluation")]
+    Evaluation,
+    /// A token.
+    #[error("token")]
+    Token,
+}
+
+impl Error {
+    /// The public error code.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Unavailable | Self::QueueFull { .. } | Self::TooFewCopies => "unavailable",
+            Self::NotFound(_) => "not_found",
+            Self::Forbidden => "forbidden",
+            Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
+            Self::TooLong { .. } => "invalid_input",
+        }
+    }
+
+    /// Whether the same call could succeed later.
+    pub fn retryable(&self) -> bool {
+        self.code() == "unavailable"
+    }
+}

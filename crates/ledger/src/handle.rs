@@ -1,0 +1,334 @@
+//! The ledger as a node uses it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+use tokio_util::sync::DropGuard;
+use transport::{Endpoint, Peer};
+
+use crate::context::Context;
+use crate::presence::Presence;
+use crate::record::*;
+use crate::route::{Router, answer_call};
+use crate::state::{Command, Key, Order, Outcome, Query, Reply};
+use crate::wire::{Request, Service, encode};
+use crate::{Config, Error, seat};
+
+/// The longest command. The record is kept in memory, so anything bulky belongs in a file.
+const LONGEST_COMMAND: usize = 1 << 20;
+
+/// Takes the one kind of reply that a request can have.
+macro_rules! expect {
+    ($outcome:expr, $kind:ident) => {
+        match $outcome? {
+            Reply::$kind(value) => Ok(value),
+            _ => Err(Error::Unavailable),
+        }
+    };
+}
+
+/// A node's handle on the cluster's record. Clones share it.
+///
+/// Every call goes to the leader and is linearizable. It is repeated across changes of leader, takes effect
+/// at most once, and fails with [`Error::Unavailable`] after [`Config::call_timeout`] without one.
+#[derive(Clone)]
+pub struct Ledger {
+    context: Arc<Context>,
+    router: Arc<Router>,
+    presence: Arc<Presence>,
+    seat: Arc<Mutex<Option<JoinHandle<()>>>>,
+    _running: Arc<DropGuard>,
+}
+
+impl Ledger {
+    /// Opens the data folder and begins to look for the cluster. Uses transport services 0 to 7.
+    pub async fn start(config: Config, endpoint: Endpoint) -> io::Result<Self> {
+        let (store, disk) = seat::open(&config.dir).await?;
+        let context = Arc::new(Context::new(config, endpoint, disk));
+        let seat = seat::start(&context, store);
+        context.serve(Service::Beats, answer_call);
+        context.serve(Service::Calls, answer_call);
+        let (router, presence) = (Arc::new(Router::new(context.clone())), Arc::new(Presence::default()));
+        tokio::spawn(presence.clone().keep(context.clone(), router.clone()));
+        let _running = Arc::new(context.stop.clone().drop_guard());
+        Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), _running })
+    }
+
+    /// The identity of this node's data folder.
+    pub fn disk(&self) -> DiskId {
+        self.context.disk
+    }
+
+    /// What this node should be doing.
+    pub fn assignments(&self) -> watch::Receiver<Assignments> {
+        self.presence.assignments.subscribe()
+    }
+
+    /// Waits until this node is a member and the cluster takes writes.
+    pub async fn ready(&self) {
+        drop(self.assignments().wait_for(|assignments| assignments.me.is_some()).await);
+        while self.read(Query::TakesWrites).await != Ok(Reply::Flag(true)) {
+            sleep(self.context.config.tick()).await;
+        }
+    }
+
+    /// Records a token's hash. A repeated key returns the first token.
+    pub async fn issue_token(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        hash: Digest,
+        grantee: Caller,
+    ) -> Result<Token, Error> {
+        expect!(self.order(caller, key, Order::IssueToken { hash, grantee }).await, Token)
+    }
+
+    /// Revokes a token, at once on every node.
+    pub async fn revoke_token(&self, caller: &Caller, id: u64) -> Result<Token, Error> {
+        expect!(self.order(caller, None, Order::RevokeToken(id)).await, Token)
+    }
+
+    /// All tokens ever issued.
+    pub async fn tokens(&self, caller: &Caller) -> Result<Vec<Token>, Error> {
+        expect!(self.read(Query::Tokens(caller.clone())).await, Tokens)
+    }
+
+    /// Whom the token with this hash stands for, if it is valid.
+    pub async fn authenticate(&self, hash: Digest) -> Result<Option<Caller>, Error> {
+        expect!(self.read(Query::Authenticate(hash)).await, Caller)
+    }
+
+    /// Where to put a new file, best first, and how many disks must have it before it is recorded.
+    pub async fn upload_targets(&self, hash: Digest) -> Result<(Vec<Member>, usize), Error> {
+        match self.read(Query::UploadTargets(hash)).await? {
+            Reply::Targets(members, required) => Ok((members, required)),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Records a dataset. The same file from the same owner is the same dataset.
+    pub async fn record_dataset(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        upload: Upload,
+    ) -> Result<Dataset, Error> {
+        expect!(self.order(caller, key, Order::RecordDataset(upload)).await, Dataset)
+    }
+
+    /// One dataset.
+    pub async fn dataset(&self, caller: &Caller, id: DatasetId) -> Result<Dataset, Error> {
+        expect!(self.read(Query::Dataset(caller.clone(), id)).await, Dataset)
+    }
+
+    /// The datasets that the caller may see.
+    pub async fn datasets(&self, caller: &Caller) -> Result<Vec<Dataset>, Error> {
+        let query = |from| Query::Datasets { caller: caller.clone(), from };
+        self.list(query, |reply| expect!(reply, Datasets), |dataset| dataset.id).await
+    }
+
+    /// Says that a dataset's file is whole and synced on this node's disk.
+    pub async fn holds(&self, hash: Digest) -> Result<(), Error> {
+        self.write(Command::Holds { member: self.me(), hash }).await.map(drop)
+    }
+
+    /// Creates a fit. With a `spec`, a member is appointed to run its optimizer.
+    pub async fn create_fit(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        dataset: DatasetId,
+        spec: Option<Bytes>,
+    ) -> Result<Fit, Error> {
+        expect!(self.order(caller, key, Order::CreateFit { dataset, spec }).await, Fit)
+    }
+
+    /// A fit, as soon as it has closed or the wait is over.
+    pub async fn fit(&self, caller: &Caller, fit: FitId, wait: Duration) -> Result<Fit, Error> {
+        self.fit_beyond(caller, fit, u64::MAX, wait).await
+    }
+
+    /// A fit, as soon as it has closed, more than `settled` of its outcomes show, or the wait is over.
+    pub async fn fit_beyond(
+        &self,
+        caller: &Caller,
+        fit: FitId,
+        settled: u64,
+        wait: Duration,
+    ) -> Result<Fit, Error> {
+        expect!(self.poll(Query::Fit { caller: caller.clone(), fit, settled }, wait).await, Fit)
+    }
+
+    /// The fits that the caller may see.
+    pub async fn fits(&self, caller: &Caller) -> Result<Vec<Fit>, Error> {
+        let query = |from| Query::Fits { caller: caller.clone(), from };
+        self.list(query, |reply| expect!(reply, Fits), |fit| fit.id).await
+    }
+
+    /// Closes a fit and cancels its unfinished evaluations.
+    pub async fn cancel_fit(&self, caller: &Caller, fit: FitId) -> Result<Fit, Error> {
+        expect!(self.order(caller, None, Order::CancelFit(fit)).await, Fit)
+    }
+
+    /// Closes a fit with its optimizer's result. Only its driver may.
+    pub async fn finish_fit(&self, fit: FitId, result: Bytes) -> Result<Fit, Error> {
+        expect!(self.write(Command::Finish { member: self.me(), fit, result }).await, Fit)
+    }
+
+    /// Queues an evaluation.
+    pub async fn submit(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        fit: FitId,
+        submission: Submission,
+    ) -> Result<Evaluation, Error> {
+        let queue_limit = self.context.config.queue_limit;
+        expect!(self.order(caller, key, Order::Submit { fit, submission, queue_limit }).await, Evaluation)
+    }
+
+    /// An evaluation, as soon as its outcome shows or the wait is over.
+    pub async fn evaluation(
+        &self,
+        caller: &Caller,
+        fit: FitId,
+        seq: u64,
+        wait: Duration,
+    ) -> Result<Evaluation, Error> {
+        expect!(self.poll(Query::Evaluation(caller.clone(), (fit, seq)), wait).await, Evaluation)
+    }
+
+    /// A fit's evaluations in order, beginning with `from`. The final ones come before all the others.
+    pub async fn evaluations(
+        &self,
+        caller: &Caller,
+        fit: FitId,
+        from: u64,
+    ) -> Result<Vec<Evaluation>, Error> {
+        let mut all: Vec<Evaluation> = Vec::new();
+        loop {
+            let from = (fit, from + all.len() as u64);
+            let query = Query::Evaluations { caller: caller.clone(), from };
+            let (page, more) = expect!(self.read(query).await, Evaluations)?;
+            // Pages are read at different moments: a later one may show that an earlier one is out of date.
+            if page.first().is_some_and(|first| first.state.is_final())
+                && let Some(stale) = all.iter().position(|evaluation| !evaluation.state.is_final())
+            {
+                all.truncate(stale);
+                continue;
+            }
+            all.extend(page);
+            if !more {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// Cancels an evaluation, unless it has ended.
+    pub async fn cancel_evaluation(
+        &self,
+        caller: &Caller,
+        fit: FitId,
+        seq: u64,
+    ) -> Result<Evaluation, Error> {
+        expect!(self.order(caller, None, Order::CancelEvaluation((fit, seq))).await, Evaluation)
+    }
+
+    /// Reports how a run ended. Keeps trying for as long as the run is assigned to this node.
+    pub async fn report(&self, run: RunId, verdict: Verdict) -> Result<(), Error> {
+        let member = self.me();
+        loop {
+            let outcome = self.write(Command::Report { member, run, verdict: verdict.clone() }).await;
+            if outcome != Err(Error::Unavailable) || self.context.stop.is_cancelled() {
+                return outcome.map(drop);
+            }
+            if !self.presence.assignments.borrow().runs.iter().any(|mine| mine.run == run) {
+                return Err(Error::Superseded);
+            }
+        }
+    }
+
+    /// Says that a member of a run's gang cannot be reached. Repeat it for as long as that lasts.
+    pub fn complain(&self, run: RunId, about: Peer) {
+        self.presence.complain(run, about.id);
+    }
+
+    /// The members and the load. An analyst sees only their own runs.
+    pub async fn status(&self, caller: &Caller) -> Result<Status, Error> {
+        expect!(self.read(Query::Status(caller.clone())).await, Status)
+    }
+
+    /// Leaves the cluster, once this node's runs have ended and its vote and copies are with others.
+    pub async fn leave(&self) -> Result<(), Error> {
+        let member = self.me();
+        self.write(Command::Leave(member)).await?;
+        while !expect!(self.read(Query::Drained(member)).await, Flag)? {
+            sleep(self.context.config.tick()).await;
+        }
+        self.presence.gone.cancel();
+        self.write(Command::Depart(member)).await.map(drop)
+    }
+
+    /// Stops, and closes the store. To the others this is a crash, unless the node has left first.
+    pub async fn shutdown(&self) {
+        self.context.stop.cancel();
+        let seat = self.seat.lock().take();
+        if let Some(seat) = seat {
+            drop(seat.await);
+        }
+    }
+
+    fn me(&self) -> MemberId {
+        self.context.endpoint.me().id
+    }
+
+    async fn order(&self, caller: &Caller, key: Option<String>, order: Order) -> Outcome {
+        let key = key.map_or_else(|| Key::Drawn(rand::random()), Key::Given);
+        self.write(Command::Client { caller: caller.clone(), key, order }).await
+    }
+
+    async fn write(&self, command: Command) -> Outcome {
+        if encode(&command).len() > LONGEST_COMMAND {
+            return Err(Error::TooLong { limit: LONGEST_COMMAND });
+        }
+        self.router.ask(Request::Write(command)).await
+    }
+
+    async fn read(&self, query: Query) -> Outcome {
+        self.router.ask(Request::Read { query, hold: Duration::ZERO }).await
+    }
+
+    /// Waits in short slices, so that a dead leader is noticed as soon as with any other call.
+    async fn poll(&self, query: Query, wait: Duration) -> Outcome {
+        let began = Instant::now();
+        loop {
+            let hold = wait.saturating_sub(began.elapsed()).min(self.context.config.beat());
+            let outcome = self.router.ask(Request::Read { query: query.clone(), hold }).await;
+            if query.awaits(&outcome).is_none() || began.elapsed() >= wait {
+                return outcome;
+            }
+        }
+    }
+
+    async fn list<T>(
+        &self,
+        query: impl Fn(u64) -> Query,
+        page_of: impl Fn(Outcome) -> Result<Vec<T>, Error>,
+        id: impl Fn(&T) -> u64,
+    ) -> Result<Vec<T>, Error> {
+        let mut all = Vec::new();
+        loop {
+            let page = page_of(self.read(query(all.last().map_or(0, &id) + 1)).await)?;
+            if page.is_empty() {
+                return Ok(all);
+            }
+            all.extend(page);
+        }
+    }
+}

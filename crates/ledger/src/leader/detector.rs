@@ -1,0 +1,51 @@
+//! Which members have gone silent. Pure: the time is passed in.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use crate::record::MemberId;
+
+/// When many fall silent at once the fault is more likely the leader's, and it waits this much longer.
+const MASS_SILENCE_FACTOR: u32 = 3;
+
+/// What one leader has heard since it took office. Nobody is silent from before that.
+pub struct Detector {
+    timeout: Duration,
+    began: Instant,
+    heard: HashMap<MemberId, Heard>,
+}
+
+#[derive(Clone, Copy)]
+struct Heard {
+    at: Instant,
+    can_vote: bool,
+}
+
+impl Detector {
+    pub fn new(timeout: Duration, now: Instant) -> Self {
+        Self { timeout, began: now, heard: HashMap::new() }
+    }
+
+    pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
+        self.heard.insert(member, Heard { at: now, can_vote });
+    }
+
+    /// Whether it has missed no more than one heartbeat.
+    pub fn is_answering(&self, member: MemberId, now: Instant) -> bool {
+        self.heard.get(&member).is_some_and(|heard| now - heard.at < self.timeout / 2)
+    }
+
+    pub fn disk_has_failed(&self, member: MemberId) -> bool {
+        self.heard.get(&member).is_some_and(|heard| !heard.can_vote)
+    }
+
+    /// The members to evict.
+    pub fn overdue(&mut self, members: &[MemberId], now: Instant) -> Vec<MemberId> {
+        let longest = self.timeout * MASS_SILENCE_FACTOR;
+        self.heard.retain(|_, heard| now - heard.at < longest * 2);
+        let silence = |id: &MemberId| now - self.heard.get(id).map_or(self.began, |heard| heard.at);
+        let quiet = members.iter().filter(|id| silence(id) > self.timeout / 2).count();
+        let limit = if quiet > (members.len() / 3).max(3) { longest } else { self.timeout };
+        members.iter().filter(|id| silence(id) > limit).copied().collect()
+    }
+}

@@ -1,0 +1,233 @@
+//! What the leader does: it answers requests, admits evaluations, evicts the silent and replaces voters.
+//!
+//! All of that belongs to an [`Office`], which lasts while the node leads, has a quorum and is not paused.
+//! What it has heard dies with it, so each new office gives every member a full timeout of grace.
+
+mod complaints;
+mod detector;
+mod requests;
+#[cfg(test)]
+mod tests;
+mod voters;
+
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use futures_util::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, ReadPolicy, ServerState};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use self::complaints::Complaints;
+use self::detector::Detector;
+use crate::admission::admit;
+use crate::context::Context;
+use crate::directory::Directory;
+use crate::seat::{Proposal, Voter, knock};
+use crate::state::{Command, Decision, Outcome};
+
+/// Addresses of lost members that are called at in one round.
+const KNOCKS: usize = 8;
+/// Failure timeouts after a loss for which nothing is refused as too large: the memory may come back.
+const MEMORY_AWAITED_FOR: u32 = 4;
+
+pub struct Office {
+    context: Arc<Context>,
+    voter: Arc<Voter>,
+    began: Instant,
+    detector: Mutex<Detector>,
+    complaints: Mutex<Complaints>,
+    ended: CancellationToken,
+}
+
+/// Holds office whenever Raft makes this node the leader. Returns when Raft has stopped.
+pub async fn lead_when_elected(context: &Arc<Context>, voter: &Arc<Voter>) {
+    let mut metrics = voter.raft.server_metrics();
+    while voter.raft.metrics().borrow_watched().running_state.is_ok() {
+        if metrics.borrow_watched().state != ServerState::Leader {
+            if let Ok(Err(_)) = timeout(context.config.beat(), metrics.changed()).await {
+                return;
+            }
+            continue;
+        }
+        let office = Arc::new(Office::new(context.clone(), voter.clone()));
+        match timeout(context.config.beat() * 2, office.open()).await {
+            Ok(Some(())) => office.hold().await,
+            _ => sleep(context.config.tick() / 8).await,
+        }
+    }
+}
+
+/// Withdraws the office however its holder's task ends.
+struct Tenure<'a>(&'a Office);
+
+impl Drop for Tenure<'_> {
+    fn drop(&mut self) {
+        self.0.context.office.send_replace(None);
+        self.0.ended.cancel();
+    }
+}
+
+impl Office {
+    fn new(context: Arc<Context>, voter: Arc<Voter>) -> Self {
+        let (timeout, began) = (context.config.failure_timeout, Instant::now());
+        let detector = Mutex::new(Detector::new(timeout, began));
+        let complaints = Mutex::new(Complaints::new(timeout));
+        Self { context, voter, began, detector, complaints, ended: CancellationToken::new() }
+    }
+
+    /// Brings the record up to date. If no leader has answered this node for longer than an election
+    /// takes, the cluster was down, and what it lost meanwhile is not held against any evaluation.
+    async fn open(&self) -> Option<()> {
+        self.confirm().await?;
+        let last_beat = *self.context.last_beat.lock();
+        if last_beat.is_none_or(|beat| beat.elapsed() > self.context.config.failure_timeout * 3 / 2) {
+            drop(self.propose(Command::Pardon).await?);
+        }
+        Some(())
+    }
+
+    async fn hold(self: Arc<Self>) {
+        tracing::info!("leading the cluster");
+        self.bear_witness();
+        let _tenure = Tenure(&self);
+        self.context.office.send_replace(Some(self.clone()));
+        tokio::select! {
+            // In this order, so that after a pause the office ends before it can evict anyone.
+            biased;
+            () = self.voter.until_deposed(self.context.address) => {}
+            () = self.watch_self() => {}
+            () = self.watch_members() => {}
+            () = self.keep_admitting() => {}
+            () = self.keep_voters() => {}
+            () = self.keep_knocking() => {}
+        }
+        tracing::info!("no longer leading the cluster");
+    }
+
+    /// Waits until the record has all that was committed when this was called.
+    pub async fn confirm(&self) -> Option<()> {
+        self.voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok().map(drop)
+    }
+
+    async fn propose(&self, command: Command) -> Option<Outcome> {
+        let at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+        let committed = self.voter.record.state().index();
+        let matched = self.voter.raft.data_metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let held = matched.into_iter().filter_map(|(voter, log)| Some((voter, log?.index.min(committed))));
+        let proposal = Proposal { at, held: held.collect(), command };
+        self.voter.raft.client_write(proposal).await.ok().map(|written| written.data)
+    }
+
+    /// Puts the voters and the length of the log in the directory, from where they spread to every node.
+    fn bear_witness(&self) {
+        let witnessed = self.voter.record.state().index();
+        let membership = self.voter.record.membership();
+        let (voters, as_of) =
+            (membership.voter_ids().collect(), membership.log_id().map_or(0, |id| id.index));
+        drop(membership);
+        self.context.learn(&Directory { lineage: Some(self.voter.lineage), voters, as_of, witnessed });
+    }
+
+    /// Returns when the quorum is lost, or this process has been paused or starved.
+    async fn watch_self(&self) {
+        let config = &self.context.config;
+        loop {
+            let slept = Instant::now();
+            sleep(config.tick()).await;
+            let metrics = self.voter.raft.metrics();
+            let metrics = metrics.borrow_watched();
+            let alone = metrics.membership_config.voter_ids().eq([self.context.address]);
+            let acked = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < config.beat() * 2);
+            if slept.elapsed() > config.beat() * 3 / 2 || !(alone || acked) || metrics.running_state.is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    async fn watch_members(&self) {
+        loop {
+            sleep(self.context.config.tick()).await;
+            join_all(self.verdicts_on_members().into_iter().map(|command| self.propose(command))).await;
+        }
+    }
+
+    fn verdicts_on_members(&self) -> Vec<Command> {
+        let (state, mut detector, now) = (self.voter.record.state(), self.detector.lock(), Instant::now());
+        let members: Vec<_> = state.members().map(|member| member.peer.id).collect();
+        let silent = detector.overdue(&members, now);
+        if !silent.is_empty() {
+            let peers: Vec<_> =
+                silent.iter().filter_map(|&id| Some(state.member(id)?.peer.address)).collect();
+            tracing::warn!(?peers, "evicting silent members");
+            return vec![Command::Evict(silent)];
+        }
+        let culprits = self.complaints.lock().culprits(
+            now,
+            |peer, run| state.takes_part(peer.id, run),
+            |peer| detector.is_answering(peer.id, now),
+            |peer, run| state.member(peer.id).is_some_and(|member| state.lost_before(member, run)),
+        );
+        let exclude = |(run, peer): (_, transport::Peer)| {
+            tracing::warn!(run, %peer, "taking a member out of a gang that it is cut off from");
+            Command::Exclude { run, member: peer.id }
+        };
+        culprits.into_iter().map(exclude).collect()
+    }
+
+    /// Runs after every commit. The timeout is for what changes without one, such as who is answering.
+    async fn keep_admitting(&self) {
+        let config = &self.context.config;
+        let (mut census, mut settled_at) = (None, self.began);
+        loop {
+            let now = Instant::now();
+            let current = self.voter.record.state().census();
+            match census.replace(current) {
+                Some(before) if before == current => {}
+                Some((_, losses)) if losses != current.1 => {
+                    settled_at = now + config.failure_timeout * MEMORY_AWAITED_FOR;
+                }
+                _ => settled_at = settled_at.max(now + config.beat() * 2),
+            }
+            let mut decisions = self.decide(now);
+            decisions.retain(|decision| now >= settled_at || matches!(decision, Decision::Start { .. }));
+            if decisions.is_empty() || self.propose(Command::Admit(decisions)).await.is_none() {
+                drop(timeout(config.tick(), self.voter.record.changed.notified()).await);
+            }
+        }
+    }
+
+    fn decide(&self, now: Instant) -> Vec<Decision> {
+        let state = self.voter.record.state();
+        let queues = state.queues();
+        if queues.iter().all(|queue| queue.jobs.is_empty()) {
+            return Vec::new();
+        }
+        let mut nodes = state.nodes();
+        drop(state);
+        let detector = self.detector.lock();
+        nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));
+        drop(detector);
+        // Or the first few to find a new leader would get all the work.
+        if now - self.began < self.context.config.beat() && nodes.iter().any(|node| !node.answering) {
+            return Vec::new();
+        }
+        let cuts = self.complaints.lock().cuts();
+        admit(nodes, queues, &cuts)
+    }
+
+    /// Calls at the seeds, lest one was wiped and is about to found a cluster, and at some lost members.
+    async fn keep_knocking(&self) {
+        for round in 0.. {
+            let missing = Vec::from_iter(self.voter.record.state().missing().iter().copied());
+            let some = missing.chunks(KNOCKS).nth(round % missing.len().div_ceil(KNOCKS).max(1));
+            let doors = self.context.config.seeds.iter().chain(some.unwrap_or_default());
+            let knocks = doors.filter(|&&at| at != self.context.address).map(|&at| knock(&self.context, at));
+            let pause = self.context.config.tick() * 2;
+            drop(tokio::join!(timeout(pause, join_all(knocks)), sleep(pause)));
+        }
+    }
+}

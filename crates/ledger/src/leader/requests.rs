@@ -1,0 +1,85 @@
+//! Answering the nodes' writes, reads and heartbeats.
+
+use std::time::{Duration, Instant};
+
+use tokio::time::timeout;
+
+use super::Office;
+use crate::record::MemberId;
+use crate::state::{Command, Outcome, Query, Reply, Topic};
+use crate::wire::{Beat, Request};
+
+impl Office {
+    /// Settles a request, or returns `None` if this node turns out not to lead.
+    pub async fn answer(&self, request: Request) -> Option<Outcome> {
+        let answering = async {
+            match request {
+                Request::Write(command) => self.propose(command).await,
+                Request::Read { query, hold } => {
+                    self.read(&query, hold.min(self.context.config.beat())).await
+                }
+                Request::Beat(beat) => self.beat(beat).await.map(Ok),
+            }
+        };
+        let outcome = self.ended.run_until_cancelled(answering).await??;
+        self.bear_witness();
+        Some(outcome)
+    }
+
+    /// All that is applied after the one confirmation is committed too, so a wait needs no second.
+    async fn read(&self, query: &Query, hold: Duration) -> Option<Outcome> {
+        self.confirm().await?;
+        let look = || self.voter.record.state().answer(query, self.context.address);
+        let first = look();
+        let Some(topic) = query.awaits(&first).filter(|_| !hold.is_zero()) else { return Some(first) };
+        drop(timeout(hold, self.until(topic, || query.awaits(&look()).is_none())).await);
+        Some(look())
+    }
+
+    async fn beat(&self, beat: Beat) -> Option<Reply> {
+        let id = beat.member.peer.id;
+        self.note(&beat);
+        let version = || self.voter.record.state().assignments_version(id);
+        if version().is_none() {
+            match beat.version {
+                None => drop(self.propose(Command::Join(beat.member)).await?),
+                // It may have joined under a later leader.
+                Some(_) => self.confirm().await?,
+            }
+            // Time spent waiting for the commit is not the member's silence.
+            self.detector.lock().hear(id, beat.can_vote, Instant::now());
+        }
+        let changed = || version().is_none_or(|version| Some(version) > beat.version);
+        match timeout(self.context.config.beat(), self.until(Topic::Member(id), changed)).await {
+            Ok(()) => Some(self.assignments(id)),
+            Err(_) => Some(Reply::Done),
+        }
+    }
+
+    fn note(&self, beat: &Beat) {
+        let (from, now) = (beat.member.peer, Instant::now());
+        self.detector.lock().hear(from.id, beat.can_vote, now);
+        let state = self.voter.record.state();
+        for &(run, about) in &beat.complaints {
+            if let Some(about) = state.member(about) {
+                self.complaints.lock().hear(run, from, about.peer, now);
+            }
+        }
+    }
+
+    fn assignments(&self, id: MemberId) -> Reply {
+        let state = self.voter.record.state();
+        let known = state.assignments_version(id).zip(state.assignments(id));
+        known.map_or(Reply::Evicted, |(version, assignments)| Reply::Assignments(version, assignments))
+    }
+
+    async fn until(&self, topic: Topic, holds: impl Fn() -> bool) {
+        loop {
+            let bell = self.voter.record.on(topic);
+            if holds() {
+                return;
+            }
+            bell.await;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Keeping three or five working voters, with no operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{sleep, timeout};
+
+use super::Office;
+
+/// From this many nodes on there are five voters. There stay five for as long as there are five nodes.
+const NODES_FOR_FIVE: usize = 7;
+/// Failure timeouts for which a node that could not catch up is passed over.
+const BENCHED_FOR: u32 = 8;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// It can be a voter.
+    Sound,
+    /// It may stay a voter, but not become one.
+    Doubtful,
+    /// It is gone or its disk has failed, and it may come back.
+    Lost,
+    Leaving,
+}
+
+/// The voters that there should be. `nodes` has every member and every present voter.
+pub fn choose(
+    present: &BTreeSet<SocketAddr>,
+    nodes: &BTreeMap<SocketAddr, Standing>,
+    leader: SocketAddr,
+) -> BTreeSet<SocketAddr> {
+    let stays = |node: &SocketAddr| matches!(nodes[node], Standing::Sound | Standing::Doubtful);
+    let mut able: Vec<SocketAddr> = present.iter().copied().filter(stays).collect();
+    able.sort_by_key(|&voter| voter != leader);
+    able.extend(nodes.keys().filter(|node| nodes[node] == Standing::Sound && !present.contains(node)));
+    if able.len() < 2 {
+        return present.clone();
+    }
+    let five = able.len() >= NODES_FOR_FIVE || (present.len() >= 5 && able.len() >= 5);
+    // With no one to replace it a lost voter keeps its seat, so that it can help again when it returns.
+    able.extend(present.iter().filter(|voter| nodes[voter] == Standing::Lost));
+    able.into_iter().take(if five { 5 } else { 3 }).collect()
+}
+
+impl Office {
+    pub(super) async fn keep_voters(&self) {
+        let config = &self.context.config;
+        let mut benched: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
+        loop {
+            sleep(config.tick()).await;
+            benched.retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
+            let membership = self.voter.raft.server_metrics().borrow_watched().membership_config.clone();
+            let membership = membership.membership();
+            // In the middle of a change, the last set is the one that it was heading for.
+            let Some(present) = membership.get_joint_config().last() else { continue };
+            let mut wanted = choose(present, &self.standings(present, &benched), self.context.address);
+            if membership.get_joint_config().len() > 1 {
+                wanted.clone_from(present);
+            } else if wanted == *present {
+                let strays: BTreeSet<_> = membership.non_write_voter_ids().collect();
+                if !strays.is_empty() {
+                    drop(self.voter.raft.change_membership(ChangeMembers::RemoveNodes(strays), false).await);
+                }
+                continue;
+            }
+            let mut ready = true;
+            for &newcomer in wanted.difference(present) {
+                if timeout(config.failure_timeout * 3, self.teach(newcomer)).await != Ok(Some(())) {
+                    benched.insert(newcomer, Instant::now());
+                    ready = false;
+                }
+            }
+            if ready {
+                let changed = self.voter.raft.change_membership(wanted.clone(), false).await;
+                tracing::info!(voters = ?wanted, done = changed.is_ok(), "changing the voters");
+            }
+        }
+    }
+
+    fn standings(
+        &self,
+        voters: &BTreeSet<SocketAddr>,
+        benched: &BTreeMap<SocketAddr, Instant>,
+    ) -> BTreeMap<SocketAddr, Standing> {
+        // A voter that is not a member may not have had time to join.
+        let early = self.began.elapsed() < self.context.config.failure_timeout;
+        let absent = if early { Standing::Doubtful } else { Standing::Lost };
+        let mut nodes: BTreeMap<_, _> = voters.iter().map(|&voter| (voter, absent)).collect();
+        let (state, detector, now) = (self.voter.record.state(), self.detector.lock(), Instant::now());
+        for member in state.members() {
+            let (id, address) = (member.peer.id, member.peer.address);
+            let standing = if member.leaving {
+                Standing::Leaving
+            } else if detector.disk_has_failed(id) {
+                Standing::Lost
+            } else if detector.is_answering(id, now) && !benched.contains_key(&address) {
+                Standing::Sound
+            } else {
+                Standing::Doubtful
+            };
+            nodes.insert(address, standing);
+        }
+        nodes
+    }
+
+    /// Sends a node the log, until it has all that was there at the start.
+    async fn teach(&self, newcomer: SocketAddr) -> Option<()> {
+        let added = self.voter.raft.add_learner(newcomer, (), false).await.ok()?.log_id;
+        let mut metrics = self.voter.raft.data_metrics();
+        loop {
+            let matched = *metrics.borrow_watched().replication.as_ref()?.get(&newcomer).unwrap_or(&None);
+            if matched >= Some(added) {
+                return Some(());
+            }
+            metrics.changed().await.ok()?;
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Being a member: join, beat, pass assignments on, and rejoin after an eviction.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::context::Context;
+use crate::record::{Assignments, Member, MemberId, RunId};
+use crate::route::Router;
+use crate::state::Reply;
+use crate::wire::{Beat, Request};
+
+/// Complaints that one heartbeat carries.
+const MOST_COMPLAINTS: usize = 256;
+
+#[derive(Default)]
+pub struct Presence {
+    pub assignments: watch::Sender<Assignments>,
+    complaints: Mutex<BTreeSet<(RunId, MemberId)>>,
+    /// Cancelled when the node leaves, so that it does not rejoin.
+    pub gone: CancellationToken,
+}
+
+impl Presence {
+    pub fn complain(&self, run: RunId, about: MemberId) {
+        let mut complaints = self.complaints.lock();
+        if complaints.len() < MOST_COMPLAINTS {
+            complaints.insert((run, about));
+        }
+    }
+
+    pub async fn keep(self: Arc<Self>, context: Arc<Context>, router: Arc<Router>) {
+        let beating = self.gone.run_until_cancelled(self.beat(&context, &router));
+        context.stop.run_until_cancelled(beating).await;
+        self.assignments.send_replace(Assignments::default());
+    }
+
+    async fn beat(&self, context: &Context, router: &Router) {
+        let mut version = None;
+        loop {
+            let (peer, profile) = (context.endpoint.me(), context.config.profile.clone());
+            let beat = Beat {
+                member: Member { peer, disk: context.disk, profile, leaving: false },
+                version,
+                can_vote: context.store.lock().is_some(),
+                complaints: std::mem::take(&mut *self.complaints.lock()).into_iter().collect(),
+            };
+            let Ok(reply) = router.ask(Request::Beat(beat)).await else {
+                tracing::warn!(tried = ?context.contacts(), "no leader answers; still trying");
+                continue;
+            };
+            *context.last_beat.lock() = Some(Instant::now());
+            match reply {
+                Reply::Assignments(newer, assignments) if Some(newer) > version => {
+                    if version.replace(newer).is_none() {
+                        tracing::info!(%peer, "joined the cluster");
+                    }
+                    self.assignments.send_replace(assignments);
+                }
+                Reply::Evicted => {
+                    tracing::warn!(%peer, "evicted from the cluster; rejoining as a new member");
+                    self.assignments.send_replace(Assignments::default());
+                    context.endpoint.renew_identity();
+                    version = None;
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,380 @@
+//! What the ledger keeps, as its users see it.
+//!
+//! Requests, attempts, answers and optimizer specifications are opaque bytes: the ledger orders and saves
+//! them, and never looks inside.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use transport::Peer;
+
+/// Numbers a dataset, from 1.
+pub type DatasetId = u64;
+/// Numbers a fit, from 1.
+pub type FitId = u64;
+/// Numbers one start of an attempt on a gang. Never reused.
+pub type RunId = u64;
+/// Names one incarnation of a node: the `id` of its [`Peer`].
+pub type MemberId = u64;
+/// Drawn at random when a data folder is first used. It outlives the process, but not a wipe.
+pub type DiskId = u64;
+/// A cryptographic hash, of a dataset's file or of a token.
+pub type Digest = [u8; 32];
+/// Milliseconds since 1970 on the leader's clock. Never decreases, and decides nothing.
+pub type Stamp = u64;
+
+/// What a node offers to the cluster.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Where it serves HTTP.
+    pub url: String,
+    /// Worker threads.
+    pub threads: usize,
+    /// Bytes that runs may be admitted to.
+    pub memory: u64,
+    /// Nodes with equal names compute equal bits.
+    pub arithmetic: String,
+    /// Whether bf16 products are fast there.
+    pub bf16: bool,
+}
+
+/// One incarnation of a node.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// The incarnation and its address.
+    pub peer: Peer,
+    /// Its data folder.
+    pub disk: DiskId,
+    /// What it offers.
+    pub profile: Profile,
+    /// It finishes its runs and takes no more.
+    pub leaving: bool,
+}
+
+/// What a token allows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Everything.
+    Operator,
+    /// Only the owner's own work.
+    Analyst,
+}
+
+/// On whose behalf a call is made. Other analysts' work looks to an analyst as if it did not exist.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    /// The name that owns what the call creates, and its idempotency keys.
+    pub owner: String,
+    /// What it may see.
+    pub role: Role,
+}
+
+impl Caller {
+    pub(crate) fn may_see(&self, owner: &str) -> bool {
+        self.role == Role::Operator || self.owner == owner
+    }
+}
+
+/// An issued token. Only its hash is kept.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Token {
+    /// Names it for revocation.
+    pub id: u64,
+    /// The hash of the secret.
+    pub hash: Digest,
+    /// Whom it stands for.
+    pub caller: Caller,
+    /// When it was issued.
+    pub issued: Stamp,
+    /// A revoked token stays listed, and opens nothing.
+    pub revoked: bool,
+}
+
+/// A dataset's file, already synced to the disks of `holders`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Upload {
+    /// The hash of the file.
+    pub hash: Digest,
+    /// Sites.
+    pub n: usize,
+    /// Bytes in the file.
+    pub size: u64,
+    /// At least two, unless the cluster has only ever had one node.
+    pub holders: Vec<DiskId>,
+}
+
+/// A recorded dataset, and where its file can be had.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Dataset {
+    /// Its number.
+    pub id: DatasetId,
+    /// Who uploaded it.
+    pub owner: String,
+    /// The hash of the file. Datasets with equal hashes share their copies.
+    pub hash: Digest,
+    /// Sites.
+    pub n: usize,
+    /// Bytes in the file.
+    pub size: u64,
+    /// The living members whose disks have held it. An old disk may have lost it: try the next.
+    pub sources: Vec<Peer>,
+}
+
+/// A fit: an ordered series of evaluations on one dataset.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Fit {
+    /// Its number.
+    pub id: FitId,
+    /// Who created it.
+    pub owner: String,
+    /// Its dataset.
+    pub dataset: DatasetId,
+    /// The dataset's number of sites.
+    pub n: usize,
+    /// What the optimizer is to do, or `None` if the owner submits the evaluations.
+    pub spec: Option<Bytes>,
+    /// The member that runs the optimizer now.
+    pub driver: Option<Peer>,
+    /// Whether it still takes evaluations.
+    pub state: FitState,
+    /// Evaluations submitted, and so the next `seq`.
+    pub submitted: u64,
+    /// Evaluations whose outcomes show.
+    pub settled: u64,
+    /// When it was created.
+    pub created: Stamp,
+    /// When it was finished or cancelled.
+    pub ended: Option<Stamp>,
+}
+
+/// How far a fit has come.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum FitState {
+    /// It takes evaluations.
+    Open,
+    /// Its optimizer has ended, well or badly, with this result.
+    Finished(Bytes),
+    /// Its owner cancelled it.
+    Cancelled,
+}
+
+/// What an attempt is expected to need.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Demand {
+    /// Work, over the gang.
+    pub core_seconds: f64,
+    /// Memory, over the gang.
+    pub bytes: u64,
+    /// Memory on each node, on top of its share of `bytes`.
+    pub bytes_per_node: u64,
+    /// A wider gang would be no faster.
+    pub useful_nodes: usize,
+}
+
+/// An evaluation to be queued.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    /// What was asked, shown with the evaluation.
+    pub request: Bytes,
+    /// The first attempt.
+    pub attempt: Bytes,
+    /// What the first attempt needs.
+    pub demand: Demand,
+    /// Forces the size of the gang, as far as there are nodes.
+    pub nodes: Option<usize>,
+    /// For optimizers: the place that it must take. If that is taken, the evaluation already there is
+    /// returned, whatever its request, so that a replaced driver cannot fork the fit.
+    pub seq: Option<u64>,
+}
+
+/// An evaluation, as its fit's order lets it be seen.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Evaluation {
+    /// Its fit.
+    pub fit: FitId,
+    /// Its place in the fit.
+    pub seq: u64,
+    /// What was asked.
+    pub request: Bytes,
+    /// How far it has come.
+    pub state: EvaluationState,
+    /// Attempts started: one, and one more for each [`Verdict::Again`].
+    pub attempts: u32,
+    /// Distinct nodes lost from its gangs.
+    pub nodes_lost: u32,
+    /// The size of its latest gang.
+    pub nodes: usize,
+    /// Its run, while it has one.
+    pub run: Option<RunId>,
+    /// The members still at work on that run. Only a query for this one evaluation lists them.
+    pub gang: Vec<Member>,
+    /// When it was submitted.
+    pub submitted: Stamp,
+    /// When its first run started.
+    pub started: Option<Stamp>,
+    /// When it ended, once that shows.
+    pub ended: Option<Stamp>,
+}
+
+/// How far an evaluation has come. It shows no outcome until all earlier ones of its fit do.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum EvaluationState {
+    /// Waiting for a gang.
+    Queued,
+    /// Computing, or done and waiting for its turn to show.
+    Running,
+    /// Final: the answer.
+    Saved(Bytes),
+    /// Final: why there is no answer.
+    Failed(Failure),
+}
+
+impl EvaluationState {
+    /// Whether it will never change again.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Failed(_))
+    }
+}
+
+/// Why an evaluation has no answer.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// The gang refused it.
+    #[error("{message}")]
+    Refused {
+        /// The public error code.
+        code: String,
+        /// The reason and a remedy.
+        message: String,
+    },
+    /// The whole cluster has too little memory.
+    #[error(
+        "this evaluation needs {} MiB of memory and the cluster has {} MiB; add nodes or use fewer sites",
+        needed >> 20, available >> 20
+    )]
+    TooLarge {
+        /// Bytes needed.
+        needed: u64,
+        /// Bytes in the cluster.
+        available: u64,
+    },
+    /// Its owner cancelled it.
+    #[error("cancelled by its owner")]
+    Cancelled,
+    /// A second node was lost from it.
+    #[error("more than one of its nodes was lost; submit it again")]
+    NodesLost,
+}
+
+impl Failure {
+    /// The public error code.
+    pub fn code(&self) -> &str {
+        match self {
+            Self::Refused { code, .. } => code,
+            Self::TooLarge { .. } => "too_large",
+            Self::Cancelled => "cancelled",
+            Self::NodesLost => "nodes_lost",
+        }
+    }
+
+    /// Whether the same submission could succeed.
+    pub fn retryable(&self) -> bool {
+        matches!(self.code(), "nodes_lost" | "unavailable")
+    }
+}
+
+/// How a run ended.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// With an answer.
+    Answer(Bytes),
+    /// With another attempt to run.
+    Again {
+        /// The next attempt.
+        attempt: Bytes,
+        /// What it needs.
+        demand: Demand,
+    },
+    /// With a refusal.
+    Refused {
+        /// The public error code.
+        code: String,
+        /// The reason and a remedy.
+        message: String,
+    },
+}
+
+/// A run, as each member of its gang is told of it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// Its number.
+    pub run: RunId,
+    /// The evaluation's fit.
+    pub fit: FitId,
+    /// The evaluation's place in the fit.
+    pub seq: u64,
+    /// The data.
+    pub dataset: Dataset,
+    /// The gang, which never changes.
+    pub gang: Arc<[Peer]>,
+    /// The index in the gang of the member that was lost, whose tiles the rest rebuild.
+    pub lost: Option<usize>,
+    /// Bytes admitted on each member.
+    pub memory: u64,
+    /// The attempt.
+    pub attempt: Bytes,
+    /// Whether every member has fast bf16.
+    pub bf16: bool,
+}
+
+/// An optimizer that a member is to run. It may have been begun elsewhere: read the fit's evaluations.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Drive {
+    /// The fit.
+    pub fit: FitId,
+    /// Its owner, as whom evaluations are submitted.
+    pub caller: Caller,
+    /// The data.
+    pub dataset: Dataset,
+    /// What the optimizer is to do.
+    pub spec: Bytes,
+}
+
+/// Everything that one member should be doing. Whatever is not listed, it drops.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Assignments {
+    /// The incarnation that these are for, or `None` while the node is not a member.
+    pub me: Option<Peer>,
+    /// Runs to take part in.
+    pub runs: Vec<Run>,
+    /// Optimizers to run.
+    pub drives: Vec<Drive>,
+    /// Files to have on disk: fetch each unless it is there and whole, sync it, and say so.
+    pub fetches: Vec<Dataset>,
+}
+
+/// The cluster at one moment.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The living members.
+    pub members: Vec<Member>,
+    /// The addresses that keep the ledger, living or not.
+    pub voters: Vec<SocketAddr>,
+    /// The voter that leads.
+    pub leader: SocketAddr,
+    /// False for a cluster that has only ever had one node, where nothing is saved twice.
+    pub replicated: bool,
+    /// Evaluations waiting for a gang.
+    pub queued: usize,
+    /// The runs under way.
+    pub runs: Vec<Run>,
+    /// Evaluations saved since the cluster was founded.
+    pub saved: u64,
+    /// Evaluations failed since then.
+    pub failed: u64,
+    /// Members lost since then.
+    pub losses: u64,
+}

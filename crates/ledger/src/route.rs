@@ -1,0 +1,157 @@
+//! Getting a request to the leader, wherever that is.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Error;
+use crate::context::Context;
+use crate::state::Outcome;
+use crate::wire::{Answer, Call, Request};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+/// For this many failure timeouts, a leader that could not be reached is called through another voter.
+const SHUNNED_FOR: u32 = 5;
+
+pub struct Router {
+    context: Arc<Context>,
+    guess: Mutex<Guess>,
+    /// The node that last settled a request. When it changes, calls waiting on any other are given up.
+    proven: watch::Sender<Option<SocketAddr>>,
+}
+
+#[derive(Default)]
+struct Guess {
+    target: Option<SocketAddr>,
+    turn: usize,
+    shunned: Option<(SocketAddr, Instant)>,
+}
+
+impl Router {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, guess: Mutex::default(), proven: watch::Sender::default() }
+    }
+
+    /// Repeats the request until a leader settles it, or the call timeout is over.
+    pub async fn ask(&self, request: Request) -> Outcome {
+        let config = &self.context.config;
+        let (mut pause, longest_pause) = (FIRST_PAUSE, config.tick() * 2);
+        let each_try = match &request {
+            Request::Beat(_) => config.beat() * 2,
+            Request::Read { hold, .. } => *hold + config.beat() * 2,
+            Request::Write(_) => config.beat() * 3,
+        };
+        let tries = async {
+            loop {
+                let mut proven = self.proven.subscribe();
+                match self.try_once(&request, each_try).await {
+                    Some(Err(Error::Unavailable)) | None => {}
+                    Some(outcome) => return outcome,
+                }
+                // The jitter keeps a thousand nodes from all calling again at once.
+                let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
+                tokio::select! {
+                    () = sleep(jittered) => {}
+                    _ = proven.changed() => {}
+                }
+                pause = longest_pause.min(pause * 2);
+            }
+        };
+        let bounded = timeout(config.call_timeout.max(each_try), tries);
+        self.context
+            .stop
+            .run_until_cancelled(bounded)
+            .await
+            .and_then(Result::ok)
+            .unwrap_or(Err(Error::Unavailable))
+    }
+
+    async fn try_once(&self, request: &Request, limit: Duration) -> Option<Outcome> {
+        let office = self.context.office.borrow().clone();
+        if let Some(office) = office {
+            let outcome = timeout(limit, office.answer(request.clone())).await.ok()??;
+            self.prove(self.context.address);
+            return Some(outcome);
+        }
+        let (target, relay_to) = self.aim()?;
+        let call = Call { request: request.clone(), relay_to };
+        let (mut proven, mut office) = (self.proven.subscribe(), self.context.office.subscribe());
+        let before = *proven.borrow_and_update();
+        let answer = tokio::select! {
+            answer = self.context.call(target, request.service(), &call, limit) => answer,
+            _ = proven.wait_for(|now| *now != before && *now != Some(target)) => return None,
+            _ = office.wait_for(Option::is_some) => return None,
+        };
+        match answer {
+            Ok(Answer::Settled(outcome)) => {
+                self.prove(target);
+                return Some(*outcome);
+            }
+            Ok(Answer::Elsewhere(hint)) => self.retarget(target, hint),
+            Err(error) => self.give_up_on(target, &error),
+        }
+        None
+    }
+
+    fn aim(&self) -> Option<(SocketAddr, Option<SocketAddr>)> {
+        let mut guess = self.guess.lock();
+        if guess.target.is_none() {
+            let contacts = self.context.contacts();
+            guess.target = contacts.get(guess.turn.checked_rem(contacts.len())?).copied();
+            guess.turn += 1;
+        }
+        let shunned = guess.shunned.filter(|(_, until)| Instant::now() < *until);
+        Some((guess.target?, shunned.map(|(address, _)| address)))
+    }
+
+    fn prove(&self, target: SocketAddr) {
+        if self.proven.send_if_modified(|proven| proven.replace(target) != Some(target)) {
+            self.guess.lock().target = Some(target).filter(|&target| target != self.context.address);
+        }
+    }
+
+    /// Moves on from `tried`, unless another call already has.
+    fn retarget(&self, tried: SocketAddr, hint: Option<SocketAddr>) {
+        let mut guess = self.guess.lock();
+        if guess.target == Some(tried) {
+            guess.target = hint.filter(|&hint| hint != self.context.address);
+        }
+    }
+
+    fn give_up_on(&self, tried: SocketAddr, error: &transport::Error) {
+        use transport::Error::{TimedOut, Unreachable};
+        // A refusal means that nothing listens there, which a relay would not cure.
+        if matches!(error, TimedOut | Unreachable(_)) && *error != Unreachable(ErrorKind::ConnectionRefused) {
+            let until = Instant::now() + self.context.config.failure_timeout * SHUNNED_FOR;
+            self.guess.lock().shunned = Some((tried, until));
+        }
+        self.retarget(tried, None);
+    }
+}
+
+/// Answers another node's call: as the leader, as a relay, or with the leader's address.
+pub async fn answer_call(context: Arc<Context>, call: Call) -> Option<Answer> {
+    let office = context.office.borrow().clone();
+    if let Some(office) = office {
+        let outcome = office.answer(call.request).await;
+        return Some(outcome.map_or(Answer::Elsewhere(None), |outcome| Answer::Settled(Box::new(outcome))));
+    }
+    let voter = context.voter.borrow().clone();
+    let Some((voter, leader)) = voter.and_then(|voter| voter.leader().map(|leader| (voter, leader))) else {
+        return Some(Answer::Elsewhere(None));
+    };
+    if call.relay_to != Some(leader) || leader == context.address {
+        return Some(Answer::Elsewhere(Some(leader)));
+    }
+    let (service, limit) = (call.request.service(), context.config.failure_timeout);
+    let relayed = Call { relay_to: None, ..call };
+    tokio::select! {
+        answer = context.call(leader, service, &relayed, limit) => answer.ok(),
+        () = voter.until_deposed(leader) => Some(Answer::Elsewhere(voter.leader())),
+    }
+}

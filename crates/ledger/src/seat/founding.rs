@@ -1,0 +1,145 @@
+//! The two ways in which a history begins: a new cluster, and an operator's forced recovery.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::{fmt, io};
+
+use futures_util::future::join_all;
+use openraft::EntryPayload;
+use tokio::time::{Duration, sleep};
+
+use super::machine::Applied;
+use super::raft::{Entry, LogId, Vote};
+use super::store::{Store, Write};
+use super::survey::{Question, Statement, ask};
+use crate::context::Context;
+use crate::directory::{Directory, Lineage};
+
+const FIRST_VOTERS: usize = 3;
+const ASK_SEEDS_EVERY: Duration = Duration::from_millis(25);
+
+/// Founds a cluster if this node is the lowest seed and every seed is blank. Otherwise waits for ever: a
+/// wiped first node finds that the others remember, and learns the cluster from their answers.
+pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
+    let mut seeds = BTreeSet::from_iter(context.config.seeds.iter().copied());
+    if seeds.is_empty() {
+        seeds.insert(context.address);
+    }
+    if seeds.first() != Some(&context.address) || store.scarred {
+        return std::future::pending().await;
+    }
+    if seeds.len() == 1 {
+        sleep(context.config.founding_wait).await;
+    }
+    loop {
+        let answers = join_all(seeds.iter().skip(1).map(|&seed| ask(context, seed, Question::Blank))).await;
+        if answers.iter().all(|answer| matches!(answer, Some(Statement::Blank(true)))) {
+            break;
+        }
+        sleep(ASK_SEEDS_EVERY).await;
+    }
+    let voters: Vec<_> = seeds.into_iter().take(FIRST_VOTERS).collect();
+    let first = voters_entry(0, 0, &voters);
+    let directory = Directory { lineage: Some(Lineage::found()), voters, as_of: 0, witnessed: 0 };
+    let writes =
+        vec![Write::Directory(directory.clone()), Write::Append(vec![first]), Write::Seal(store.seal)];
+    store.write(writes).await?;
+    tracing::info!(voters = ?directory.voters, "founded a new cluster");
+    context.learn(&directory);
+    Ok(())
+}
+
+fn voters_entry(term: u64, index: u64, voters: &[SocketAddr]) -> Entry {
+    let membership = openraft::Membership::new_with_defaults(vec![voters.iter().copied().collect()], []);
+    let log_id = LogId::new(Vote::new(term, voters[0]).leader_id, index);
+    Entry { log_id, payload: EntryPayload::Membership(membership) }
+}
+
+/// What a forced recovery kept.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Recovered {
+    /// The index of the last log entry on this disk.
+    pub index: u64,
+    /// Evaluations saved.
+    pub saved: u64,
+    /// Whether a second node must join before the cluster takes work.
+    pub needs_a_second_node: bool,
+}
+
+impl fmt::Display for Recovered {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Recovered {} saved evaluations, up to log entry {}. ", self.saved, self.index)?;
+        write!(f, "Start this node, then the others, with this one among their seeds.")?;
+        if self.needs_a_second_node {
+            write!(f, " The cluster takes work once a second node has joined.")?;
+        }
+        Ok(())
+    }
+}
+
+/// Makes a stopped voter's data folder the whole truth, with the node at `address` as the only voter.
+///
+/// This is for when a majority of the voters is gone for good. Whatever only they had is lost. Any other
+/// node that later meets this one sets its own log aside and joins.
+pub fn force_recovery(dir: impl AsRef<Path>, address: SocketAddr) -> io::Result<Recovered> {
+    let dir = dir.as_ref();
+    if !Store::exists(dir) {
+        return Err(no_log());
+    }
+    let store = Store::open(dir)?;
+    // On a thread of its own, so that the caller may or may not be in a runtime.
+    let recovering = std::thread::spawn(move || {
+        tokio::runtime::Builder::new_current_thread().build()?.block_on(async {
+            let recovered = restart_history(&store, address).await;
+            store.close().await;
+            recovered
+        })
+    });
+    recovering.join().map_err(|_| io::Error::other("the log cannot be replayed"))?
+}
+
+async fn restart_history(store: &Store, address: SocketAddr) -> io::Result<Recovered> {
+    let (mut applied, lineage) = replay(store)?;
+    let last = applied.last.ok_or_else(no_log)?;
+    let term = store.contents().vote.map_or(0, |vote| vote.leader_id.term).max(last.leader_id.term) + 1;
+    let entry = voters_entry(term, last.index + 1, &[address]);
+    let log_id = entry.log_id;
+    applied.apply(entry).map_err(io::Error::other)?;
+    applied.state.restart_with(address);
+    let (saved, needs_a_second_node) = (applied.state.saved(), !applied.state.takes_writes());
+    let (meta, snapshot) = applied.into_snapshot();
+    let directory = Directory {
+        lineage: Some(lineage.recovered()),
+        voters: vec![address],
+        as_of: log_id.index,
+        witnessed: 0,
+    };
+    let writes = vec![
+        Write::Snapshot(meta, snapshot),
+        Write::Purge(log_id),
+        Write::Vote(Vote::new(term, address)),
+        Write::Directory(directory),
+        Write::Seal(store.seal),
+    ];
+    store.write(writes).await?;
+    Ok(Recovered { index: last.index, saved, needs_a_second_node })
+}
+
+/// Applies the whole log. Its tail may not have been committed, but then again it may.
+fn replay(store: &Store) -> io::Result<(Applied, Lineage)> {
+    let contents = store.contents();
+    let snapshot = contents.snapshot.as_ref().map(|(meta, bytes)| Applied::from_snapshot(meta, bytes));
+    let mut applied = snapshot.transpose()?.unwrap_or_default();
+    for (&index, entry) in contents.log.range(applied.last.map_or(0, |last| last.index + 1)..) {
+        if index != applied.last.map_or(0, |last| last.index + 1) || Some(entry.log_id) < applied.last {
+            break;
+        }
+        drop(applied.apply(entry.clone()));
+    }
+    Ok((applied, contents.directory.lineage.ok_or_else(no_log)?))
+}
+
+fn no_log() -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, "this folder holds no log; recover from a voter's data folder")
+}

@@ -1,0 +1,275 @@
+//! A node's seat among the voters: its store, the gate, and Raft.
+//!
+//! Every node has a store, for its identity. Raft starts only on one that is called to vote, and only after
+//! the gate. When the disk fails the node gives up its seat, goes on computing, and tries again later.
+
+mod founding;
+mod gate;
+mod log;
+mod machine;
+mod network;
+mod raft;
+mod store;
+mod survey;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+pub use self::founding::{Recovered, force_recovery};
+use self::gate::Floor;
+use self::machine::Machine;
+pub use self::machine::Record;
+use self::raft::{LogId, Vote};
+pub use self::raft::{Proposal, Raft};
+pub use self::store::Store;
+use self::store::Write;
+use self::survey::Survey;
+use crate::context::Context;
+use crate::directory::Lineage;
+use crate::leader;
+use crate::record::DiskId;
+use crate::wire::Service;
+
+/// A node that has passed the gate and runs Raft.
+pub struct Voter {
+    pub raft: Raft,
+    pub record: Arc<Record>,
+    pub lineage: Lineage,
+    /// The log that this node may once have had, until it has it again.
+    owed: Mutex<Option<LogId>>,
+    incoming: Mutex<network::Incoming>,
+}
+
+impl Voter {
+    pub fn leader(&self) -> Option<SocketAddr> {
+        self.raft.server_metrics().borrow_watched().current_leader
+    }
+
+    pub async fn until_deposed(&self, leader: SocketAddr) {
+        let mut metrics = self.raft.server_metrics();
+        while self.leader() == Some(leader) && metrics.changed().await.is_ok() {}
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.owed.lock().is_none()
+    }
+
+    fn may_elect(&self, candidates_log: Option<LogId>) -> bool {
+        candidates_log >= *self.owed.lock()
+    }
+}
+
+/// Opens the store. A node whose disk is full or failing starts without one.
+pub async fn open(dir: &Path) -> io::Result<(Option<Store>, DiskId)> {
+    tokio::fs::create_dir_all(dir).await?;
+    let store = match reopen(dir).await {
+        Err(error)
+            if matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::PermissionDenied) =>
+        {
+            return Err(error);
+        }
+        opened => opened.ok(),
+    };
+    let known = store.as_ref().and_then(|store| store.contents().disk);
+    Ok((store, known.unwrap_or_else(rand::random)))
+}
+
+async fn reopen(dir: &Path) -> io::Result<Store> {
+    let dir = dir.to_owned();
+    let opened = spawn_blocking(move || Store::open(&dir)).await?;
+    opened.inspect_err(|error| tracing::error!(%error, "cannot open the ledger's file"))
+}
+
+/// Keeps the seat until the node stops. The task ends when the store is closed.
+pub fn start(context: &Arc<Context>, store: Option<Store>) -> JoinHandle<()> {
+    // Before any question is answered, so that a node that remembers a cluster never says it is blank.
+    store.iter().for_each(|store| publish(context, store));
+    context.serve(Service::Raft, network::answer);
+    context.serve(Service::Snapshots, network::answer);
+    context.serve(Service::Surveys, survey::answer);
+    tokio::spawn(keep(context.clone(), store))
+}
+
+/// Reminds a node that this cluster exists.
+pub async fn knock(context: &Context, at: SocketAddr) {
+    survey::ask(context, at, survey::Question::Knock).await;
+}
+
+fn publish(context: &Context, store: &Store) {
+    let remembered = store.contents().directory.clone();
+    context.learn(&remembered);
+    *context.store.lock() = Some(store.clone());
+}
+
+async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
+    loop {
+        let mut rest = context.config.failure_timeout;
+        if let Some(store) = opened {
+            publish(&context, &store);
+            tokio::select! {
+                () = context.stop.cancelled() => {}
+                () = store.closed() => {}
+                Err(error) = sit(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
+                () = remember(&context, &store) => {}
+            }
+            stand_up(&context, &store).await;
+            if is_superseded(&context, &store) {
+                tracing::warn!("the cluster was recovered from another node's disk; setting this log aside");
+                if Store::supersede(&context.config.dir).is_ok() {
+                    rest = Duration::ZERO;
+                }
+            }
+        }
+        if context.stop.run_until_cancelled(sleep(rest)).await.is_none() {
+            return;
+        }
+        opened = reopen(&context.config.dir).await.ok();
+    }
+}
+
+async fn stand_up(context: &Context, store: &Store) {
+    context.store.lock().take();
+    if let Some(voter) = context.voter.send_replace(None) {
+        drop(timeout(context.config.failure_timeout, voter.raft.shutdown()).await);
+    }
+    store.close().await;
+}
+
+fn is_superseded(context: &Context, store: &Store) -> bool {
+    let kept = store.contents().directory.lineage;
+    kept.is_some() && context.directory.borrow().lineage.is_some_and(|current| kept != Some(current))
+}
+
+/// Keeps the directory on disk. Returns when the disk fails, or turns out to hold a superseded history.
+async fn remember(context: &Context, store: &Store) {
+    let mut directory = context.directory.subscribe();
+    while !is_superseded(context, store) {
+        let current = directory.borrow_and_update().clone();
+        let mut writes = Vec::new();
+        {
+            let kept = store.contents();
+            if kept.disk != Some(context.disk) {
+                writes.push(Write::Disk(context.disk));
+            }
+            let first = kept.directory.lineage.is_none() && current.lineage.is_some();
+            if first || (kept.directory.lineage == current.lineage && kept.directory.as_of < current.as_of) {
+                writes.push(Write::Directory(current));
+            }
+        }
+        if store.write(writes).await.is_err() || directory.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Takes the seat when called to it, and returns only when Raft has failed.
+async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
+    let lineage = belong(context, store).await?;
+    let mut directory = context.directory.subscribe();
+    if !survey::testify(store).voters.iter().any(|voters| voters.contains(&context.address)) {
+        tokio::select! {
+            () = context.summons.notified() => {}
+            _ = directory.wait_for(|directory| directory.voters.contains(&context.address)) => {}
+        }
+    }
+    let mut survey = Survey::default();
+    let floor = loop {
+        match survey.round(context, store).await {
+            Some(floor) => break floor,
+            None => sleep(context.config.tick()).await,
+        }
+    };
+    let voter = start_raft(context, store, lineage, floor).await?;
+    catch_up(context, store, &voter, &mut survey).await?;
+    voter.raft.runtime_config().elect(true);
+    if survey.favourite() == Some(context.address) && voter.leader().is_none() {
+        voter.raft.trigger().elect(true).await.map_err(io::Error::other)?;
+    }
+    leader::lead_when_elected(context, &voter).await;
+    Err(io::Error::other("Raft has stopped"))
+}
+
+/// Waits until the node is of some cluster, by memory, by hearsay or by founding it.
+async fn belong(context: &Context, store: &Store) -> io::Result<Lineage> {
+    let mut directory = context.directory.subscribe();
+    if directory.borrow().lineage.is_none() {
+        tokio::select! {
+            biased;
+            _ = directory.wait_for(|directory| directory.lineage.is_some()).map(drop) => {}
+            founded = founding::found(context, store) => founded?,
+        }
+    } else if directory.borrow().voters == [context.address] {
+        // This may be an old disk from before the cluster grew, whose members will soon call.
+        sleep(context.config.founding_wait).await;
+    }
+    let current = directory.borrow().clone();
+    if store.contents().directory.lineage.is_none() {
+        store.write(vec![Write::Directory(current.clone())]).await?;
+    }
+    let kept = store.contents().directory.lineage;
+    kept.filter(|_| kept == current.lineage).ok_or_else(|| io::Error::other("this log was superseded"))
+}
+
+async fn start_raft(
+    context: &Arc<Context>,
+    store: &Store,
+    lineage: Lineage,
+    floor: Floor,
+) -> io::Result<Arc<Voter>> {
+    // Uncommitted, so that the node neither resumes as a leader nor waits out a dead one's lease.
+    if let Some(Vote { leader_id, .. }) = floor.vote {
+        store.write(vec![Write::Vote(Vote { leader_id, committed: false })]).await?;
+    }
+    let restoring = store.clone();
+    let machine = spawn_blocking(move || Machine::restore(restoring)).await??;
+    let record = machine.record.clone();
+    let settings = raft::settings(&context.config).validate().map_err(io::Error::other)?;
+    let network = network::Network { context: context.clone(), lineage };
+    let raft = Raft::new(context.address, Arc::new(settings), network, store.clone(), machine).await;
+    let owed = Mutex::new(Some(floor.log));
+    let voter =
+        Voter { raft: raft.map_err(io::Error::other)?, record, lineage, owed, incoming: Mutex::default() };
+    let voter = Arc::new(voter);
+    context.voter.send_replace(Some(voter.clone()));
+    Ok(voter)
+}
+
+/// Waits until a leader has brought the log up to the floor.
+async fn catch_up(context: &Context, store: &Store, voter: &Voter, survey: &mut Survey) -> io::Result<()> {
+    let mut progress = voter.raft.data_metrics();
+    let reached = async {
+        while store.contents().last_log_id() < *voter.owed.lock() {
+            // The timeout notices a lowered floor.
+            if let Ok(changed) = timeout(context.config.tick(), progress.changed()).await {
+                changed.map_err(|_| io::Error::other("Raft has stopped"))?;
+            }
+        }
+        io::Result::Ok(())
+    };
+    // The floor may be an uncommitted entry on a node that has since died. Any later floor is as good.
+    let lowering = async {
+        loop {
+            sleep(context.config.beat() * 2).await;
+            if let Some(floor) = survey.round(context, store).await {
+                let mut owed = voter.owed.lock();
+                *owed = (*owed).min(Some(floor.log));
+            }
+        }
+    };
+    tokio::select! {
+        reached = reached => reached?,
+        () = lowering => {}
+    }
+    store.write(if store.is_sealed() { Vec::new() } else { vec![Write::Seal(store.seal)] }).await?;
+    voter.owed.lock().take();
+    Ok(())
+}

@@ -1,0 +1,188 @@
+//! Raft's messages over the transport.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
+use openraft::raft::*;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::Voter;
+use super::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
+use crate::context::Context;
+use crate::directory::Lineage;
+use crate::wire::{Service, decode, encode};
+
+const CHUNK_BYTES: usize = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum Message {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Transfer(TransferLeaderRequest<Types>),
+    /// Part of a snapshot. The last part is empty, and is answered when the whole is installed.
+    Chunk {
+        vote: Vote,
+        meta: SnapshotMeta,
+        offset: usize,
+        bytes: Bytes,
+    },
+}
+
+/// openraft's `AppendError`, which has no encoding of its own.
+#[derive(Serialize, Deserialize)]
+enum Rejection {
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+/// A snapshot on its way in.
+#[derive(Default)]
+pub struct Incoming {
+    of: Option<(Vote, SnapshotMeta)>,
+    bytes: Vec<u8>,
+}
+
+#[derive(Clone)]
+pub struct Network {
+    pub context: Arc<Context>,
+    pub lineage: Lineage,
+}
+
+pub struct Link {
+    network: Network,
+    to: SocketAddr,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, to: SocketAddr, _: &()) -> Link {
+        Link { network: self.clone(), to }
+    }
+}
+
+impl Link {
+    /// Raft's own deadline is one heartbeat, too short for a sync on a busy disk, so it is not used.
+    async fn send<A: DeserializeOwned>(&self, message: Message) -> Result<A, Unreachable<Types>> {
+        let Network { context, lineage } = &self.network;
+        let (service, limit) = match message {
+            Message::Chunk { .. } => (Service::Snapshots, context.config.failure_timeout * 8),
+            _ => (Service::Raft, context.config.beat() * 2),
+        };
+        let answer: Bytes = context
+            .call(self.to, service, &(lineage, message), limit)
+            .await
+            .map_err(|e| Unreachable::new(&e))?;
+        decode(&answer).map_err(|error| Unreachable::new(&error))
+    }
+}
+
+type Rpc<T> = Result<T, RPCError<Types>>;
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        rpc: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Rpc<AppendResult<Types>> {
+        let appended: Result<_, Rejection> = self.send(Message::Append(rpc)).await?;
+        Ok(appended.map_err(|rejection| match rejection {
+            Rejection::Conflict(log_id, hint) => {
+                AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) }
+            }
+            Rejection::HigherVote(vote) => AppendError::HigherVote(vote),
+        }))
+    }
+
+    async fn pre_vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
+        Ok(self.send(Message::PreVote(rpc)).await?)
+    }
+
+    async fn vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
+        Ok(self.send(Message::Vote(rpc)).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        rpc: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Rpc<TransferLeaderResponse<Types>> {
+        Ok(self.send(Message::Transfer(rpc)).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        Snapshot { meta, snapshot }: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let chunk = |offset, bytes| Message::Chunk { vote, meta: meta.clone(), offset, bytes };
+        let sending = async {
+            for (i, part) in snapshot.chunks(CHUNK_BYTES).enumerate() {
+                self.send::<()>(chunk(i * CHUNK_BYTES, snapshot.slice_ref(part))).await?;
+            }
+            Ok(self.send(chunk(snapshot.len(), Bytes::new())).await?)
+        };
+        tokio::select! {
+            sent = sending => sent,
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}
+
+/// Answers a Raft message, or declines it if this node has not passed the gate.
+pub async fn answer(context: Arc<Context>, (lineage, message): (Lineage, Message)) -> Option<Bytes> {
+    let voter = seated(&context).await.filter(|voter| voter.lineage == lineage)?;
+    let raft = &voter.raft;
+    Some(match message {
+        Message::Append(rpc) => encode(&raft.append_entries(rpc).await.ok()?.map_err(|error| match error {
+            AppendError::Conflict { log_id, hint } => {
+                Rejection::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            AppendError::HigherVote(vote) => Rejection::HigherVote(vote),
+        })),
+        Message::PreVote(rpc) if voter.may_elect(rpc.last_log_id) => encode(&raft.pre_vote(rpc).await.ok()?),
+        Message::Vote(rpc) if voter.may_elect(rpc.last_log_id) => encode(&raft.vote(rpc).await.ok()?),
+        Message::Transfer(rpc) if voter.is_caught_up() => {
+            encode(&raft.handle_transfer_leader(rpc).await.ok()?)
+        }
+        Message::PreVote(_) | Message::Vote(_) | Message::Transfer(_) => return None,
+        Message::Chunk { vote, meta, offset, bytes } => {
+            let whole = voter.incoming.lock().add(vote, &meta, offset, &bytes)?;
+            let Some(snapshot) = whole else { return Some(encode(&())) };
+            encode(&raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?)
+        }
+    })
+}
+
+/// The gate usually opens within a round trip, which is much sooner than the caller would try again.
+async fn seated(context: &Context) -> Option<Arc<Voter>> {
+    let mut voter = context.voter.subscribe();
+    if voter.borrow().is_none() {
+        context.summons.notify_one();
+    }
+    timeout(context.config.tick() * 2, voter.wait_for(Option::is_some)).await.ok()?.ok()?.clone()
+}
+
+impl Incoming {
+    /// Returns the snapshot after its last part, and `None` for a part that is out of turn.
+    fn add(&mut self, vote: Vote, meta: &SnapshotMeta, offset: usize, bytes: &[u8]) -> Option<Option<Bytes>> {
+        let of = Some((vote, meta.clone()));
+        if offset == 0 {
+            *self = Self { of, bytes: Vec::new() };
+        } else if self.of != of || self.bytes.len() != offset {
+            return None;
+        }
+        self.bytes.extend_from_slice(bytes);
+        Some(bytes.is_empty().then(|| std::mem::take(self).bytes.into()))
+    }
+}

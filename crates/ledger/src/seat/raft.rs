@@ -1,0 +1,71 @@
+//! Our types in openraft's terms.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use openraft::SnapshotPolicy;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+
+use super::machine::Machine;
+use crate::Config;
+use crate::record::Stamp;
+use crate::state::{Command, Outcome};
+
+openraft::declare_raft_types!(
+    /// A voter's Raft identity is its address. Whoever listens there holds the seat, once through the gate.
+    pub Types:
+        D = Proposal,
+        R = Outcome,
+        NodeId = SocketAddr,
+        Node = (),
+);
+
+pub type Raft = openraft::Raft<Types, Machine>;
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Membership = alias::StoredMembershipOf<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
+
+/// One entry of the log.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Proposal {
+    pub at: Stamp,
+    /// How much of the committed log each voter had synced. A disk that later holds less has gone back.
+    pub held: Vec<(SocketAddr, u64)>,
+    pub command: Command,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a command stamped {}", self.at)
+    }
+}
+
+/// Raft's settings. A dead leader is replaced in about three quarters of the failure timeout.
+pub fn settings(config: &Config) -> openraft::Config {
+    let timeout = (config.failure_timeout.as_millis() as u64).max(100);
+    let (election_min, election_max) = (timeout / 4, timeout * 3 / 8);
+    openraft::Config {
+        cluster_name: "cholla".into(),
+        heartbeat_interval: timeout / 20,
+        election_timeout_min: election_min,
+        election_timeout_max: election_max,
+        enable_pre_vote: Some(true),
+        // A leader that can send but not hear must fall silent, or its followers never elect another.
+        quorum_loss_probe_interval: Some(2 * election_max),
+        // The gate decides when this node may stand, and is what makes a shortened log safe.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        broadcast_submitted_on_append: Some(true),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(config.snapshot_every),
+        max_in_snapshot_log_to_keep: config.snapshot_every / 8,
+        install_snapshot_timeout: 15 * timeout,
+        backoff: Some(format!("10ms 20ms ...{}ms", (timeout / 20).max(40))),
+        ..Default::default()
+    }
+}

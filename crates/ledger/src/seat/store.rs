@@ -1,0 +1,293 @@
+//! The ledger's file: this node's identity, and on a voter the Raft vote, log and snapshot.
+//!
+//! The file is read once, checked, and mirrored in memory. Writes go in order to one thread, which syncs all
+//! that are waiting in one transaction.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+use std::{fs, io};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use super::raft::{Entry, LogId, SnapshotMeta, Vote};
+use crate::directory::Directory;
+use crate::record::DiskId;
+use crate::wire::{decode, encode};
+
+const FILE: &str = "ledger.redb";
+/// A file that cannot be used is renamed, never deleted: it may hold the last copy of something.
+const DAMAGED: &str = "ledger.damaged";
+const SUPERSEDED: &str = "ledger.superseded";
+
+const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
+
+const QUEUED_WRITES: usize = 1024;
+const CACHE_BYTES: usize = 8 << 20;
+
+/// Tells a file from a copy of it, such as a restored backup.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    inode: u64,
+    born: Option<SystemTime>,
+}
+
+#[derive(Default)]
+pub struct Contents {
+    pub disk: Option<DiskId>,
+    pub directory: Directory,
+    /// Written when the log has caught up, so a blank, copied or half-filled file lacks its own.
+    seal: Option<Seal>,
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+    pub log: BTreeMap<u64, Entry>,
+    pub snapshot: Option<(SnapshotMeta, Bytes)>,
+}
+
+#[derive(Clone)]
+pub enum Write {
+    Disk(DiskId),
+    Directory(Directory),
+    Seal(Seal),
+    Vote(Vote),
+    Append(Vec<Entry>),
+    TruncateFrom(u64),
+    Purge(LogId),
+    Snapshot(SnapshotMeta, Bytes),
+}
+
+type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+enum Job {
+    Write(Vec<Write>, Done),
+    Close,
+}
+
+#[derive(Clone)]
+pub struct Store {
+    contents: Arc<Mutex<Contents>>,
+    jobs: mpsc::Sender<Job>,
+    pub seal: Seal,
+    /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
+    pub scarred: bool,
+}
+
+impl Contents {
+    pub fn last_log_id(&self) -> Option<LogId> {
+        let snapshot = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
+        self.log.values().next_back().map(|entry| entry.log_id).max(self.purged).max(snapshot)
+    }
+
+    /// Mirrors a write. Returns false if it is overtaken: a snapshot built while a later one was installed.
+    fn take_in(&mut self, write: Write) -> bool {
+        match write {
+            Write::Disk(disk) => self.disk = Some(disk),
+            Write::Directory(directory) => self.directory = directory,
+            Write::Seal(seal) => self.seal = Some(seal),
+            Write::Vote(vote) => self.vote = Some(vote),
+            Write::Append(entries) => self.log.extend(entries.into_iter().map(|e| (e.log_id.index, e))),
+            Write::TruncateFrom(index) => drop(self.log.split_off(&index)),
+            Write::Purge(upto) => {
+                (self.log, self.purged) = (self.log.split_off(&(upto.index + 1)), Some(upto))
+            }
+            Write::Snapshot(meta, bytes) => {
+                if self.snapshot.as_ref().is_some_and(|(kept, _)| kept.last_log_id > meta.last_log_id) {
+                    return false;
+                }
+                self.snapshot = Some((meta, bytes));
+            }
+        }
+        true
+    }
+}
+
+impl Store {
+    /// Opens the folder's file, setting it aside and starting a blank one if it is damaged. Blocks.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let path = dir.join(FILE);
+        // A file of no length would be taken for a new one.
+        let truncated = fs::metadata(&path).is_ok_and(|file| file.len() == 0);
+        let (database, contents) = match load(&path) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::error!(%error, "the ledger's file is damaged; it is set aside as {DAMAGED}");
+                fs::rename(&path, dir.join(DAMAGED))?;
+                load(&path)?
+            }
+            loaded => loaded?,
+        };
+        let file = fs::metadata(&path)?;
+        let seal = Seal { inode: file.ino(), born: file.created().ok() };
+        // The file's name must survive a power cut too, and so must the folder's.
+        fs::File::open(dir)?.sync_all()?;
+        drop(fs::File::open(dir.join("..")).and_then(|parent| parent.sync_all()));
+        let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
+        std::thread::Builder::new().name("ledger-store".into()).spawn(move || write_all(database, queue))?;
+        let scarred = truncated || dir.join(DAMAGED).exists();
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, seal, scarred })
+    }
+
+    /// Sets aside a closed file whose history a forced recovery has replaced.
+    pub fn supersede(dir: &Path) -> io::Result<()> {
+        fs::rename(dir.join(FILE), dir.join(SUPERSEDED))
+    }
+
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+
+    pub fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock()
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.contents().seal == Some(self.seal)
+    }
+
+    /// Queues writes, which take effect together. They can be read at once; `done` hears when they are synced.
+    pub async fn submit(&self, mut writes: Vec<Write>, done: Done) -> io::Result<()> {
+        let permit = self.jobs.reserve().await.map_err(|_| closed())?;
+        let mut contents = self.contents();
+        writes.retain(|write| contents.take_in(write.clone()));
+        permit.send(Job::Write(writes, done));
+        Ok(())
+    }
+
+    /// Writes and syncs.
+    pub async fn write(&self, writes: Vec<Write>) -> io::Result<()> {
+        let (done, synced) = oneshot::channel();
+        self.submit(writes, Box::new(|result| drop(done.send(result)))).await?;
+        synced.await.map_err(|_| closed())?
+    }
+
+    /// Waits until the file is closed, which it is after any failed write.
+    pub async fn closed(&self) {
+        self.jobs.closed().await;
+    }
+
+    pub async fn close(&self) {
+        drop(self.jobs.send(Job::Close).await);
+        self.closed().await;
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the ledger's file is closed")
+}
+
+/// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
+fn load(path: &Path) -> io::Result<(Database, Contents)> {
+    let attempt = || -> Result<_, redb::Error> {
+        let database =
+            Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+        let contents = read(&database)?;
+        Ok((database, contents))
+    };
+    // Pages that are far enough from what was written can make redb panic.
+    let loaded =
+        std::panic::catch_unwind(attempt).unwrap_or(Err(redb::Error::Corrupted("unreadable".into())));
+    loaded.map_err(|error| match error {
+        redb::Error::Io(error) if error.kind() != io::ErrorKind::UnexpectedEof => error,
+        redb::Error::Io(_) | redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => {
+            io::Error::new(io::ErrorKind::InvalidData, error.to_string())
+        }
+        redb::Error::DatabaseAlreadyOpen => {
+            io::Error::new(io::ErrorKind::ResourceBusy, "another node is using this data folder")
+        }
+        other => io::Error::other(other.to_string()),
+    })
+}
+
+fn read(database: &Database) -> Result<Contents, redb::Error> {
+    fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
+        decode(bytes).map_err(|error| redb::Error::Corrupted(error.to_string()))
+    }
+    let mut contents = Contents::default();
+    let transaction = database.begin_read()?;
+    let values = match transaction.open_table(VALUES) {
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok(contents),
+        table => table?,
+    };
+    for row in values.iter()? {
+        let (name, value) = row?;
+        match name.value() {
+            "disk" => contents.disk = Some(parse(value.value())?),
+            "directory" => contents.directory = parse(value.value())?,
+            "seal" => contents.seal = Some(parse(value.value())?),
+            "vote" => contents.vote = Some(parse(value.value())?),
+            "purged" => contents.purged = Some(parse(value.value())?),
+            "snapshot" => contents.snapshot = Some(parse(value.value())?),
+            _ => {}
+        }
+    }
+    for row in transaction.open_table(LOG)?.iter()? {
+        let (index, entry) = row?;
+        contents.log.insert(index.value(), parse(entry.value())?);
+    }
+    Ok(contents)
+}
+
+fn write_all(database: Database, mut queue: mpsc::Receiver<Job>) {
+    let (mut jobs, mut open) = (Vec::new(), true);
+    while open && queue.blocking_recv_many(&mut jobs, QUEUED_WRITES) > 0 {
+        let (mut writes, mut waiting) = (Vec::new(), Vec::new());
+        for job in jobs.drain(..) {
+            match job {
+                Job::Write(more, done) => {
+                    writes.extend(more);
+                    waiting.push(done);
+                }
+                Job::Close => open = false,
+            }
+        }
+        let result = commit(&database, writes).map_err(|error| error.to_string());
+        if let Err(error) = &result {
+            tracing::error!(error, "cannot write the ledger's file; is the disk full?");
+            open = false;
+        }
+        waiting.into_iter().for_each(|done| done(result.clone().map_err(io::Error::other)));
+    }
+    // The lock on the file must be gone before anyone hears that the store is closed.
+    drop(database);
+}
+
+fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
+    if writes.is_empty() {
+        return Ok(());
+    }
+    let transaction = database.begin_write()?;
+    let (mut values, mut log) = (transaction.open_table(VALUES)?, transaction.open_table(LOG)?);
+    for write in writes {
+        let (name, value) = match write {
+            Write::Disk(disk) => ("disk", encode(&disk)),
+            Write::Directory(directory) => ("directory", encode(&directory)),
+            Write::Seal(seal) => ("seal", encode(&seal)),
+            Write::Vote(vote) => ("vote", encode(&vote)),
+            Write::Snapshot(meta, bytes) => ("snapshot", encode(&(meta, bytes))),
+            Write::Purge(upto) => {
+                log.retain_in(..=upto.index, |_, _| false)?;
+                ("purged", encode(&upto))
+            }
+            Write::TruncateFrom(index) => {
+                log.retain_in(index.., |_, _| false)?;
+                continue;
+            }
+            Write::Append(entries) => {
+                entries
+                    .iter()
+                    .try_for_each(|entry| log.insert(entry.log_id.index, &*encode(entry)).map(drop))?;
+                continue;
+            }
+        };
+        values.insert(name, &*value)?;
+    }
+    drop((values, log));
+    Ok(transaction.commit()?)
+}

@@ -1,0 +1,148 @@
+//! Asking the other nodes what their disks say, for the gate and before founding a cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::gate::{Finding, Floor, Testimony, weigh};
+use super::store::Store;
+use crate::context::Context;
+use crate::wire::Service;
+
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    /// Asks nothing: the directory that comes with it is the point.
+    Knock,
+    /// Has this node never been in a cluster?
+    Blank,
+    Disk,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Statement {
+    Heard,
+    Blank(bool),
+    Disk(Testimony),
+}
+
+pub async fn ask(context: &Context, to: SocketAddr, question: Question) -> Option<Statement> {
+    context.call(to, Service::Surveys, &question, context.config.beat()).await.ok()
+}
+
+pub async fn answer(context: Arc<Context>, question: Question) -> Option<Statement> {
+    let store = context.store.lock().clone()?;
+    Some(match question {
+        Question::Knock => Statement::Heard,
+        Question::Blank => Statement::Blank(context.directory.borrow().lineage.is_none() && !store.scarred),
+        Question::Disk => {
+            let office = context.office.borrow().clone();
+            let confirmed = async { office?.confirm().await };
+            let leads = timeout(context.config.tick() * 2, confirmed).await.ok().flatten().is_some();
+            let lineage = store.contents().directory.lineage;
+            if lineage.is_some() && lineage != context.directory.borrow().lineage {
+                return None;
+            }
+            Statement::Disk(Testimony { leads, ..testify(&store) })
+        }
+    })
+}
+
+pub fn testify(store: &Store) -> Testimony {
+    let sealed = store.is_sealed();
+    let contents = store.contents();
+    let snapshot = contents.snapshot.as_ref().map(|(meta, _)| meta);
+    let after_snapshot = snapshot.and_then(|meta| meta.last_log_id).map_or(0, |last| last.index + 1);
+    let voters = contents.log.range(after_snapshot..).rev().find_map(|(_, entry)| match &entry.payload {
+        EntryPayload::Membership(membership) => Some(membership.get_joint_config()),
+        _ => None,
+    });
+    let voters = voters.or(snapshot.map(|meta| meta.last_membership.get_joint_config()));
+    let held = contents.log.values().rev().find_map(|entry| match &entry.payload {
+        EntryPayload::Normal(proposal) => Some(proposal.held.clone()),
+        _ => None,
+    });
+    Testimony {
+        vote: contents.vote,
+        last: contents.last_log_id(),
+        voters: voters.cloned().unwrap_or_default(),
+        held: held.unwrap_or_default(),
+        sealed,
+        leads: false,
+    }
+}
+
+/// Rounds of questions, until the gate has an answer.
+#[derive(Default)]
+pub struct Survey {
+    disks: BTreeMap<SocketAddr, Testimony>,
+    /// Since when a majority that looks sound has been all that answers.
+    likely_since: Option<Instant>,
+    last_warning: Option<Instant>,
+}
+
+impl Survey {
+    /// Asks once round, and returns a floor if one can be relied on.
+    pub async fn round(&mut self, context: &Context, store: &Store) -> Option<Floor> {
+        self.gather(context, store).await;
+        let finding = weigh(&self.disks, context.directory.borrow().witnessed);
+        let patience = context.config.patience.unwrap_or(context.config.failure_timeout * 3);
+        match finding {
+            Finding::Sure(floor) => return Some(floor),
+            Finding::Likely(floor) => {
+                if self.likely_since.get_or_insert_with(Instant::now).elapsed() >= patience {
+                    tracing::warn!(absent = ?self.absent(), "going on with a majority of the voters' disks");
+                    return Some(floor);
+                }
+            }
+            Finding::TooFew | Finding::Incomplete => self.likely_since = None,
+        }
+        let last_warning = self.last_warning.get_or_insert_with(Instant::now);
+        if last_warning.elapsed() > context.config.failure_timeout {
+            *last_warning = Instant::now();
+            let lacks_a_commit = finding == Finding::Incomplete;
+            tracing::warn!(absent = ?self.absent(), lacks_a_commit, "waiting to compare disks with other voters");
+        }
+        None
+    }
+
+    /// Follows the voters named in each answer, because this node's own idea of them may be old.
+    async fn gather(&mut self, context: &Context, store: &Store) {
+        self.disks = BTreeMap::from([(context.address, testify(store))]);
+        let mut asked = BTreeSet::from([context.address]);
+        let mut answers = FuturesUnordered::new();
+        while !self.disks.values().any(|disk| disk.leads) {
+            let named = self.newest_voters().chain(context.contacts());
+            for node in named.filter(|&node| asked.insert(node)) {
+                answers.push(async move { (node, ask(context, node, Question::Disk).await) });
+            }
+            match answers.next().await {
+                Some((node, Some(Statement::Disk(disk)))) => drop(self.disks.insert(node, disk)),
+                Some(_) => {}
+                None => return,
+            }
+        }
+    }
+
+    fn newest_voters(&self) -> impl Iterator<Item = SocketAddr> {
+        let newest = self.disks.values().max_by_key(|disk| disk.last);
+        newest.into_iter().flat_map(|disk| disk.voters.iter().flatten().copied())
+    }
+
+    fn absent(&self) -> BTreeSet<SocketAddr> {
+        self.newest_voters().filter(|voter| !self.disks.contains_key(voter)).collect()
+    }
+
+    /// The voter that should stand first, so that a cluster does not start by waiting out a timeout.
+    pub fn favourite(&self) -> Option<SocketAddr> {
+        let leaderless = !self.disks.values().any(|disk| disk.leads);
+        let present = self.newest_voters().filter_map(|voter| Some((self.disks.get(&voter)?.last, voter)));
+        present.max().map(|(_, voter)| voter).filter(|_| leaderless)
+    }
+}

@@ -1,0 +1,90 @@
+//! Everything that can change the record, and what comes back.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::record::*;
+
+/// Names an evaluation: its fit and its `seq`.
+pub type Place = (FitId, u64);
+
+/// One change to the record. Applying any of them twice is the same as applying it once.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Command {
+    /// From a client, through any node.
+    Client { caller: Caller, key: Key, order: Order },
+
+    /// From a member: a new incarnation, which replaces any other at its address.
+    Join(Member),
+    /// From a member: give it no more work.
+    Leave(MemberId),
+    /// From a member: it has gone, and that is no loss.
+    Depart(MemberId),
+    /// From a member: a dataset's file is on its disk.
+    Holds { member: MemberId, hash: Digest },
+    /// From a member: a run has ended.
+    Report { member: MemberId, run: RunId, verdict: Verdict },
+    /// From a member: an optimizer has ended.
+    Finish { member: MemberId, fit: FitId, result: Bytes },
+
+    /// From the leader: what admission decided. The decisions are logged, rather than made while applying,
+    /// so that a later version with another policy still replays the log to the same record.
+    Admit(Vec<Decision>),
+    /// From the leader: these members have gone silent.
+    Evict(Vec<MemberId>),
+    /// From the leader: the rest of the gang cannot work with this member.
+    Exclude { run: RunId, member: MemberId },
+    /// From the leader: the quorum was away, so the runs under way are not to blame for their losses.
+    Pardon,
+}
+
+/// What a client can ask for.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Order {
+    IssueToken { hash: Digest, grantee: Caller },
+    RevokeToken(u64),
+    RecordDataset(Upload),
+    CreateFit { dataset: DatasetId, spec: Option<Bytes> },
+    CancelFit(FitId),
+    Submit { fit: FitId, submission: Submission, queue_limit: usize },
+    CancelEvaluation(Place),
+}
+
+/// Makes an order take effect once.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    /// The client's idempotency key.
+    Given(String),
+    /// Drawn by the node, to cover its own retries.
+    Drawn(u128),
+}
+
+/// What is to become of a waiting evaluation.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Decision {
+    Start { place: Place, attempts: u32, gang: Vec<MemberId>, memory: u64 },
+    TooLarge { place: Place, needed: u64, available: u64 },
+}
+
+/// The answer to a command or a query.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Flag(bool),
+    Caller(Option<Caller>),
+    Token(Token),
+    Tokens(Vec<Token>),
+    Targets(Vec<Member>, usize),
+    Dataset(Dataset),
+    Datasets(Vec<Dataset>),
+    Fit(Fit),
+    Fits(Vec<Fit>),
+    Evaluation(Evaluation),
+    /// A page, and whether more follow.
+    Evaluations((Vec<Evaluation>, bool)),
+    Status(Status),
+    /// A member's assignments, and the log index of their last change.
+    Assignments(u64, Assignments),
+    /// The incarnation is not a member, and never will be again.
+    Evicted,
+}

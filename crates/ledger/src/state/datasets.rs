@@ -1,0 +1,175 @@
+//! Datasets, and which disks hold their files.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::keys::Subject;
+use super::members::Enrolled;
+use super::{State, numbered};
+use crate::record::*;
+use crate::{Error, Kind};
+
+/// Copies kept on living members: one more than is promised, so that a loss leaves two.
+const COPIES: usize = 3;
+/// Members offered to an upload, so that it can pass over some that fail.
+const TARGETS: usize = 8;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Recorded {
+    owner: String,
+    pub hash: Digest,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct File {
+    n: usize,
+    size: u64,
+    /// Each owner's dataset with this content.
+    datasets: BTreeMap<String, DatasetId>,
+    /// Every disk that ever held it. None is forgotten: it may come back with the last copy.
+    holders: BTreeSet<DiskId>,
+    /// The members that were told to fetch or recheck it, and have not yet answered.
+    fetching: BTreeSet<MemberId>,
+}
+
+impl State {
+    pub(super) fn record_dataset(&mut self, caller: &Caller, upload: Upload) -> Result<Subject, Error> {
+        let Upload { hash, n, size, holders } = upload;
+        let holders = BTreeSet::from_iter(holders);
+        if holders.len() < self.copies_required() {
+            return Err(Error::TooFewCopies);
+        }
+        let file = self.files.entry(hash).or_insert_with(|| File { n, size, ..File::default() });
+        file.holders.extend(holders);
+        let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
+            self.datasets.push(Recorded { owner: caller.owner.clone(), hash });
+            self.datasets.len() as u64
+        });
+        self.announce_sources(hash);
+        self.replenish(hash);
+        Ok(Subject::Dataset(id))
+    }
+
+    pub(super) fn copies_required(&self) -> usize {
+        if self.replicated { 2 } else { 1 }
+    }
+
+    pub(super) fn upload_targets(&self, hash: Digest) -> Vec<Member> {
+        self.ranked_for(hash).take(TARGETS).cloned().collect()
+    }
+
+    /// Rendezvous hashing: spreads files evenly, and sends a repeated upload to the same disks.
+    fn ranked_for(&self, hash: Digest) -> impl Iterator<Item = &Member> {
+        let mut members: Vec<_> = self.members().collect();
+        members.sort_by_cached_key(|member| (member.leaving, xxh3_64_with_seed(&hash, member.disk)));
+        members.into_iter()
+    }
+
+    fn sources<'a>(&'a self, file: &'a File) -> impl Iterator<Item = &'a Member> {
+        file.holders.iter().filter_map(|disk| self.member(*self.by_disk.get(disk)?))
+    }
+
+    pub(super) fn has_source(&self, dataset: DatasetId) -> bool {
+        self.sources(&self.files[&self.datasets[dataset as usize - 1].hash]).next().is_some()
+    }
+
+    pub(super) fn confirm_copy(&mut self, id: MemberId, hash: Digest) {
+        let (Some(file), Some(enrolled)) = (self.files.get_mut(&hash), self.members.get_mut(&id)) else {
+            return;
+        };
+        enrolled.fetches.remove(&hash);
+        file.fetching.remove(&id);
+        file.holders.insert(enrolled.member.disk);
+        self.touch(id);
+        self.announce_sources(hash);
+    }
+
+    /// A disk that comes back may be an old one, so its new incarnation looks for each file again.
+    pub(super) fn recheck_copies(&mut self, id: MemberId) {
+        for hash in self.held_by(self.members[&id].member.disk) {
+            self.order_fetch(id, hash);
+            self.announce_sources(hash);
+        }
+    }
+
+    pub(super) fn forget_source(&mut self, gone: &Enrolled) {
+        for hash in &gone.fetches {
+            if let Some(file) = self.files.get_mut(hash) {
+                file.fetching.remove(&gone.member.peer.id);
+            }
+        }
+        self.held_by(gone.member.disk).into_iter().for_each(|hash| self.announce_sources(hash));
+    }
+
+    fn held_by(&self, disk: DiskId) -> Vec<Digest> {
+        self.files.iter().filter(|(_, file)| file.holders.contains(&disk)).map(|(hash, _)| *hash).collect()
+    }
+
+    pub(super) fn copied_elsewhere(&self, member: &Member, copies: usize) -> bool {
+        self.files.values().filter(|file| file.holders.contains(&member.disk)).all(|file| {
+            let sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
+            self.sources(file).filter(sure).count() >= copies
+        })
+    }
+
+    pub(super) fn replenish_all(&mut self) {
+        Vec::from_iter(self.files.keys().copied()).into_iter().for_each(|hash| self.replenish(hash));
+    }
+
+    fn replenish(&mut self, hash: Digest) {
+        let file = &self.files[&hash];
+        let fetching = file.fetching.iter().filter_map(|&id| self.member(id));
+        let covered: BTreeSet<DiskId> =
+            self.sources(file).chain(fetching).filter(|member| !member.leaving).map(|m| m.disk).collect();
+        if covered.len() >= COPIES {
+            return;
+        }
+        let spare = self.ranked_for(hash).filter(|member| !member.leaving && !covered.contains(&member.disk));
+        let chosen: Vec<_> = spare.take(COPIES - covered.len()).map(|member| member.peer.id).collect();
+        chosen.into_iter().for_each(|id| self.order_fetch(id, hash));
+    }
+
+    fn order_fetch(&mut self, id: MemberId, hash: Digest) {
+        if let Some(enrolled) = self.touch(id) {
+            enrolled.fetches.insert(hash);
+            self.files.entry(hash).or_default().fetching.insert(id);
+        }
+    }
+
+    /// Tells every member that may be looking for the file that its sources have changed.
+    fn announce_sources(&mut self, hash: Digest) {
+        let uses = |fit: FitId| self.datasets[self.series(fit).dataset as usize - 1].hash == hash;
+        let concerned = |enrolled: &Enrolled| {
+            enrolled.fetches.contains(&hash)
+                || enrolled.drives.iter().any(|&fit| uses(fit))
+                || enrolled.runs.iter().any(|run| uses(self.runs[run].place.0))
+        };
+        let members: Vec<_> = self.members.iter().filter(|(_, e)| concerned(e)).map(|(id, _)| *id).collect();
+        for id in members {
+            self.touch(id);
+        }
+    }
+
+    pub(super) fn check_dataset(&self, caller: &Caller, id: DatasetId) -> Result<(), Error> {
+        let dataset = numbered(&self.datasets, id).filter(|dataset| caller.may_see(&dataset.owner));
+        dataset.map(|_| ()).ok_or(Error::NotFound(Kind::Dataset))
+    }
+
+    pub(super) fn sites(&self, id: DatasetId) -> usize {
+        self.files[&self.datasets[id as usize - 1].hash].n
+    }
+
+    pub(super) fn show_dataset(&self, id: DatasetId) -> Dataset {
+        let Recorded { owner, hash } = self.datasets[id as usize - 1].clone();
+        let file = &self.files[&hash];
+        let sources = self.sources(file).map(|member| member.peer).collect();
+        Dataset { id, owner, hash, n: file.n, size: file.size, sources }
+    }
+
+    pub(super) fn show_file(&self, hash: &Digest) -> Dataset {
+        let first = self.files[hash].datasets.values().min();
+        self.show_dataset(*first.expect("a file is recorded together with its first dataset"))
+    }
+}

@@ -1,0 +1,250 @@
+//! Fits and their evaluations: submission, cancellation, and the order in which outcomes show.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::keys::Subject;
+use super::runs::{Loss, Task};
+use super::{Outcome, Place, Reply, State, Topic, numbered};
+use crate::record::*;
+use crate::{Error, Kind};
+
+/// One owner may fill this fraction of the queue, so that the others can still submit.
+const OWNERS_TO_FILL_QUEUE: usize = 4;
+
+/// A fit, as it is stored.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Series {
+    owner: String,
+    pub dataset: DatasetId,
+    spec: Option<Bytes>,
+    /// The member last appointed, which may since have gone.
+    driver: Option<MemberId>,
+    state: FitState,
+    pub steps: Vec<Step>,
+    /// The length of the prefix of `steps` that has ended. Only these show their outcomes.
+    settled: u64,
+    created: Stamp,
+    ended: Option<Stamp>,
+}
+
+/// An evaluation, as it is stored.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    request: Bytes,
+    pub attempts: u32,
+    pub losses: Vec<Loss>,
+    pub nodes: usize,
+    submitted: Stamp,
+    pub started: Option<Stamp>,
+    outcome: Option<(Stamp, Result<Bytes, Failure>)>,
+}
+
+impl State {
+    pub(super) fn series(&self, fit: FitId) -> &Series {
+        &self.fits[fit as usize - 1]
+    }
+
+    fn series_mut(&mut self, fit: FitId) -> &mut Series {
+        self.changed.push(Topic::Fit(fit));
+        &mut self.fits[fit as usize - 1]
+    }
+
+    pub(super) fn step(&self, (fit, seq): Place) -> &Step {
+        &self.series(fit).steps[seq as usize]
+    }
+
+    pub(super) fn step_mut(&mut self, (fit, seq): Place) -> &mut Step {
+        &mut self.fits[fit as usize - 1].steps[seq as usize]
+    }
+
+    pub(super) fn check_fit(&self, caller: &Caller, fit: FitId) -> Result<&Series, Error> {
+        let series = numbered(&self.fits, fit).filter(|series| caller.may_see(&series.owner));
+        series.ok_or(Error::NotFound(Kind::Fit))
+    }
+
+    pub(super) fn check_evaluation(&self, caller: &Caller, (fit, seq): Place) -> Result<(), Error> {
+        let exists = seq < self.check_fit(caller, fit)?.steps.len() as u64;
+        if exists { Ok(()) } else { Err(Error::NotFound(Kind::Evaluation)) }
+    }
+
+    pub(super) fn create_fit(
+        &mut self,
+        caller: &Caller,
+        dataset: DatasetId,
+        spec: Option<Bytes>,
+    ) -> Result<Subject, Error> {
+        self.check_dataset(caller, dataset)?;
+        let id = self.fits.len() as u64 + 1;
+        if spec.is_some() {
+            self.undriven.insert(id);
+        }
+        self.fits.push(Series {
+            owner: caller.owner.clone(),
+            dataset,
+            spec,
+            driver: None,
+            state: FitState::Open,
+            steps: Vec::new(),
+            settled: 0,
+            created: self.now,
+            ended: None,
+        });
+        self.appoint_drivers();
+        Ok(Subject::Fit(id))
+    }
+
+    pub(super) fn appoint_drivers(&mut self) {
+        while let Some(&fit) = self.undriven.first() {
+            let staying = self.members.iter().filter(|(_, enrolled)| !enrolled.member.leaving);
+            let Some((&id, _)) = staying.min_by_key(|(_, enrolled)| enrolled.drives.len()) else { return };
+            self.undriven.remove(&fit);
+            self.series_mut(fit).driver = Some(id);
+            self.touch(id).map(|enrolled| enrolled.drives.insert(fit));
+        }
+    }
+
+    pub(super) fn submit(
+        &mut self,
+        caller: &Caller,
+        fit: FitId,
+        submission: Submission,
+        queue_limit: usize,
+    ) -> Result<Subject, Error> {
+        let Submission { request, attempt, demand, nodes, seq } = submission;
+        let series = self.check_fit(caller, fit)?;
+        let next = series.steps.len() as u64;
+        match seq {
+            Some(taken) if taken < next => return Ok(Subject::Evaluation((fit, taken))),
+            _ if series.state != FitState::Open => return Err(Error::FitClosed),
+            Some(ahead) if ahead > next => return Err(Error::OutOfTurn),
+            None if series.spec.is_some() => return Err(Error::OutOfTurn),
+            _ => self.check_room(&series.owner, queue_limit)?,
+        }
+        let submitted = self.now;
+        let step = Step {
+            request,
+            attempts: 1,
+            losses: Vec::new(),
+            nodes: 0,
+            submitted,
+            started: None,
+            outcome: None,
+        };
+        self.series_mut(fit).steps.push(step);
+        self.enqueue((fit, next), Task { attempt, demand, nodes });
+        Ok(Subject::Evaluation((fit, next)))
+    }
+
+    fn check_room(&self, owner: &str, limit: usize) -> Result<(), Error> {
+        let (mut all, mut own) = (0, 0);
+        for (&fit, backlog) in &self.active {
+            all += backlog.len();
+            own += if self.series(fit).owner == owner { backlog.len() } else { 0 };
+        }
+        let share = limit.div_ceil(OWNERS_TO_FILL_QUEUE);
+        match (all >= limit, own >= share) {
+            (true, _) => Err(Error::QueueFull { limit }),
+            (_, true) => Err(Error::QueueFull { limit: share }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives an evaluation its outcome, unless it has one, and shows every outcome whose turn has come.
+    pub(super) fn end(&mut self, place: Place, outcome: Result<Bytes, Failure>) {
+        if self.step(place).outcome.is_some() {
+            return;
+        }
+        self.withdraw(place);
+        *if outcome.is_ok() { &mut self.saved } else { &mut self.failed } += 1;
+        self.step_mut(place).outcome = Some((self.now, outcome));
+        let series = self.series_mut(place.0);
+        while series.steps.get(series.settled as usize).is_some_and(|step| step.outcome.is_some()) {
+            series.settled += 1;
+        }
+    }
+
+    pub(super) fn cancel_evaluation(&mut self, caller: &Caller, place: Place) -> Result<Subject, Error> {
+        self.check_evaluation(caller, place)?;
+        self.end(place, Err(Failure::Cancelled));
+        Ok(Subject::Evaluation(place))
+    }
+
+    pub(super) fn cancel_fit(&mut self, caller: &Caller, fit: FitId) -> Result<Subject, Error> {
+        if self.check_fit(caller, fit)?.state == FitState::Open {
+            self.close(fit, FitState::Cancelled);
+        }
+        Ok(Subject::Fit(fit))
+    }
+
+    pub(super) fn finish_fit(&mut self, member: MemberId, fit: FitId, result: Bytes) -> Outcome {
+        if numbered(&self.fits, fit).ok_or(Error::NotFound(Kind::Fit))?.state == FitState::Open {
+            self.driver(fit).filter(|driver| driver.peer.id == member).ok_or(Error::Superseded)?;
+            self.close(fit, FitState::Finished(result));
+        }
+        Ok(Reply::Fit(self.show_fit(fit)))
+    }
+
+    fn close(&mut self, fit: FitId, state: FitState) {
+        let now = self.now;
+        let series = self.series_mut(fit);
+        (series.state, series.ended) = (state, Some(now));
+        let (driver, unsettled) = (series.driver.take(), series.settled..series.steps.len() as u64);
+        unsettled.for_each(|seq| self.end((fit, seq), Err(Failure::Cancelled)));
+        self.undriven.remove(&fit);
+        driver.and_then(|id| self.touch(id)).map(|enrolled| enrolled.drives.remove(&fit));
+    }
+
+    fn driver(&self, fit: FitId) -> Option<&Member> {
+        let enrolled = self.members.get(&self.series(fit).driver?)?;
+        enrolled.drives.contains(&fit).then_some(&enrolled.member)
+    }
+
+    pub(super) fn show_drive(&self, fit: FitId) -> Option<Drive> {
+        let series = self.series(fit);
+        let caller = Caller { owner: series.owner.clone(), role: Role::Analyst };
+        Some(Drive { fit, caller, dataset: self.show_dataset(series.dataset), spec: series.spec.clone()? })
+    }
+
+    pub(super) fn show_fit(&self, id: FitId) -> Fit {
+        let series = self.series(id);
+        Fit {
+            id,
+            owner: series.owner.clone(),
+            dataset: series.dataset,
+            n: self.sites(series.dataset),
+            spec: series.spec.clone(),
+            driver: self.driver(id).map(|member| member.peer),
+            state: series.state.clone(),
+            submitted: series.steps.len() as u64,
+            settled: series.settled,
+            created: series.created,
+            ended: series.ended,
+        }
+    }
+
+    pub(super) fn show_evaluation(&self, place @ (fit, seq): Place) -> Evaluation {
+        let step = self.step(place);
+        let shown = step.outcome.as_ref().filter(|_| seq < self.series(fit).settled);
+        let state = match shown {
+            Some((_, Ok(answer))) => EvaluationState::Saved(answer.clone()),
+            Some((_, Err(failure))) => EvaluationState::Failed(failure.clone()),
+            None if step.started.is_some() => EvaluationState::Running,
+            None => EvaluationState::Queued,
+        };
+        Evaluation {
+            fit,
+            seq,
+            request: step.request.clone(),
+            state,
+            attempts: step.attempts,
+            nodes_lost: step.losses.len() as u32,
+            nodes: step.nodes,
+            run: self.run_of(place),
+            gang: Vec::new(),
+            submitted: step.submitted,
+            started: step.started,
+            ended: shown.map(|(at, _)| *at),
+        }
+    }
+}

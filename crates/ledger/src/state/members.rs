@@ -1,0 +1,135 @@
+//! Who is in the cluster, and what follows when a node comes or goes.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use super::{State, Topic};
+use crate::record::*;
+
+/// Addresses of lost members that are remembered.
+const MISSING_KEPT: usize = 1024;
+
+/// A member and its duties.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Enrolled {
+    pub member: Member,
+    /// The log index at which its assignments last changed.
+    pub version: u64,
+    pub runs: BTreeSet<RunId>,
+    pub drives: BTreeSet<FitId>,
+    pub fetches: BTreeSet<Digest>,
+}
+
+impl State {
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().map(|enrolled| &enrolled.member)
+    }
+
+    pub fn member(&self, id: MemberId) -> Option<&Member> {
+        self.members.get(&id).map(|enrolled| &enrolled.member)
+    }
+
+    pub fn missing(&self) -> &BTreeSet<SocketAddr> {
+        &self.missing
+    }
+
+    pub(super) fn join(&mut self, member: Member) {
+        let (id, address) = (member.peer.id, member.peer.address);
+        if self.members.contains_key(&id) {
+            return;
+        }
+        if let Some(&old_self) = self.by_address.get(&address) {
+            self.lose(old_self);
+        }
+        self.missing.remove(&address);
+        self.by_address.insert(address, id);
+        self.by_disk.insert(member.disk, id);
+        let (runs, drives, fetches) = Default::default();
+        self.members.insert(id, Enrolled { member, version: self.index, runs, drives, fetches });
+        self.replicated |= self.members.len() > 1;
+        self.recheck_copies(id);
+        self.share_out();
+    }
+
+    pub(super) fn evict(&mut self, members: &[MemberId]) {
+        members.iter().for_each(|&id| self.lose(id));
+        self.share_out();
+    }
+
+    pub(super) fn begin_leaving(&mut self, id: MemberId) {
+        let Some(enrolled) = self.members.get_mut(&id) else { return };
+        enrolled.member.leaving = true;
+        self.undriven.append(&mut enrolled.drives);
+        self.touch(id);
+        self.share_out();
+    }
+
+    pub(super) fn depart(&mut self, id: MemberId) {
+        let Some(enrolled) = self.members.get(&id) else { return };
+        enrolled.runs.clone().into_iter().for_each(|run| self.requeue(run));
+        self.strike_off(id);
+        self.share_out();
+    }
+
+    /// Whether a leaving member can go without harm, or as nearly so as the other members allow.
+    pub(super) fn drained(&self, id: MemberId) -> bool {
+        let Some(enrolled) = self.members.get(&id) else { return true };
+        let staying = self.members().filter(|member| !member.leaving).count();
+        let needed_as_voter = staying >= 2 && self.voters.contains(&enrolled.member.peer.address);
+        enrolled.runs.is_empty()
+            && !needed_as_voter
+            && self.copied_elsewhere(&enrolled.member, staying.min(2))
+    }
+
+    fn lose(&mut self, id: MemberId) {
+        let Some(enrolled) = self.members.get(&id) else { return };
+        if self.missing.len() == MISSING_KEPT {
+            self.missing.pop_last();
+        }
+        self.missing.insert(enrolled.member.peer.address);
+        self.losses += 1;
+        enrolled.runs.clone().into_iter().for_each(|run| self.lose_from(run, id));
+        self.strike_off(id);
+    }
+
+    fn strike_off(&mut self, id: MemberId) {
+        let Some(mut enrolled) = self.members.remove(&id) else { return };
+        self.by_address.remove(&enrolled.member.peer.address);
+        if self.by_disk.get(&enrolled.member.disk) == Some(&id) {
+            self.by_disk.remove(&enrolled.member.disk);
+        }
+        self.undriven.append(&mut enrolled.drives);
+        self.forget_source(&enrolled);
+        self.changed.push(Topic::Member(id));
+    }
+
+    /// Finds members for the duties that have none.
+    fn share_out(&mut self) {
+        self.appoint_drivers();
+        self.replenish_all();
+    }
+
+    /// Marks a member's assignments as changed, and lends them out for the change.
+    pub(super) fn touch(&mut self, id: MemberId) -> Option<&mut Enrolled> {
+        let enrolled = self.members.get_mut(&id)?;
+        enrolled.version = self.index;
+        self.changed.push(Topic::Member(id));
+        Some(enrolled)
+    }
+
+    pub fn assignments_version(&self, id: MemberId) -> Option<u64> {
+        self.members.get(&id).map(|enrolled| enrolled.version)
+    }
+
+    pub fn assignments(&self, id: MemberId) -> Option<Assignments> {
+        let enrolled = self.members.get(&id)?;
+        Some(Assignments {
+            me: Some(enrolled.member.peer),
+            runs: enrolled.runs.iter().map(|&run| self.show_run(run)).collect(),
+            drives: enrolled.drives.iter().filter_map(|&fit| self.show_drive(fit)).collect(),
+            fetches: enrolled.fetches.iter().map(|hash| self.show_file(hash)).collect(),
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! The record: a deterministic state machine with no sockets, disk or clock.
+//!
+//! Every voter applies the same [`Command`]s in the same order. The cost of one command depends on the work
+//! under way, never on the length of the history.
+
+mod command;
+mod datasets;
+mod fits;
+mod keys;
+mod members;
+mod query;
+mod runs;
+#[cfg(test)]
+mod tests;
+mod tokens;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::command::{Command, Decision, Key, Order, Place, Reply};
+pub use self::query::Query;
+use crate::Error;
+use crate::record::*;
+
+/// What a command or a query comes to.
+pub type Outcome = Result<Reply, Error>;
+
+/// Something whose change a long poll can wait for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Topic {
+    Member(MemberId),
+    Fit(FitId),
+}
+
+/// All that the cluster has agreed on.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    /// The log index of the latest command.
+    index: u64,
+    now: Stamp,
+    voters: BTreeSet<SocketAddr>,
+    /// Set for good once there are two nodes: from then on nothing is acknowledged on one disk.
+    replicated: bool,
+
+    members: BTreeMap<MemberId, members::Enrolled>,
+    by_address: BTreeMap<SocketAddr, MemberId>,
+    by_disk: BTreeMap<DiskId, MemberId>,
+    /// Where members were lost. The leader calls there, in case one is back with no idea whom to ask.
+    missing: BTreeSet<SocketAddr>,
+
+    tokens: tokens::Tokens,
+    keys: keys::Keys,
+    datasets: Vec<datasets::Recorded>,
+    files: BTreeMap<Digest, datasets::File>,
+    fits: Vec<fits::Series>,
+    /// The fits with evaluations that have not ended.
+    active: BTreeMap<FitId, runs::Backlog>,
+    /// Open optimizers with no member to drive them.
+    undriven: BTreeSet<FitId>,
+    runs: BTreeMap<RunId, runs::Underway>,
+    last_run: RunId,
+
+    saved: u64,
+    failed: u64,
+    losses: u64,
+
+    #[serde(skip)]
+    changed: Vec<Topic>,
+}
+
+impl State {
+    /// Applies the command at `index` of the log, which the leader stamped `at`.
+    pub fn apply(&mut self, index: u64, at: Stamp, command: Command) -> Outcome {
+        self.index = index;
+        self.now = self.now.max(at);
+        let acknowledges =
+            matches!(command, Command::Client { .. } | Command::Report { .. } | Command::Finish { .. });
+        if acknowledges && !self.takes_writes() {
+            return Err(Error::Unavailable);
+        }
+        match command {
+            Command::Client { caller, key, order } => return self.obey(&caller, key, order),
+            Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
+            Command::Report { member, run, verdict } => self.report(member, run, verdict)?,
+            Command::Join(member) => self.join(member),
+            Command::Leave(member) => self.begin_leaving(member),
+            Command::Depart(member) => self.depart(member),
+            Command::Holds { member, hash } => self.confirm_copy(member, hash),
+            Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
+            Command::Evict(members) => self.evict(&members),
+            Command::Exclude { run, member } => self.lose_from(run, member),
+            Command::Pardon => self.pardon(),
+        }
+        Ok(Reply::Done)
+    }
+
+    fn obey(&mut self, caller: &Caller, key: Key, order: Order) -> Outcome {
+        let fingerprint = keys::fingerprint(&order);
+        if let Some(subject) = self.keys.recall(&caller.owner, &key, fingerprint)? {
+            return self.show(subject);
+        }
+        let subject = match order {
+            Order::IssueToken { hash, grantee } => self.tokens.issue(caller, hash, grantee, self.now),
+            Order::RevokeToken(id) => self.tokens.revoke(caller, id),
+            Order::RecordDataset(upload) => self.record_dataset(caller, upload),
+            Order::CreateFit { dataset, spec } => self.create_fit(caller, dataset, spec),
+            Order::CancelFit(fit) => self.cancel_fit(caller, fit),
+            Order::Submit { fit, submission, queue_limit } => {
+                self.submit(caller, fit, submission, queue_limit)
+            }
+            Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
+        }?;
+        self.keys.remember(&caller.owner, key, fingerprint, subject);
+        self.show(subject)
+    }
+
+    /// Notes a committed change of voters.
+    pub fn set_voters(&mut self, voters: BTreeSet<SocketAddr>) {
+        self.replicated |= voters.len() > 1;
+        self.voters = voters;
+    }
+
+    /// Starts afresh from this record with one voter. Every member has to rejoin under a new identity,
+    /// because it may know of runs whose numbers are about to be given out again.
+    pub fn restart_with(&mut self, voter: SocketAddr) {
+        self.pardon();
+        self.evict(&Vec::from_iter(self.members.keys().copied()));
+        self.set_voters(BTreeSet::from([voter]));
+    }
+
+    /// The log index of the latest command.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// Evaluations saved since the cluster was founded.
+    pub fn saved(&self) -> u64 {
+        self.saved
+    }
+
+    /// The members now, and how many were ever lost.
+    pub fn census(&self) -> (usize, u64) {
+        (self.members.len(), self.losses)
+    }
+
+    /// With two or more voters, every quorum is at least two disks.
+    pub fn takes_writes(&self) -> bool {
+        !self.replicated || self.voters.len() > 1
+    }
+
+    /// What has changed since this was last called.
+    pub fn take_changes(&mut self) -> Vec<Topic> {
+        std::mem::take(&mut self.changed)
+    }
+}
+
+/// Finds what is numbered `id` in a list numbered from 1.
+fn numbered<T>(list: &[T], id: u64) -> Option<&T> {
+    list.get(usize::try_from(id).ok()?.checked_sub(1)?)
+}
+
+fn require_operator(caller: &Caller) -> Result<(), Error> {
+    if caller.role == Role::Operator { Ok(()) } else { Err(Error::Forbidden) }
+}

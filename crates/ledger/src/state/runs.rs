@@ -1,0 +1,246 @@
+//! Runs: how an evaluation gets a gang, loses members of it, and ends.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use transport::Peer;
+
+use super::{Decision, Place, State};
+use crate::Error;
+use crate::admission::{Job, Node, Queue};
+use crate::record::*;
+
+/// Waiting evaluations of one fit that admission sees at once. It is called again when they have started.
+const LOOK_AHEAD: usize = 64;
+
+/// An attempt to be run.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Task {
+    pub attempt: Bytes,
+    pub demand: Demand,
+    pub nodes: Option<usize>,
+}
+
+/// The evaluations of one fit that have not ended, by `seq`.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Backlog {
+    pub waiting: BTreeMap<u64, Task>,
+    running: BTreeMap<u64, RunId>,
+    /// The cluster's latest run when this fit last started one, or began to wait.
+    since: RunId,
+}
+
+impl Backlog {
+    pub fn len(&self) -> usize {
+        self.waiting.len() + self.running.len()
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Underway {
+    pub place: Place,
+    task: Task,
+    gang: Arc<[Peer]>,
+    lost: Option<usize>,
+    memory: u64,
+    bf16: bool,
+    /// Whether the others would rebuild a member's tiles bit for bit.
+    repairable: bool,
+    /// It was under way when the quorum went away, so its losses are not counted.
+    pardoned: bool,
+}
+
+/// A lost node. It is the same node if it comes back with either the same address or the same disk.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    address: SocketAddr,
+    disk: DiskId,
+}
+
+impl Loss {
+    fn is(&self, member: &Member) -> bool {
+        self.address == member.peer.address || self.disk == member.disk
+    }
+}
+
+impl State {
+    pub(super) fn enqueue(&mut self, (fit, seq): Place, task: Task) {
+        let since = self.last_run;
+        let backlog = self.active.entry(fit).or_insert_with(|| Backlog { since, ..Backlog::default() });
+        backlog.waiting.insert(seq, task);
+    }
+
+    /// Takes an evaluation out of the queue, or off its gang.
+    pub(super) fn withdraw(&mut self, (fit, seq): Place) -> Option<Task> {
+        let backlog = self.active.get_mut(&fit)?;
+        let (waiting, run) = (backlog.waiting.remove(&seq), backlog.running.remove(&seq));
+        if backlog.len() == 0 {
+            self.active.remove(&fit);
+        }
+        let Some(run) = run else { return waiting };
+        let underway = self.runs.remove(&run)?;
+        for peer in underway.gang.iter() {
+            self.touch(peer.id).map(|enrolled| enrolled.runs.remove(&run));
+        }
+        Some(underway.task)
+    }
+
+    pub(super) fn requeue(&mut self, run: RunId) {
+        let place = self.runs[&run].place;
+        if let Some(task) = self.withdraw(place) {
+            self.enqueue(place, task);
+        }
+    }
+
+    /// Carries out a decision, unless the record has moved on since the leader made it.
+    pub(super) fn admit(&mut self, decision: Decision) {
+        let waits = |(fit, seq)| self.active.get(&fit).is_some_and(|b| b.waiting.contains_key(&seq));
+        match decision {
+            Decision::Start { place, attempts, gang, memory }
+                if waits(place) && self.step(place).attempts == attempts =>
+            {
+                self.start(place, &gang, memory);
+            }
+            Decision::TooLarge { place, needed, available } if waits(place) => {
+                self.end(place, Err(Failure::TooLarge { needed, available }));
+            }
+            _ => {}
+        }
+    }
+
+    fn start(&mut self, place @ (fit, seq): Place, gang: &[MemberId], memory: u64) -> Option<()> {
+        let members: Vec<&Member> =
+            gang.iter().map(|&id| self.member(id).filter(|member| !member.leaving)).collect::<Option<_>>()?;
+        let arithmetic = &members.first()?.profile.arithmetic;
+        let repairable = members.len() > 1 && members.iter().all(|m| m.profile.arithmetic == *arithmetic);
+        let bf16 = members.iter().all(|member| member.profile.bf16);
+        let peers = members.iter().map(|member| member.peer).collect();
+
+        let backlog = self.active.get_mut(&fit)?;
+        let task = backlog.waiting.remove(&seq)?;
+        self.last_run += 1;
+        let (run, now) = (self.last_run, self.now);
+        backlog.running.insert(seq, run);
+        backlog.since = run;
+        let underway =
+            Underway { place, task, gang: peers, lost: None, memory, bf16, repairable, pardoned: false };
+        self.runs.insert(run, underway);
+        for &id in gang {
+            self.touch(id).map(|enrolled| enrolled.runs.insert(run));
+        }
+        let step = self.step_mut(place);
+        step.nodes = gang.len();
+        step.started.get_or_insert(now);
+        Some(())
+    }
+
+    /// Whether the run is under way and still counts on the member.
+    pub fn takes_part(&self, member: MemberId, run: RunId) -> bool {
+        self.members.get(&member).is_some_and(|enrolled| enrolled.runs.contains(&run))
+    }
+
+    /// Whether the member, in any incarnation, is the one that the run's evaluation has already lost.
+    pub fn lost_before(&self, member: &Member, run: RunId) -> bool {
+        self.runs.get(&run).is_some_and(|run| self.step(run.place).losses.iter().any(|loss| loss.is(member)))
+    }
+
+    pub(super) fn report(&mut self, member: MemberId, run: RunId, verdict: Verdict) -> Result<(), Error> {
+        if !self.takes_part(member, run) {
+            return Err(Error::Superseded);
+        }
+        let place = self.runs[&run].place;
+        match verdict {
+            Verdict::Answer(answer) => self.end(place, Ok(answer)),
+            Verdict::Refused { code, message } => self.end(place, Err(Failure::Refused { code, message })),
+            Verdict::Again { attempt, demand } => {
+                let nodes = self.withdraw(place).and_then(|task| task.nodes);
+                self.step_mut(place).attempts += 1;
+                self.enqueue(place, Task { attempt, demand, nodes });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn lose_from(&mut self, run: RunId, id: MemberId) {
+        if !self.takes_part(id, run) {
+            return;
+        }
+        let member = &self.members[&id].member;
+        let Underway { place, pardoned, repairable, lost, .. } = self.runs[&run];
+        if !pardoned && !self.lost_before(member, run) {
+            let loss = Loss { address: member.peer.address, disk: member.disk };
+            self.step_mut(place).losses.push(loss);
+        }
+        if self.step(place).losses.len() > 1 {
+            self.end(place, Err(Failure::NodesLost));
+        } else if repairable && lost.is_none() {
+            self.repair(run, id);
+        } else {
+            self.requeue(run);
+        }
+    }
+
+    fn repair(&mut self, run: RunId, lost: MemberId) {
+        let Some(underway) = self.runs.get_mut(&run) else { return };
+        underway.lost = underway.gang.iter().position(|peer| peer.id == lost);
+        for peer in underway.gang.clone().iter() {
+            self.touch(peer.id);
+        }
+        self.touch(lost).map(|enrolled| enrolled.runs.remove(&run));
+    }
+
+    pub(super) fn pardon(&mut self) {
+        self.runs.values_mut().for_each(|underway| underway.pardoned = true);
+    }
+
+    pub(super) fn run_of(&self, (fit, seq): Place) -> Option<RunId> {
+        self.active.get(&fit)?.running.get(&seq).copied()
+    }
+
+    pub(super) fn at_work(&self, place: Place) -> Vec<Member> {
+        let Some(run) = self.run_of(place) else { return Vec::new() };
+        let gang = self.runs[&run].gang.iter().filter(|peer| self.takes_part(peer.id, run));
+        gang.filter_map(|peer| self.member(peer.id)).cloned().collect()
+    }
+
+    pub(super) fn show_run(&self, run: RunId) -> Run {
+        let Underway { place: (fit, seq), ref task, ref gang, lost, memory, bf16, .. } = self.runs[&run];
+        let dataset = self.show_dataset(self.series(fit).dataset);
+        Run { run, fit, seq, dataset, gang: gang.clone(), lost, memory, attempt: task.attempt.clone(), bf16 }
+    }
+
+    /// The fits with work, as admission sees them. One whose data is on no living node has to wait.
+    pub fn queues(&self) -> Vec<Queue> {
+        let queue = |(&fit, backlog): (&FitId, &Backlog)| {
+            let job = |(&seq, task): (&u64, &Task)| {
+                let attempts = self.step((fit, seq)).attempts;
+                Job { place: (fit, seq), attempts, demand: task.demand, forced: task.nodes }
+            };
+            let visible = if self.has_source(self.series(fit).dataset) { LOOK_AHEAD } else { 0 };
+            Queue {
+                jobs: backlog.waiting.iter().take(visible).map(job).collect(),
+                unfinished: backlog.len(),
+                held: backlog.running.values().map(|run| self.runs[run].gang.len()).sum(),
+                since: backlog.since,
+            }
+        };
+        self.active.iter().map(queue).collect()
+    }
+
+    /// The members that take work, as admission sees them.
+    pub fn nodes(&self) -> Vec<Node> {
+        let staying = self.members.values().filter(|enrolled| !enrolled.member.leaving);
+        staying
+            .map(|enrolled| Node {
+                peer: enrolled.member.peer,
+                threads: enrolled.member.profile.threads,
+                memory: enrolled.member.profile.memory,
+                runs: enrolled.runs.iter().map(|run| (*run, self.runs[run].memory)).collect(),
+                answering: true,
+            })
+            .collect()
+    }
+}

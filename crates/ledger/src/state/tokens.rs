@@ -1,0 +1,48 @@
+//! Who may call.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::keys::Subject;
+use super::{numbered, require_operator};
+use crate::record::*;
+use crate::{Error, Kind};
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tokens {
+    all: Vec<Token>,
+    by_hash: BTreeMap<Digest, u64>,
+}
+
+impl Tokens {
+    pub fn issue(&mut self, by: &Caller, hash: Digest, to: Caller, now: Stamp) -> Result<Subject, Error> {
+        require_operator(by)?;
+        let id = *self.by_hash.entry(hash).or_insert_with(|| {
+            let id = self.all.len() as u64 + 1;
+            self.all.push(Token { id, hash, caller: to, issued: now, revoked: false });
+            id
+        });
+        Ok(Subject::Token(id))
+    }
+
+    pub fn revoke(&mut self, by: &Caller, id: u64) -> Result<Subject, Error> {
+        require_operator(by)?;
+        self.get(id)?;
+        self.all[id as usize - 1].revoked = true;
+        Ok(Subject::Token(id))
+    }
+
+    pub fn get(&self, id: u64) -> Result<&Token, Error> {
+        numbered(&self.all, id).ok_or(Error::NotFound(Kind::Token))
+    }
+
+    pub fn list(&self, by: &Caller) -> Result<Vec<Token>, Error> {
+        require_operator(by).map(|()| self.all.clone())
+    }
+
+    pub fn authenticate(&self, hash: &Digest) -> Option<Caller> {
+        let token = self.get(*self.by_hash.get(hash)?).ok()?;
+        (!token.revoked).then(|| token.caller.clone())
+    }
+}

@@ -1,0 +1,73 @@
+//! What the ledgers of two nodes say to each other.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Member, MemberId, RunId};
+use crate::state::{Command, Outcome, Query};
+
+/// Transport services. Each has a connection of its own, so that none waits behind another.
+#[derive(Debug, Clone, Copy)]
+pub enum Service {
+    Raft,
+    Snapshots,
+    Surveys,
+    Beats,
+    Calls,
+}
+
+/// A request for the leader.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Request {
+    Write(Command),
+    /// Held for up to `hold` while a better answer can be expected.
+    Read {
+        query: Query,
+        hold: Duration,
+    },
+    Beat(Beat),
+}
+
+impl Request {
+    pub fn service(&self) -> Service {
+        if matches!(self, Self::Beat(_)) { Service::Beats } else { Service::Calls }
+    }
+}
+
+/// A member's heartbeat. It is held until the member's assignments change, or the next is due.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Beat {
+    pub member: Member,
+    /// The version of the assignments that it has, or `None` if it asks to join.
+    pub version: Option<u64>,
+    /// Whether its disk can keep the log.
+    pub can_vote: bool,
+    /// The members that it cannot reach, by run.
+    pub complaints: Vec<(RunId, MemberId)>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Call {
+    pub request: Request,
+    /// A node that the caller cannot reach. If that one leads, pass the call on instead of naming it.
+    pub relay_to: Option<SocketAddr>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Answer {
+    Settled(Box<Outcome>),
+    /// This node cannot answer, and here is who it believes to lead.
+    Elsewhere(Option<SocketAddr>),
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("the ledger's types all have lengths known in advance").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
+    postcard::from_bytes(bytes)
+}

@@ -1,0 +1,269 @@
+//! Ledgers on real sockets and disks, each on a runtime of its own, which can be killed or paused.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use ledger::*;
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+use transport::{Endpoint, Secret};
+
+pub const TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long anything that should happen may take, on the slowest machine.
+const DEADLINE: Duration = Duration::from_secs(90);
+
+struct Process {
+    ledger: Ledger,
+    endpoint: Endpoint,
+    runtime: Runtime,
+    pause: Option<mpsc::Sender<()>>,
+}
+
+pub struct Cluster {
+    folder: TempDir,
+    /// A loopback network of its own, so that a port is still free when its node comes back.
+    network: [u8; 2],
+    seeds: usize,
+    processes: Vec<Option<Process>>,
+    pub tune: fn(&mut Config),
+}
+
+pub fn operator() -> Caller {
+    Caller { owner: "operator".into(), role: Role::Operator }
+}
+
+pub fn submission(request: &str, nodes: usize) -> Submission {
+    let demand = Demand { core_seconds: 1.0, bytes: 1 << 20, bytes_per_node: 0, useful_nodes: nodes };
+    let request = Bytes::copy_from_slice(request.as_bytes());
+    Submission { attempt: request.clone(), request, demand, nodes: Some(nodes), seq: None }
+}
+
+pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(began.elapsed() < DEADLINE, "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+impl Cluster {
+    pub fn new(nodes: usize) -> Self {
+        Self::with(nodes, nodes.min(3), |_| {})
+    }
+
+    pub fn with(nodes: usize, seeds: usize, tune: fn(&mut Config)) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        drop(tracing_subscriber::fmt().with_env_filter(filter).with_thread_names(true).try_init());
+        let network = [rand::random_range(1..255), rand::random()];
+        let mut cluster =
+            Self { folder: TempDir::new().unwrap(), network, seeds, processes: Vec::new(), tune };
+        (0..nodes).for_each(|node| cluster.start(node));
+        cluster.settle();
+        cluster
+    }
+
+    pub fn address(&self, node: usize) -> SocketAddr {
+        ([127, self.network[0], self.network[1], 1], 7000 + node as u16).into()
+    }
+
+    pub fn index(&self, address: SocketAddr) -> usize {
+        usize::from(address.port() - 7000)
+    }
+
+    pub fn dir(&self, node: usize) -> PathBuf {
+        self.folder.path().join(format!("node-{node}"))
+    }
+
+    pub fn start(&mut self, node: usize) {
+        let profile = Profile {
+            url: String::new(),
+            threads: 1,
+            memory: 1 << 30,
+            arithmetic: "same".into(),
+            bf16: false,
+        };
+        let seeds = (0..self.seeds).map(|seed| self.address(seed)).collect();
+        let mut config = Config::new(self.dir(node), seeds, profile);
+        (config.failure_timeout, config.call_timeout, config.snapshot_every) = (TIMEOUT, TIMEOUT * 2, 32);
+        (self.tune)(&mut config);
+        let name = format!("node-{node}");
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build().unwrap();
+        let secret = || Secret::new(b"a secret for the tests only").unwrap();
+        let bind = || runtime.block_on(Endpoint::bind(self.address(node), None, secret())).ok();
+        let endpoint = eventually("the port is free", bind);
+        let ledger = runtime.block_on(Ledger::start(config, endpoint.clone())).unwrap();
+        self.processes.resize_with(self.processes.len().max(node + 1), || None);
+        self.processes[node] = Some(Process { ledger, endpoint, runtime, pause: None });
+    }
+
+    /// The port closes first, so that the others learn nothing from the way in which it stops.
+    pub fn kill(&mut self, nodes: &[usize]) {
+        let killed: Vec<_> = nodes.iter().filter_map(|&node| self.processes[node].take()).collect();
+        killed.iter().for_each(|process| process.endpoint.close());
+        for mut process in killed {
+            process.pause.take();
+            process.runtime.block_on(process.ledger.shutdown());
+        }
+    }
+
+    pub fn pause(&mut self, node: usize) {
+        let process = self.processes[node].as_mut().unwrap();
+        let (pause, resumed) = mpsc::channel();
+        let (stopping, stopped) = mpsc::channel();
+        process.runtime.spawn(async move { stopping.send(()).map(|()| resumed.recv()) });
+        stopped.recv().unwrap();
+        process.pause = Some(pause);
+    }
+
+    pub fn resume(&mut self, node: usize) {
+        self.processes[node].as_mut().unwrap().pause = None;
+    }
+
+    pub fn wipe(&self, node: usize) {
+        std::fs::remove_dir_all(self.dir(node)).unwrap();
+    }
+
+    pub fn store(&self, node: usize) -> PathBuf {
+        self.dir(node).join("ledger.redb")
+    }
+
+    /// Puts old bytes back into the very same file, which no node can detect by itself.
+    pub fn roll_back(&self, node: usize, old: &[u8]) {
+        assert!(Path::exists(&self.store(node)));
+        std::fs::write(self.store(node), old).unwrap();
+    }
+
+    pub fn awake(&self) -> Vec<usize> {
+        let is_awake = |node: &usize| self.processes[*node].as_ref().is_some_and(|p| p.pause.is_none());
+        (0..self.processes.len()).filter(is_awake).collect()
+    }
+
+    pub fn on<T>(&self, node: usize, call: impl AsyncFnOnce(&Ledger) -> T) -> T {
+        let process = self.processes[node].as_ref().unwrap();
+        process.runtime.block_on(call(&process.ledger))
+    }
+
+    /// Makes a call through some node, again and again while the cluster is unavailable.
+    pub fn insist<T>(&self, call: impl AsyncFn(&Ledger) -> Result<T, Error>) -> T {
+        eventually("the cluster answers", || match self.on(self.awake()[0], &call) {
+            Err(Error::Unavailable) => None,
+            outcome => Some(outcome.unwrap()),
+        })
+    }
+
+    pub fn assignments(&self, node: usize) -> Assignments {
+        self.on(node, async |ledger| ledger.assignments().borrow().clone())
+    }
+
+    pub fn status(&self) -> Status {
+        self.insist(async |ledger| ledger.status(&operator()).await)
+    }
+
+    pub fn leader(&self) -> usize {
+        self.index(self.status().leader)
+    }
+
+    /// Waits until exactly the waking nodes are members, and enough of them vote.
+    pub fn settle(&self) -> Status {
+        eventually("the cluster settles", || {
+            let (status, awake) = (self.status(), self.awake());
+            let joined =
+                |&node: &usize| status.members.iter().any(|m| Some(m.peer) == self.assignments(node).me);
+            let voting = status.voters.iter().filter(|voter| awake.contains(&self.index(**voter))).count();
+            let wanted = if awake.len() >= 7 { 5 } else { awake.len().min(3) };
+            (status.members.len() == awake.len() && awake.iter().all(joined) && voting >= wanted)
+                .then_some(status)
+        })
+    }
+
+    /// A fit on a dataset that every waking node holds.
+    pub fn fit(&self, spec: Option<Bytes>) -> FitId {
+        let holders =
+            self.awake().into_iter().map(|node| self.on(node, async |ledger| ledger.disk())).collect();
+        let upload = Upload { hash: [7; 32], n: 100, size: 1000, holders };
+        let dataset =
+            self.insist(async |ledger| ledger.record_dataset(&operator(), None, upload.clone()).await);
+        let key = Some(rand::random::<u64>().to_string());
+        self.insist(async |ledger| {
+            ledger.create_fit(&operator(), key.clone(), dataset.id, spec.clone()).await
+        })
+        .id
+    }
+
+    /// Submits an evaluation and waits until it has a gang.
+    pub fn run(&self, fit: FitId, request: &str, nodes: usize) -> Run {
+        let (key, submission) = (Some(request.to_owned()), submission(request, nodes));
+        let seq =
+            self.insist(async |l| l.submit(&operator(), key.clone(), fit, submission.clone()).await).seq;
+        self.run_after(fit, seq, 0)
+    }
+
+    /// The evaluation's run, as a waking member knows it, once it has one later than `after`.
+    pub fn run_after(&self, fit: FitId, seq: u64, after: RunId) -> Run {
+        eventually("a run starts", || {
+            let mut runs = self.awake().into_iter().flat_map(|node| self.assignments(node).runs);
+            runs.find(|run| (run.fit, run.seq) == (fit, seq) && run.run > after)
+        })
+    }
+
+    /// Answers an evaluation with its own request, through whichever member has its run.
+    pub fn finish(&self, fit: FitId, seq: u64) -> Evaluation {
+        eventually("the evaluation ends", || {
+            for node in self.awake() {
+                for run in
+                    self.assignments(node).runs.into_iter().filter(|run| (run.fit, run.seq) == (fit, seq))
+                {
+                    drop(
+                        self.on(node, async |ledger| {
+                            ledger.report(run.run, Verdict::Answer(run.attempt)).await
+                        }),
+                    );
+                }
+            }
+            Some(self.evaluation(fit, seq)).filter(|evaluation| evaluation.state.is_final())
+        })
+    }
+
+    pub fn evaluation(&self, fit: FitId, seq: u64) -> Evaluation {
+        self.insist(async |ledger| ledger.evaluation(&operator(), fit, seq, Duration::ZERO).await)
+    }
+
+    /// Saves evaluations whose answers are their numbers.
+    pub fn save(&self, fit: FitId, seqs: std::ops::Range<u64>) {
+        for seq in seqs {
+            assert_eq!(self.run(fit, &seq.to_string(), 1).seq, seq);
+            assert_eq!(self.finish(fit, seq).state, EvaluationState::Saved(seq.to_string().into()));
+        }
+    }
+
+    /// Checks that the first `count` evaluations read back as they were saved.
+    pub fn assert_saved(&self, fit: FitId, count: u64) {
+        let all = self.insist(async |ledger| ledger.evaluations(&operator(), fit, 0).await);
+        let states = Vec::from_iter(all.into_iter().map(|evaluation| evaluation.state).take(count as usize));
+        assert_eq!(
+            states,
+            Vec::from_iter((0..count).map(|seq| EvaluationState::Saved(seq.to_string().into())))
+        );
+    }
+
+    /// Checks that no waking node gives any answer for a while.
+    pub fn assert_unavailable(&self, period: Duration) {
+        let began = Instant::now();
+        for node in self.awake().into_iter().cycle().take_while(|_| began.elapsed() < period) {
+            assert_eq!(self.on(node, async |ledger| ledger.fits(&operator()).await), Err(Error::Unavailable));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill(&Vec::from_iter(0..self.processes.len()));
+    }
+}

@@ -1,0 +1,98 @@
+//! Nodes that die, pause or cannot reach each other.
+
+use ledger::*;
+
+use crate::harness::*;
+
+#[test]
+fn an_evaluation_survives_the_leader_and_a_spare_takes_its_vote() {
+    let mut cluster = Cluster::new(4);
+    let fit = cluster.fit(None);
+    cluster.save(fit, 0..15);
+    let run = cluster.run(fit, "wide", 4);
+    let leader = cluster.leader();
+    cluster.kill(&[leader]);
+    assert!(!cluster.settle().voters.contains(&cluster.address(leader)));
+    let lost = eventually("the gang hears of it", || cluster.run_after(fit, 15, run.run - 1).lost);
+    assert_eq!(run.gang[lost].address, cluster.address(leader));
+    assert_eq!(cluster.finish(fit, 15).state, EvaluationState::Saved("wide".into()));
+
+    // The next loss is again a first one.
+    cluster.kill(&[cluster.leader()]);
+    cluster.assert_saved(fit, 15);
+}
+
+#[test]
+fn two_losses_refuse_an_evaluation() {
+    let mut cluster = Cluster::new(5);
+    let fit = cluster.fit(None);
+    cluster.run(fit, "wide", 5);
+    cluster.kill(&[3, 4]);
+    cluster.settle();
+    assert_eq!(cluster.evaluation(fit, 0).state, EvaluationState::Failed(Failure::NodesLost));
+}
+
+#[test]
+fn a_paused_node_wakes_changes_nothing_and_rejoins() {
+    let mut cluster = Cluster::new(3);
+    let fit = cluster.fit(None);
+    let run = cluster.run(fit, "wide", 3);
+    let leader = cluster.leader();
+    let old_self = cluster.assignments(leader).me;
+    cluster.pause(leader);
+    cluster.settle();
+    cluster.resume(leader);
+    let late =
+        cluster.on(leader, async |ledger| ledger.report(run.run, Verdict::Answer("late".into())).await);
+    assert_eq!(late, Err(Error::Superseded));
+    assert_eq!(cluster.settle().losses, 1);
+    assert_ne!(cluster.assignments(leader).me, old_self);
+    let ended = cluster.finish(fit, 0);
+    assert_eq!((ended.state, ended.nodes_lost), (EvaluationState::Saved("wide".into()), 1));
+}
+
+#[test]
+fn a_cut_inside_a_gang_costs_one_member_and_is_avoided_afterwards() {
+    let cluster = Cluster::new(4);
+    let fit = cluster.fit(None);
+    let run = cluster.run(fit, "wide", 4);
+    let peer = |node| cluster.assignments(node).me.unwrap();
+    let lost = eventually("one member is taken out", || {
+        for (from, about) in [(3, 1), (3, 2)] {
+            cluster.on(from, async |ledger| ledger.complain(run.run, peer(about)));
+        }
+        cluster.assignments(0).runs.first()?.lost
+    });
+    assert_eq!(run.gang[lost], peer(3));
+    assert!(!cluster.run(fit, "next", 4).gang.contains(&peer(3)));
+}
+
+#[test]
+fn an_optimizer_moves_when_its_node_is_lost() {
+    let mut cluster = Cluster::new(3);
+    let fit = cluster.fit(Some("spec".into()));
+    let driver = |cluster: &Cluster| {
+        eventually("a driver", || {
+            cluster.awake().into_iter().find(|&n| !cluster.assignments(n).drives.is_empty())
+        })
+    };
+    cluster.kill(&[driver(&cluster)]);
+    let heir = driver(&cluster);
+    let finished =
+        eventually("it ends", || cluster.on(heir, async |l| l.finish_fit(fit, "best".into()).await).ok());
+    assert_eq!(finished.state, FitState::Finished("best".into()));
+}
+
+#[test]
+fn without_a_quorum_calls_fail_and_afterwards_the_work_goes_on() {
+    let mut cluster = Cluster::new(3);
+    let fit = cluster.fit(None);
+    cluster.run(fit, "wide", 3);
+    let leader = cluster.leader();
+    let others = [(leader + 1) % 3, (leader + 2) % 3];
+    cluster.kill(&others);
+    cluster.assert_unavailable(TIMEOUT * 2);
+    others.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+    assert_eq!(cluster.finish(fit, 0).state, EvaluationState::Saved("wide".into()));
+}

@@ -1,0 +1,6 @@
+//! Whole clusters of ledgers in one process.
+
+mod disks;
+mod harness;
+mod losses;
+mod service;

@@ -1,0 +1,68 @@
+//! With no faults.
+
+use std::time::Duration;
+
+use ledger::*;
+
+use crate::harness::*;
+
+#[test]
+fn one_node_works_and_says_that_nothing_is_saved_twice() {
+    let mut cluster = Cluster::new(1);
+    let fit = cluster.fit(None);
+    cluster.save(fit, 0..20);
+    assert!(!cluster.status().replicated);
+    cluster.kill(&[0]);
+    cluster.start(0);
+    cluster.assert_saved(fit, 20);
+}
+
+#[test]
+fn a_key_has_its_effect_once_through_any_node() {
+    let cluster = Cluster::new(4);
+    let fit = cluster.fit(None);
+    let submit = |node, request: &str| {
+        cluster
+            .on(node, async |l| l.submit(&operator(), Some("key".into()), fit, submission(request, 1)).await)
+    };
+    for node in 0..4 {
+        assert_eq!(eventually("an answer", || submit(node, "a").ok()).seq, 0);
+    }
+    assert_eq!(submit(3, "b"), Err(Error::KeyReused));
+}
+
+#[test]
+fn a_long_poll_ends_with_the_verdict() {
+    let cluster = Cluster::new(4);
+    let fit = cluster.fit(None);
+    cluster.run(fit, "a", 4);
+    let wait =
+        async |ledger: &Ledger| ledger.evaluation(&operator(), fit, 0, Duration::from_secs(3600)).await;
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| cluster.insist(wait));
+        cluster.finish(fit, 0);
+        assert_eq!(waiting.join().unwrap().state, EvaluationState::Saved("a".into()));
+    });
+}
+
+#[test]
+fn a_cluster_grows_to_five_voters_and_shrinks_without_a_loss() {
+    let mut cluster = Cluster::new(1);
+    let fit = cluster.fit(None);
+    cluster.save(fit, 0..20);
+    (1..7).for_each(|node| cluster.start(node));
+    assert_eq!(cluster.settle().voters.len(), 5);
+    for _ in 0..5 {
+        for node in cluster.awake() {
+            // Stands in for the node's copying of the file.
+            cluster.on(node, async |ledger| ledger.holds([7; 32]).await).ok();
+        }
+        let leader = cluster.leader();
+        eventually("it leaves", || cluster.on(leader, async |ledger| ledger.leave().await).ok());
+        cluster.kill(&[leader]);
+    }
+    let status = cluster.settle();
+    assert_eq!((status.voters.len(), status.losses), (2, 0));
+    cluster.save(fit, 20..21);
+    cluster.assert_saved(fit, 21);
+}
