@@ -1,0 +1,171 @@
+"""Promise 1: within 1e-8 of an all-double reference, or an explicit error, and the latter only with cause.
+
+    pytest tests/test_accuracy.py -s --cases 1000 --hostile 1000 --case-seed fresh --data FOLDER
+"""
+
+import csv
+import gzip
+import itertools
+import json
+import os
+import secrets
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+import cases
+import numpy as np
+import pytest
+import reference
+from cluster import Cluster, cholla
+
+TOLERANCE = 1e-8
+REFUSAL_GAP = 1e-11
+REAL_ROWS = 30_000
+EXTENDED_SITES = 1100
+
+
+@dataclass
+class Outcome:
+    case: cases.Case
+    evaluation: dict
+    expected: float
+    reordered: float
+
+    @property
+    def saved(self):
+        return self.evaluation["state"] == "saved"
+
+    @property
+    def gap(self):
+        """What the order of the sites does to the reference. Infinite if a pivot failed."""
+        return np.nan_to_num(abs(self.reordered / self.expected - 1), nan=np.inf)
+
+    @property
+    def error(self):
+        return abs(self.evaluation["loglik"] / self.expected - 1)
+
+    @cached_property
+    def truth(self):
+        """Only explains; the verdict rests on the all-double reference, as the promise does."""
+        case = self.case
+        if len(case.values) > EXTENDED_SITES:
+            return self.expected
+        return reference.extended_loglik(case.coordinates, case.axes[0] == "lon", case.values, case.parameters)
+
+    def share_of_bound(self, exact):
+        return abs(self.evaluation["loglik"] / exact - 1) / self.evaluation["error_bound"]
+
+    def fault(self):
+        if self.saved:
+            if self.error <= TOLERANCE and self.evaluation["error_bound"] <= TOLERANCE:
+                return None
+            what = f"WRONG by {self.error:.1e}, bound {self.evaluation['error_bound']:.1e}"
+        else:
+            code = self.evaluation["error"]["code"]
+            if code in ("inaccurate", "not_positive_definite") and self.gap > REFUSAL_GAP:
+                return None
+            what = f"REFUSED ({code}: {self.evaluation['error']['message']})"
+        return f"{self.case}: {what}; gap {self.gap:.1e}, reference itself off by {abs(self.expected / self.truth - 1):.1e}"
+
+
+def compare(cluster, case, **fields):
+    fit = cluster.new_fit(cluster.upload(case.csv()))
+    seq = cluster.submit(fit, case.parameters, tile=case.tile, **fields)
+    expected = reference.two_orderings(case.points, case.values, case.parameters)
+    return Outcome(case, cluster.result(fit, seq), *expected)
+
+
+def judge(outcomes):
+    """Prints a summary, fails on any fault, and returns the updates by precision."""
+    saved, updates = [outcome for outcome in outcomes if outcome.saved], Counter()
+    for outcome in saved:
+        updates.update(outcome.evaluation["report"]["updates"])
+    print(f"\n{len(outcomes)} cases, {len(outcomes) - len(saved)} refused")
+    if saved:
+        suspects = sorted(saved, key=lambda o: -o.share_of_bound(o.expected))[: 1 + len(saved) // 100]
+        worst = max(o.share_of_bound(o.truth) for o in suspects)
+        print(f"worst error {max(o.error for o in saved):.1e}; true error / bound at most {worst:.2g} where it looked worst")
+        print("attempts:", dict(sorted(Counter(o.evaluation["report"]["attempts"] for o in saved).items())))
+        print("updates:", ", ".join(f"{name} {count / max(updates.total(), 1):.1%}" for name, count in updates.items()))
+    faults = [fault for outcome in outcomes if (fault := outcome.fault())]
+    if faults:
+        pytest.fail(f"{len(faults)} of {len(outcomes)} cases:\n" + "\n".join(faults), pytrace=False)
+    return updates
+
+
+@pytest.mark.parametrize("kind, option", [("varied", "--cases"), ("hostile", "--hostile")], ids=["varied", "hostile"])
+def test_cases_agree_with_the_reference(cluster, pytestconfig, kind, option):
+    count, seed = pytestconfig.getoption(option), pytestconfig.getoption("--case-seed")
+    seed = secrets.randbits(32) if seed == "fresh" else int(seed)
+    print(f"\n{kind} cases from seed {seed}")
+
+    def run(index):
+        precision = "double" if index % 11 == 10 else "mixed"
+        return compare(cluster, cases.make(kind, seed, index), nodes=1 + index % 3, precision=precision)
+
+    with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
+        updates = judge(list(pool.map(run, range(count))))
+    assert count < 20 or all(updates[name] > 0 for name in ("f64", "f32", "f16")), "a precision went untested"
+
+
+def clustered(n):
+    rng = np.random.default_rng(n)
+    axes, points, _ = cases.scatter("cities", n, rng)
+    parameters = {"variance": 1.0, "range": 0.05, "smoothness": 0.8, "nugget": 0.1}
+    return cases.Case("cities", axes, points, cases.draw(points, parameters, rng), parameters, tile=64)
+
+
+def test_sizes_round_the_edges_of_a_tile(cluster):
+    judge([compare(cluster, clustered(n), nodes=3) for n in (1, 2, 3, 16, 17, 63, 64, 65, 128, 129)])
+
+
+def test_the_factor_has_the_same_bits_on_1_4_and_7_nodes(tmp_path):
+    case = clustered(2000)
+    with Cluster(7, tmp_path) as cluster:
+        for precision in ("mixed", "double"):
+            outcomes = [compare(cluster, case, nodes=nodes, precision=precision) for nodes in (1, 4, 7)]
+            judge(outcomes)
+            reports = [outcome.evaluation["report"] for outcome in outcomes]
+            assert [report["nodes"] for report in reports] == [1, 4, 7]
+            assert len({report["checksum"] for report in reports}) == 1
+        nudged = case.parameters | {"range": 0.05 + 1e-15}
+        other = cluster.evaluate(cluster.new_fit(cluster.upload(case.csv())), nudged, tile=64, precision="double")
+        assert other["report"]["checksum"] != reports[0]["checksum"], "the checksum must see the last bits"
+
+
+@pytest.mark.parametrize("nodes, threads", [(1, 3), (5, 1)])
+def test_the_command_line_agrees_with_the_reference(tmp_path, nodes, threads):
+    case, path = clustered(1500), tmp_path / "data.csv.gz"
+    path.write_bytes(gzip.compress(case.csv().encode()))
+    flags = [f"--{name}={value}" for name, value in case.parameters.items()]
+    done = cholla("loglik", path, *flags, "--tile", 64, "--nodes", nodes, "--threads", threads, "--json")
+    assert done.returncode == 0, done.stderr
+    evaluation = json.loads(done.stdout)
+    assert evaluation["loglik"] == pytest.approx(reference.loglik(case.points, case.values, case.parameters), rel=TOLERANCE)
+    parts = 1500 * np.log(2 * np.pi) + evaluation["logdet"] + evaluation["quadratic"]
+    assert evaluation["loglik"] == pytest.approx(-parts / 2, rel=1e-12)
+
+
+def real_case(path):
+    with gzip.open(path, "rt") as text:
+        rows = itertools.islice(csv.DictReader(text), REAL_ROWS)
+        table = np.array([[float(row[name]) for name in ("lon", "lat", "value")] for row in rows])
+    case = cases.Case(path.name, ("lon", "lat"), table[:, :2], table[:, 2] - table[:, 2].mean(), {})
+    variance, size = float(case.values.var()), float(np.linalg.norm(np.ptp(case.points, axis=0)))
+    case.parameters = {"variance": variance, "range": size / 30, "smoothness": 0.7, "nugget": variance / 20}
+    return case
+
+
+def test_real_data_sets_agree_with_the_reference(pytestconfig, tmp_path):
+    """The dense reference needs 15 GB of memory."""
+    if not (folder := pytestconfig.getoption("--data")):
+        pytest.skip("needs --data FOLDER")
+    paths = sorted(Path(folder).glob("*.csv.gz"))
+    assert paths, f"no *.csv.gz in {folder}"
+    with Cluster(4, tmp_path, threads=2) as cluster:
+        for path in paths:
+            print(f"\n{path.name}", end="")
+            judge([compare(cluster, real_case(path))])
