@@ -34,14 +34,13 @@ impl Presence {
     }
 
     pub async fn keep(self: Arc<Self>, context: Arc<Context>, router: Arc<Router>) {
-        let beating = self.gone.run_until_cancelled(self.beat(&context, &router));
-        context.stop.run_until_cancelled(beating).await;
+        self.gone.run_until_cancelled(self.beat(&context, &router)).await;
         self.assignments.send_replace(Assignments::default());
     }
 
     async fn beat(&self, context: &Context, router: &Router) {
         let mut version = None;
-        loop {
+        while !context.stop.is_cancelled() {
             let (peer, profile) = (context.endpoint.me(), context.config.profile.clone());
             let beat = Beat {
                 member: Member { peer, disk: context.disk, profile, leaving: false },
@@ -50,7 +49,9 @@ impl Presence {
                 complaints: std::mem::take(&mut *self.complaints.lock()).into_iter().collect(),
             };
             let Ok(reply) = router.ask(Request::Beat(beat)).await else {
-                tracing::warn!(tried = ?context.contacts(), "no leader answers; still trying");
+                if !context.stop.is_cancelled() {
+                    tracing::warn!(tried = ?context.contacts(), "no leader answers; still trying");
+                }
                 continue;
             };
             *context.last_beat.lock() = Some(Instant::now());
