@@ -297,6 +297,8 @@ pub struct Report {
     pub nodes_lost: u64,
     /// The share of worker time in which no task ran.
     pub idle_fraction: f64,
+    /// Worker time spent on its own tasks.
+    pub task_seconds: f64,
     /// Between nodes.
     pub bytes_moved: BytesMoved,
     /// Tile updates.
@@ -344,7 +346,7 @@ pub struct Status {
     pub nodes: Vec<Node>,
     /// Everyone's evaluations that wait for a gang.
     pub queued: u64,
-    /// Everyone's evaluations that have one.
+    /// The caller's evaluations that have one; everyone's for an operator.
     pub running: u64,
     /// The caller's fits that have work in hand; everyone's for an operator.
     pub fits: Vec<Fit>,

@@ -1,0 +1,155 @@
+//! `/v1/fits/ID/evaluations`.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use ledger::{Caller, EvaluationState, FitId};
+use serde::Deserialize;
+
+use super::App;
+use super::errors::Reply;
+use super::extract::{Bearer, Document, Key, Path, Query};
+use crate::api::{self, Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
+use crate::node::records::{self, Saved};
+
+/// Submit an evaluation. Answers once its place in the fit is on two disks.
+#[utoipa::path(post, path = "/v1/fits/{id}/evaluations", tag = "evaluations", params(("id" = String, Path)),
+    request_body = NewEvaluation, responses((status = OK, body = Evaluation)))]
+pub async fn submit(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<FitId>,
+    Key(key): Key,
+    Document(request): Document<NewEvaluation>,
+) -> Reply<Evaluation> {
+    let fit = app.node.ledger.fit(&caller, id, Duration::ZERO).await?;
+    let submission = records::submission(&request, fit.n)?;
+    show(&app.node.ledger.submit(&caller, key, id, submission).await?).map(Json)
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Since {
+    /// The first `seq` to list.
+    from: Option<u64>,
+}
+
+/// List a fit's evaluations in order.
+#[utoipa::path(get, path = "/v1/fits/{id}/evaluations", tag = "evaluations", params(("id" = String, Path), Since),
+    responses((status = OK, body = Evaluations)))]
+pub async fn list_evaluations(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<FitId>,
+    Query(Since { from }): Query<Since>,
+) -> Reply<Evaluations> {
+    Ok(Json(Evaluations { evaluations: all(&app, &caller, id, from.unwrap_or(0)).await? }))
+}
+
+pub async fn all(app: &App, caller: &Caller, fit: FitId, from: u64) -> Result<Vec<Evaluation>, Error> {
+    app.node.ledger.evaluations(caller, fit, from).await?.iter().map(show).collect()
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Wait {
+    /// Seconds to wait for the evaluation to end, up to 300.
+    wait: Option<f64>,
+}
+
+/// An evaluation, as soon as it has ended or the wait is over.
+#[utoipa::path(get, path = "/v1/fits/{id}/evaluations/{seq}", tag = "evaluations",
+    params(("id" = String, Path), ("seq" = u64, Path), Wait), responses((status = OK, body = Evaluation)))]
+pub async fn follow_evaluation(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path((id, seq)): Path<(FitId, u64)>,
+    Query(Wait { wait }): Query<Wait>,
+) -> Reply<Evaluation> {
+    let (wait, _place) = app.wait(wait)?;
+    let evaluation = app.node.ledger.evaluation(&caller, id, seq, wait).await?;
+    let mut shown = show(&evaluation)?;
+    match (shown.state, evaluation.run) {
+        (api::State::Queued, _) => shown.waiting_for = Some("its turn, and nodes with room for it".into()),
+        (api::State::Running, None) => shown.waiting_for = Some("earlier evaluations, or its next gang".into()),
+        (api::State::Running, Some(run)) => {
+            (shown.progress, shown.waiting_for) = app.node.progress(run, &evaluation.gang).await;
+            shown.gang = evaluation.gang.into_iter().map(|member| member.profile.url).collect();
+        }
+        (api::State::Saved | api::State::Failed, _) => {}
+    }
+    Ok(Json(shown))
+}
+
+/// Cancel an evaluation, unless it has ended. It keeps its place in the order.
+#[utoipa::path(post, path = "/v1/fits/{id}/evaluations/{seq}/cancel", tag = "evaluations",
+    params(("id" = String, Path), ("seq" = u64, Path)), responses((status = OK, body = Evaluation)))]
+pub async fn cancel_evaluation(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path((id, seq)): Path<(FitId, u64)>,
+) -> Reply<Evaluation> {
+    show(&app.node.ledger.cancel_evaluation(&caller, id, seq).await?).map(Json)
+}
+
+/// The timeline of a recent evaluation that asked for one, in the Chrome format that Perfetto opens.
+#[utoipa::path(get, path = "/v1/fits/{id}/evaluations/{seq}/trace", tag = "evaluations",
+    params(("id" = String, Path), ("seq" = u64, Path)), responses((status = OK, body = Object)))]
+pub async fn trace(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path((id, seq)): Path<(FitId, u64)>,
+) -> Result<impl IntoResponse, Error> {
+    let missing = |why| Error::new(Code::NotFound, format!("there is no trace: {why}"));
+    let EvaluationState::Saved(answer) = app.node.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?.state else {
+        return Err(missing("the evaluation is not saved"));
+    };
+    let location = records::decode::<Saved>(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
+    let json = app.node.traces.fetch(location).await.ok_or_else(|| missing("its node no longer has it; submit again"))?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+}
+
+fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
+    let queued = Evaluation {
+        seq: evaluation.seq,
+        state: api::State::Queued,
+        parameters: records::decode::<NewEvaluation>(&evaluation.request)?.parameters,
+        loglik: None,
+        logdet: None,
+        quadratic: None,
+        error_bound: None,
+        report: None,
+        error: None,
+        progress: None,
+        waiting_for: None,
+        gang: Vec::new(),
+    };
+    Ok(match &evaluation.state {
+        EvaluationState::Queued => queued,
+        EvaluationState::Running => Evaluation { state: api::State::Running, ..queued },
+        EvaluationState::Failed(failure) => Evaluation { state: api::State::Failed, error: Some(failure.into()), ..queued },
+        EvaluationState::Saved(answer) => {
+            let saved: Saved = records::decode(answer)?;
+            let milliseconds = evaluation.ended.zip(evaluation.started).map_or(0, |(end, start)| end.saturating_sub(start));
+            let report = Report {
+                seconds: milliseconds as f64 / 1e3,
+                nodes: evaluation.nodes as u64,
+                attempts: evaluation.attempts.into(),
+                nodes_lost: evaluation.nodes_lost.into(),
+                ..saved.report
+            };
+            Evaluation {
+                state: api::State::Saved,
+                loglik: Some(saved.loglik),
+                logdet: Some(saved.logdet),
+                quadratic: Some(saved.quadratic),
+                error_bound: Some(saved.error_bound),
+                report: Some(report),
+                ..queued
+            }
+        }
+    })
+}

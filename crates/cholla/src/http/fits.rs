@@ -1,0 +1,139 @@
+//! `/v1/fits`.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use ledger::{Caller, DatasetId, FitId};
+use serde::Deserialize;
+use tokio::time::Instant;
+
+use super::errors::{Reply, not_found};
+use super::extract::{Bearer, Document, Key, Path, Query};
+use super::{App, evaluations};
+use crate::api::{Error, Fit, FitState, Fits, NewFit, Optimize};
+use crate::node::{blocking, records};
+use crate::optimizer::{Estimate, Search};
+
+/// How often a follower looks for an evaluation that is not submitted yet.
+const BETWEEN_EVALUATIONS: Duration = Duration::from_millis(100);
+
+/// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
+#[utoipa::path(post, path = "/v1/fits", tag = "fits", request_body = NewFit, responses((status = OK, body = Fit)))]
+pub async fn open_fit(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    Document(NewFit { dataset, optimize }): Document<NewFit>,
+) -> Reply<Fit> {
+    let dataset = dataset.parse().map_err(|_| not_found("dataset"))?;
+    let spec = optimize.as_ref().map(records::encode);
+    if let Some(optimize) = optimize {
+        check_search(&app, &caller, dataset, optimize).await?;
+    }
+    show(&app.node.ledger.create_fit(&caller, key, dataset, spec).await?).map(Json)
+}
+
+async fn check_search(app: &App, caller: &Caller, dataset: DatasetId, optimize: Optimize) -> Result<(), Error> {
+    let dataset = app.node.ledger.dataset(caller, dataset).await?;
+    records::check_tile(optimize.tile, dataset.n)?;
+    let problem = app.node.datasets.load(&dataset, &[]).await?;
+    blocking(move || Search::new(problem.dataset(), &optimize).map(drop)).await
+}
+
+/// List your fits, or all of them for an operator.
+#[utoipa::path(get, path = "/v1/fits", tag = "fits", responses((status = OK, body = Fits)))]
+pub async fn list_fits(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Fits> {
+    let fits = app.node.ledger.fits(&caller).await?;
+    Ok(Json(Fits { fits: fits.iter().map(show).collect::<Result<_, _>>()? }))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Follow {
+    /// Seconds to wait for the fit to end, up to 300.
+    wait: Option<f64>,
+    /// Stop waiting once more than this many evaluations are final.
+    ended: Option<u64>,
+}
+
+/// A fit, as soon as it has ended or the wait is over.
+#[utoipa::path(get, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path), Follow),
+    responses((status = OK, body = Fit)))]
+pub async fn follow_fit(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<FitId>,
+    Query(follow): Query<Follow>,
+) -> Reply<Fit> {
+    let (wait, _place) = app.wait(follow.wait)?;
+    let fit = match follow.ended {
+        Some(ended) => await_outcome(&app, &caller, id, ended, Instant::now() + wait).await?,
+        None => app.node.ledger.fit(&caller, id, wait).await?,
+    };
+    let mut shown = show(&fit)?;
+    if shown.loglik.is_none() && fit.settled > 0 {
+        for evaluation in evaluations::all(&app, &caller, id, 0).await? {
+            if evaluation.loglik > shown.loglik {
+                (shown.parameters, shown.loglik) = (Some(evaluation.parameters), evaluation.loglik);
+            }
+        }
+    }
+    Ok(Json(shown))
+}
+
+/// The fit, once evaluation `seq` is final or can no longer come.
+async fn await_outcome(app: &App, caller: &Caller, id: FitId, seq: u64, deadline: Instant) -> Result<ledger::Fit, Error> {
+    let mut pause = Duration::ZERO;
+    loop {
+        let fit = app.node.ledger.fit(caller, id, pause).await?;
+        let left = deadline.saturating_duration_since(Instant::now());
+        if fit.state != ledger::FitState::Open || fit.settled > seq || left.is_zero() {
+            return Ok(fit);
+        }
+        pause = left.min(BETWEEN_EVALUATIONS);
+        if fit.submitted > seq {
+            app.node.ledger.evaluation(caller, id, seq, left).await?;
+            pause = Duration::ZERO;
+        }
+    }
+}
+
+/// Cancel a fit and its unfinished evaluations. What is saved stays.
+#[utoipa::path(post, path = "/v1/fits/{id}/cancel", tag = "fits", params(("id" = String, Path)),
+    responses((status = OK, body = Fit)))]
+pub async fn cancel_fit(State(app): State<App>, Bearer(caller): Bearer, Path(id): Path<FitId>) -> Reply<Fit> {
+    show(&app.node.ledger.cancel_fit(&caller, id).await?).map(Json)
+}
+
+pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
+    let open = Fit {
+        id: fit.id.to_string(),
+        dataset: fit.dataset.to_string(),
+        owner: fit.owner.clone(),
+        state: FitState::Open,
+        evaluations: fit.submitted,
+        ended: fit.settled,
+        parameters: None,
+        loglik: None,
+        converged: None,
+        warnings: Vec::new(),
+        error: None,
+    };
+    Ok(match &fit.state {
+        ledger::FitState::Open if fit.spec.is_none() => open,
+        ledger::FitState::Open => Fit { state: FitState::Running, ..open },
+        ledger::FitState::Cancelled => Fit { state: FitState::Cancelled, ..open },
+        ledger::FitState::Finished(result) => match records::decode(result)? {
+            Ok(Estimate { parameters, loglik, converged, warnings }) => Fit {
+                state: FitState::Done,
+                parameters: Some(parameters),
+                loglik: Some(loglik),
+                converged: Some(converged),
+                warnings,
+                ..open
+            },
+            Err(error) => Fit { state: FitState::Failed, error: Some(error), ..open },
+        },
+    })
+}

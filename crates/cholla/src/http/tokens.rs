@@ -1,0 +1,53 @@
+//! `/v1/tokens`, for operators.
+
+use axum::Json;
+use axum::extract::State;
+use ledger::{Caller, Role};
+
+use super::App;
+use super::errors::{Reply, invalid};
+use super::extract::{Bearer, Document, Key, OPERATOR, Path};
+use crate::api::{NewToken, Token, Tokens};
+use crate::node::secrets::Secrets;
+
+const LONGEST_NAME: usize = 64;
+
+/// Issue a token. Its secret is shown only here.
+#[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = NewToken, responses((status = OK, body = Token)))]
+pub async fn issue_token(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    Document(NewToken { name, operator }): Document<NewToken>,
+) -> Reply<Token> {
+    if !(1..=LONGEST_NAME).contains(&name.len()) || name.contains(char::is_control) {
+        return Err(invalid(format!("name must be 1 to {LONGEST_NAME} bytes of printable text")));
+    }
+    if name == OPERATOR && !operator {
+        return Err(invalid(format!("name `{OPERATOR}` owns the operator's fits; choose another for an analyst")));
+    }
+    let key = key.unwrap_or_else(|| rand::random::<u128>().to_string());
+    let secret = app.node.secrets.mint(&caller.owner, &key);
+    let grantee = Caller { owner: name, role: if operator { Role::Operator } else { Role::Analyst } };
+    let issued = app.node.ledger.issue_token(&caller, Some(key), Secrets::hash(&secret), grantee).await?;
+    Ok(Json(Token { token: Some(secret), ..show(issued) }))
+}
+
+/// List the tokens in force.
+#[utoipa::path(get, path = "/v1/tokens", tag = "tokens", responses((status = OK, body = Tokens)))]
+pub async fn list_tokens(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Tokens> {
+    let tokens = app.node.ledger.tokens(&caller).await?;
+    Ok(Json(Tokens { tokens: tokens.into_iter().filter(|token| !token.revoked).map(show).collect() }))
+}
+
+/// Revoke a token, on every node at once. Its work goes on.
+#[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
+    responses((status = OK, body = Token)))]
+pub async fn revoke_token(State(app): State<App>, Bearer(caller): Bearer, Path(id): Path<u64>) -> Reply<Token> {
+    Ok(Json(show(app.node.ledger.revoke_token(&caller, id).await?)))
+}
+
+fn show(token: ledger::Token) -> Token {
+    let Caller { owner, role } = token.caller;
+    Token { id: token.id.to_string(), name: owner, operator: role == Role::Operator, token: None }
+}

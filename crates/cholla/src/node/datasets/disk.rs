@@ -1,0 +1,102 @@
+//! Dataset files on this node's disk, named by their hashes. Every call here blocks.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use ledger::Digest;
+
+use crate::node::calls::CHUNK;
+
+const UNFINISHED: &str = "part";
+
+pub fn digest(file: &[u8]) -> Digest {
+    blake3::hash(file).into()
+}
+
+#[derive(Clone)]
+pub struct Disk {
+    folder: PathBuf,
+}
+
+impl Disk {
+    /// Makes the folder if need be, and clears away writes that a crash cut short.
+    pub fn open(folder: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        // A synced file is only as durable as the folders above it, which may be new too.
+        for above in folder.canonicalize()?.ancestors().skip(1).take(2) {
+            if let Ok(above) = File::open(above) {
+                above.sync_all()?;
+            }
+        }
+        for entry in fs::read_dir(&folder)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == UNFINISHED) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(Self { folder })
+    }
+
+    /// The whole file, if it is there and undamaged.
+    pub fn read(&self, hash: &Digest) -> Option<Bytes> {
+        let path = self.path(hash);
+        let file = fs::read(&path).ok()?;
+        if digest(&file) != *hash {
+            tracing::warn!(path = %path.display(), "a dataset is damaged, and will be fetched again");
+            return None;
+        }
+        Some(file.into())
+    }
+
+    /// One piece, unverified: whoever assembles the file checks it.
+    pub fn chunk(&self, hash: &Digest, offset: u64) -> io::Result<Bytes> {
+        let mut file = File::open(self.path(hash))?;
+        file.seek(SeekFrom::Start(offset))?;
+        let mut chunk = Vec::new();
+        file.take(CHUNK as u64).read_to_end(&mut chunk)?;
+        Ok(chunk.into())
+    }
+
+    /// Returns once the file would survive a loss of power.
+    pub fn save(&self, hash: &Digest, file: &[u8]) -> io::Result<()> {
+        let path = self.path(hash);
+        if fs::read(&path).is_ok_and(|saved| saved == file) {
+            // It may have been copied here, or renamed a moment ago, and not be synced yet.
+            File::open(&path)?.sync_all()?;
+        } else {
+            let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
+            let written = File::create(&draft).and_then(|mut out| {
+                out.write_all(file)?;
+                out.sync_all()?;
+                fs::rename(&draft, &path)
+            });
+            written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        }
+        File::open(&self.folder)?.sync_all()
+    }
+
+    fn path(&self, hash: &Digest) -> PathBuf {
+        self.folder.join(blake3::Hash::from(*hash).to_hex().as_str())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_file_is_not_read_and_is_saved_anew() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open(folder.path().join("datasets")).unwrap();
+        let file = b"x,y,value\n0,0,1\n";
+        let hash = digest(file);
+        disk.save(&hash, file).unwrap();
+        fs::write(disk.path(&hash), b"x,y,value\n0,0,7\n").unwrap();
+        assert_eq!(disk.read(&hash), None);
+        disk.save(&hash, file).unwrap();
+        assert_eq!(disk.read(&hash).unwrap(), &file[..]);
+        assert_eq!(disk.chunk(&hash, 10).unwrap(), &file[10..]);
+    }
+}

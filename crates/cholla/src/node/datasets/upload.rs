@@ -1,0 +1,71 @@
+//! An upload: validated, synced on several disks, and only then recorded.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledger::{Caller, Dataset, DiskId, Upload};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use super::Datasets;
+use super::files::{File, Keep};
+use crate::api::{self, Code};
+use crate::node::calls;
+
+/// One more than the promise needs, so that a loss leaves time for repair.
+const COPIES: usize = 3;
+/// A transfer slower than this, in bytes a second, has stalled.
+const SLOWEST: u64 = 4 << 20;
+
+impl Datasets {
+    /// Returns once the dataset would survive the loss of any one node.
+    pub async fn upload(&self, caller: &Caller, key: Option<String>, csv: Bytes) -> Result<Dataset, api::Error> {
+        let file = self.files.adopt(csv).await;
+        let n = self.parse(file.clone()).await?.dataset().len();
+        let holders = self.replicate(&file).await?;
+        let upload = Upload { hash: file.hash, n, size: file.bytes.len() as u64, holders };
+        Ok(self.ledger.record_dataset(caller, key, upload).await?)
+    }
+
+    /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle.
+    async fn replicate(&self, file: &File) -> Result<Vec<DiskId>, api::Error> {
+        let (targets, required) = self.ledger.upload_targets(file.hash).await?;
+        let (hash, size, from) = (file.hash, file.bytes.len() as u64, self.endpoint.me().address);
+        let patience = Duration::from_secs(1 + size / SLOWEST);
+        let mut targets = targets.into_iter().map(|member| member.peer.address);
+        let mut copies = JoinSet::new();
+        let mut start_next = |copies: &mut JoinSet<_>| {
+            let (Some(target), endpoint) = (targets.next(), self.endpoint.clone()) else { return };
+            copies.spawn(async move {
+                let saved = calls::ask(&endpoint, target, &Keep { hash, size, from }, 10 * patience).await;
+                saved.unwrap_or(Err("no answer".into())).map_err(|reason| format!("{target}: {reason}"))
+            });
+        };
+        (0..COPIES).for_each(|_| start_next(&mut copies));
+
+        let started = Instant::now();
+        let (mut holders, mut obstacle) = (Vec::new(), "too few nodes are alive".to_owned());
+        while holders.len() < COPIES {
+            // The ledger has a missing spare copy made later, so it is worth only a short wait.
+            let enough = holders.len() >= required;
+            let wait = if enough { patience.min(started.elapsed() + patience / 10) } else { patience };
+            match timeout(wait, copies.join_next()).await {
+                Ok(None) => break,
+                Ok(Some(Ok(Ok(disk)))) if !holders.contains(&disk) => holders.push(disk),
+                Err(_) if enough => break,
+                setback => {
+                    if let Ok(Some(Ok(Err(reason)))) = setback {
+                        obstacle = reason;
+                    }
+                    start_next(&mut copies);
+                }
+            }
+        }
+        if holders.len() < required {
+            let saved = holders.len();
+            let message = format!("the dataset reached {saved} of the {required} disks it needs ({obstacle}); try again");
+            return Err(api::Error::new(Code::Unavailable, message));
+        }
+        Ok(holders)
+    }
+}

@@ -1,0 +1,136 @@
+//! Runs a fit's optimizer.
+//!
+//! It keeps no state of its own. The search is deterministic and each evaluation is submitted to a stated
+//! place in the fit, so a node that takes over just starts from the beginning: the ledger hands back what
+//! is already there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::{Drive, EvaluationState};
+use tokio::time::sleep;
+
+use super::{Node, blocking, records};
+use crate::api::{self, NewEvaluation, Optimize, Parameters};
+use crate::optimizer::{Estimate, Search, Step, Value};
+
+const PAUSE: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_secs(30);
+/// A point that the cluster's own troubles refuse this often ends the fit.
+const RESUBMISSIONS: usize = 20;
+
+/// Ends with the fit, and is stopped if the ledger gives the fit to another node.
+pub async fn run(node: Arc<Node>, drive: Drive) {
+    tracing::info!(fit = drive.fit, "driving a fit");
+    loop {
+        let recorded = match search(&node, &drive).await {
+            Ok(estimate) => node.ledger.finish_fit(drive.fit, records::encode(&Ok::<_, api::Error>(estimate))).await,
+            Err(Halt::Failed(error)) => node.ledger.finish_fit(drive.fit, records::encode(&Err::<Estimate, _>(error))).await,
+            Err(Halt::Ledger(error)) => Err(error),
+        };
+        match recorded {
+            Ok(_) => std::future::pending().await,
+            Err(error) => tracing::debug!(fit = drive.fit, %error, "the search will be replayed"),
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// Why a search has no estimate.
+#[derive(Debug, thiserror::Error)]
+enum Halt {
+    /// For good.
+    #[error(transparent)]
+    Failed(#[from] api::Error),
+    /// On this node, for now.
+    #[error(transparent)]
+    Ledger(#[from] ledger::Error),
+}
+
+async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
+    let spec: Optimize = records::decode(&drive.spec)?;
+    let problem = loop {
+        // The dataset's sources change as nodes come and go.
+        let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
+        match node.datasets.load(&latest.ok_or(ledger::Error::Superseded)?.dataset, &[]).await {
+            Err(error) if error.retryable => sleep(PAUSE).await,
+            loaded => break loaded?,
+        }
+    };
+    let mut driver = Driver { node, drive, spec: spec.clone(), next_seq: 0 };
+    let mut search = blocking(move || Search::new(problem.dataset(), &spec)).await?;
+    loop {
+        match search.ask() {
+            Step::Evaluate(points) => driver.evaluate(&points).await?.into_iter().for_each(|told| search.tell(told)),
+            Step::Done(estimate) => return Ok(estimate),
+            Step::Failed(error) => return Err(error.into()),
+        }
+    }
+}
+
+struct Driver<'a> {
+    node: &'a Node,
+    drive: &'a Drive,
+    spec: Optimize,
+    next_seq: u64,
+}
+
+impl Driver<'_> {
+    /// A lasting outcome for each point, which are computed side by side.
+    async fn evaluate(&mut self, points: &[Parameters]) -> Result<Vec<Result<Value, api::Error>>, Halt> {
+        let mut outcomes = vec![None; points.len()];
+        let mut refusals = vec![0; points.len()];
+        while outcomes.iter().any(Option::is_none) {
+            let mut submitted = Vec::new();
+            for point in (0..points.len()).filter(|&point| outcomes[point].is_none()) {
+                submitted.push((point, self.submit(points[point]).await?));
+            }
+            for (point, evaluation) in submitted {
+                let (parameters, outcome) = self.outcome(evaluation).await?;
+                match outcome {
+                    // An earlier driver's machine rounded differently. Its value is not ours to use.
+                    _ if parameters != points[point] => {}
+                    Err(error) if error.retryable && refusals[point] == RESUBMISSIONS => return Err(error.into()),
+                    Err(error) if error.retryable => refusals[point] += 1,
+                    outcome => outcomes[point] = Some(outcome),
+                }
+            }
+        }
+        Ok(outcomes.into_iter().flatten().collect())
+    }
+
+    async fn submit(&mut self, parameters: Parameters) -> Result<ledger::Evaluation, Halt> {
+        let Optimize { precision, tile, .. } = self.spec;
+        let request = NewEvaluation { parameters, precision, tile, nodes: None, trace: false };
+        let mut submission = records::submission(&request, self.drive.dataset.n)?;
+        submission.seq = Some(self.next_seq);
+        self.next_seq += 1;
+        Ok(persist(|| self.node.ledger.submit(&self.drive.caller, None, self.drive.fit, submission.clone())).await?)
+    }
+
+    async fn outcome(&self, mut evaluation: ledger::Evaluation) -> Result<(Parameters, Result<Value, api::Error>), Halt> {
+        let request: NewEvaluation = records::decode(&evaluation.request)?;
+        let (fit, seq) = (evaluation.fit, evaluation.seq);
+        let outcome = loop {
+            match &evaluation.state {
+                EvaluationState::Saved(answer) => {
+                    let records::Saved { loglik, logdet, quadratic, .. } = records::decode(answer)?;
+                    break Ok(Value { loglik, logdet, quadratic });
+                }
+                EvaluationState::Failed(failure) => break Err(failure.into()),
+                _ => evaluation = persist(|| self.node.ledger.evaluation(&self.drive.caller, fit, seq, POLL)).await?,
+            }
+        };
+        Ok((request.parameters, outcome))
+    }
+}
+
+/// Waits out a full queue or a missing quorum.
+async fn persist<T, F: Future<Output = Result<T, ledger::Error>>>(call: impl Fn() -> F) -> Result<T, ledger::Error> {
+    loop {
+        match call().await {
+            Err(error) if error.retryable() => sleep(PAUSE).await,
+            settled => return settled,
+        }
+    }
+}

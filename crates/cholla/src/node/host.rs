@@ -1,0 +1,50 @@
+//! What the machine, or the cgroup that confines this process, has to offer.
+
+use sysinfo::{MemoryRefreshKind, RefreshKind, System};
+
+/// The cores that affinity and the cgroup's quota allow.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// The bytes that evaluations may be admitted to. The rest is left for the node itself and the system.
+pub fn usable_memory() -> u64 {
+    memory() / 5 * 4
+}
+
+fn memory() -> u64 {
+    let system = System::new_with_specifics(RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram()));
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    limit_files(&groups)
+        .filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok())
+        .fold(system.total_memory(), u64::min)
+}
+
+/// The files that may hold a memory limit. Slurm and systemd set theirs on an ancestor of our cgroup.
+fn limit_files(groups: &str) -> impl Iterator<Item = String> {
+    let hierarchies = groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
+        ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
+        ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
+        _ => None,
+    });
+    hierarchies.flat_map(|(mount, group, file)| {
+        std::path::Path::new(group).ancestors().map(move |group| format!("{mount}{}/{file}", group.display()))
+    })
+}
+
+/// The most memory that this process has had resident, or 0 where the system does not say.
+pub fn peak_rss() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).map_or(0, |kib| kib << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn limits_are_sought_in_every_ancestor() {
+        let files: Vec<_> = super::limit_files("3:cpu:/other\n0::/slurm/job\n").collect();
+        assert_eq!(files.len(), 3);
+        assert_eq!(files[1], "/sys/fs/cgroup/slurm/memory.max");
+    }
+}

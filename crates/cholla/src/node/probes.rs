@@ -1,0 +1,109 @@
+//! What only a node itself knows, asked of it when a client wants it. None of this passes through the ledger.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use ledger::{Member, RunId};
+use serde::{Deserialize, Serialize};
+
+use super::calls::{self, Question, Service};
+use super::{Node, host};
+
+const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const USAGES_AT_ONCE: usize = 128;
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(150);
+/// Members of a gang keep roughly in step, so a few speak for all.
+const WITNESSES: usize = 3;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub busy_seconds: f64,
+    pub peak_rss_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Progress {
+    pub done: f64,
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct HowBusy;
+
+impl Question for HowBusy {
+    const SERVICE: Service = Service::Usage;
+    type Answer = Usage;
+}
+
+#[derive(Serialize, Deserialize)]
+struct HowFar(RunId);
+
+impl Question for HowFar {
+    const SERVICE: Service = Service::Progress;
+    type Answer = Progress;
+}
+
+/// Addressed to one incarnation.
+#[derive(Serialize, Deserialize)]
+struct Leave(u64);
+
+impl Question for Leave {
+    const SERVICE: Service = Service::Leave;
+    type Answer = bool;
+}
+
+pub(super) fn answer(node: &Arc<Node>) {
+    let this = node.clone();
+    calls::answer(&node.endpoint, move |HowBusy| {
+        ready(Usage { busy_seconds: this.executor.status().busy_seconds, peak_rss_bytes: host::peak_rss() })
+    });
+    let this = node.clone();
+    calls::answer(&node.endpoint, move |HowFar(run)| ready(this.own_progress(run)));
+    let this = node.clone();
+    calls::answer(&node.endpoint, move |Leave(id)| {
+        let meant = this.endpoint.me().id == id;
+        if meant {
+            this.asked_to_leave.notify_one();
+        }
+        ready(meant)
+    });
+}
+
+impl Node {
+    /// One entry for each member: `None` if it is silent.
+    pub async fn usage(&self, members: &[Member]) -> Vec<Option<Usage>> {
+        let addresses: Vec<_> = members.iter().map(|member| member.peer.address).collect();
+        let ask = |address| calls::ask(&self.endpoint, address, &HowBusy, USAGE_TIMEOUT);
+        stream::iter(addresses).map(ask).buffered(USAGES_AT_ONCE).collect().await
+    }
+
+    /// How far a run has come, by the mean of a few members, and what the first of them that waits is waiting for.
+    pub async fn progress(&self, run: RunId, gang: &[Member]) -> (Option<f64>, Option<String>) {
+        let (witnesses, question) = (&gang[..gang.len().min(WITNESSES)], HowFar(run));
+        let asked = witnesses.iter().map(|member| calls::ask(&self.endpoint, member.peer.address, &question, PROGRESS_TIMEOUT));
+        let answers = futures_util::future::join_all(asked).await;
+        let heard = answers.iter().flatten().count();
+        let done = answers.iter().flatten().map(|progress| progress.done / heard as f64).reduce(|a, b| a + b);
+        let waiting_for = witnesses.iter().zip(answers).find_map(|(member, answer)| match answer {
+            Some(progress) => Some(format!("{} (on node {})", progress.waiting_for?, member.peer.address)),
+            None => Some(format!("node {}, which is slow to answer", member.peer.address)),
+        });
+        (done, waiting_for)
+    }
+
+    /// Whether the member has agreed to finish its runs, hand over its copies and exit.
+    pub async fn dismiss(&self, member: &Member) -> bool {
+        calls::ask(&self.endpoint, member.peer.address, &Leave(member.peer.id), 3 * USAGE_TIMEOUT).await == Some(true)
+    }
+
+    fn own_progress(&self, run: RunId) -> Progress {
+        if let Some(status) = self.executor.status().runs.into_iter().find(|status| status.run == run) {
+            return Progress { done: status.progress, waiting_for: status.waiting_for };
+        }
+        let hash = self.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).map(|run| run.dataset.hash);
+        let fetching = hash.is_some_and(|hash| self.datasets.cached(&hash).is_none());
+        Progress { done: 0.0, waiting_for: fetching.then(|| "the dataset".into()) }
+    }
+}

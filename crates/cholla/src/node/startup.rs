@@ -1,0 +1,87 @@
+//! From flags to the parts of a node.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use executor::{Event, Executor};
+use ledger::{Ledger, Profile};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::{Notify, mpsc};
+use transport::Endpoint;
+
+use super::datasets::Datasets;
+use super::secrets::Secrets;
+use super::traces::Traces;
+use super::{Error, Node, Options, host};
+
+/// Machines that start together may not know each other's names at first.
+const SEED_LOOKUPS: usize = 60;
+
+pub async fn start(options: &Options, threads: usize) -> Result<(Arc<Node>, mpsc::Receiver<Event>, TcpListener), Error> {
+    let (secrets, secret) = Secrets::read(options)?;
+    let listen = resolve(&options.listen).await?;
+    let advertise = match &options.advertise {
+        Some(name) => Some(resolve(name).await?),
+        None => None,
+    };
+    if advertise.unwrap_or(listen).ip().is_unspecified() {
+        return Err(Error::Unadvertised(listen));
+    }
+    let endpoint = Endpoint::bind(listen, advertise, secret).await.map_err(Error::doing(format!("listen on {listen}")))?;
+    let http = resolve(&options.http).await?;
+    let (listener, mut http) = bind(http).map_err(Error::doing(format!("serve HTTP on {http}")))?;
+    if http.ip().is_unspecified() {
+        http.set_ip(endpoint.me().address.ip());
+    }
+
+    let url = format!("http://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
+    let memory = options.memory.unwrap_or_else(host::usable_memory);
+    tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic = tile::arithmetic(), "starting");
+    let profile = Profile { url, threads, memory, arithmetic: tile::arithmetic().into(), bf16: tile::has_fast_bf16() };
+    let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
+    config.failure_timeout = options.failure_timeout;
+    config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
+
+    let using_data = || Error::doing(format!("use {}", options.data.display()));
+    std::fs::create_dir_all(&options.data).map_err(using_data())?;
+    let ledger = Ledger::start(config, endpoint.clone()).await.map_err(using_data())?;
+    let datasets = Datasets::open(options.data.join("datasets"), ledger.clone(), endpoint.clone()).map_err(using_data())?;
+    let config = executor::Config { threads, receive_budget: options.receive_budget };
+    let (executor, events) = Executor::start(config, endpoint.clone());
+    let traces = Traces::start(endpoint.clone());
+    let node = Node { ledger, datasets, traces, secrets, endpoint, executor, asked_to_leave: Notify::new() };
+    Ok((Arc::new(node), events, listener))
+}
+
+fn bind(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let address = socket.local_addr()?;
+    Ok((socket.listen(1024)?, address))
+}
+
+/// The least address of a name, so that every node resolves it alike.
+async fn resolve(name: &str) -> Result<SocketAddr, Error> {
+    let found = tokio::net::lookup_host(name).await.and_then(|all| all.min().ok_or(io::ErrorKind::NotFound.into()));
+    found.map_err(Error::doing(format!("resolve {name} as HOST:PORT")))
+}
+
+async fn seeds(names: &[String]) -> Result<Vec<SocketAddr>, Error> {
+    let mut seeds = Vec::new();
+    let mut lookups = 0;
+    while let Some(name) = names.get(seeds.len()) {
+        match resolve(name).await {
+            Ok(seed) => seeds.push(seed),
+            Err(Error::System { cause, .. }) if cause.kind() != io::ErrorKind::InvalidInput && lookups < SEED_LOOKUPS => {
+                tracing::warn!(name, %cause, "cannot resolve a seed yet");
+                lookups += 1;
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(seeds)
+}

@@ -1,0 +1,103 @@
+//! Timelines are too large for the ledger. The node that got the verdict keeps the last few in memory.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledger::RunId;
+use likelihood::Span;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use transport::Endpoint;
+
+use super::blocking;
+use super::calls::{self, Question, Service};
+
+const MOST_TRACES: usize = 16;
+/// What may be kept beside the newest trace.
+const MOST_BYTES: usize = 64 << 20;
+const LARGEST_TRACE: usize = 1 << 30;
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Where a trace was left.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Location {
+    node: SocketAddr,
+    run: RunId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Chunk {
+    run: RunId,
+    offset: u64,
+}
+
+impl Question for Chunk {
+    const SERVICE: Service = Service::Trace;
+    type Answer = Option<Bytes>;
+}
+
+pub struct Traces {
+    endpoint: Endpoint,
+    /// Newest first.
+    kept: Arc<Mutex<VecDeque<(RunId, Bytes)>>>,
+}
+
+impl Traces {
+    pub fn start(endpoint: Endpoint) -> Self {
+        let traces = Self { endpoint, kept: Arc::default() };
+        let kept = traces.kept.clone();
+        calls::answer(&traces.endpoint, move |Chunk { run, offset }| {
+            let kept = kept.lock();
+            let trace = kept.iter().find(|(kept, _)| *kept == run);
+            std::future::ready(trace.map(|(_, json)| calls::chunk_of(json, offset)))
+        });
+        traces
+    }
+
+    pub async fn keep(&self, run: RunId, spans: Vec<Span>) -> Location {
+        let json = blocking(move || chrome_json(&spans)).await;
+        let mut kept = self.kept.lock();
+        let mut bytes = 0;
+        kept.retain(|(_, json)| {
+            bytes += json.len();
+            bytes <= MOST_BYTES
+        });
+        kept.push_front((run, json));
+        kept.truncate(MOST_TRACES);
+        Location { node: self.endpoint.me().address, run }
+    }
+
+    /// The trace, unless its node has dropped it or is gone.
+    pub async fn fetch(&self, Location { node, run }: Location) -> Option<Vec<u8>> {
+        let mut json = Vec::new();
+        while json.len() < LARGEST_TRACE {
+            let chunk = calls::ask(&self.endpoint, node, &Chunk { run, offset: json.len() as u64 }, TIMEOUT).await??;
+            if chunk.is_empty() {
+                return Some(json);
+            }
+            json.extend_from_slice(&chunk);
+        }
+        None
+    }
+}
+
+/// The Trace Event Format, with a process for each node and a thread for each worker.
+fn chrome_json(spans: &[Span]) -> Bytes {
+    let nodes: BTreeSet<u32> = spans.iter().map(|span| span.node).collect();
+    let names = nodes.into_iter().map(|node| {
+        json!({"ph": "M", "name": "process_name", "pid": node + 1, "args": {"name": format!("node {node}")}})
+    });
+    let slices = spans.iter().map(|span| {
+        let tile = format!("{:?}", span.tile);
+        // Viewers colour a slice by its name, so that is the class of the tile alone.
+        let class = tile.split(|letter: char| !letter.is_alphabetic()).next();
+        json!({"ph": "X", "name": class, "pid": span.node + 1, "tid": span.worker + 1,
+               "ts": span.start, "dur": span.duration, "args": {"tile": tile, "tasks": span.tasks}})
+    });
+    let events: Vec<_> = names.chain(slices).map(|event| event.to_string()).collect();
+    format!("{{\"traceEvents\":[\n{}\n]}}\n", events.join(",\n")).into()
+}
