@@ -49,12 +49,14 @@ pub enum Code {
     NotFound,
     /// The request contradicts an earlier one.
     Conflict,
+    /// A bug, or nodes of different versions.
+    Internal,
 }
 
 impl Code {
-    /// The code with this name in JSON. One from a later version counts as `Unavailable`.
+    /// The code with this name in JSON. One from a later version counts as `Internal`.
     pub fn named(name: &str) -> Self {
-        serde_json::from_value(name.into()).unwrap_or(Self::Unavailable)
+        serde_json::from_value(name.into()).unwrap_or(Self::Internal)
     }
 }
 

@@ -17,6 +17,7 @@ impl IntoResponse for Error {
             Code::Forbidden => (StatusCode::FORBIDDEN, None),
             Code::NotFound => (StatusCode::NOT_FOUND, None),
             Code::Conflict | Code::Cancelled => (StatusCode::CONFLICT, None),
+            Code::Internal => (StatusCode::INTERNAL_SERVER_ERROR, None),
             Code::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, None),
             Code::NotPositiveDefinite | Code::Inaccurate => (StatusCode::UNPROCESSABLE_ENTITY, None),
             Code::Unavailable | Code::NodesLost => (StatusCode::SERVICE_UNAVAILABLE, Some((header::RETRY_AFTER, "1"))),

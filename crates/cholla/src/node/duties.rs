@@ -45,7 +45,7 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event>) {
                     break;
                 }
                 event = events.recv() => match event {
-                    Some(Event::Ended { run, verdict }) => drop(reports.spawn(report(node.clone(), run, verdict))),
+                    Some(Event::Ended { run, verdict }) => drop(reports.spawn(report(node.clone(), run, *verdict))),
                     Some(Event::Unreachable { run, peer }) => node.ledger.complain(run, peer),
                     None => return,
                 },

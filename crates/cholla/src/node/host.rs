@@ -7,7 +7,7 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// The bytes that evaluations may be admitted to. The rest is left for the node itself and the system.
+/// The bytes that tiles may take. The rest is left for the node itself and the system.
 pub fn usable_memory() -> u64 {
     memory() / 5 * 4
 }

@@ -42,7 +42,7 @@ pub fn attempt(record: &[u8]) -> Result<Attempt, api::Error> {
 
 fn unreadable(error: impl std::fmt::Display) -> api::Error {
     let message = format!("a record cannot be read ({error}); run the same version on every node");
-    api::Error::new(Code::Unavailable, message)
+    api::Error::new(Code::Internal, message)
 }
 
 pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {

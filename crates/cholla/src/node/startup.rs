@@ -37,18 +37,20 @@ pub async fn start(options: &Options, threads: usize) -> Result<(Arc<Node>, mpsc
     }
 
     let url = format!("http://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
-    let memory = options.memory.unwrap_or_else(host::usable_memory);
+    let Options { receive_budget, failure_timeout, .. } = *options;
+    let usable = host::usable_memory();
+    let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));
     tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic = tile::arithmetic(), "starting");
     let profile = Profile { url, threads, memory, arithmetic: tile::arithmetic().into(), bf16: tile::has_fast_bf16() };
     let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
-    config.failure_timeout = options.failure_timeout;
+    config.failure_timeout = failure_timeout;
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
 
     let using_data = || Error::doing(format!("use {}", options.data.display()));
     std::fs::create_dir_all(&options.data).map_err(using_data())?;
     let ledger = Ledger::start(config, endpoint.clone()).await.map_err(using_data())?;
     let datasets = Datasets::open(options.data.join("datasets"), ledger.clone(), endpoint.clone()).map_err(using_data())?;
-    let config = executor::Config { threads, receive_budget: options.receive_budget };
+    let config = executor::Config { threads, receive_budget, memory, failure_timeout };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
     let node = Node { ledger, datasets, traces, secrets, endpoint, executor, asked_to_leave: Notify::new() };

@@ -1,6 +1,6 @@
 //! Timelines are too large for the ledger. The node that got the verdict keeps the last few in memory.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,6 @@ use ledger::RunId;
 use likelihood::Span;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use transport::Endpoint;
 
 use super::blocking;
@@ -59,7 +58,7 @@ impl Traces {
     }
 
     pub async fn keep(&self, run: RunId, spans: Vec<Span>) -> Location {
-        let json = blocking(move || chrome_json(&spans)).await;
+        let json = blocking(move || executor::chrome_trace(&spans)).await.into();
         let mut kept = self.kept.lock();
         let mut bytes = 0;
         kept.retain(|(_, json)| {
@@ -83,21 +82,4 @@ impl Traces {
         }
         None
     }
-}
-
-/// The Trace Event Format, with a process for each node and a thread for each worker.
-fn chrome_json(spans: &[Span]) -> Bytes {
-    let nodes: BTreeSet<u32> = spans.iter().map(|span| span.node).collect();
-    let names = nodes.into_iter().map(|node| {
-        json!({"ph": "M", "name": "process_name", "pid": node + 1, "args": {"name": format!("node {node}")}})
-    });
-    let slices = spans.iter().map(|span| {
-        let tile = format!("{:?}", span.tile);
-        // Viewers colour a slice by its name, so that is the class of the tile alone.
-        let class = tile.split(|letter: char| !letter.is_alphabetic()).next();
-        json!({"ph": "X", "name": class, "pid": span.node + 1, "tid": span.worker + 1,
-               "ts": span.start, "dur": span.duration, "args": {"tile": tile, "tasks": span.tasks}})
-    });
-    let events: Vec<_> = names.chain(slices).map(|event| event.to_string()).collect();
-    format!("{{\"traceEvents\":[\n{}\n]}}\n", events.join(",\n")).into()
 }
