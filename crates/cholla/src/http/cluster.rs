@@ -23,22 +23,33 @@ pub async fn ready(State(app): State<App>) -> Reply<Ready> {
         return Err(not_ready());
     }
     let caller = Caller { owner: OPERATOR.into(), role: Role::Operator };
-    let status = tokio::time::timeout(READY_TIMEOUT, app.node.ledger.status(&caller)).await.map_err(|_| not_ready())??;
+    let status = tokio::time::timeout(READY_TIMEOUT, app.node.ledger.status(&caller))
+        .await
+        .map_err(|_| not_ready())??;
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
 }
 
 /// The nodes, the queue, and the fits with work in hand.
 #[utoipa::path(get, path = "/v1/status", tag = "cluster", responses((status = OK, body = Status)))]
 pub async fn status(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Status> {
-    let (status, mut fits) = tokio::try_join!(app.node.ledger.status(&caller), app.node.ledger.fits(&caller))?;
+    let (status, mut fits) =
+        tokio::try_join!(app.node.ledger.status(&caller), app.node.ledger.fits(&caller))?;
     fits.retain(|fit| fit.state == FitState::Open && (fit.spec.is_some() || fit.settled < fit.submitted));
     let usage = app.node.usage(&status.members).await;
     let gangs = gangs(&status);
-    let nodes: Vec<_> =
-        status.members.iter().zip(usage).map(|(member, usage)| show(member, &status, &gangs, usage)).collect();
+    let nodes: Vec<_> = status
+        .members
+        .iter()
+        .zip(usage)
+        .map(|(member, usage)| show(member, &status, &gangs, usage))
+        .collect();
     Ok(Json(Status {
         leader: nodes.iter().find(|node| node.role == NodeRole::Leader).map(|node| node.id.clone()),
-        voters: nodes.iter().filter(|node| node.role != NodeRole::Other).map(|node| node.id.clone()).collect(),
+        voters: nodes
+            .iter()
+            .filter(|node| node.role != NodeRole::Other)
+            .map(|node| node.id.clone())
+            .collect(),
         saved_twice: status.replicated,
         nodes,
         queued: status.queued as u64,
@@ -50,14 +61,21 @@ pub async fn status(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Sta
 /// Have a node finish its runs, hand over its copies and its vote, and exit. For operators.
 #[utoipa::path(post, path = "/v1/nodes/{id}/leave", tag = "cluster", params(("id" = String, Path)),
     responses((status = OK, body = api::Node)))]
-pub async fn leave(State(app): State<App>, Bearer(caller): Bearer, Path(id): Path<String>) -> Reply<api::Node> {
+pub async fn leave(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<String>,
+) -> Reply<api::Node> {
     if caller.role != Role::Operator {
         return Err(ledger::Error::Forbidden.into());
     }
     let status = app.node.ledger.status(&caller).await?;
     let member = status.members.iter().find(|member| name(member) == id).ok_or_else(|| not_found("node"))?;
     if !member.leaving && !app.node.dismiss(member).await {
-        return Err(Error::new(Code::Unavailable, "the node does not answer; if it stays silent it will be dropped"));
+        return Err(Error::new(
+            Code::Unavailable,
+            "the node does not answer; if it stays silent it will be dropped",
+        ));
     }
     Ok(Json(api::Node { leaving: true, ..show(member, &status, &gangs(&status), Some(Usage::default())) }))
 }
@@ -69,11 +87,20 @@ fn name(member: &Member) -> String {
 /// How many gangs each node is in.
 fn gangs(status: &ledger::Status) -> HashMap<u64, u64> {
     let mut gangs = HashMap::new();
-    status.runs.iter().flat_map(|run| run.gang.iter()).for_each(|peer| *gangs.entry(peer.id).or_default() += 1);
+    status
+        .runs
+        .iter()
+        .flat_map(|run| run.gang.iter())
+        .for_each(|peer| *gangs.entry(peer.id).or_default() += 1);
     gangs
 }
 
-fn show(member: &Member, status: &ledger::Status, gangs: &HashMap<u64, u64>, usage: Option<Usage>) -> api::Node {
+fn show(
+    member: &Member,
+    status: &ledger::Status,
+    gangs: &HashMap<u64, u64>,
+    usage: Option<Usage>,
+) -> api::Node {
     let address = member.peer.address;
     let role = match status.voters.contains(&address) {
         true if status.leader == address => NodeRole::Leader,

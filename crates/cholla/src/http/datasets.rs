@@ -19,12 +19,18 @@ const ROOM_TIMEOUT: Duration = Duration::from_secs(20);
 /// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
 #[utoipa::path(post, path = "/v1/datasets", tag = "datasets",
     request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Dataset)))]
-pub async fn upload(State(app): State<App>, Bearer(caller): Bearer, Key(key): Key, body: Body) -> Reply<Dataset> {
+pub async fn upload(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    body: Body,
+) -> Reply<Dataset> {
     let length = body.size_hint().exact().unwrap_or(LARGEST_FILE as u64);
     if length > LARGEST_FILE as u64 {
         return Err(extract::too_long(LARGEST_FILE));
     }
-    let Ok(_room) = tokio::time::timeout(ROOM_TIMEOUT, app.upload_room.acquire_many(length as u32)).await else {
+    let Ok(_room) = tokio::time::timeout(ROOM_TIMEOUT, app.upload_room.acquire_many(length as u32)).await
+    else {
         return Err(Error::new(Code::Unavailable, "too many uploads are under way here; try another node"));
     };
     let csv = extract::read(body, LARGEST_FILE).await?;

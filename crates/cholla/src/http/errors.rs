@@ -20,7 +20,9 @@ impl IntoResponse for Error {
             Code::Internal => (StatusCode::INTERNAL_SERVER_ERROR, None),
             Code::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, None),
             Code::NotPositiveDefinite | Code::Inaccurate => (StatusCode::UNPROCESSABLE_ENTITY, None),
-            Code::Unavailable | Code::NodesLost => (StatusCode::SERVICE_UNAVAILABLE, Some((header::RETRY_AFTER, "1"))),
+            Code::Unavailable | Code::NodesLost => {
+                (StatusCode::SERVICE_UNAVAILABLE, Some((header::RETRY_AFTER, "1")))
+            }
         };
         let mut response = (status, Json(Failure { error: self })).into_response();
         response.headers_mut().extend(hint.map(|(name, value)| (name, HeaderValue::from_static(value))));
@@ -41,5 +43,8 @@ pub async fn unknown_route() -> Error {
 }
 
 pub async fn unknown_method(method: Method) -> (StatusCode, Error) {
-    (StatusCode::METHOD_NOT_ALLOWED, invalid(format!("this route does not take {method}; see /v1/openapi.json")))
+    (
+        StatusCode::METHOD_NOT_ALLOWED,
+        invalid(format!("this route does not take {method}; see /v1/openapi.json")),
+    )
 }

@@ -74,7 +74,9 @@ pub async fn follow_evaluation(
     let mut shown = show(&evaluation)?;
     match (shown.state, evaluation.run) {
         (api::State::Queued, _) => shown.waiting_for = Some("its turn, and nodes with room for it".into()),
-        (api::State::Running, None) => shown.waiting_for = Some("earlier evaluations, or its next gang".into()),
+        (api::State::Running, None) => {
+            shown.waiting_for = Some("earlier evaluations, or its next gang".into())
+        }
         (api::State::Running, Some(run)) => {
             (shown.progress, shown.waiting_for) = app.node.progress(run, &evaluation.gang).await;
             shown.gang = evaluation.gang.into_iter().map(|member| member.profile.url).collect();
@@ -104,11 +106,19 @@ pub async fn trace(
     Path((id, seq)): Path<(FitId, u64)>,
 ) -> Result<impl IntoResponse, Error> {
     let missing = |why| Error::new(Code::NotFound, format!("there is no trace: {why}"));
-    let EvaluationState::Saved(answer) = app.node.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?.state else {
+    let EvaluationState::Saved(answer) =
+        app.node.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?.state
+    else {
         return Err(missing("the evaluation is not saved"));
     };
-    let location = records::decode::<Saved>(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
-    let json = app.node.traces.fetch(location).await.ok_or_else(|| missing("its node no longer has it; submit again"))?;
+    let location =
+        records::decode::<Saved>(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
+    let json = app
+        .node
+        .traces
+        .fetch(location)
+        .await
+        .ok_or_else(|| missing("its node no longer has it; submit again"))?;
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 
@@ -130,10 +140,13 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
     Ok(match &evaluation.state {
         EvaluationState::Queued => queued,
         EvaluationState::Running => Evaluation { state: api::State::Running, ..queued },
-        EvaluationState::Failed(failure) => Evaluation { state: api::State::Failed, error: Some(failure.into()), ..queued },
+        EvaluationState::Failed(failure) => {
+            Evaluation { state: api::State::Failed, error: Some(failure.into()), ..queued }
+        }
         EvaluationState::Saved(answer) => {
             let saved: Saved = records::decode(answer)?;
-            let milliseconds = evaluation.ended.zip(evaluation.started).map_or(0, |(end, start)| end.saturating_sub(start));
+            let milliseconds =
+                evaluation.ended.zip(evaluation.started).map_or(0, |(end, start)| end.saturating_sub(start));
             let report = Report {
                 seconds: milliseconds as f64 / 1e3,
                 nodes: evaluation.nodes as u64,

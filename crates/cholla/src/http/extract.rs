@@ -32,7 +32,8 @@ impl FromRequestParts<App> for Bearer {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
-        let value = parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let value =
+            parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let Some((_, token)) = value.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
             return Err(Error::new(Code::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`"));
         };
@@ -40,7 +41,8 @@ impl FromRequestParts<App> for Bearer {
         if app.node.secrets.is_operator(&hash) {
             return Ok(Self(Caller { owner: OPERATOR.into(), role: Role::Operator }));
         }
-        let unknown = || Error::new(Code::Unauthorized, "the token is unknown or revoked; ask an operator for one");
+        let unknown =
+            || Error::new(Code::Unauthorized, "the token is unknown or revoked; ask an operator for one");
         app.node.ledger.authenticate(hash).await?.map(Self).ok_or_else(unknown)
     }
 }
@@ -79,7 +81,9 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
-        extract::Query::try_from_uri(&parts.uri).map(|query| Self(query.0)).map_err(|error| invalid(error.body_text()))
+        extract::Query::try_from_uri(&parts.uri)
+            .map(|query| Self(query.0))
+            .map_err(|error| invalid(error.body_text()))
     }
 }
 
@@ -92,7 +96,8 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Document<T> {
     async fn from_request(request: Request, _: &S) -> Result<Self, Error> {
         let bytes = read(request.into_body(), LONGEST_JSON).await?;
         let mut json = serde_json::Deserializer::from_slice(&bytes);
-        let document = serde_path_to_error::deserialize(&mut json).map_err(|error| invalid(format!("in the body: {error}")))?;
+        let document = serde_path_to_error::deserialize(&mut json)
+            .map_err(|error| invalid(format!("in the body: {error}")))?;
         json.end().map_err(|error| invalid(format!("in the body: {error}")))?;
         Ok(Self(document))
     }
@@ -110,7 +115,10 @@ pub async fn read(mut body: Body, limit: usize) -> Result<Bytes, Error> {
         let deadline = started + HEAD_START + Duration::from_secs_f64(bytes.len() as f64 / SLOWEST_BODY);
         let stalled = |_| Error::new(Code::Unavailable, "the body came too slowly; send it again");
         let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(stalled)? else { break };
-        let data = frame.map_err(|error| invalid(format!("the body is cut short: {error}")))?.into_data().unwrap_or_default();
+        let data = frame
+            .map_err(|error| invalid(format!("the body is cut short: {error}")))?
+            .into_data()
+            .unwrap_or_default();
         if bytes.len() + data.len() > limit {
             return Err(too_long(limit));
         }

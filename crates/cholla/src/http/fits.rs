@@ -34,7 +34,12 @@ pub async fn open_fit(
     show(&app.node.ledger.create_fit(&caller, key, dataset, spec).await?).map(Json)
 }
 
-async fn check_search(app: &App, caller: &Caller, dataset: DatasetId, optimize: Optimize) -> Result<(), Error> {
+async fn check_search(
+    app: &App,
+    caller: &Caller,
+    dataset: DatasetId,
+    optimize: Optimize,
+) -> Result<(), Error> {
     let dataset = app.node.ledger.dataset(caller, dataset).await?;
     records::check_tile(optimize.tile, dataset.n)?;
     let problem = app.node.datasets.load(&dataset, &[]).await?;
@@ -83,7 +88,13 @@ pub async fn follow_fit(
 }
 
 /// The fit, once evaluation `seq` is final or can no longer come.
-async fn await_outcome(app: &App, caller: &Caller, id: FitId, seq: u64, deadline: Instant) -> Result<ledger::Fit, Error> {
+async fn await_outcome(
+    app: &App,
+    caller: &Caller,
+    id: FitId,
+    seq: u64,
+    deadline: Instant,
+) -> Result<ledger::Fit, Error> {
     let mut pause = Duration::ZERO;
     loop {
         let fit = app.node.ledger.fit(caller, id, pause).await?;

@@ -42,7 +42,8 @@ impl App {
         if seconds.is_nan() || seconds < 0.0 {
             return Err(errors::invalid("wait must be a number of seconds, zero or more"));
         }
-        let crowded = |_| Error::new(Code::Unavailable, "too many requests are waiting here; try another node");
+        let crowded =
+            |_| Error::new(Code::Unavailable, "too many requests are waiting here; try another node");
         let place = self.waiters.try_acquire_many(u32::from(seconds > 0.0)).map_err(crowded)?;
         Ok((Duration::from_secs_f64(seconds.min(LONGEST_WAIT)), place))
     }

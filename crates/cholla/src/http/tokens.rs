@@ -24,7 +24,9 @@ pub async fn issue_token(
         return Err(invalid(format!("name must be 1 to {LONGEST_NAME} bytes of printable text")));
     }
     if name == OPERATOR && !operator {
-        return Err(invalid(format!("name `{OPERATOR}` owns the operator's fits; choose another for an analyst")));
+        return Err(invalid(format!(
+            "name `{OPERATOR}` owns the operator's fits; choose another for an analyst"
+        )));
     }
     let key = key.unwrap_or_else(|| rand::random::<u128>().to_string());
     let secret = app.node.secrets.mint(&caller.owner, &key);
@@ -43,7 +45,11 @@ pub async fn list_tokens(State(app): State<App>, Bearer(caller): Bearer) -> Repl
 /// Revoke a token, on every node at once. Its work goes on.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
     responses((status = OK, body = Token)))]
-pub async fn revoke_token(State(app): State<App>, Bearer(caller): Bearer, Path(id): Path<u64>) -> Reply<Token> {
+pub async fn revoke_token(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<u64>,
+) -> Reply<Token> {
     Ok(Json(show(app.node.ledger.revoke_token(&caller, id).await?)))
 }
 

@@ -29,7 +29,12 @@ pub trait Question: Serialize + DeserializeOwned + Send + 'static {
 }
 
 /// The answer, or `None` if it did not come in time.
-pub async fn ask<Q: Question>(endpoint: &Endpoint, to: SocketAddr, question: &Q, timeout: Duration) -> Option<Q::Answer> {
+pub async fn ask<Q: Question>(
+    endpoint: &Endpoint,
+    to: SocketAddr,
+    question: &Q,
+    timeout: Duration,
+) -> Option<Q::Answer> {
     let request = postcard::to_stdvec(question).ok()?;
     let answer = endpoint.call(to, Q::SERVICE as u8, request.into(), timeout).await;
     postcard::from_bytes(&answer.inspect_err(|error| tracing::debug!(%to, %error, "no answer")).ok()?).ok()

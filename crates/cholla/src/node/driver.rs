@@ -24,8 +24,12 @@ pub async fn run(node: Arc<Node>, drive: Drive) {
     tracing::info!(fit = drive.fit, "driving a fit");
     loop {
         let recorded = match search(&node, &drive).await {
-            Ok(estimate) => node.ledger.finish_fit(drive.fit, records::encode(&Ok::<_, api::Error>(estimate))).await,
-            Err(Halt::Failed(error)) => node.ledger.finish_fit(drive.fit, records::encode(&Err::<Estimate, _>(error))).await,
+            Ok(estimate) => {
+                node.ledger.finish_fit(drive.fit, records::encode(&Ok::<_, api::Error>(estimate))).await
+            }
+            Err(Halt::Failed(error)) => {
+                node.ledger.finish_fit(drive.fit, records::encode(&Err::<Estimate, _>(error))).await
+            }
             Err(Halt::Ledger(error)) => Err(error),
         };
         match recorded {
@@ -61,7 +65,9 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     let mut search = blocking(move || Search::new(problem.dataset(), &spec)).await?;
     loop {
         match search.ask() {
-            Step::Evaluate(points) => driver.evaluate(&points).await?.into_iter().for_each(|told| search.tell(told)),
+            Step::Evaluate(points) => {
+                driver.evaluate(&points).await?.into_iter().for_each(|told| search.tell(told))
+            }
             Step::Done(estimate) => return Ok(estimate),
             Step::Failed(error) => return Err(error.into()),
         }
@@ -90,7 +96,9 @@ impl Driver<'_> {
                 match outcome {
                     // An earlier driver's machine rounded differently. Its value is not ours to use.
                     _ if parameters != points[point] => {}
-                    Err(error) if error.retryable && refusals[point] == RESUBMISSIONS => return Err(error.into()),
+                    Err(error) if error.retryable && refusals[point] == RESUBMISSIONS => {
+                        return Err(error.into());
+                    }
                     Err(error) if error.retryable => refusals[point] += 1,
                     outcome => outcomes[point] = Some(outcome),
                 }
@@ -105,10 +113,14 @@ impl Driver<'_> {
         let mut submission = records::submission(&request, self.drive.dataset.n)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;
-        Ok(persist(|| self.node.ledger.submit(&self.drive.caller, None, self.drive.fit, submission.clone())).await?)
+        Ok(persist(|| self.node.ledger.submit(&self.drive.caller, None, self.drive.fit, submission.clone()))
+            .await?)
     }
 
-    async fn outcome(&self, mut evaluation: ledger::Evaluation) -> Result<(Parameters, Result<Value, api::Error>), Halt> {
+    async fn outcome(
+        &self,
+        mut evaluation: ledger::Evaluation,
+    ) -> Result<(Parameters, Result<Value, api::Error>), Halt> {
         let request: NewEvaluation = records::decode(&evaluation.request)?;
         let (fit, seq) = (evaluation.fit, evaluation.seq);
         let outcome = loop {
@@ -118,7 +130,10 @@ impl Driver<'_> {
                     break Ok(Value { loglik, logdet, quadratic });
                 }
                 EvaluationState::Failed(failure) => break Err(failure.into()),
-                _ => evaluation = persist(|| self.node.ledger.evaluation(&self.drive.caller, fit, seq, POLL)).await?,
+                _ => {
+                    evaluation =
+                        persist(|| self.node.ledger.evaluation(&self.drive.caller, fit, seq, POLL)).await?
+                }
             }
         };
         Ok((request.parameters, outcome))
@@ -126,7 +141,9 @@ impl Driver<'_> {
 }
 
 /// Waits out a full queue or a missing quorum.
-async fn persist<T, F: Future<Output = Result<T, ledger::Error>>>(call: impl Fn() -> F) -> Result<T, ledger::Error> {
+async fn persist<T, F: Future<Output = Result<T, ledger::Error>>>(
+    call: impl Fn() -> F,
+) -> Result<T, ledger::Error> {
     loop {
         match call().await {
             Err(error) if error.retryable() => sleep(PAUSE).await,

@@ -84,8 +84,10 @@ impl Duties {
         }
         node.executor.reconcile(duties);
         self.loads.keep(missing);
-        self.repairs.keep(assigned.fetches.iter().map(|wanted| (wanted.hash, repair(node.clone(), wanted.hash))));
-        self.drivers.keep(assigned.drives.iter().map(|drive| (drive.fit, driver::run(node.clone(), drive.clone()))));
+        self.repairs
+            .keep(assigned.fetches.iter().map(|wanted| (wanted.hash, repair(node.clone(), wanted.hash))));
+        self.drivers
+            .keep(assigned.drives.iter().map(|drive| (drive.fit, driver::run(node.clone(), drive.clone()))));
     }
 }
 
@@ -98,7 +100,9 @@ impl<K: Eq + Hash> Tasks<K> {
         let mut before = std::mem::take(&mut self.0);
         for (key, task) in wanted {
             let running = before.remove(&key).filter(|task| !task.is_finished());
-            self.0.entry(key).or_insert_with(|| running.unwrap_or_else(|| AbortOnDropHandle::new(tokio::spawn(task))));
+            self.0
+                .entry(key)
+                .or_insert_with(|| running.unwrap_or_else(|| AbortOnDropHandle::new(tokio::spawn(task))));
         }
     }
 }
@@ -153,7 +157,8 @@ fn refuse(node: &Node, run: RunId, error: &api::Error) {
 }
 
 async fn report(node: Arc<Node>, run: RunId, mut verdict: likelihood::Verdict) {
-    let n = node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).map(|run| run.dataset.n);
+    let n =
+        node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).map(|run| run.dataset.n);
     let Some(n) = n else { return };
     let mut location = None;
     if let likelihood::Verdict::Answer(answer) = &mut verdict

@@ -13,7 +13,9 @@ pub fn usable_memory() -> u64 {
 }
 
 fn memory() -> u64 {
-    let system = System::new_with_specifics(RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram()));
+    let system = System::new_with_specifics(
+        RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram()),
+    );
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     limit_files(&groups)
         .filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok())

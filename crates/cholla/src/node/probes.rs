@@ -82,7 +82,9 @@ impl Node {
     /// How far a run has come, by the mean of a few members, and what the first of them that waits is waiting for.
     pub async fn progress(&self, run: RunId, gang: &[Member]) -> (Option<f64>, Option<String>) {
         let (witnesses, question) = (&gang[..gang.len().min(WITNESSES)], HowFar(run));
-        let asked = witnesses.iter().map(|member| calls::ask(&self.endpoint, member.peer.address, &question, PROGRESS_TIMEOUT));
+        let asked = witnesses
+            .iter()
+            .map(|member| calls::ask(&self.endpoint, member.peer.address, &question, PROGRESS_TIMEOUT));
         let answers = futures_util::future::join_all(asked).await;
         let heard = answers.iter().flatten().count();
         let done = answers.iter().flatten().map(|progress| progress.done / heard as f64).reduce(|a, b| a + b);
@@ -95,14 +97,22 @@ impl Node {
 
     /// Whether the member has agreed to finish its runs, hand over its copies and exit.
     pub async fn dismiss(&self, member: &Member) -> bool {
-        calls::ask(&self.endpoint, member.peer.address, &Leave(member.peer.id), 3 * USAGE_TIMEOUT).await == Some(true)
+        calls::ask(&self.endpoint, member.peer.address, &Leave(member.peer.id), 3 * USAGE_TIMEOUT).await
+            == Some(true)
     }
 
     fn own_progress(&self, run: RunId) -> Progress {
         if let Some(status) = self.executor.status().runs.into_iter().find(|status| status.run == run) {
             return Progress { done: status.progress, waiting_for: status.waiting_for };
         }
-        let hash = self.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).map(|run| run.dataset.hash);
+        let hash = self
+            .ledger
+            .assignments()
+            .borrow()
+            .runs
+            .iter()
+            .find(|mine| mine.run == run)
+            .map(|run| run.dataset.hash);
         let fetching = hash.is_some_and(|hash| self.datasets.cached(&hash).is_none());
         Progress { done: 0.0, waiting_for: fetching.then(|| "the dataset".into()) }
     }

@@ -73,7 +73,8 @@ pub fn submission(request: &NewEvaluation, n: usize) -> Result<Submission, api::
 }
 
 fn price(attempt: &Attempt, n: usize) -> (Bytes, Demand) {
-    let likelihood::Demand { core_seconds, bytes, bytes_per_node, useful_nodes } = likelihood::demand(n, attempt);
+    let likelihood::Demand { core_seconds, bytes, bytes_per_node, useful_nodes } =
+        likelihood::demand(n, attempt);
     let attempt = postcard::to_stdvec(attempt).expect("attempts are plain data");
     (attempt.into(), Demand { core_seconds, bytes, bytes_per_node, useful_nodes })
 }
@@ -89,7 +90,9 @@ pub fn verdict(verdict: Verdict, n: usize, trace: Option<Location>) -> ledger::V
             let (attempt, demand) = price(&attempt, n);
             ledger::Verdict::Again { attempt, demand }
         }
-        Verdict::Refused(why) => ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() },
+        Verdict::Refused(why) => {
+            ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() }
+        }
     }
 }
 

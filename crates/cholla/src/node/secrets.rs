@@ -40,7 +40,9 @@ impl Secrets {
 
 fn read(file: Option<&Path>, flag: &'static str, variable: &'static str) -> Result<String, Error> {
     let text = match file {
-        Some(file) => std::fs::read_to_string(file).map_err(Error::doing(format!("read {}", file.display())))?,
+        Some(file) => {
+            std::fs::read_to_string(file).map_err(Error::doing(format!("read {}", file.display())))?
+        }
         None => std::env::var(variable).unwrap_or_default(),
     };
     match text.trim() {

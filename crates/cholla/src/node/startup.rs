@@ -19,7 +19,10 @@ use super::{Error, Node, Options, host};
 /// Machines that start together may not know each other's names at first.
 const SEED_LOOKUPS: usize = 60;
 
-pub async fn start(options: &Options, threads: usize) -> Result<(Arc<Node>, mpsc::Receiver<Event>, TcpListener), Error> {
+pub async fn start(
+    options: &Options,
+    threads: usize,
+) -> Result<(Arc<Node>, mpsc::Receiver<Event>, TcpListener), Error> {
     let (secrets, secret) = Secrets::read(options)?;
     let listen = resolve(&options.listen).await?;
     let advertise = match &options.advertise {
@@ -29,7 +32,9 @@ pub async fn start(options: &Options, threads: usize) -> Result<(Arc<Node>, mpsc
     if advertise.unwrap_or(listen).ip().is_unspecified() {
         return Err(Error::Unadvertised(listen));
     }
-    let endpoint = Endpoint::bind(listen, advertise, secret).await.map_err(Error::doing(format!("listen on {listen}")))?;
+    let endpoint = Endpoint::bind(listen, advertise, secret)
+        .await
+        .map_err(Error::doing(format!("listen on {listen}")))?;
     let http = resolve(&options.http).await?;
     let (listener, mut http) = bind(http).map_err(Error::doing(format!("serve HTTP on {http}")))?;
     if http.ip().is_unspecified() {
@@ -41,7 +46,8 @@ pub async fn start(options: &Options, threads: usize) -> Result<(Arc<Node>, mpsc
     let usable = host::usable_memory();
     let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));
     tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic = tile::arithmetic(), "starting");
-    let profile = Profile { url, threads, memory, arithmetic: tile::arithmetic().into(), bf16: tile::has_fast_bf16() };
+    let profile =
+        Profile { url, threads, memory, arithmetic: tile::arithmetic().into(), bf16: tile::has_fast_bf16() };
     let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
     config.failure_timeout = failure_timeout;
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
@@ -49,7 +55,8 @@ pub async fn start(options: &Options, threads: usize) -> Result<(Arc<Node>, mpsc
     let using_data = || Error::doing(format!("use {}", options.data.display()));
     std::fs::create_dir_all(&options.data).map_err(using_data())?;
     let ledger = Ledger::start(config, endpoint.clone()).await.map_err(using_data())?;
-    let datasets = Datasets::open(options.data.join("datasets"), ledger.clone(), endpoint.clone()).map_err(using_data())?;
+    let datasets = Datasets::open(options.data.join("datasets"), ledger.clone(), endpoint.clone())
+        .map_err(using_data())?;
     let config = executor::Config { threads, receive_budget, memory, failure_timeout };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
@@ -67,7 +74,8 @@ fn bind(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
 
 /// The least address of a name, so that every node resolves it alike.
 async fn resolve(name: &str) -> Result<SocketAddr, Error> {
-    let found = tokio::net::lookup_host(name).await.and_then(|all| all.min().ok_or(io::ErrorKind::NotFound.into()));
+    let found =
+        tokio::net::lookup_host(name).await.and_then(|all| all.min().ok_or(io::ErrorKind::NotFound.into()));
     found.map_err(Error::doing(format!("resolve {name} as HOST:PORT")))
 }
 
@@ -77,7 +85,9 @@ async fn seeds(names: &[String]) -> Result<Vec<SocketAddr>, Error> {
     while let Some(name) = names.get(seeds.len()) {
         match resolve(name).await {
             Ok(seed) => seeds.push(seed),
-            Err(Error::System { cause, .. }) if cause.kind() != io::ErrorKind::InvalidInput && lookups < SEED_LOOKUPS => {
+            Err(Error::System { cause, .. })
+                if cause.kind() != io::ErrorKind::InvalidInput && lookups < SEED_LOOKUPS =>
+            {
                 tracing::warn!(name, %cause, "cannot resolve a seed yet");
                 lookups += 1;
                 tokio::time::sleep(Duration::from_secs(1)).await;

@@ -74,7 +74,8 @@ impl Traces {
     pub async fn fetch(&self, Location { node, run }: Location) -> Option<Vec<u8>> {
         let mut json = Vec::new();
         while json.len() < LARGEST_TRACE {
-            let chunk = calls::ask(&self.endpoint, node, &Chunk { run, offset: json.len() as u64 }, TIMEOUT).await??;
+            let chunk = calls::ask(&self.endpoint, node, &Chunk { run, offset: json.len() as u64 }, TIMEOUT)
+                .await??;
             if chunk.is_empty() {
                 return Some(json);
             }

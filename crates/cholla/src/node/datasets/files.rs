@@ -78,7 +78,8 @@ pub struct Files {
 
 impl Files {
     pub fn start(endpoint: Endpoint, disk: Disk, disk_id: DiskId) -> Arc<Self> {
-        let files = Arc::new(Self { endpoint, disk, in_memory: Mutex::default(), arrivals: watch::Sender::new(()) });
+        let files =
+            Arc::new(Self { endpoint, disk, in_memory: Mutex::default(), arrivals: watch::Sender::new(()) });
         let this = files.clone();
         calls::answer(&files.endpoint, move |chunk: Chunk| this.clone().piece(chunk));
         let this = files.clone();

@@ -81,7 +81,8 @@ impl Datasets {
     async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<File, api::Error> {
         let sources = Sources::new(self.endpoint.me(), &dataset.sources, gang);
         self.files.obtain(dataset.hash, dataset.size, &sources).await.ok_or_else(|| {
-            let message = "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
+            let message =
+                "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
             api::Error::new(Code::Unavailable, message)
         })
     }

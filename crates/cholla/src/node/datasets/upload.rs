@@ -19,7 +19,12 @@ const SLOWEST: u64 = 4 << 20;
 
 impl Datasets {
     /// Returns once the dataset would survive the loss of any one node.
-    pub async fn upload(&self, caller: &Caller, key: Option<String>, csv: Bytes) -> Result<Dataset, api::Error> {
+    pub async fn upload(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        csv: Bytes,
+    ) -> Result<Dataset, api::Error> {
         let file = self.files.adopt(csv).await;
         let n = self.parse(file.clone()).await?.dataset().len();
         let holders = self.replicate(&file).await?;
@@ -63,7 +68,9 @@ impl Datasets {
         }
         if holders.len() < required {
             let saved = holders.len();
-            let message = format!("the dataset reached {saved} of the {required} disks it needs ({obstacle}); try again");
+            let message = format!(
+                "the dataset reached {saved} of the {required} disks it needs ({obstacle}); try again"
+            );
             return Err(api::Error::new(Code::Unavailable, message));
         }
         Ok(holders)
