@@ -23,9 +23,11 @@ pub async fn ready(State(app): State<App>) -> Reply<Ready> {
         return Err(not_ready());
     }
     let caller = Caller { owner: OPERATOR.into(), role: Role::Operator };
-    let status = tokio::time::timeout(READY_TIMEOUT, app.node.ledger.status(&caller))
-        .await
-        .map_err(|_| not_ready())??;
+    let status = async {
+        app.node.ledger.ready().await;
+        app.node.ledger.status(&caller).await
+    };
+    let status = tokio::time::timeout(READY_TIMEOUT, status).await.map_err(|_| not_ready())??;
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
 }
 

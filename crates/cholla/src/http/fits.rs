@@ -1,12 +1,9 @@
 //! `/v1/fits`.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::State;
 use ledger::{Caller, DatasetId, FitId};
 use serde::Deserialize;
-use tokio::time::Instant;
 
 use super::errors::{Reply, not_found};
 use super::extract::{Bearer, Document, Key, Path, Query};
@@ -14,9 +11,6 @@ use super::{App, evaluations};
 use crate::api::{Error, Fit, FitState, Fits, NewFit, Optimize};
 use crate::node::{blocking, records};
 use crate::optimizer::{Estimate, Search};
-
-/// How often a follower looks for an evaluation that is not submitted yet.
-const BETWEEN_EVALUATIONS: Duration = Duration::from_millis(100);
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
 #[utoipa::path(post, path = "/v1/fits", tag = "fits", request_body = NewFit, responses((status = OK, body = Fit)))]
@@ -72,10 +66,7 @@ pub async fn follow_fit(
     Query(follow): Query<Follow>,
 ) -> Reply<Fit> {
     let (wait, _place) = app.wait(follow.wait)?;
-    let fit = match follow.ended {
-        Some(ended) => await_outcome(&app, &caller, id, ended, Instant::now() + wait).await?,
-        None => app.node.ledger.fit(&caller, id, wait).await?,
-    };
+    let fit = app.node.ledger.fit_beyond(&caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
     let mut shown = show(&fit)?;
     if shown.loglik.is_none() && fit.settled > 0 {
         for evaluation in evaluations::all(&app, &caller, id, 0).await? {
@@ -85,29 +76,6 @@ pub async fn follow_fit(
         }
     }
     Ok(Json(shown))
-}
-
-/// The fit, once evaluation `seq` is final or can no longer come.
-async fn await_outcome(
-    app: &App,
-    caller: &Caller,
-    id: FitId,
-    seq: u64,
-    deadline: Instant,
-) -> Result<ledger::Fit, Error> {
-    let mut pause = Duration::ZERO;
-    loop {
-        let fit = app.node.ledger.fit(caller, id, pause).await?;
-        let left = deadline.saturating_duration_since(Instant::now());
-        if fit.state != ledger::FitState::Open || fit.settled > seq || left.is_zero() {
-            return Ok(fit);
-        }
-        pause = left.min(BETWEEN_EVALUATIONS);
-        if fit.submitted > seq {
-            app.node.ledger.evaluation(caller, id, seq, left).await?;
-            pause = Duration::ZERO;
-        }
-    }
 }
 
 /// Cancel a fit and its unfinished evaluations. What is saved stays.
