@@ -176,7 +176,7 @@ pub struct Fit {
     pub evaluations: u64,
     /// How many of them are final.
     pub ended: u64,
-    /// The estimate once it is done; until then, the best point saved.
+    /// The estimate once it is done; until then, the best point so far.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parameters: Option<Parameters>,
     /// The log-likelihood at `parameters`.

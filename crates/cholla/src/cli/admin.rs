@@ -1,10 +1,14 @@
-//! Looking after a running cluster: `status`, `fits`, `token` and `leave`.
+//! Looking after a cluster: `status`, `fits`, `token`, `leave` and `recover`.
+
+use std::net::ToSocketAddrs;
+use std::path::PathBuf;
 
 use indicatif::HumanBytes;
+use serde_json::json;
 
-use super::fit;
 use super::output::{Failure, Output, count, table};
 use super::session::Server;
+use super::{cannot, fit, invalid};
 use crate::api;
 
 #[derive(clap::Args)]
@@ -66,6 +70,21 @@ pub struct LeaveOptions {
     server: Server,
 }
 
+#[derive(clap::Args)]
+pub struct RecoverOptions {
+    /// The data folder of a surviving voter, which must be stopped
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+
+    /// Where other nodes will reach it: its --advertise, or else its --listen
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+
+    /// Accept that whatever only the lost voters had is lost
+    #[arg(long, required = true)]
+    accept_loss: bool,
+}
+
 pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
     output.result(&server.client()?.status().await?, |status| {
         let nodes = count(status.nodes.len() as u64, "node");
@@ -122,6 +141,16 @@ pub async fn token(options: TokenOptions, output: Output) -> Result<(), Failure>
 pub async fn leave(options: LeaveOptions, output: Output) -> Result<(), Failure> {
     let node = options.server.client()?.dismiss(&options.node).await?;
     output.result(&node, |node| format!("The node at {} is leaving", node.url));
+    Ok(())
+}
+
+pub fn recover(options: &RecoverOptions, output: Output) -> Result<(), Failure> {
+    let RecoverOptions { data, address, .. } = options;
+    let mut resolved = address.to_socket_addrs().map_err(cannot(format!("resolve {address}")))?;
+    let address = resolved.next().ok_or_else(|| invalid(format!("{address} has no address")))?;
+    let recovered =
+        ledger::force_recovery(data, address).map_err(cannot(format!("recover {}", data.display())))?;
+    output.result(&json!({ "message": recovered.to_string() }), |_| recovered.to_string());
     Ok(())
 }
 

@@ -9,6 +9,7 @@ mod session;
 mod simulate;
 
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -63,6 +64,8 @@ enum Command {
     Token(admin::TokenOptions),
     /// Have a node hand over its work and leave the cluster (operators only)
     Leave(admin::LeaveOptions),
+    /// Restart a cluster's history from one stopped node, when its quorum is gone for good
+    Recover(admin::RecoverOptions),
     /// Print a completion script for a shell
     Completions {
         /// The shell that will source it
@@ -106,6 +109,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),
         Command::Up(options) => block_on(local::up::run(options, output)),
         Command::Node { options, tethered } => {
+            keep_freed_memory();
             if tethered {
                 local::scratch::tether();
             }
@@ -115,12 +119,23 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Fits(options) => block_on(admin::fits(options, output)),
         Command::Token(options) => block_on(admin::token(options, output)),
         Command::Leave(options) => block_on(admin::leave(options, output)),
+        Command::Recover(options) => admin::recover(&options, output),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cholla", &mut script);
             Ok(std::io::stdout().write_all(&script).map_err(cannot("write the script"))?)
         }
         Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),
+    }
+}
+
+/// The allocator returns freed pages after a second, and the kernel then spends an eighth of an evaluation
+/// zeroing them again. It reads its settings before `main`, so the node starts over with a longer delay.
+fn keep_freed_memory() {
+    const DELAY: &str = "MIMALLOC_PURGE_DELAY";
+    if let (None, Ok(program)) = (std::env::var_os(DELAY), std::env::current_exe()) {
+        let _ =
+            std::process::Command::new(program).args(std::env::args_os().skip(1)).env(DELAY, "60000").exec();
     }
 }
 

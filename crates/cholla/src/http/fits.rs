@@ -8,9 +8,9 @@ use serde::Deserialize;
 use super::errors::{Reply, not_found};
 use super::extract::{Bearer, Document, Key, Path, Query};
 use super::{App, evaluations};
-use crate::api::{Error, Fit, FitState, Fits, NewFit, Optimize};
+use crate::api::{Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
 use crate::node::{blocking, records};
-use crate::optimizer::{Estimate, Search};
+use crate::optimizer::{Estimate, Peak, Search, Value};
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
 #[utoipa::path(post, path = "/v1/fits", tag = "fits", request_body = NewFit, responses((status = OK, body = Fit)))]
@@ -69,11 +69,18 @@ pub async fn follow_fit(
     let fit = app.node.ledger.fit_beyond(&caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
     let mut shown = show(&fit)?;
     if shown.loglik.is_none() && fit.settled > 0 {
-        for evaluation in evaluations::all(&app, &caller, id, 0).await? {
-            if evaluation.loglik > shown.loglik {
-                (shown.parameters, shown.loglik) = (Some(evaluation.parameters), evaluation.loglik);
-            }
-        }
+        let spec: Option<Optimize> = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
+        let peak = |it: &Evaluation| {
+            let value = Value { loglik: it.loglik?, logdet: it.logdet?, quadratic: it.quadratic? };
+            // The optimizer evaluates at any variance that suits it; what it has found is the profile.
+            Some(match &spec {
+                Some(spec) => Peak::of(&spec.fixed, fit.n as f64, it.parameters, value),
+                None => Peak { parameters: it.parameters, loglik: value.loglik },
+            })
+        };
+        let evaluations = evaluations::all(&app, &caller, id, 0).await?;
+        let best = evaluations.iter().filter_map(peak).max_by(|a, b| a.loglik.total_cmp(&b.loglik));
+        (shown.parameters, shown.loglik) = best.map(|best| (best.parameters, best.loglik)).unzip();
     }
     Ok(Json(shown))
 }

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use bobyqa::{Bobyqa, Config, Status};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Code, Error, Optimize, Parameters};
+use crate::api::{Code, Error, Optimize, Parameters, SomeParameters};
 use space::Space;
 use survey::Survey;
 
@@ -96,9 +96,25 @@ struct Trial {
 
 /// The best that a point can do over all variances, or just its value if the variance is not profiled.
 #[derive(Clone, Copy, Debug)]
-struct Peak {
-    parameters: Parameters,
-    loglik: f64,
+pub struct Peak {
+    /// The point, at its best variance.
+    pub parameters: Parameters,
+    /// The log-likelihood there.
+    pub loglik: f64,
+}
+
+impl Peak {
+    /// Scaling the matrix by `s` adds `n log s` to the log-determinant and divides the quadratic by `s`.
+    pub fn of(fixed: &SomeParameters, n: f64, at: Parameters, value: Value) -> Self {
+        if !space::profiles(fixed) {
+            return Self { parameters: at, loglik: value.loglik };
+        }
+        let scale = value.quadratic / n;
+        Self {
+            parameters: Parameters { variance: at.variance * scale, nugget: at.nugget * scale, ..at },
+            loglik: -0.5 * (value.logdet + n * (libm::log(std::f64::consts::TAU * scale) + 1.0)),
+        }
+    }
 }
 
 impl Search {
@@ -154,7 +170,8 @@ impl Search {
                 self.asked.push_back(Query { purpose: Purpose::SecondChance(x), parameters });
             }
             Purpose::Trial(x) | Purpose::SecondChance(x) => {
-                let outcome = outcome.map(|value| self.peak(&x, parameters, value));
+                let outcome =
+                    outcome.map(|value| Peak::of(&self.space.fixed, self.survey.sites, parameters, value));
                 self.trials.push(Trial { x, outcome });
             }
         }
@@ -163,19 +180,6 @@ impl Search {
     /// How many more trials the budget allows, with one evaluation kept for the confirmation.
     fn room(&self) -> usize {
         self.budget.saturating_sub(self.told + self.asked.len() + usize::from(self.space.profiles()))
-    }
-
-    /// Scaling the matrix by `s` adds `n log s` to the log-determinant and divides the quadratic by `s`.
-    fn peak(&self, x: &[f64], parameters: Parameters, value: Value) -> Peak {
-        if !self.space.profiles() {
-            return Peak { parameters, loglik: value.loglik };
-        }
-        let n = self.survey.sites;
-        let scale = value.quadratic / n;
-        Peak {
-            parameters: self.space.parameters(x, parameters.variance * scale),
-            loglik: -0.5 * (value.logdet + n * (libm::log(std::f64::consts::TAU * scale) + 1.0)),
-        }
     }
 
     fn best(&self) -> Option<(&[f64], Peak)> {

@@ -22,7 +22,7 @@ const LEAST_RATIO: f64 = 1e-8;
 
 #[derive(Clone, Debug)]
 pub struct Space {
-    fixed: SomeParameters,
+    pub fixed: SomeParameters,
     axes: Vec<Axis>,
     spacing: f64,
     first_variance: f64,
@@ -41,6 +41,11 @@ enum Quantity {
     Range,
     Smoothness,
     Noise,
+}
+
+/// Whether the whole matrix may be rescaled, so that the best variance has a closed form.
+pub fn profiles(fixed: &SomeParameters) -> bool {
+    fixed.variance.is_none() && fixed.nugget.is_none_or(|nugget| nugget == 0.0)
 }
 
 impl Space {
@@ -85,9 +90,8 @@ impl Space {
         self.axes.push(Axis { quantity, start, lower: lower.min(start), upper: upper.max(start) });
     }
 
-    /// Whether the whole matrix may be rescaled, so that the best variance has a closed form.
     pub fn profiles(&self) -> bool {
-        self.fixed.variance.is_none() && self.fixed.nugget.is_none_or(|nugget| nugget == 0.0)
+        profiles(&self.fixed)
     }
 
     pub fn first_variance(&self) -> f64 {

@@ -5,7 +5,6 @@ use covariance::{Dataset, Matern};
 use tile::{Dense, Original, Precision};
 
 use super::*;
-use crate::api::SomeParameters;
 
 const SITES: usize = 300;
 

@@ -52,8 +52,9 @@ impl Resources {
     pub fn share(&self, nodes: usize, useful_threads: usize) -> Vec<String> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or((cores.min(useful_threads) / nodes).max(1), usize::from);
-        let memory = self.memory.unwrap_or_else(|| usable_memory() / nodes as u64);
-        let budget = self.receive_budget.unwrap_or((memory / 4).clamp(1, 512 << 20));
+        let share = usable_memory() / nodes as u64;
+        let budget = self.receive_budget.unwrap_or((self.memory.unwrap_or(share) / 4).clamp(1, 512 << 20));
+        let memory = self.memory.unwrap_or(share - budget.min(share / 2));
         vec![
             format!("--threads={threads}"),
             format!("--memory={memory}"),
