@@ -88,8 +88,8 @@ def optimizer_survives(history, reference):
     ended = {e["fit"]: e["answer"] for e in history.acks("follow") if is_over(e["answer"])}
     found = {}
     for fit in filter(history.is_optimized, history.fits):
-        result = ended.get(fit, {}).get("result")
-        if not result or not result["converged"]:
+        result = ended.get(fit, {})
+        if not result.get("converged"):
             yield f"fit {fit} did not converge: {ended.get(fit, 'it never ended')}"
             continue
         found[fit] = result["loglik"]
