@@ -1,0 +1,73 @@
+"""The promises hold under faults, and the judge would notice if they did not."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import warnings
+import zlib
+from pathlib import Path
+
+import pytest
+
+from . import liar
+from .history import History
+from .judge import judge_folder
+from .lab import Lab, default_binary
+from .load import Run, load_for
+from .network import Loopback
+from .rules import ledger
+
+
+def check(folder, *faults):
+    command = [sys.executable, "-m", "checker", "--nodes", "5", "--wide-sites", "6000", "--out", folder]
+    command += ["--binary", str(Path(default_binary()).resolve()), "--faults", ",".join(faults)]
+    done = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    if "SKIPPED" in done.stdout:
+        warnings.warn("partitions were left out: they need root, namespaces, ip and nft", stacklevel=1)
+    return json.loads((folder / "verdict.json").read_text())["covered"]
+
+
+def test_promises_hold_under_faults(tmp_path):
+    covered = check(tmp_path, "wipe", "isolate", "old_disk", "kill_two", "kill_all")
+    assert covered["survived_a_loss"] and covered["nodes_lost"], f"the faults hit nothing: {covered}"
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    with Lab(default_binary(), tmp_path_factory.mktemp("lab"), Loopback(3)) as running:
+        yield running
+
+
+def record_through(lie, lab, folder):
+    with contextlib.ExitStack() as stack:
+        urls = [stack.enter_context(liar.proxy(url, lie)) for url in lab.urls]
+        seed = zlib.crc32(type(lie).__name__.encode())  # Data of its own, on the shared cluster.
+        load_for(Run(urls, lab.token, folder, seed, wide_sites=600), seconds=2)
+
+
+@pytest.mark.parametrize(
+    "lie, promise",
+    [
+        (liar.WrongNumber, "right_number"),
+        (liar.EarlyAcknowledgement, "never_vanishes"),
+        (liar.EarlyResult, "never_changes"),
+        (liar.SwappedOrder, "in_order"),
+        (liar.IgnoredKey, "once_for_each_key"),
+        (liar.NeedlessRefusal, "one_loss"),
+    ],
+)
+def test_a_planted_bug_is_caught(lie, promise, lab, tmp_path):
+    record_through(lie(), lab, tmp_path)
+    broken, _ = judge_folder(tmp_path)
+    assert promise in broken
+
+
+def test_an_honest_proxy_passes_unless_the_node_was_cut_off(lab, tmp_path):
+    record_through(liar.Honest(), lab, tmp_path)
+    assert judge_folder(tmp_path)[0] == {}
+    # Had node 0 been alone all along, its acknowledgements could not have been on two disks.
+    faults = tmp_path / "faults.jsonl"
+    faults.write_text(json.dumps({"kind": "partition", "sides": [[0], [1, 2]], "start": 0}))
+    assert list(ledger.needs_quorum(History.load(tmp_path, faults)))
