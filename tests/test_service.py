@@ -236,6 +236,24 @@ def test_lost_and_damaged_copies_of_a_dataset_are_replaced(tmp_path):
         assert cluster.evaluate(fit, POINT, nodes=3, tile=64)["loglik"] == before["loglik"]
 
 
+def test_a_dataset_with_no_copy_left_fails_retryably_until_it_is_uploaded_again(tmp_path):
+    with Cluster(1, tmp_path, flags=["--", "--failure-timeout=0.5"]) as cluster:
+        fit = cluster.new_fit(cluster.upload(sites(100)))
+        cluster.kill(0)
+        copies(cluster)[0][0].unlink()
+        cluster.restart(0)
+        other = cluster.new_fit(cluster.upload(sites(50)))
+
+        seq = cluster.submit(fit, POINT)
+        path = f"/v1/fits/{fit}/evaluations/{seq}"
+        wait_until(lambda: "dataset" in cluster.request("GET", path).get("waiting_for", ""), "the stall's reason")
+        assert cluster.evaluate(other, POINT)["state"] == "saved"
+        error = cluster.result(fit, seq)["error"]
+        assert (error["code"], error["retryable"]) == ("unavailable", True)
+        cluster.upload(sites(100))
+        assert cluster.evaluate(fit, POINT)["state"] == "saved"
+
+
 def test_an_optimizer_outlives_the_node_that_runs_it(tmp_path):
     with Cluster(3, tmp_path) as cluster:
         dataset = cluster.upload(sites(500))

@@ -39,6 +39,9 @@ pub async fn accept(listener: TcpListener, router: Router) {
 
 async fn converse(stream: TcpStream, router: Router) {
     drop(stream.set_nodelay(true));
+    // A client that stops reading must not keep its place for ever.
+    #[cfg(target_os = "linux")]
+    drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(HEAD_TIMEOUT)));
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_TIMEOUT)

@@ -4,34 +4,37 @@
 //! place in the fit, so a node that takes over just starts from the beginning: the ledger hands back what
 //! is already there.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use ledger::{Drive, EvaluationState};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Node, blocking, records};
-use crate::api::{self, NewEvaluation, Optimize, Parameters};
+use crate::api::{self, Code, NewEvaluation, Optimize, Parameters};
 use crate::optimizer::{Estimate, Search, Step, Value};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_secs(30);
 /// A point that the cluster's own troubles refuse this often ends the fit.
-const RESUBMISSIONS: usize = 20;
+const RESUBMISSIONS: u32 = 20;
 
 /// Ends with the fit, and is stopped if the ledger gives the fit to another node.
 pub async fn run(node: Arc<Node>, drive: Drive) {
     tracing::info!(fit = drive.fit, "driving a fit");
     loop {
-        let recorded = match search(&node, &drive).await {
-            Ok(estimate) => {
-                node.ledger.finish_fit(drive.fit, records::encode(&Ok::<_, api::Error>(estimate))).await
-            }
-            Err(Halt::Failed(error)) => {
-                node.ledger.finish_fit(drive.fit, records::encode(&Err::<Estimate, _>(error))).await
-            }
-            Err(Halt::Ledger(error)) => Err(error),
-        };
+        // A panic would come back on every node that replayed the fit, so it ends the fit instead.
+        let crashed =
+            |_| Err(api::Error::new(Code::Internal, "the optimizer crashed; see the node's log").into());
+        let result =
+            match AssertUnwindSafe(search(&node, &drive)).catch_unwind().await.unwrap_or_else(crashed) {
+                Ok(estimate) => Ok(Ok(estimate)),
+                Err(Halt::Failed(error)) => Ok(Err(error)),
+                Err(Halt::Ledger(error)) => Err(error),
+            };
+        let recorded = async { node.ledger.finish_fit(drive.fit, records::encode(&result?)).await }.await;
         match recorded {
             Ok(_) => std::future::pending().await,
             Err(error) => tracing::debug!(fit = drive.fit, %error, "the search will be replayed"),
@@ -53,11 +56,12 @@ enum Halt {
 
 async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     let spec: Optimize = records::decode(&drive.spec)?;
+    let deadline = Instant::now() + node.dataset_patience * RESUBMISSIONS;
     let problem = loop {
         // The dataset's sources change as nodes come and go.
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
         match node.datasets.load(&latest.ok_or(ledger::Error::Superseded)?.dataset, &[]).await {
-            Err(error) if error.retryable => sleep(PAUSE).await,
+            Err(error) if error.retryable && Instant::now() < deadline => sleep(PAUSE).await,
             loaded => break loaded?,
         }
     };

@@ -16,8 +16,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Node, driver, records};
 use crate::api;
 
-/// How long a run waits for a holder of its dataset to come back.
-const DATASET_PATIENCE: Duration = Duration::from_secs(30);
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 
@@ -127,7 +125,7 @@ async fn load(node: Arc<Node>, hash: Digest, loaded: mpsc::Sender<(Digest, Arc<P
             Err(error) => {
                 for run in &runs {
                     let waited = waiting_since.entry(run.run).or_insert_with(Instant::now).elapsed();
-                    if !error.retryable || waited > DATASET_PATIENCE {
+                    if !error.retryable || waited > node.dataset_patience {
                         refuse(&node, run.run, &error);
                     }
                 }

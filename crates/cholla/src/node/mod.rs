@@ -75,6 +75,8 @@ pub(crate) struct Node {
     pub secrets: secrets::Secrets,
     endpoint: Endpoint,
     executor: Executor,
+    /// How long a run waits for a holder of its dataset to come back.
+    dataset_patience: Duration,
     asked_to_leave: Notify,
 }
 

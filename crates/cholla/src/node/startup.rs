@@ -60,7 +60,17 @@ pub async fn start(
     let config = executor::Config { threads, receive_budget, memory, failure_timeout };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
-    let node = Node { ledger, datasets, traces, secrets, endpoint, executor, asked_to_leave: Notify::new() };
+    let dataset_patience = 8 * failure_timeout;
+    let node = Node {
+        ledger,
+        datasets,
+        traces,
+        secrets,
+        endpoint,
+        executor,
+        dataset_patience,
+        asked_to_leave: Notify::new(),
+    };
     Ok((Arc::new(node), events, listener))
 }
 
