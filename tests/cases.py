@@ -18,8 +18,9 @@ class Case:
     tile: int | None = None
 
     @property
-    def points(self):
-        return reference.on_sphere(self.coordinates) if self.axes[0] == "lon" else self.coordinates
+    def sites(self):
+        """The coordinates, and whether they are longitude and latitude."""
+        return self.coordinates, self.axes[0] == "lon"
 
     def csv(self):
         rows = np.column_stack([self.coordinates, self.values]).tolist()
@@ -56,10 +57,10 @@ def scatter(layout, n, rng):
     return ("x", "y"), unit, 1.0
 
 
-def draw(points, parameters, rng):
+def draw(sites, parameters, rng):
     """Values from the model, with just enough extra nugget that a singular one can be drawn too."""
     drawable = parameters | {"nugget": parameters["nugget"] + 1e-10 * parameters["variance"]}
-    return reference.factor(reference.lower_covariance(points, drawable)) @ rng.standard_normal(len(points))
+    return reference.factor(reference.lower_covariance(*sites, drawable)) @ rng.standard_normal(len(sites[0]))
 
 
 def rescale_values(case, scale):
@@ -107,7 +108,7 @@ def make(kind, seed, index):
         coordinates[-1] = coordinates[0] * (1 - log_uniform(rng, 1e-13, 1e-6))
 
     case = Case("", axes, coordinates, None, parameters, int(rng.choice([32, 32, 48, 64, 100])))
-    case.values = draw(case.points, parameters, rng)
+    case.values = draw(case.sites, parameters, rng)
     if has("far from the truth", 0.25):
         for name in ("variance", "range", "nugget"):
             parameters[name] *= log_uniform(rng, 1 / 30, 30)
@@ -121,7 +122,7 @@ def make(kind, seed, index):
         rescale_values(case, log_uniform(rng, *((1e-30, 1e30) if hostile else (1e-6, 1e6))))
     if has("near zero", 0.15):
         target = rng.choice([-1, 1]) * log_uniform(rng, 1e-4 if hostile else 0.1, 10)
-        shift = (reference.loglik(case.points, case.values, parameters) - target) / n
+        shift = (reference.loglik(*case.sites, case.values, parameters) - target) / n
         if abs(shift) < 30:
             rescale_values(case, float(np.exp(shift)))
         else:

@@ -6,16 +6,21 @@ from concurrent.futures import ThreadPoolExecutor
 import mpmath
 import numpy as np
 from scipy.linalg import lapack, solve_triangular
-from scipy.spatial.distance import cdist
 from scipy.special import gamma, kv
 
 EARTH_RADIUS_KM = 6371.0
 BLOCK = 256
 
 
-def on_sphere(lon_lat):
-    lon, lat = np.radians(lon_lat).T
-    return EARTH_RADIUS_KM * np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
+def distances(a, b, geographic):
+    """Chords come from differences of angles, which stay accurate for sites that nearly coincide."""
+    a, b = a[:, None], b[None]
+    if not geographic:
+        return np.sqrt(sum((a[..., axis] - b[..., axis]) ** 2 for axis in range(a.shape[-1])))
+    east, north = a[..., 0] - b[..., 0], a[..., 1] - b[..., 1]
+    east, north = np.sin(np.radians(east - 360 * np.round(east / 360)) / 2), np.sin(np.radians(north) / 2)
+    parallels = np.sin(np.radians(90 - abs(a[..., 1]))) * np.sin(np.radians(90 - abs(b[..., 1])))
+    return 2 * EARTH_RADIUS_KM * np.sqrt(north**2 + parallels * east**2)
 
 
 def correlation(x, smoothness):
@@ -24,12 +29,12 @@ def correlation(x, smoothness):
     return np.where(np.isfinite(value), value, x < 1)
 
 
-def lower_covariance(points, parameters):
+def lower_covariance(points, geographic, parameters):
     """Only the lower triangle is meaningful."""
     sigma = np.zeros((len(points), len(points)))
 
     def fill(start):
-        x = cdist(points[start : start + BLOCK], points[: start + BLOCK]) / parameters["range"]
+        x = distances(points[start : start + BLOCK], points[: start + BLOCK], geographic) / parameters["range"]
         sigma[start : start + BLOCK, : start + BLOCK] = parameters["variance"] * correlation(x, parameters["smoothness"])
 
     with ThreadPoolExecutor(min(8, os.cpu_count())) as pool:
@@ -51,14 +56,14 @@ def from_factor(lower, values):
     return float(-0.5 * (len(values) * np.log(2 * np.pi) + 2 * np.log(lower.diagonal()).sum() + white @ white))
 
 
-def loglik(points, values, parameters):
+def loglik(points, geographic, values, parameters):
     """NaN if the matrix is not positive definite in double precision."""
-    return from_factor(factor(lower_covariance(points, parameters)), values)
+    return from_factor(factor(lower_covariance(points, geographic, parameters)), values)
 
 
-def two_orderings(points, values, parameters):
+def two_orderings(points, geographic, values, parameters):
     """The log-likelihood with the sites as given, and reversed. Their gap shows what rounding does."""
-    sigma = lower_covariance(points, parameters)
+    sigma = lower_covariance(points, geographic, parameters)
     reverse = from_factor(factor(sigma.T[::-1, ::-1].copy()), values[::-1])
     return from_factor(factor(sigma), values), reverse
 
@@ -76,13 +81,11 @@ def extended_correlation(x, smoothness):
     return np.where(x > 0, scale * x**smoothness * step * bessel, 1)
 
 
-def extended_loglik(coordinates, geographic, values, parameters):
+def extended_loglik(points, geographic, values, parameters):
     """In long double throughout, which tells whose rounding a disagreement is. Takes seconds at 1,000 sites."""
-    points, n = coordinates.astype(np.longdouble), len(values)
-    if geographic:
-        points = on_sphere(points)
+    points, n = points.astype(np.longdouble), len(values)
     rows, cols = np.tril_indices(n)
-    x = np.sqrt(((points[rows] - points[cols]) ** 2).sum(axis=1)) / parameters["range"]
+    x = distances(points, points, geographic)[rows, cols] / parameters["range"]
     lower = np.zeros((n + 1, n), np.longdouble)
     lower[rows, cols] = parameters["variance"] * extended_correlation(x, parameters["smoothness"])
     lower[range(n), range(n)] += parameters["nugget"]

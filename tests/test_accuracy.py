@@ -53,7 +53,7 @@ class Outcome:
         case = self.case
         if len(case.values) > EXTENDED_SITES:
             return self.expected
-        return reference.extended_loglik(case.coordinates, case.axes[0] == "lon", case.values, case.parameters)
+        return reference.extended_loglik(*case.sites, case.values, case.parameters)
 
     def share_of_bound(self, exact):
         return abs(self.evaluation["loglik"] / exact - 1) / self.evaluation["error_bound"]
@@ -74,7 +74,7 @@ class Outcome:
 def compare(cluster, case, **fields):
     fit = cluster.new_fit(cluster.upload(case.csv()))
     seq = cluster.submit(fit, case.parameters, tile=case.tile, **fields)
-    expected = reference.two_orderings(case.points, case.values, case.parameters)
+    expected = reference.two_orderings(*case.sites, case.values, case.parameters)
     return Outcome(case, cluster.result(fit, seq), *expected)
 
 
@@ -115,7 +115,7 @@ def clustered(n):
     rng = np.random.default_rng(n)
     axes, points, _ = cases.scatter("cities", n, rng)
     parameters = {"variance": 1.0, "range": 0.05, "smoothness": 0.8, "nugget": 0.1}
-    return cases.Case("cities", axes, points, cases.draw(points, parameters, rng), parameters, tile=64)
+    return cases.Case("cities", axes, points, cases.draw((points, False), parameters, rng), parameters, tile=64)
 
 
 def test_sizes_round_the_edges_of_a_tile(cluster):
@@ -144,7 +144,7 @@ def test_the_command_line_agrees_with_the_reference(tmp_path, nodes, threads):
     done = cholla("loglik", path, *flags, "--tile", 64, "--nodes", nodes, "--threads", threads, "--json")
     assert done.returncode == 0, done.stderr
     evaluation = json.loads(done.stdout)
-    assert evaluation["loglik"] == pytest.approx(reference.loglik(case.points, case.values, case.parameters), rel=TOLERANCE)
+    assert evaluation["loglik"] == pytest.approx(reference.loglik(*case.sites, case.values, case.parameters), rel=TOLERANCE)
     parts = 1500 * np.log(2 * np.pi) + evaluation["logdet"] + evaluation["quadratic"]
     assert evaluation["loglik"] == pytest.approx(-parts / 2, rel=1e-12)
 
@@ -154,7 +154,7 @@ def real_case(path):
         rows = itertools.islice(csv.DictReader(text), REAL_ROWS)
         table = np.array([[float(row[name]) for name in ("lon", "lat", "value")] for row in rows])
     case = cases.Case(path.name, ("lon", "lat"), table[:, :2], table[:, 2] - table[:, 2].mean(), {})
-    variance, size = float(case.values.var()), float(np.linalg.norm(np.ptp(case.points, axis=0)))
+    variance, size = float(case.values.var()), float(reference.distances(table[:1, :2], table[:, :2], geographic=True).max())
     case.parameters = {"variance": variance, "range": size / 30, "smoothness": 0.7, "nugget": variance / 20}
     return case
 

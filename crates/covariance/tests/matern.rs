@@ -67,22 +67,24 @@ proptest! {
     fn tiles_are_made_of_single_entries(
         points in prop::collection::vec((prop::array::uniform3(-1.0..1.0f64), -12..2), 2..150),
         clustered: bool,
-        flat: bool,
+        geometry in 0..3,
         smoothness in 0.05..10.0,
         cuts in prop::array::uniform2(0.0..1.0f64),
     ) {
         let mut points: Vec<_> = points.into_iter().map(|([x, y, z], power)| {
             let scale = if clustered { 10f64.powi(power) } else { 0.1 };
-            [x * scale + x.signum(), y * scale, if flat { 0.0 } else { z * scale }]
+            [x * scale + x.signum(), y * scale, if geometry == 0 { 0.0 } else { z * scale }]
         }).collect();
         points.push(points[0]);
-        let sites = Sites::from_points(points);
+        let sites = match geometry {
+            2 => Sites::from_lon_lat(points.iter().map(|&[lon, lat, _]| [lon / 100.0, 40.0 + lat / 100.0])),
+            _ => Sites::from_points(points),
+        };
         let sites = sites.select(&curve_order(&sites));
         let [top, left] = cuts.map(|cut| (cut * sites.len() as f64) as usize);
         let matern = model(smoothness, 0.2);
         let expected = tile::Dense::from_fn(sites.len() - top, sites.len() - left, |row, col| {
-            let (a, b) = (sites.point(top + row), sites.point(left + col));
-            let square = (0..3).fold(0.0, |sum, axis| (b[axis] - a[axis]).mul_add(b[axis] - a[axis], sum));
+            let square = sites.squared_distance(left + col, top + row);
             matern.at_squared_distance(square) + if top + row == left + col { 0.25 } else { 0.0 }
         });
         prop_assert!(matern.tile(&sites, top..sites.len(), left..sites.len()).panels().eq(expected.panels()));

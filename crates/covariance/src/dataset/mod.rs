@@ -9,7 +9,7 @@ pub use error::{CellProblem, DataError};
 use table::Table;
 pub use table::{MAX_BYTES, MAX_ROWS};
 
-use crate::sites::{Sites, on_sphere};
+use crate::sites::Sites;
 
 /// Sites and the value measured at each, in the order of the file. Never empty.
 #[derive(Clone, Debug)]
@@ -46,13 +46,18 @@ impl Dataset {
             for (axis, (&column, &(_, domain))) in columns.iter().zip(axes).enumerate() {
                 point[axis] = table.number(column, domain)?;
             }
-            points.push(if geographic { on_sphere(point[0], point[1]) } else { point });
+            points.push(point);
             values.push(table.number(value_column, measurement)?);
         }
         if values.is_empty() {
             return Err(DataError::NoRows);
         }
-        Ok(Self { sites: Sites::from_points(points), values, geographic, source: bytes.into() })
+        let sites = if geographic {
+            Sites::from_lon_lat(points.into_iter().map(|[lon, lat, _]| [lon, lat]))
+        } else {
+            Sites::from_points(points)
+        };
+        Ok(Self { sites, values, geographic, source: bytes.into() })
     }
 
     /// The number of rows, at least one.

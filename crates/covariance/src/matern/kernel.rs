@@ -4,22 +4,22 @@
 use tile::PANEL;
 
 use super::Matern;
-use crate::sites::squared_distance;
+use crate::sites::{PARTS, precise_squared_distance};
 
-/// The coordinates of a panel's rows, by axis.
-type Lanes = [[f64; PANEL]; 3];
+/// The sites of a panel's rows, part by part.
+type Lanes = [[f64; PANEL]; PARTS];
 
-/// `AXES` is 2 if every last coordinate is zero.
-pub(super) fn fill<const AXES: usize>(
+/// Only the first `USED` parts of any site differ from zero.
+pub(super) fn fill<const USED: usize>(
     matern: &Matern,
     rows: &Lanes,
-    columns: [&[f64]; 3],
+    columns: [&[f64]; PARTS],
     panel: &mut [[f64; PANEL]],
 ) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the feature was just detected.
-        return unsafe { avx512::fill::<AXES>(matern, rows, columns, panel) };
+        return unsafe { avx512::fill::<USED>(matern, rows, columns, panel) };
     } else if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
         // SAFETY: both features were just detected.
         return unsafe { with_fma(matern, rows, columns, panel) };
@@ -28,11 +28,11 @@ pub(super) fn fill<const AXES: usize>(
 }
 
 #[inline(always)]
-fn portable(matern: &Matern, rows: &Lanes, [x, y, z]: [&[f64]; 3], panel: &mut [[f64; PANEL]]) {
+fn portable(matern: &Matern, rows: &Lanes, columns: [&[f64]; PARTS], panel: &mut [[f64; PANEL]]) {
     for (index, column) in panel.iter_mut().enumerate() {
-        let site = [x[index], y[index], z[index]];
+        let site = std::array::from_fn(|part| columns[part][index]);
         for (lane, entry) in column.iter_mut().enumerate() {
-            *entry = squared_distance([rows[0][lane], rows[1][lane], rows[2][lane]], site);
+            *entry = precise_squared_distance(std::array::from_fn(|part| rows[part][lane]), site);
         }
         for entry in column {
             *entry = matern.at_squared_distance(*entry);
@@ -42,7 +42,7 @@ fn portable(matern: &Matern, rows: &Lanes, [x, y, z]: [&[f64]; 3], panel: &mut [
 
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2,fma")]
-fn with_fma(matern: &Matern, rows: &Lanes, columns: [&[f64]; 3], panel: &mut [[f64; PANEL]]) {
+fn with_fma(matern: &Matern, rows: &Lanes, columns: [&[f64]; PARTS], panel: &mut [[f64; PANEL]]) {
     portable(matern, rows, columns, panel);
 }
 
@@ -54,7 +54,7 @@ mod avx512 {
 
     use tile::PANEL;
 
-    use super::Lanes;
+    use super::{Lanes, PARTS};
     use crate::Matern;
     use crate::matern::octave::{ARGUMENT_BITS, DEGREE, HALF_WIDTH, OCTAVE_SHIFT, Octave, PIECE_SHIFT};
 
@@ -63,19 +63,17 @@ mod avx512 {
     const BLOCK_VECTORS: usize = BLOCK_COLUMNS * PANEL / WIDTH;
 
     #[target_feature(enable = "avx512f")]
-    pub fn fill<const AXES: usize>(
+    pub fn fill<const USED: usize>(
         matern: &Matern,
         rows: &Lanes,
-        columns: [&[f64]; 3],
+        columns: [&[f64]; PARTS],
         panel: &mut [[f64; PANEL]],
     ) {
         let mut scratch = [_mm512_setzero_pd(); BLOCK_VECTORS];
         for (index, block) in panel.chunks_mut(BLOCK_COLUMNS).enumerate() {
-            let along = |axis: usize| &columns[axis][index * BLOCK_COLUMNS..][..block.len()];
-            let columns = [along(0), along(1), along(2)];
             let (entries, _) = block.as_flattened_mut().as_chunks_mut::<WIDTH>();
             let squares = &mut scratch[..entries.len()];
-            let (nearest, furthest) = measure::<AXES>(rows, columns, squares);
+            let (nearest, furthest) = measure::<USED>(rows, &columns, index * BLOCK_COLUMNS, squares);
             if furthest - nearest < 2 {
                 let window = Window::new(matern, nearest, furthest);
                 for (entry, &square) in entries.iter_mut().zip(&*squares) {
@@ -90,22 +88,26 @@ mod avx512 {
     /// Writes a block's squared distances, and returns the first and last octave among them.
     #[inline]
     #[target_feature(enable = "avx512f")]
-    fn measure<const AXES: usize>(
+    fn measure<const USED: usize>(
         rows: &Lanes,
-        columns: [&[f64]; 3],
+        columns: &[&[f64]; PARTS],
+        first: usize,
         squares: &mut [__m512d],
     ) -> (usize, usize) {
         let (mut least, mut most) = ([_mm512_set1_pd(f64::MAX); 2], [_mm512_setzero_pd(); 2]);
-        for (column, halves) in squares.as_chunks_mut::<2>().0.iter_mut().enumerate() {
+        for (halves, column) in squares.as_chunks_mut::<2>().0.iter_mut().zip(first..) {
             for (half, square) in halves.iter_mut().enumerate() {
-                let gap = |axis: usize| {
+                let apart = |part: usize| {
                     _mm512_sub_pd(
-                        load(&rows[axis].as_chunks().0[half]),
-                        _mm512_set1_pd(columns[axis][column]),
+                        load(&rows[part].as_chunks().0[half]),
+                        _mm512_set1_pd(columns[part][column]),
                     )
                 };
+                let gap = |axis: usize| {
+                    if USED == PARTS { _mm512_add_pd(apart(axis), apart(axis + 3)) } else { apart(axis) }
+                };
                 let mut sum = _mm512_mul_pd(gap(0), gap(0));
-                for axis in 1..AXES {
+                for axis in 1..USED.min(3) {
                     sum = _mm512_fmadd_pd(gap(axis), gap(axis), sum);
                 }
                 (least[half], most[half]) = (_mm512_min_pd(least[half], sum), _mm512_max_pd(most[half], sum));

@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use octave::{OCTAVE_SHIFT, Octave};
 use tile::{Dense, PANEL};
 
+use crate::sites::PARTS;
 use crate::{Parameters, Sites};
 
 /// One for each exponent of a double.
@@ -52,17 +53,17 @@ impl Matern {
         (row_sites, rows): (&Sites, Range<usize>),
         (col_sites, cols): (&Sites, Range<usize>),
     ) -> Dense {
-        let columns = col_sites.axes().map(|axis| &axis[cols.clone()]);
-        let flat = row_sites.dimensions() == 2 && col_sites.dimensions() == 2;
+        let columns = col_sites.parts().map(|part| &part[cols.clone()]);
+        let fill = match row_sites.parts_used().max(col_sites.parts_used()) {
+            2 => kernel::fill::<2>,
+            3 => kernel::fill::<3>,
+            _ => kernel::fill::<PARTS>,
+        };
         Dense::from_panels(rows.len(), cols.len(), |index, panel| {
             // Padding repeats the last site, so that it asks for no octave of its own.
             let row = |lane: usize| (rows.start + index * PANEL + lane).min(rows.end - 1);
-            let lanes = row_sites.axes().map(|axis| std::array::from_fn(|lane| axis[row(lane)]));
-            if flat {
-                kernel::fill::<2>(self, &lanes, columns, panel);
-            } else {
-                kernel::fill::<3>(self, &lanes, columns, panel);
-            }
+            let lanes = row_sites.parts().map(|part| std::array::from_fn(|lane| part[row(lane)]));
+            fill(self, &lanes, columns, panel);
         })
     }
 

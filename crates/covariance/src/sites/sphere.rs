@@ -1,0 +1,81 @@
+//! Longitude and latitude as points in space, to twice double precision.
+//!
+//! Rounded to one double, a point on the Earth moves by a nanometre. For two sites that nearly
+//! coincide, that changes the likelihood by more than 1e-8, and the check cannot see it.
+
+use std::sync::LazyLock;
+
+use twofloat::TwoFloat;
+
+/// Radius of the sphere on which longitude and latitude are placed.
+pub const EARTH_RADIUS_KM: f64 = 6371.0;
+
+/// Enough terms of the sine's and cosine's series for 1e-32 at 45 degrees.
+const TERMS: usize = 14;
+
+/// The coefficients of both series, interleaved, for an angle in degrees.
+static SERIES: LazyLock<[TwoFloat; 2 * TERMS]> = LazyLock::new(|| {
+    let (degree, mut term) = (twofloat::consts::PI / 180.0, TwoFloat::from(1.0));
+    std::array::from_fn(|power| {
+        let next = term * degree / (power + 1) as f64;
+        std::mem::replace(&mut term, if power % 2 == 1 { -next } else { next })
+    })
+});
+
+pub(super) fn position(lon: f64, lat: f64) -> [TwoFloat; 3] {
+    let ((sin_lon, cos_lon), (sin_lat, cos_lat)) = (sin_cos(lon), sin_cos(lat));
+    [cos_lat * cos_lon, cos_lat * sin_lon, sin_lat].map(|unit| unit * EARTH_RADIUS_KM)
+}
+
+/// Reduces in degrees, which is exact, so that longitudes 180 and -180 are one site, as is a pole.
+fn sin_cos(degrees: f64) -> (TwoFloat, TwoFloat) {
+    let quarters = (degrees / 90.0 + 0.5).floor();
+    let angle = degrees - 90.0 * quarters;
+    let (square, zero) = (TwoFloat::new_mul(angle, angle), TwoFloat::from(0.0));
+    let step = |(sin, cos): (TwoFloat, TwoFloat), &[even, odd]: &[TwoFloat; 2]| {
+        (sin * square + odd, cos * square + even)
+    };
+    let (sin, cos) = SERIES.as_chunks().0.iter().rfold((zero, zero), step);
+    let sin = sin * angle;
+    match (quarters as i64).rem_euclid(4) {
+        0 => (sin, cos),
+        1 => (cos, -sin),
+        2 => (-sin, -cos),
+        _ => (-cos, sin),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Sites;
+
+    fn chord(a: [f64; 2], b: [f64; 2]) -> f64 {
+        Sites::from_lon_lat([b, a]).select(&[1, 0]).squared_distance(0, 1).sqrt()
+    }
+
+    #[test]
+    fn one_place_under_two_names_is_one_site() {
+        assert_eq!(chord([180.0, 12.5], [-180.0, 12.5]), 0.0);
+        assert_eq!(chord([315.0, -45.0], [-45.0, -45.0]), 0.0);
+        assert_eq!(chord([17.0, 90.0], [-101.0, 90.0]), 0.0);
+    }
+
+    proptest! {
+        #[test]
+        fn even_the_shortest_chords_match_the_haversine_formula(
+            lon in prop_oneof![-180.0..180.0, Just(45.0)],
+            lat in -70.0..70.0f64,
+            step in prop::array::uniform2(-1.0..1.0f64),
+            power in -12..2,
+        ) {
+            let (a, b) = ([lon, lat], [lon + step[0] * 10f64.powi(power), lat + step[1] * 10f64.powi(power)]);
+            let haversine = |degrees: f64| (degrees.to_radians() / 2.0).sin().powi(2);
+            let across = a[1].to_radians().cos() * b[1].to_radians().cos() * haversine(a[0] - b[0]);
+            let expected = 2.0 * EARTH_RADIUS_KM * (haversine(a[1] - b[1]) + across).sqrt();
+            prop_assert!((chord(a, b) - expected).abs() <= 2e-15 * expected + 1e-26);
+        }
+    }
+}
