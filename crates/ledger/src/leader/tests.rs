@@ -1,1 +1,76 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
+use transport::Peer;
+
+use super::complaints::Complaints;
+use super::detector::Detector;
+use super::voters::Standing::{self, *};
+use super::voters::choose;
+
+const TIMEOUT: Duration = Duration::from_secs(4);
+
+fn peer(id: u64) -> Peer {
+    Peer { id, address: ([127, 0, 0, 1], id as u16).into() }
+}
+
+fn clock() -> impl Fn(u64) -> Instant {
+    let zero = Instant::now();
+    move |seconds| zero + Duration::from_secs(seconds)
+}
+
+#[test]
+fn silence_counts_from_when_the_leader_took_office() {
+    let at = clock();
+    let mut detector = Detector::new(TIMEOUT, at(100));
+    detector.hear(1, true, at(102));
+    assert_eq!(detector.overdue(&[1, 2], at(104)), []);
+    assert_eq!(detector.overdue(&[1, 2], at(105)), [2]);
+}
+
+#[test]
+fn a_leader_that_hears_almost_no_one_doubts_itself_for_longer() {
+    let at = clock();
+    let (mut detector, members) = (Detector::new(TIMEOUT, at(0)), Vec::from_iter(0..100));
+    assert_eq!(detector.overdue(&members, at(10)), []);
+    assert_eq!(detector.overdue(&members, at(13)), members);
+}
+
+/// Who is blamed when these complaints are repeated once a second for `seconds`.
+fn blamed(pairs: &[(u64, u64)], seconds: u64, silent: u64) -> Option<u64> {
+    let (at, mut complaints) = (clock(), Complaints::new(TIMEOUT));
+    for second in 0..=seconds {
+        pairs.iter().for_each(|&(from, about)| complaints.hear(1, peer(from), peer(about), at(second)));
+    }
+    let culprits = complaints.culprits(at(seconds), |_, _| true, |peer| peer.id != silent, |_, _| false);
+    culprits.first().map(|(_, peer)| peer.id)
+}
+
+#[test]
+fn the_one_member_that_explains_the_complaints_is_blamed() {
+    assert_eq!(blamed(&[(1, 3), (2, 3)], 2, 0), Some(3));
+    assert_eq!(blamed(&[(1, 2), (1, 3)], 2, 0), Some(1));
+    assert_eq!(blamed(&[(1, 2), (2, 1)], 2, 1), Some(1));
+    assert_eq!(blamed(&[(2, 1)], 2, 0), Some(1));
+    assert_eq!(blamed(&[(1, 3), (2, 3)], 1, 0), None);
+}
+
+/// The voters chosen when the first `voters` of these nodes vote now, and node 0 leads.
+fn chosen(voters: u64, standings: &[Standing]) -> Vec<u16> {
+    let present: BTreeSet<_> = (0..voters).map(|id| peer(id).address).collect();
+    let nodes: BTreeMap<_, _> = (0..).map(|id| peer(id).address).zip(standings.iter().copied()).collect();
+    choose(&present, &nodes, peer(0).address).iter().map(SocketAddr::port).collect()
+}
+
+#[test]
+fn voters_are_replaced_when_they_can_be_and_never_fall_to_one() {
+    assert_eq!(chosen(1, &[Sound; 2]), [0, 1]);
+    assert_eq!(chosen(3, &[Sound; 6]), [0, 1, 2]);
+    assert_eq!(chosen(3, &[Sound; 7]), [0, 1, 2, 3, 4]);
+    assert_eq!(chosen(5, &[Sound, Sound, Sound, Sound, Lost]), [0, 1, 2]);
+    assert_eq!(chosen(3, &[Sound, Lost, Doubtful, Doubtful, Sound]), [0, 2, 4]);
+    assert_eq!(chosen(3, &[Sound, Lost, Sound]), [0, 1, 2]);
+    assert_eq!(chosen(3, &[Leaving, Sound, Sound]), [1, 2]);
+    assert_eq!(chosen(2, &[Sound, Leaving]), [0, 1]);
+}

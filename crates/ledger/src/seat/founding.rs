@@ -26,6 +26,9 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     if seeds.is_empty() {
         seeds.insert(context.address);
     }
+    if store.scarred {
+        tracing::warn!("this node's ledger was damaged, so it will join a cluster but not found one");
+    }
     if seeds.first() != Some(&context.address) || store.scarred {
         return std::future::pending().await;
     }

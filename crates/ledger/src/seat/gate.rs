@@ -79,3 +79,58 @@ fn looks_sound(voter: SocketAddr, disks: &BTreeMap<SocketAddr, Testimony>) -> bo
     let Some(Testimony { sealed: true, last: Some(last), .. }) = disks.get(&voter) else { return false };
     disks.values().flat_map(|disk| &disk.held).all(|&(who, held)| who != voter || held <= last.index)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn address(node: usize) -> SocketAddr {
+        ([127, 0, 0, 1], node as u16).into()
+    }
+
+    fn disk(voters: usize, last: u64) -> Testimony {
+        let vote = Vote::new_committed(1, address(0));
+        let voters = vec![(0..voters).map(address).collect()];
+        let last = Some(LogId::new(vote.leader_id, last));
+        Testimony { vote: Some(vote), last, voters, held: Vec::new(), sealed: true, leads: false }
+    }
+
+    /// Entry 9 was committed on some majority. One disk has since lost it, and some nodes answer.
+    fn every_case(check: impl Fn(bool, Finding)) {
+        for n in 2..=5 {
+            let majorities = (0u32..1 << n).filter(|set| set.count_ones() as usize > n / 2);
+            for (holders, heard) in majorities.flat_map(|set| (1u32..1 << n).map(move |heard| (set, heard))) {
+                for (stale, wiped) in (0..n).flat_map(|node| [(node, false), (node, true)]) {
+                    let says = |node: usize| match node == stale {
+                        true if wiped => Testimony::default(),
+                        true => disk(n, 5),
+                        false => disk(n, if holders >> node & 1 == 1 { 9 } else { 5 }),
+                    };
+                    let answered = (0..n).filter(|node| heard >> node & 1 == 1);
+                    let finding = weigh(&answered.map(|node| (address(node), says(node))).collect(), 0);
+                    assert!(heard + 1 != 1 << n || matches!(finding, Finding::Sure(_)));
+                    check(wiped, finding);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_sure_floor_holds_whichever_disk_is_stale() {
+        every_case(|_, finding| assert!(!matches!(finding, Finding::Sure(floor) if floor.log.index < 9)));
+    }
+
+    #[test]
+    fn a_likely_floor_is_wrong_only_for_a_stale_disk_that_looks_sound() {
+        every_case(|wiped, finding| {
+            assert!(!(wiped && matches!(finding, Finding::Likely(floor) if floor.log.index < 9)));
+        });
+    }
+
+    #[test]
+    fn any_witness_of_a_later_commit_shuts_the_gate() {
+        let disks = BTreeMap::from([(address(0), disk(3, 5)), (address(1), disk(3, 5))]);
+        assert!(matches!(weigh(&disks, 5), Finding::Likely(_)));
+        assert_eq!(weigh(&disks, 6), Finding::Incomplete);
+    }
+}

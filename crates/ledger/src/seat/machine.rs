@@ -45,7 +45,10 @@ impl Applied {
                 return self.state.apply(entry.log_id.index, proposal.at, proposal.command);
             }
             EntryPayload::Membership(membership) => {
-                self.state.set_voters(membership.voter_ids().collect());
+                // Half way through a change the old voters are still needed, so the record keeps naming them.
+                if let [voters] = &membership.get_joint_config()[..] {
+                    self.state.set_voters(voters.clone());
+                }
                 self.membership = Membership::new(self.last, membership);
             }
             EntryPayload::Blank => {}

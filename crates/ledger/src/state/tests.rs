@@ -1,1 +1,237 @@
+use proptest::prelude::*;
+use transport::Peer;
 
+use super::*;
+use crate::Kind;
+use crate::admission::{Cuts, admit};
+use crate::wire::{decode, encode};
+
+const DEMAND: Demand = Demand { core_seconds: 1.0, bytes: 100, bytes_per_node: 0, useful_nodes: 3 };
+const HASH: Digest = [1; 32];
+
+fn analyst(owner: &str) -> Caller {
+    Caller { owner: owner.into(), role: Role::Analyst }
+}
+
+/// Incarnation `id` of the node numbered by its last digit.
+fn member(id: MemberId) -> Member {
+    let profile =
+        Profile { url: String::new(), threads: 1, memory: 1000, arithmetic: "a".into(), bf16: true };
+    let peer = Peer { id, address: ([127, 0, 0, 1], id as u16 % 10).into() };
+    Member { peer, disk: id % 10, profile, leaving: false }
+}
+
+impl State {
+    /// Nodes 1 to `nodes`, and Ann's fits 1 and 2 on a dataset that nodes 1 and 2 hold.
+    fn sample(nodes: u64) -> Self {
+        let mut state = Self::default();
+        state.set_voters((1..=3).map(|id| member(id).peer.address).collect());
+        (1..=nodes).for_each(|id| drop(state.take(Command::Join(member(id)))));
+        state.order(Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2] })).unwrap();
+        state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+        state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+        state
+    }
+
+    fn take(&mut self, command: Command) -> Outcome {
+        let outcome = self.apply(self.index + 1, self.now + 1, command);
+        self.take_changes();
+        outcome
+    }
+
+    fn order(&mut self, order: Order) -> Outcome {
+        self.take(Command::Client { caller: analyst("ann"), key: Key::Drawn(self.index.into()), order })
+    }
+
+    fn send(&mut self, fit: FitId) -> Outcome {
+        let submission =
+            Submission { request: "r".into(), attempt: "a".into(), demand: DEMAND, nodes: None, seq: None };
+        self.order(Order::Submit { fit, submission, queue_limit: 80 })
+    }
+
+    fn place(&mut self, seq: u64, gang: &[MemberId]) -> RunId {
+        let attempts = self.step((1, seq)).attempts;
+        self.take(Command::Admit(vec![Decision::Start {
+            place: (1, seq),
+            attempts,
+            gang: gang.into(),
+            memory: 1,
+        }]))
+        .unwrap();
+        self.last_run
+    }
+
+    fn launch(&mut self, gang: &[MemberId]) -> RunId {
+        self.send(1).unwrap();
+        self.place(self.show_fit(1).submitted - 1, gang)
+    }
+
+    fn succeed(&mut self, member: MemberId, run: RunId) -> Outcome {
+        self.take(Command::Report { member, run, verdict: Verdict::Answer("x".into()) })
+    }
+
+    fn shown(&self, seq: u64) -> (EvaluationState, u32) {
+        let evaluation = self.show_evaluation((1, seq));
+        (evaluation.state, evaluation.nodes_lost)
+    }
+}
+
+#[test]
+fn outcomes_show_in_the_order_submitted() {
+    let mut state = State::sample(3);
+    let runs = [state.launch(&[1]), state.launch(&[2]), state.launch(&[3])];
+    state.succeed(2, runs[1]).unwrap();
+    state.order(Order::CancelEvaluation((1, 2))).unwrap();
+    assert!((0..3).all(|seq| state.shown(seq).0 == EvaluationState::Running));
+    state.succeed(1, runs[0]).unwrap();
+    assert_eq!(state.show_fit(1).settled, 3);
+    assert_eq!(state.shown(2).0, EvaluationState::Failed(Failure::Cancelled));
+}
+
+#[test]
+fn only_a_present_member_of_the_current_run_is_believed() {
+    let mut state = State::sample(4);
+    let first = state.launch(&[1, 2, 3]);
+    state.take(Command::Exclude { run: first, member: 2 }).unwrap();
+    assert_eq!(state.succeed(2, first), Err(Error::Superseded));
+    assert_eq!(state.succeed(4, first), Err(Error::Superseded));
+    let verdict = Verdict::Again { attempt: "b".into(), demand: DEMAND };
+    state.take(Command::Report { member: 1, run: first, verdict }).unwrap();
+    let second = state.place(0, &[1, 3]);
+    assert_eq!(state.succeed(1, first), Err(Error::Superseded));
+    assert_eq!((state.show_run(second).attempt, state.step((1, 0)).attempts), ("b".into(), 2));
+}
+
+#[test]
+fn one_node_that_drops_out_twice_is_one_loss_and_another_is_a_refusal() {
+    let mut state = State::sample(3);
+    state.launch(&[1]);
+    state.take(Command::Join(member(11))).unwrap();
+    let run = state.place(0, &[2, 11, 3]);
+    state.take(Command::Evict(vec![11])).unwrap();
+    assert_eq!((state.show_run(run).lost, state.shown(0)), (Some(1), (EvaluationState::Running, 1)));
+    state.take(Command::Evict(vec![3])).unwrap();
+    assert_eq!(state.shown(0), (EvaluationState::Failed(Failure::NodesLost), 2));
+}
+
+#[test]
+fn a_gang_of_mixed_arithmetic_starts_again() {
+    let mut state = State::sample(2);
+    let mut odd = member(3);
+    odd.profile.arithmetic = "b".into();
+    state.take(Command::Join(odd)).unwrap();
+    state.launch(&[1, 2, 3]);
+    state.take(Command::Evict(vec![2])).unwrap();
+    assert_eq!((state.run_of((1, 0)), state.shown(0).1), (None, 1));
+}
+
+#[test]
+fn neither_an_outage_nor_a_clean_leave_is_a_loss() {
+    let mut state = State::sample(3);
+    state.launch(&[1, 2, 3]);
+    state.take(Command::Pardon).unwrap();
+    (11..=13).for_each(|id| drop(state.take(Command::Join(member(id)))));
+    state.place(0, &[11, 12]);
+    state.take(Command::Depart(11)).unwrap();
+    assert_eq!((state.run_of((1, 0)), state.shown(0)), (None, (EvaluationState::Running, 0)));
+}
+
+#[test]
+fn nothing_is_acknowledged_on_one_disk_once_there_were_two_nodes() {
+    let mut state = State::sample(3);
+    let lone = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 1] };
+    assert_eq!(state.order(Order::RecordDataset(lone)), Err(Error::TooFewCopies));
+    state.restart_with(member(1).peer.address);
+    assert_eq!(state.send(1), Err(Error::Unavailable));
+}
+
+#[test]
+fn a_lost_copy_is_made_again_and_a_returning_disk_is_a_source() {
+    let mut state = State::sample(4);
+    let fetching = |state: &State| {
+        Vec::from_iter(state.members.values().filter(|e| !e.fetches.is_empty()).map(|e| e.member.peer.id))
+    };
+    assert_eq!(fetching(&state).len(), 1);
+    state.take(Command::Evict(vec![1, 2])).unwrap();
+    assert_eq!((fetching(&state), state.has_source(1)), (vec![3, 4], false));
+    state.take(Command::Join(member(11))).unwrap();
+    assert_eq!(state.assignments(3).unwrap().fetches[0].sources, [member(11).peer]);
+    assert_eq!(fetching(&state), [3, 4, 11]);
+}
+
+#[test]
+fn an_analyst_neither_sees_nor_crowds_out_another() {
+    let mut state = State::sample(3);
+    (0..20).for_each(|_| drop(state.send(1).unwrap()));
+    assert_eq!(state.send(2), Err(Error::QueueFull { limit: 20 }));
+    let order = |order| Command::Client { caller: analyst("bob"), key: Key::Drawn(0), order };
+    assert_eq!(state.take(order(Order::CancelFit(1))), Err(Error::NotFound(Kind::Fit)));
+    assert_eq!(
+        state.take(order(Order::CreateFit { dataset: 1, spec: None })),
+        Err(Error::NotFound(Kind::Dataset))
+    );
+    assert_eq!(
+        state.take(order(Order::IssueToken { hash: HASH, grantee: analyst("bob") })),
+        Err(Error::Forbidden)
+    );
+}
+
+/// One of everything that can happen, aimed at things that may or may not exist.
+fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
+    let (id, run) = (a % 5 + 1 + b % 3 * 10, state.last_run.saturating_sub(b % 4));
+    let some_member = state.members.keys().nth(a as usize % 5).copied().unwrap_or(id);
+    match what {
+        0..=2 => state.send(a % 4),
+        3..=5 => state.take(Command::Admit(admit(state.nodes(), state.queues(), &Cuts::new()))),
+        6..=8 => state.succeed(some_member, run),
+        9..=10 => state.take(Command::Join(member(id))),
+        11 => state.take(Command::Evict(vec![some_member])),
+        12 => state.take(Command::Exclude { run, member: some_member }),
+        13 => state.take(if b % 2 == 0 { Command::Leave(some_member) } else { Command::Depart(some_member) }),
+        14 => state.order(Order::CancelEvaluation((a % 4, b % 8))),
+        15 => state.take(Command::Holds { member: some_member, hash: HASH }),
+        16 => state.order(Order::CreateFit { dataset: b % 3, spec: Some("s".into()) }),
+        17 => state.take(Command::Finish { member: some_member, fit: b % 6, result: "r".into() }),
+        18 if b < 10 => state.order(Order::CancelFit(a % 5)),
+        18 => state.take(Command::Pardon),
+        _ => {
+            let verdict = Verdict::Again { attempt: "b".into(), demand: DEMAND };
+            state.take(Command::Report { member: some_member, run, verdict })
+        }
+    }
+}
+
+fn all_shown(state: &State, fit: FitId) -> Vec<Evaluation> {
+    (0..state.show_fit(fit).submitted).map(|seq| state.show_evaluation((fit, seq))).collect()
+}
+
+proptest! {
+    #[test]
+    fn the_record_keeps_its_promises_through_anything(
+        steps in prop::collection::vec((0..20u8, 0..60u64, 0..60u64), 0..150),
+    ) {
+        let mut state = State::sample(4);
+        for step in steps {
+            let mut before: State = decode(&encode(&state)).unwrap();
+            drop(disturb(&mut state, step));
+            for fit in 1..=2 {
+                let (earlier, now) = (all_shown(&before, fit), all_shown(&state, fit));
+                prop_assert!(now.is_sorted_by_key(|evaluation| !evaluation.state.is_final()));
+                prop_assert!(earlier.iter().zip(&now).all(|(old, new)| !old.state.is_final() || old == new));
+                // An evaluation that is not queued or running must have its outcome, or it would hang.
+                let first_open = now.iter().find(|evaluation| !evaluation.state.is_final());
+                prop_assert_eq!(first_open.is_some(), state.active.contains_key(&fit));
+            }
+            for &id in state.members.keys() {
+                let told = before.assignments_version(id) != state.assignments_version(id);
+                prop_assert!(told || before.assignments(id) == state.assignments(id));
+            }
+            for &run in state.runs.keys() {
+                let Run { gang, lost, .. } = state.show_run(run);
+                prop_assert!((0..gang.len()).all(|i| state.takes_part(gang[i].id, run) == (lost != Some(i))));
+            }
+            drop(disturb(&mut before, step));
+            prop_assert_eq!(&before, &state, "a snapshot must go on as the original does");
+        }
+    }
+}

@@ -71,6 +71,25 @@ fn nor_does_a_disk_that_another_knows_to_have_gone_back() {
 }
 
 #[test]
+fn nor_does_a_restored_copy_that_no_other_disk_contradicts() {
+    let mut cluster = Cluster::with(3, 3, impatient);
+    let fit = cluster.fit(None);
+    cluster.kill(&[0, 1, 2]);
+    let backup = cluster.dir(0).join("backup");
+    fs::copy(cluster.store(0), &backup).unwrap();
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.save(fit, 0..3);
+    cluster.kill(&[0, 1]);
+    fs::rename(backup, cluster.store(0)).unwrap();
+    cluster.start(0);
+    cluster.start(2);
+    cluster.assert_unavailable(TIMEOUT * 3);
+    cluster.start(1);
+    cluster.assert_saved(fit, 3);
+}
+
+#[test]
 fn a_disk_that_nothing_gives_away_waits_for_the_third() {
     let mut cluster = Cluster::with(3, 3, |config| config.patience = Some(Duration::MAX));
     let fit = cluster.fit(None);

@@ -59,7 +59,8 @@ fn a_cut_inside_a_gang_costs_one_member_and_is_avoided_afterwards() {
     let peer = |node| cluster.assignments(node).me.unwrap();
     let lost = eventually("one member is taken out", || {
         for (from, about) in [(3, 1), (3, 2)] {
-            cluster.on(from, async |ledger| ledger.complain(run.run, peer(about)));
+            let about = peer(about);
+            cluster.on(from, async |ledger| ledger.complain(run.run, about));
         }
         cluster.assignments(0).runs.first()?.lost
     });

@@ -1,0 +1,93 @@
+//! Times the ledger alone: `throng [NODES] [FITS] [GANG] [SECONDS]`.
+//!
+//! Starts every node at once in this process, on loopback and real disks. Each fit then submits one
+//! evaluation after another, and the first member of each gang answers at once.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use futures_util::future::{join_all, try_join_all};
+use ledger::*;
+use transport::{Endpoint, Secret};
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> Result<()> {
+    tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).init();
+    let argument = |i, default| std::env::args().nth(i).map_or(Ok(default), |text| text.parse::<usize>());
+    let (nodes, fits, gang, seconds) = (argument(1, 3)?, argument(2, 1)?, argument(3, 1)?, argument(4, 5)?);
+    let folder = tempfile::tempdir()?;
+    let caller = Caller { owner: "operator".into(), role: Role::Operator };
+
+    let began = Instant::now();
+    let ledgers = start(nodes, folder.path()).await?;
+    join_all(ledgers.iter().map(Ledger::ready)).await;
+    println!("{nodes} nodes joined in {:.2?}", began.elapsed());
+
+    let upload =
+        Upload { hash: [0; 32], n: 1, size: 1, holders: ledgers.iter().take(3).map(Ledger::disk).collect() };
+    let dataset = ledgers[0].record_dataset(&caller, None, upload).await?.id;
+    let until = Instant::now() + Duration::from_secs(seconds as u64);
+    let analysts =
+        (0..fits).map(|fit| analyst(&ledgers[nodes - 1 - fit % nodes], &caller, dataset, gang, until));
+    let mut times = try_join_all(analysts).await?.concat();
+    times.sort();
+    let at = |share: f64| times[((times.len() - 1) as f64 * share) as usize];
+    println!(
+        "{} evaluations a second; submitted to saved: median {:.1?}, 99% {:.1?}, slowest {:.1?}; {} nodes lost",
+        times.len() / seconds,
+        at(0.5),
+        at(0.99),
+        at(1.0),
+        ledgers[0].status(&caller).await?.losses,
+    );
+    join_all(ledgers.iter().map(Ledger::shutdown)).await;
+    Ok(())
+}
+
+async fn start(nodes: usize, folder: &std::path::Path) -> Result<Vec<Ledger>> {
+    let (mut endpoints, anywhere) = (Vec::new(), SocketAddr::from(([127, 0, 0, 1], 0)));
+    for _ in 0..nodes {
+        endpoints.push(Endpoint::bind(anywhere, None, Secret::new(b"a secret for loopback only")?).await?);
+    }
+    let seeds: Vec<_> = endpoints.iter().take(3).map(|endpoint| endpoint.me().address).collect();
+    let starting = endpoints.into_iter().enumerate().map(|(node, endpoint)| {
+        let profile =
+            Profile { url: String::new(), threads: 1, memory: 1, arithmetic: String::new(), bf16: false };
+        Ledger::start(Config::new(folder.join(node.to_string()), seeds.clone(), profile), endpoint)
+    });
+    let ledgers = try_join_all(starting).await?;
+    ledgers.iter().for_each(|ledger| drop(tokio::spawn(answer_at_once(ledger.clone()))));
+    Ok(ledgers)
+}
+
+async fn answer_at_once(ledger: Ledger) {
+    let mut assignments = ledger.assignments();
+    while assignments.changed().await.is_ok() {
+        let Assignments { me, runs, .. } = assignments.borrow_and_update().clone();
+        let mine = runs.iter().filter(|run| Some(run.gang[0]) == me);
+        join_all(mine.map(|run| ledger.report(run.run, Verdict::Answer(vec![0; 500].into())))).await;
+    }
+}
+
+async fn analyst(
+    ledger: &Ledger,
+    caller: &Caller,
+    dataset: DatasetId,
+    gang: usize,
+    until: Instant,
+) -> Result<Vec<Duration>> {
+    let fit = ledger.create_fit(caller, None, dataset, None).await?.id;
+    let demand = Demand { core_seconds: 0.0, bytes: 0, bytes_per_node: 0, useful_nodes: gang };
+    let submission =
+        Submission { request: "".into(), attempt: "".into(), demand, nodes: Some(gang), seq: None };
+    let mut times = Vec::new();
+    while Instant::now() < until {
+        let began = Instant::now();
+        let seq = ledger.submit(caller, None, fit, submission.clone()).await?.seq;
+        ledger.evaluation(caller, fit, seq, Duration::MAX).await?;
+        times.push(began.elapsed());
+    }
+    Ok(times)
+}
