@@ -1,5 +1,6 @@
 //! From flags to the parts of a node.
 
+use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use executor::{Event, Executor};
 use ledger::{Ledger, Profile};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep};
 use transport::Endpoint;
 
 use super::datasets::Datasets;
@@ -18,6 +20,8 @@ use super::{Error, Node, Options, host};
 
 /// Machines that start together may not know each other's names at first.
 const SEED_LOOKUPS: usize = 60;
+/// Freeing gigabytes of tiles takes a killed process a while.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
 
 pub async fn start(
     options: &Options,
@@ -32,11 +36,12 @@ pub async fn start(
     if advertise.unwrap_or(listen).ip().is_unspecified() {
         return Err(Error::Unadvertised(listen));
     }
-    let endpoint = Endpoint::bind(listen, advertise, secret)
-        .await
-        .map_err(Error::doing(format!("listen on {listen}")))?;
-    let http = resolve(&options.http).await?;
-    let (listener, mut http) = bind(http).map_err(Error::doing(format!("serve HTTP on {http}")))?;
+    let endpoint = once_free(|| Endpoint::bind(listen, advertise, secret.clone())).await;
+    let endpoint = endpoint.map_err(Error::doing(format!("listen on {listen}")))?;
+    let mut http = resolve(&options.http).await?;
+    let listener =
+        once_free(|| ready(bind(http))).await.map_err(Error::doing(format!("serve HTTP on {http}")))?;
+    http = listener.local_addr().unwrap_or(http);
     if http.ip().is_unspecified() {
         http.set_ip(endpoint.me().address.ip());
     }
@@ -52,11 +57,9 @@ pub async fn start(
     config.failure_timeout = failure_timeout;
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
 
-    let using_data = || Error::doing(format!("use {}", options.data.display()));
-    std::fs::create_dir_all(&options.data).map_err(using_data())?;
-    let ledger = Ledger::start(config, endpoint.clone()).await.map_err(using_data())?;
-    let datasets = Datasets::open(options.data.join("datasets"), ledger.clone(), endpoint.clone())
-        .map_err(using_data())?;
+    let ledger = once_free(|| Ledger::start(config.clone(), endpoint.clone())).await;
+    let ledger = ledger.map_err(Error::doing(format!("use {}", options.data.display())))?;
+    let datasets = Datasets::open(options.data.join("datasets"), ledger.clone(), endpoint.clone());
     let config = executor::Config { threads, receive_budget, memory, failure_timeout };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
@@ -74,12 +77,27 @@ pub async fn start(
     Ok((Arc::new(node), events, listener))
 }
 
-fn bind(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+/// A node that is restarted at once finds its ports and files still held by the process that is dying.
+async fn once_free<T, F: Future<Output = io::Result<T>>>(claim: impl Fn() -> F) -> io::Result<T> {
+    let started = Instant::now();
+    loop {
+        match claim().await {
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::AddrInUse | io::ErrorKind::ResourceBusy)
+                    && started.elapsed() < PREDECESSOR_PATIENCE =>
+            {
+                sleep(Duration::from_millis(20)).await
+            }
+            claimed => return claimed,
+        }
+    }
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    let address = socket.local_addr()?;
-    Ok((socket.listen(1024)?, address))
+    socket.listen(1024)
 }
 
 /// The least address of a name, so that every node resolves it alike.
@@ -100,7 +118,7 @@ async fn seeds(names: &[String]) -> Result<Vec<SocketAddr>, Error> {
             {
                 tracing::warn!(name, %cause, "cannot resolve a seed yet");
                 lookups += 1;
-                tokio::time::sleep(Duration::from_secs(1)).await;
+                sleep(Duration::from_secs(1)).await;
             }
             Err(error) => return Err(error),
         }

@@ -71,10 +71,6 @@ impl State {
         file.holders.iter().filter_map(|disk| self.member(*self.by_disk.get(disk)?))
     }
 
-    pub(super) fn has_source(&self, dataset: DatasetId) -> bool {
-        self.sources(&self.files[&self.datasets[dataset as usize - 1].hash]).next().is_some()
-    }
-
     pub(super) fn confirm_copy(&mut self, id: MemberId, hash: Digest) {
         let (Some(file), Some(enrolled)) = (self.files.get_mut(&hash), self.members.get_mut(&id)) else {
             return;

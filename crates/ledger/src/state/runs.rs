@@ -212,16 +212,15 @@ impl State {
         Run { run, fit, seq, dataset, gang: gang.clone(), lost, memory, attempt: task.attempt.clone(), bf16 }
     }
 
-    /// The fits with work, as admission sees them. One whose data is on no living node has to wait.
+    /// The fits with work, as admission sees them.
     pub fn queues(&self) -> Vec<Queue> {
         let queue = |(&fit, backlog): (&FitId, &Backlog)| {
             let job = |(&seq, task): (&u64, &Task)| {
                 let attempts = self.step((fit, seq)).attempts;
                 Job { place: (fit, seq), attempts, demand: task.demand, forced: task.nodes }
             };
-            let visible = if self.has_source(self.series(fit).dataset) { LOOK_AHEAD } else { 0 };
             Queue {
-                jobs: backlog.waiting.iter().take(visible).map(job).collect(),
+                jobs: backlog.waiting.iter().take(LOOK_AHEAD).map(job).collect(),
                 unfinished: backlog.len(),
                 held: backlog.running.values().map(|run| self.runs[run].gang.len()).sum(),
                 since: backlog.since,

@@ -153,7 +153,7 @@ fn a_lost_copy_is_made_again_and_a_returning_disk_is_a_source() {
     };
     assert_eq!(fetching(&state).len(), 1);
     state.take(Command::Evict(vec![1, 2])).unwrap();
-    assert_eq!((fetching(&state), state.has_source(1)), (vec![3, 4], false));
+    assert_eq!((fetching(&state), state.show_dataset(1).sources), (vec![3, 4], vec![]));
     state.take(Command::Join(member(11))).unwrap();
     assert_eq!(state.assignments(3).unwrap().fetches[0].sources, [member(11).peer]);
     assert_eq!(fetching(&state), [3, 4, 11]);

@@ -21,22 +21,12 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// Makes the folder if need be, and clears away writes that a crash cut short.
-    pub fn open(folder: PathBuf) -> io::Result<Self> {
-        fs::create_dir_all(&folder)?;
-        // A synced file is only as durable as the folders above it, which may be new too.
-        for above in folder.canonicalize()?.ancestors().skip(1).take(2) {
-            if let Ok(above) = File::open(above) {
-                above.sync_all()?;
-            }
-        }
-        for entry in fs::read_dir(&folder)? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == UNFINISHED) {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(Self { folder })
+    /// Clears away writes that a crash cut short. It cannot fail: a node with a bad disk still computes.
+    pub fn open(folder: PathBuf) -> Self {
+        let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        let drafts = paths.filter(|path| path.extension().is_some_and(|extension| extension == UNFINISHED));
+        drafts.for_each(|draft| drop(fs::remove_file(draft)));
+        Self { folder }
     }
 
     /// The whole file, if it is there and undamaged.
@@ -61,6 +51,7 @@ impl Disk {
 
     /// Returns once the file would survive a loss of power.
     pub fn save(&self, hash: &Digest, file: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
         let path = self.path(hash);
         if fs::read(&path).is_ok_and(|saved| saved == file) {
             // It may have been copied here, or renamed a moment ago, and not be synced yet.
@@ -74,7 +65,9 @@ impl Disk {
             });
             written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
         }
-        File::open(&self.folder)?.sync_all()
+        // The file's name must last too, and so must the folder's.
+        File::open(&self.folder)?.sync_all()?;
+        File::open(self.folder.join(".."))?.sync_all()
     }
 
     fn path(&self, hash: &Digest) -> PathBuf {
@@ -89,7 +82,7 @@ mod tests {
     #[test]
     fn a_damaged_file_is_not_read_and_is_saved_anew() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::open(folder.path().join("datasets")).unwrap();
+        let disk = Disk::open(folder.path().join("datasets"));
         let file = b"x,y,value\n0,0,1\n";
         let hash = digest(file);
         disk.save(&hash, file).unwrap();

@@ -190,7 +190,7 @@ mod tests {
         let secret = transport::Secret::new("a secret of the test cluster").unwrap();
         let endpoint = Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret).await.unwrap();
         let address = endpoint.me().address;
-        (Files::start(endpoint, Disk::open(folder.path().join(name)).unwrap(), 0), address)
+        (Files::start(endpoint, Disk::open(folder.path().join(name)), 0), address)
     }
 
     #[tokio::test]

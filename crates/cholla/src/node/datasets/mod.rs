@@ -6,7 +6,6 @@ mod spread;
 mod upload;
 
 use std::collections::VecDeque;
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -45,9 +44,9 @@ pub struct Datasets {
 }
 
 impl Datasets {
-    pub fn open(folder: PathBuf, ledger: Ledger, endpoint: Endpoint) -> io::Result<Self> {
-        let files = Files::start(endpoint.clone(), disk::Disk::open(folder)?, ledger.disk());
-        Ok(Self { ledger, endpoint, files, cache: Mutex::default(), parsers: Arc::new(Semaphore::new(2)) })
+    pub fn open(folder: PathBuf, ledger: Ledger, endpoint: Endpoint) -> Self {
+        let files = Files::start(endpoint.clone(), disk::Disk::open(folder), ledger.disk());
+        Self { ledger, endpoint, files, cache: Mutex::default(), parsers: Arc::new(Semaphore::new(2)) }
     }
 
     /// The parsed dataset, if it is at hand.
