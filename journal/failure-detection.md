@@ -1,0 +1,50 @@
+# Deciding that a node is lost
+
+**Problem.** A dead node stalls its gangs until it is declared lost. But a false loss is dear too: two in one
+evaluation refuse it. The nodes have one busy core, with round trips of up to 330 ms.
+
+## Decisions
+
+**The leader hears everyone; there is no gossip.** The design suggested that nodes watch each other, so that none talks
+to all 1,000. But each node needs a channel for its assignments anyway, and that long poll is a heartbeat a second for
+free. With 1,000 nodes in one process it evicted nobody (`ledger.md`). Gossip was not measured; it would still need
+the leader to make its suspicion official.
+
+**Four seconds of silence, on the leader's monotonic clock.** Every other time in the ledger is a fraction of that one.
+
+**The leader doubts itself first.** What it has heard belongs to an *office*, which ends if it is deposed, has had no
+quorum for 2 s, or finds that it slept for 1.5 s. Each new office gives everyone the full timeout. If over a third
+of the members (and more than three) fall silent together, it waits three times as long.
+
+**A node that cannot reach the leader goes through another voter.** Otherwise one badly connected leader would evict
+many sound nodes, and one fault would refuse evaluations.
+
+**A restart is noticed at once.** A process is a new incarnation, whose joining is the loss of the old one at that
+address. An evicted node is told so on its next heartbeat, drops its runs, and joins as another.
+
+**A cut inside a gang costs that run one member, and evicts nobody.** Members complain of peers that they cannot reach.
+When a complaint has been repeated for 1.5 s, the member that is in most of that run's complaints is taken out of it.
+Ties go against one that is silent, then one already lost, then one with other cuts. The first plan was to evict the
+culprit. But with a single cut link the choice is a guess, and evicting the innocent end would put a loss on its other
+runs, where the guilty end might be the second. The two ends are kept out of the same gang for a minute.
+
+**Losses in an outage are pardoned.** After a power cut every member is replaced, which would refuse everything
+under way. A new leader that has had no heartbeat answered for 6 s (or ever) logs a pardon: runs then under way are
+repaired or start again, whatever they lose. It errs towards pardon: a leader that restarts and is at once elected again
+pardons its own loss, and the evaluation reports none.
+
+**A lost voter is replaced as soon as it is evicted,** or says that its disk has failed. With no spare it keeps its
+seat. Shrinking three voters to two would survive a later wipe, but not the first node's return followed by another's death.
+
+## Measured
+
+Five node processes on a 32-core Xeon under a load average of 50 to 90, idle themselves. Seconds from the fault, three runs each.
+
+| Fault | Until a write succeeds | Until the node is declared lost |
+|---|---|---|
+| a worker killed | 0.0, 0.0, 0.0 | 3.9, 3.8, 3.8 |
+| the leader killed | 3.2, 3.1, 3.4 | 6.8, 6.9, 6.9 |
+| the leader stopped | 3.0, 3.0, 3.0 | 7.2, 7.2, 7.2 |
+
+The leader's loss costs an election and then a whole timeout of grace. Raft's timers could be shorter, but an election
+needs two syncs in a row, and a throttled disk takes half a second over one.
