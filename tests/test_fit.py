@@ -66,8 +66,8 @@ def fit(*arguments):
 
 def simulate(path, sites, *flags):
     assert cholla("simulate", "--sites", sites, "--seed", 1, "--output", path, *flags).returncode == 0
-    table = pd.read_csv(path, float_precision="round_trip")
-    return table[["x", "y"]].to_numpy(), table["value"].to_numpy()
+    table = np.loadtxt(path, delimiter=",", skiprows=1)
+    return table[:, :2], table[:, 2]
 
 
 def check(name, result, points, values, maximum):

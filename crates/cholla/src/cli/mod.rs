@@ -49,13 +49,7 @@ enum Command {
     /// Run a whole cluster on this machine until interrupted
     Up(local::up::Options),
     /// Run one node of a cluster
-    Node {
-        #[command(flatten)]
-        options: node::Options,
-        /// Exit as soon as standard input closes
-        #[arg(long, hide = true)]
-        tethered: bool,
-    },
+    Node(node::Options),
     /// Show a cluster's nodes, queue and fits
     Status(session::Server),
     /// List, follow or cancel a cluster's fits
@@ -108,9 +102,9 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Loglik(options) => block_on(loglik::run(options, output)),
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),
         Command::Up(options) => block_on(local::up::run(options, output)),
-        Command::Node { options, tethered } => {
+        Command::Node(options) => {
             keep_freed_memory();
-            if tethered {
+            if options.tethered {
                 local::scratch::tether();
             }
             Ok(node::run(options).map_err(invalid)?)

@@ -61,6 +61,10 @@ pub struct Options {
     /// Write logs as JSON lines; $CHOLLA_LOG sets the level
     #[arg(long)]
     pub log_json: bool,
+
+    /// Belong to a scratch cluster: exit as soon as standard input closes
+    #[arg(long, hide = true)]
+    pub tethered: bool,
 }
 
 /// Reads a number of bytes, with or without a binary unit.

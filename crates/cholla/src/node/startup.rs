@@ -55,6 +55,10 @@ pub async fn start(
         Profile { url, threads, memory, arithmetic: tile::arithmetic().into(), bf16: tile::has_fast_bf16() };
     let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
     config.failure_timeout = failure_timeout;
+    if options.tethered {
+        // A scratch cluster has no earlier life to hear from.
+        config.founding_wait = Duration::ZERO;
+    }
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
 
     let ledger = once_free(|| Ledger::start(config.clone(), endpoint.clone())).await;

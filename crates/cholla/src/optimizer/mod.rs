@@ -20,6 +20,8 @@ use survey::Survey;
 const DEFAULT_EVALUATIONS: u32 = 150;
 const MOST_EVALUATIONS: u32 = 1000;
 const FIRST_RADIUS: f64 = 0.5;
+/// A refused point this close to the estimate, along every axis, may have stopped the search.
+const BESIDE: f64 = 0.05;
 /// A cost that meets BOBYQA's target, and so halts it at a point that has yet to be evaluated.
 const STOP: f64 = -1e29;
 /// Evaluating at this multiple of the best variance lowers the log-likelihood by about 1 a site.
@@ -267,15 +269,16 @@ impl Search {
                  for to 1e-8, because the one at the estimates was refused: {error}"
             )),
         }
-        let refused = self.trials.iter().filter(|trial| trial.outcome.is_err()).count();
-        if refused > 0 {
-            warnings.push(format!(
-                "the search went round refused points ({refused}), which may hide a higher peak"
-            ));
-        }
         if !converged {
             warnings.push("the search had not converged; start another from these estimates".into());
         }
+        // BOBYQA also shrinks to a point against a wall of refusals, which is no maximum.
+        let beside = |trial: &&Trial| trial.x.iter().zip(x).all(|(a, b)| (a - b).abs() < BESIDE);
+        let wall = self.trials.iter().filter(beside).find_map(|trial| trial.outcome.as_ref().err());
+        let converged = converged && wall.is_none();
+        warnings.extend(
+            wall.map(|error| format!("the peak may lie beyond a refused point beside this one: {error}")),
+        );
         warnings.extend(self.survey.warning());
         Some(Step::Done(Estimate { parameters, loglik, converged, warnings }))
     }

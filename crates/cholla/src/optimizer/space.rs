@@ -11,6 +11,8 @@ use libm::{exp, log, pow};
 use super::survey::Survey;
 use crate::api::{Code, Error, Optimize, Parameters, SomeParameters};
 
+/// In diameters. Values that were not centred have their maximum far out, or at no finite range.
+const LONGEST_RANGE: f64 = 1e6;
 const SMOOTHNESS: (f64, f64) = (0.05, 10.0);
 /// The likelihood is about this much more sensitive to the smoothness than to the rest.
 const SMOOTHNESS_WEIGHT: f64 = 2.0;
@@ -69,7 +71,7 @@ impl Space {
         let mut space =
             Self { fixed, axes: Vec::new(), spacing: survey.spacing, first_variance: first.variance };
         if fixed.range.is_none() {
-            let ends = [first.range, survey.spacing / 10.0, survey.diameter * 100.0];
+            let ends = [first.range, survey.spacing / 10.0, survey.diameter * LONGEST_RANGE];
             space.add(Quantity::Range, ends.map(log));
         }
         if fixed.smoothness.is_none() {

@@ -108,7 +108,19 @@ fn refused_points_are_gone_round_even_at_the_start() {
     let start = SomeParameters { smoothness: Some(0.75 * best.parameters.smoothness), ..Default::default() };
     let estimate = search(&data, &Optimize { start, ..Optimize::default() }, objective).0.unwrap();
     assert!((estimate.loglik - best.loglik).abs() < 0.01, "{estimate:?} against {best:?}");
-    assert!(estimate.warnings[0].contains("refused"));
+    assert!(estimate.converged);
+}
+
+#[test]
+fn a_search_stopped_by_refusals_has_not_converged() {
+    let data = dataset(1.0);
+    let wall = 0.8 * maximum(&data).parameters.smoothness;
+    let objective = |point: Parameters| match point.smoothness > wall {
+        true => Err(Error::new(Code::NotPositiveDefinite, "a pivot failed")),
+        false => evaluate(&data, point),
+    };
+    let estimate = search(&data, &Optimize::default(), objective).0.unwrap();
+    assert!(!estimate.converged && estimate.warnings.concat().contains("refused"), "{estimate:?}");
 }
 
 #[test]
