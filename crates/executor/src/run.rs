@@ -46,7 +46,7 @@ impl Run {
         }
         let limits = Limits {
             receive_bytes: 0,
-            open_tiles: 2 * shared.config.threads + knob("OPEN", layout.open_tiles()),
+            open_tiles: knob("OPEN", layout.open_tiles(shared.config.threads)),
             run_length: knob("RUN", 64),
             fan_out: knob("FAN", 4),
         };

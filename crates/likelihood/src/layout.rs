@@ -6,6 +6,7 @@ use ptg::Grid;
 use tile::{Cast, Precision};
 
 use crate::Attempt;
+use crate::attempt::Care;
 
 /// Tile indices are 16 bits wide. No cluster could hold this many tiles anyway.
 const MOST_TILES: usize = 30_000;
@@ -31,6 +32,8 @@ pub struct Layout {
     pub patch_rows: usize,
     /// The updates that a tile of a patch takes at a turn.
     pub stride: usize,
+    /// The first column whose tiles are scouted before they are computed, if any are.
+    pub scouted_from: Option<usize>,
 }
 
 impl Layout {
@@ -44,12 +47,17 @@ impl Layout {
             crate::rule::knob("PC", patch_cols as f64) as usize,
         );
         let stride = (STRIDE_BYTES / ((patch_rows + patch_cols) * 8 * tile * tile)).max(1);
-        Self { n, tile, nodes, grid, window: grid.cols * patch_cols, patch_rows, stride }
+        let worth_scouting =
+            attempt.care != Care::Double && n / tile >= crate::rule::knob("SCOUT", 48.0) as usize;
+        let scouted_from = worth_scouting.then(|| n / tile / crate::rule::knob("FROM", 16.0) as usize);
+        Self { n, tile, nodes, grid, window: grid.cols * patch_cols, patch_rows, stride, scouted_from }
     }
 
-    /// How many tiles a node should have open, so that one patch can start while another ends.
-    pub fn open_tiles(&self) -> usize {
-        if self.nodes == 1 { 0 } else { 2 * self.patch_rows * self.window / self.grid.cols }
+    /// How many tiles a node should have open: enough for its workers, and in a gang enough for one patch to
+    /// start while another ends.
+    pub fn open_tiles(&self, workers: usize) -> usize {
+        let patches = if self.nodes == 1 { 0 } else { 2 * self.patch_rows * self.window / self.grid.cols };
+        (4 * workers + patches) * if self.scouted_from.is_some() { 3 } else { 1 }
     }
 
     /// Tiles along one side.

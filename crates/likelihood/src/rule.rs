@@ -51,6 +51,8 @@ pub struct Rule {
     keep: f64,
     vanish: f64,
     reach: f64,
+    pub hint: f64,
+    sloppy: f32,
 }
 
 impl Rule {
@@ -73,6 +75,8 @@ impl Rule {
             budget,
             skip_below: (share / knob("SKIP", 0.5)) as f32,
             ladder: usable.map(|format| (format, limit(format))).collect(),
+            hint: knob("HINT", 2.0),
+            sloppy: knob("SLOPPY", 0.5) as f32,
             keep: knob("KEEP", 0.5),
             vanish: knob("VANISH", 1.0),
             reach: knob("REACH", 0.5),
@@ -103,9 +107,15 @@ impl Rule {
         parts
     }
 
-    /// Whether a fully updated tile is too small to be worth solving for.
-    pub(crate) fn vanishes(&self, updated: &Dense) -> bool {
-        updated.strip_squares().iter().sum::<f64>().sqrt() < self.budget * self.vanish
+    /// Whether an updated tile is too small to be worth solving for, judging by this `share` of its entries.
+    pub(crate) fn vanishes(&self, updated: &Dense, share: f64) -> bool {
+        (updated.strip_squares().iter().sum::<f64>() / share).sqrt() < self.budget * self.vanish
+    }
+
+    /// What a tile's sample announces. A scout only has to get the size right, so it is told of smaller
+    /// tiles than there are, and picks cheaper precisions.
+    pub(crate) fn for_scouts(&self, tile: Norms) -> Norms {
+        Norms { bands: tile.bands.map(|band| band * self.sloppy), ..tile }
     }
 
     /// The norms of a diagonal tile, which is always kept in double.

@@ -138,7 +138,7 @@ enum Design {
 fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> Measures {
     let layout =
         Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), Mode::Double, TILE), nodes);
-    let built = Limits { receive_bytes: budget, open_tiles: layout.open_tiles(), run_length: 4, fan_out: 4 };
+    let built = Limits { receive_bytes: budget, open_tiles: layout.open_tiles(1), run_length: 4, fan_out: 4 };
     let limits = match design {
         Design::AsBuilt => built,
         Design::NoFlowControl => {

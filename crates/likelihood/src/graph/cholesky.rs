@@ -1,17 +1,17 @@
 //! The Cholesky factorization `Sigma = L L'`, as one chain of tasks for each tile `(i, j)`, `i >= j`.
 //!
-//! | step      | class    | reads            | does                                  |
-//! |-----------|----------|------------------|---------------------------------------|
-//! | 0         | GENERATE |                  | `A = Sigma_ij`                        |
-//! | 1 + k < j + 1 | UPDATE | `L_ik`, `L_jk` | `A -= L_ik L_jk'` (SYRK if `i == j`, else GEMM) |
-//! | j + 1     | POTRF    |                  | `L_jj = chol(A)`, if `i == j`         |
-//! | j + 1     | TRSM     | `L_jj`           | `L_ij = A inv(L_jj)'`, if `i > j`     |
+//! | step    | class    | reads          | does                                            |
+//! |---------|----------|----------------|-------------------------------------------------|
+//! | 0       | GENERATE | its scout      | `A = Sigma_ij`, unless the scout saw nothing    |
+//! | `1 + k` | UPDATE   | `L_ik`, `L_jk` | `A -= L_ik L_jk'` for `k < j`: SYRK or GEMM     |
+//! | `1 + j` | POTRF    |                | `L_jj = chol(A)`, on the diagonal               |
+//! | `1 + j` | TRSM     | `L_jj`         | `L_ij = A inv(L_jj)'`, below it                 |
 
 use ptg::{Form, Inputs, Plan, Reads};
 
-use super::{Index, LikelihoodGraph, Norms, Summary, Tile};
-use crate::Rule;
+use super::{Index, LikelihoodGraph, Norms, Summary, Tile, scouting};
 use crate::rule::Parts;
+use crate::{Layout, Rule};
 
 /// A task on a tile of the factor.
 #[derive(Clone, Debug)]
@@ -26,6 +26,10 @@ pub enum Task {
     Potrf,
     /// Solve with the diagonal tile, whose norms these are.
     Trsm(Norms),
+    /// Take the sample of a tile, whose norms these are.
+    Sample(Norms),
+    /// Say whether a scout has seen anything.
+    Report,
 }
 
 enum Class {
@@ -52,8 +56,9 @@ pub(super) fn steps(j: Index) -> u32 {
     u32::from(j) + 2
 }
 
-pub(super) fn inputs(i: Index, j: Index, step: u32) -> Inputs<LikelihoodGraph> {
+pub(super) fn inputs(layout: &Layout, i: Index, j: Index, step: u32) -> Inputs<LikelihoodGraph> {
     match class(i, j, step) {
+        Class::Generate if scouting::is_scouted(layout, i, j) => [Tile::Scout { i, j }].into_iter().collect(),
         Class::Generate | Class::Potrf => Inputs::<LikelihoodGraph>::new(),
         Class::Update { k } => [l(i, k), l(j, k)].into(),
         Class::Trsm => [l(j, j)].into_iter().collect(),
@@ -61,28 +66,30 @@ pub(super) fn inputs(i: Index, j: Index, step: u32) -> Inputs<LikelihoodGraph> {
 }
 
 pub(super) fn plan(rule: &Rule, i: Index, j: Index, step: u32, inputs: &[&Summary]) -> Plan<LikelihoodGraph> {
-    let mut reads = Reads::<LikelihoodGraph>::new();
-    let task = match (class(i, j, step), inputs) {
-        (Class::Generate, _) => Task::Generate,
-        (Class::Update { k }, [Summary::Factor(a), Summary::Factor(b)]) => {
-            let parts = rule.split(a, b);
-            if parts.is_empty() {
-                return Plan::Skip;
-            }
-            reads.extend(forms(&parts, a).map(|form| (l(i, k), form)));
-            let row_reads = reads.len();
-            reads.extend(forms(&parts, b).map(|form| (l(j, k), form)));
-            Task::Update { parts, row_reads }
+    let (task, reads) = match (class(i, j, step), inputs) {
+        (Class::Generate, [Summary::Nothing]) => {
+            return Plan::Conclude(super::Task::Announce(Summary::Nothing));
         }
-        (Class::Update { .. }, _) => return Plan::Skip,
-        (Class::Potrf, _) => Task::Potrf,
-        (Class::Trsm, [Summary::Factor(diagonal)]) => {
-            reads.push((l(j, j), Form::Whole));
-            Task::Trsm(*diagonal)
-        }
+        (Class::Generate, _) => (Task::Generate, None),
+        (Class::Update { k }, _) => return update(rule, [l(i, k), l(j, k)], inputs),
+        (Class::Potrf, _) => (Task::Potrf, None),
+        (Class::Trsm, [Summary::Factor(diagonal)]) => (Task::Trsm(*diagonal), Some((l(j, j), Form::Whole))),
         (Class::Trsm, _) => unreachable!("a diagonal tile is a factor or a failure"),
     };
-    Plan::Run(super::Task::Cholesky(task), reads)
+    Plan::Run(super::Task::Cholesky(task), reads.into_iter().collect())
+}
+
+/// Subtracts the product of two tiles in the cheapest precisions that their norms allow, or not at all.
+pub(super) fn update(rule: &Rule, [row, column]: [Tile; 2], inputs: &[&Summary]) -> Plan<LikelihoodGraph> {
+    let [Summary::Factor(a), Summary::Factor(b)] = inputs else { return Plan::Skip };
+    let parts = rule.split(a, b);
+    if parts.is_empty() {
+        return Plan::Skip;
+    }
+    let mut reads: Reads<LikelihoodGraph> = forms(&parts, a).map(|form| (row, form)).collect();
+    let row_reads = reads.len();
+    reads.extend(forms(&parts, b).map(|form| (column, form)));
+    Plan::Run(super::Task::Cholesky(Task::Update { parts, row_reads }), reads)
 }
 
 /// The forms in which an update needs a tile: just the precisions of its parts, or the whole tile if one of

@@ -3,6 +3,7 @@
 pub mod cholesky;
 pub mod ending;
 mod order;
+pub mod scouting;
 pub mod sweeps;
 
 use std::fmt;
@@ -28,6 +29,10 @@ pub type Index = u16;
 pub enum Tile {
     /// `L_ij`, for `i >= j`.
     Factor { i: Index, j: Index },
+    /// A few rows of `L_ij`, for scouts to read.
+    Sample { i: Index, j: Index },
+    /// Whether `L_ij` is worth computing.
+    Scout { i: Index, j: Index },
     /// What one row or column of the grid, the `lane`, contributes to block `t` of a sweep.
     Partial { sweep: Sweep, t: Index, lane: Index },
     /// Block `t` of a sweep's result.
@@ -46,6 +51,7 @@ impl Tile {
         match self {
             Self::Factor { i, j } if i == j => "diagonal",
             Self::Factor { .. } => "panel",
+            Self::Sample { .. } | Self::Scout { .. } => "scout",
             Self::Partial { sweep, .. } | Self::Solved { sweep, .. } => match sweep {
                 Sweep::Whiten => "whiten",
                 Sweep::Back => "back",
@@ -60,6 +66,8 @@ impl fmt::Display for Tile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Factor { i, j } => write!(f, "tile ({i}, {j})"),
+            Self::Sample { i, j } => write!(f, "the sample of tile ({i}, {j})"),
+            Self::Scout { i, j } => write!(f, "the scout of tile ({i}, {j})"),
             Self::Partial { t, lane, .. } => {
                 write!(f, "part {lane} of block {t} of the {} sweep", self.class())
             }
@@ -88,7 +96,9 @@ pub enum Failure {
 pub enum Summary {
     /// It is zero, or as good as zero, and is neither kept nor sent.
     Nothing,
-    /// A tile of the factor.
+    /// A scout cannot rule out that its tile matters.
+    Something,
+    /// A tile of the factor, or its sample.
     Factor(Norms),
     /// A block of vectors.
     Vectors {
@@ -146,7 +156,9 @@ impl Graph for LikelihoodGraph {
 
     fn home(&self, tile: Tile) -> Home {
         match tile {
-            Tile::Factor { i, j } => self.layout.grid.home(i.into(), j.into()),
+            Tile::Factor { i, j } | Tile::Sample { i, j } | Tile::Scout { i, j } => {
+                self.layout.grid.home(i.into(), j.into())
+            }
             Tile::Partial { sweep, t, lane } => sweeps::partial_home(&self.layout, sweep, t, lane),
             Tile::Solved { t, .. } => self.layout.grid.home(t.into(), t.into()),
             Tile::Tally { node } => Home { node: node.into(), strand: 0 },
@@ -173,6 +185,7 @@ impl Graph for LikelihoodGraph {
     fn steps(&self, tile: Tile) -> u32 {
         match tile {
             Tile::Factor { j, .. } => cholesky::steps(j),
+            Tile::Sample { .. } | Tile::Scout { .. } => scouting::steps(&self.layout, tile),
             Tile::Partial { .. } | Tile::Solved { .. } => sweeps::steps(&self.layout, tile),
             Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::steps(&self.layout, tile),
         }
@@ -180,7 +193,8 @@ impl Graph for LikelihoodGraph {
 
     fn inputs(&self, tile: Tile, step: u32) -> Inputs<Self> {
         match tile {
-            Tile::Factor { i, j } => cholesky::inputs(i, j, step),
+            Tile::Factor { i, j } => cholesky::inputs(&self.layout, i, j, step),
+            Tile::Sample { .. } | Tile::Scout { .. } => scouting::inputs(&self.layout, tile, step),
             Tile::Partial { .. } | Tile::Solved { .. } => sweeps::inputs(&self.layout, tile, step),
             Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::inputs(tile, step),
         }
@@ -192,15 +206,17 @@ impl Graph for LikelihoodGraph {
             (Tile::Tally { .. } | Tile::Ending, _) | (Tile::Total, None) => ending::plan(tile, inputs),
             (_, Some(&failed)) => Plan::Conclude(Task::Announce(failed.clone())),
             (Tile::Factor { i, j }, None) => cholesky::plan(&self.rule, i, j, step, inputs),
+            (Tile::Sample { .. } | Tile::Scout { .. }, None) => scouting::plan(self, tile, step, inputs),
             (Tile::Partial { .. } | Tile::Solved { .. }, None) => {
                 sweeps::plan(&self.layout, tile, step, inputs)
             }
         }
     }
 
-    fn room(&self, (_, form): Read<Self>, summary: &Summary) -> u64 {
+    fn room(&self, (tile, form): Read<Self>, summary: &Summary) -> u64 {
         let size = |rows, precision| Cast::size(rows, self.layout.tile, precision) as u64;
-        let tile = |precision| size(self.layout.tile, precision);
+        let rows = if matches!(tile, Tile::Sample { .. }) { scouting::SAMPLE } else { self.layout.tile };
+        let tile = |precision| size(rows, precision);
         match (form, summary) {
             (Form::Narrowed(precision), _) => tile(precision),
             // A whole tile keeps the narrowings that its readers make of it.

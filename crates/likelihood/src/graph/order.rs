@@ -4,7 +4,7 @@
 //! exists in double only while it is open, and the dense trailing matrix never does.
 
 use super::sweeps::Sweep;
-use super::{Index, Tile};
+use super::{Index, Tile, scouting};
 use crate::Layout;
 
 /// Tiles this near the diagonal are on the critical path.
@@ -12,15 +12,19 @@ const CRITICAL_BAND: Index = 1;
 /// Added to the priority of all that is not on it.
 const ROUTINE: u64 = 1 << 60;
 /// Sorts after every tile column.
-const AFTER_ROW: usize = Index::MAX as usize - 1;
+const AFTER_ROW: usize = 1 << 20;
 
 fn key(phase: u64, major: usize, minor: usize, least: usize) -> u64 {
     phase << 56 | (major as u64) << 40 | (minor as u64) << 24 | least as u64
 }
 
 pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
+    let in_row =
+        |i: Index, j: Index, nth| key(0, usize::from(j) / layout.window, i.into(), 3 * usize::from(j) + nth);
     let (sweep, t, place) = match tile {
-        Tile::Factor { i, j } => return key(0, usize::from(j) / layout.window, i.into(), j.into()),
+        Tile::Scout { i, j } => return in_row(i, j, 0),
+        Tile::Factor { i, j } => return in_row(i, j, 1),
+        Tile::Sample { i, j } => return in_row(i, j, 2),
         Tile::Partial { sweep, t, lane } => (sweep, usize::from(t), usize::from(lane)),
         Tile::Solved { sweep, t } => (sweep, usize::from(t), layout.nodes),
         Tile::Total => return key(3, 0, 0, 0),
@@ -39,10 +43,12 @@ pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
 /// a patch the oldest step, so that its tiles want the same copies at the same time.
 pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
     let (patch, stride) = (layout.patch_rows * layout.grid.rows, step as usize / layout.stride);
+    let in_patch = |i: Index, j: Index, turn| {
+        ROUTINE + key(0, usize::from(j) / layout.window, usize::from(i) / patch * patch, turn)
+    };
     match tile {
-        Tile::Factor { i, j } if i - j > CRITICAL_BAND => {
-            ROUTINE + key(0, usize::from(j) / layout.window, usize::from(i) / patch * patch, stride)
-        }
+        Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_patch(i, j, 1 + stride),
+        Tile::Scout { i, j } | Tile::Sample { i, j } => in_patch(i, j, 0),
         Tile::Partial { .. } => ROUTINE + rank(layout, tile),
         _ => rank(layout, tile),
     }
@@ -56,7 +62,9 @@ pub fn is_critical(priority: u64) -> bool {
 pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
     match tile {
         // Row i is last read by column i.
-        Tile::Factor { i, .. } => key(0, usize::from(i) / layout.window + 1, 0, 0) - 1,
+        Tile::Factor { i, .. } | Tile::Sample { i, .. } => {
+            key(0, usize::from(i) / layout.window + 1, 0, 0) - 1
+        }
         Tile::Partial { sweep, t, .. } => rank(layout, Tile::Solved { sweep, t }),
         Tile::Solved { sweep: Sweep::Whiten, .. } => key(1, 0, 0, 0),
         _ => rank(layout, Tile::Total),
@@ -84,13 +92,20 @@ fn tiles_at(layout: Layout, r: usize, c: usize) -> impl Iterator<Item = Tile> + 
         let end = first + layout.window;
         cyclic(first, count, r, grid.rows).flat_map(move |i| {
             let columns = cyclic(first, end.min(i + 1), c, grid.cols);
-            let row = columns.map(move |j| Tile::Factor { i: i as Index, j: j as Index });
+            let row = columns.flat_map(move |j| with_scouting(&layout, i as Index, j as Index));
             row.chain((i < end).then(|| block(Sweep::Whiten, i, c)).into_iter().flatten())
         })
     });
     let back = cyclic(0, count, c, grid.cols).rev().flat_map(move |t| block(Sweep::Back, t, r));
     let check = cyclic(0, count, r, grid.rows).flat_map(move |t| block(Sweep::Check, t, c));
     factor.chain(back).chain(check)
+}
+
+/// A tile of the factor, after its scout and before its sample, if it has them.
+fn with_scouting(layout: &Layout, i: Index, j: Index) -> impl Iterator<Item = Tile> + use<> {
+    let scout = scouting::is_scouted(layout, i, j).then_some(Tile::Scout { i, j });
+    let sample = scouting::is_sampled(layout, i, j).then_some(Tile::Sample { i, j });
+    [scout, Some(Tile::Factor { i, j }), sample].into_iter().flatten()
 }
 
 /// The indices in `start..end` that fall to `place` of `period`.
@@ -102,6 +117,8 @@ pub(super) fn progress(layout: &Layout, frontier: Tile) -> f64 {
     let share = |t: Index| f64::from(t) / layout.tiles() as f64;
     match frontier {
         Tile::Factor { j: t, .. }
+        | Tile::Sample { j: t, .. }
+        | Tile::Scout { j: t, .. }
         | Tile::Partial { sweep: Sweep::Whiten, t, .. }
         | Tile::Solved { sweep: Sweep::Whiten, t } => 0.8 * (1.0 - (1.0 - share(t)).powi(2)),
         Tile::Partial { sweep: Sweep::Back, t, .. } | Tile::Solved { sweep: Sweep::Back, t } => {

@@ -7,12 +7,13 @@ use ptg::{Outcome, Run};
 use tile::{Accumulator, Cast, Dense, Original, Precision, Term};
 
 use super::{Held, Kernels, Work};
-use crate::graph::{self, Failure, Norms, Summary, cholesky::Task};
+use crate::graph::{self, Failure, Norms, Summary, Tile, cholesky::Task};
 
 impl Kernels {
     pub(super) fn run_cholesky(&self, i: usize, j: usize, run: Run<Self>) -> Outcome<Self> {
         let mut accumulator = match run.state {
             Some(Work::Factor(accumulator)) => accumulator,
+            _ if matches!(run.tile, Tile::Scout { .. }) => Accumulator::new(self.generate_sample(i, j)),
             _ if i == j => Accumulator::lower(self.generate(i, j)),
             _ => Accumulator::new(self.generate(i, j)),
         };
@@ -21,7 +22,9 @@ impl Kernels {
             if let graph::Task::Cholesky(Task::Update { parts, row_reads }) = &step.task {
                 let (row, column) = step.operands.split_at(*row_reads);
                 for part in parts {
-                    self.strips[part.precision as usize].fetch_add(part.strips.len() as u64, Relaxed);
+                    if matches!(run.tile, Tile::Factor { .. }) {
+                        self.strips[part.precision as usize].fetch_add(part.strips.len() as u64, Relaxed);
+                    }
                     let (a, b) = (operand(row, part.precision), operand(column, part.precision));
                     terms.push(Term { a, b, strips: part.strips.clone() });
                 }
@@ -34,6 +37,7 @@ impl Kernels {
             graph::Task::Cholesky(Task::Trsm(norms)) => {
                 self.trsm(j, accumulator.finish(), last.operands[0].numbers(), norms)
             }
+            graph::Task::Cholesky(Task::Report) => self.report(&accumulator.finish()),
             _ => Outcome::Open(Work::Factor(accumulator)),
         }
     }
@@ -54,7 +58,7 @@ impl Kernels {
 
     fn trsm(&self, j: usize, mut tile: Dense, diagonal: &Cast, norms: &Norms) -> Outcome<Self> {
         let graph = &self.evaluation.graph;
-        if graph.rule.vanishes(&tile) {
+        if graph.rule.vanishes(&tile, 1.0) {
             return Outcome::Finished(Summary::Nothing, None);
         }
         tile.solve_transposed(diagonal);
@@ -62,7 +66,7 @@ impl Kernels {
         self.keep(graph.rule.keep(&tile, norms, sites_each), tile)
     }
 
-    fn keep(&self, norms: Norms, tile: Dense) -> Outcome<Self> {
+    pub(super) fn keep(&self, norms: Norms, tile: Dense) -> Outcome<Self> {
         let formats = self.evaluation.graph.rule.narrowings(norms.kept).chain([norms.kept]);
         if !self.memory.take(formats.map(|format| Cast::size(tile.rows(), tile.cols(), format) as u64).sum())
         {

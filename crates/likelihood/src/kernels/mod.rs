@@ -1,6 +1,7 @@
 //! Runs the graph's tasks with the `tile` and `covariance` kernels.
 
 mod cholesky;
+mod scouting;
 mod sweeps;
 
 use std::sync::Arc;
@@ -115,7 +116,8 @@ impl Kernel for Kernels {
             return Outcome::Finished(summary.clone(), None);
         }
         match run.tile {
-            Tile::Factor { i, j } => self.run_cholesky(i.into(), j.into(), run),
+            Tile::Factor { i, j } | Tile::Scout { i, j } => self.run_cholesky(i.into(), j.into(), run),
+            Tile::Sample { i, .. } => self.run_sample(i.into(), &run),
             Tile::Partial { sweep, t, .. } | Tile::Solved { sweep, t } => {
                 self.run_sweep(sweep, t.into(), run)
             }
