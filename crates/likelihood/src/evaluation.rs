@@ -15,7 +15,7 @@ use crate::{Answer, Attempt, Layout, Problem, Refusal, Report, Rule, Tally, Verd
 
 /// Attempts in mixed precision before all double is tried.
 const MIXED_ATTEMPTS: u32 = 3;
-/// The share of the tolerance that an attempt aims to use. Time grows slowly with care; a retry doubles it.
+/// The share of the tolerance that a retry aims to use. Time grows slowly with care, and failing doubles it.
 const AIM: f64 = 0.4;
 /// How far the pilot's log-likelihood may be off, for each site.
 const PILOT_DOUBT: f64 = 0.05;
@@ -148,15 +148,8 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     let per_site = (0.5 * (TAU.ln() + log_scale + pilot.deviance)).abs();
     // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
     let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
-    let budget = knob("AIM", AIM) * check::tolerated_norm(per_site * layout.n as f64)
-        / (pilot.precision * layout.tiles() as f64);
-    if knob("SAY", 0.0) > 0.0 {
-        eprintln!(
-            "pilot ll/n {:.3} precision {:.2} budget {budget:.2e}",
-            -0.5 * (TAU.ln() + log_scale + pilot.deviance),
-            pilot.precision
-        );
-    }
+    let tolerated = check::tolerated_norm(per_site * layout.n as f64);
+    let budget = knob("AIM", 1.0) * tolerated / (pilot.precision * layout.tiles() as f64);
     if budget > f64::EPSILON { budget } else { 0.0 }
 }
 

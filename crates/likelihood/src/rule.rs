@@ -13,6 +13,24 @@ use tile::{Dense, Precision, STRIP};
 /// A tile's columns are judged in at most this many bands.
 pub(crate) const BANDS: usize = 16;
 
+// The shares below were set so that loosening any of them buys the same time for the same error; see
+// `journal/precision-rule.md`. Each is the size of a thing, in budgets, up to which it may be neglected.
+
+/// One band of an update, by the product of its two norms.
+const SKIPPED: f64 = 0.6;
+/// The same product times the unit roundoff. Rounding errors are far below this worst case.
+const ROUNDED: f64 = 1.4;
+/// Sums in single round too, not only their inputs.
+const ROUNDED_IN_SINGLE: f64 = ROUNDED / 6.0;
+/// A whole tile, which has one such error for its many bands.
+const VANISHED: f64 = 4.5;
+/// How much smaller than an update a finished tile's rounding counts, for the same reason.
+const KEPT: f64 = 0.12;
+/// A scout only has to get the size right, so it is told of tiles this much smaller, and picks cheaper formats.
+const SCOUTED: f32 = 0.5;
+/// A sample is of a tile's loneliest sites, and overstates it by about this much.
+pub(crate) const SAMPLE_BIAS: f64 = 2.0;
+
 pub(crate) fn knob(name: &str, default: f64) -> f64 {
     std::env::var(format!("K_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
 }
@@ -48,39 +66,16 @@ pub struct Rule {
     skip_below: f32,
     /// The formats below double, narrowest first, each with the largest such product that it may take.
     ladder: ArrayVec<(Precision, f32), 3>,
-    keep: f64,
-    vanish: f64,
-    reach: f64,
-    pub hint: f64,
-    sloppy: f32,
 }
 
 impl Rule {
     /// Keeps the error in each `tile` by `tile` block near `budget`. Only uses bfloat16 if it is `fast_bf16`.
     pub fn new(tile: usize, budget: f64, fast_bf16: bool) -> Self {
-        let share = budget * knob("SHARE", 0.2);
-        let formats = [Precision::Bf16, Precision::F16, Precision::F32];
-        let rounding = knob("ROUND", 0.2);
-        let limit = |precision: Precision| {
-            (share
-                / (rounding
-                    * precision.unit_roundoff()
-                    * if precision == Precision::F32 { knob("R32", 3.0) } else { 1.0 })) as f32
-        };
-        let usable = formats.into_iter().filter(|&format| {
-            (fast_bf16 || format != Precision::Bf16) && (format != Precision::F16 || knob("F16", 1.0) > 0.0)
-        });
-        Self {
-            strips: tile.div_ceil(STRIP),
-            budget,
-            skip_below: (share / knob("SKIP", 0.5)) as f32,
-            ladder: usable.map(|format| (format, limit(format))).collect(),
-            hint: knob("HINT", 2.0),
-            sloppy: knob("SLOPPY", 0.5) as f32,
-            keep: knob("KEEP", 0.5),
-            vanish: knob("VANISH", 1.0),
-            reach: knob("REACH", 0.5),
-        }
+        let rung = |format: Precision, share: f64| (format, (share * budget / format.unit_roundoff()) as f32);
+        let mut ladder = ArrayVec::new();
+        ladder.extend(fast_bf16.then(|| rung(Precision::Bf16, ROUNDED)));
+        ladder.extend([rung(Precision::F16, ROUNDED), rung(Precision::F32, ROUNDED_IN_SINGLE)]);
+        Self { strips: tile.div_ceil(STRIP), budget, skip_below: (SKIPPED * budget) as f32, ladder }
     }
 
     pub(crate) fn budget(&self) -> f64 {
@@ -109,13 +104,12 @@ impl Rule {
 
     /// Whether an updated tile is too small to be worth solving for, judging by this `share` of its entries.
     pub(crate) fn vanishes(&self, updated: &Dense, share: f64) -> bool {
-        (updated.strip_squares().iter().sum::<f64>() / share).sqrt() < self.budget * self.vanish
+        (updated.strip_squares().iter().sum::<f64>() / share).sqrt() < VANISHED * self.budget
     }
 
-    /// What a tile's sample announces. A scout only has to get the size right, so it is told of smaller
-    /// tiles than there are, and picks cheaper precisions.
+    /// What a tile's sample announces.
     pub(crate) fn for_scouts(&self, tile: Norms) -> Norms {
-        Norms { bands: tile.bands.map(|band| band * self.sloppy), ..tile }
+        Norms { bands: tile.bands.map(|band| band * SCOUTED), ..tile }
     }
 
     /// The norms of a diagonal tile, which is always kept in double.
@@ -127,16 +121,12 @@ impl Rule {
         Norms { bands, kept: Precision::F64 }
     }
 
-    /// The norms of a panel tile, and the widest format that a reader is expected to need.
-    ///
-    /// Rounding it errs by its product with the diagonal tile. Readers multiply it by other tiles of its
-    /// column, which are larger than the diagonal one when each site of the column stands for many:
-    /// `sites_each` of them.
-    pub(crate) fn keep(&self, tile: &Dense, diagonal: &Norms, sites_each: f64) -> Norms {
+    /// The norms of a panel tile, and the format to keep it in. Rounding it errs by its product with the
+    /// diagonal tile, which is about the largest that any reader will multiply it by.
+    pub(crate) fn keep(&self, tile: &Dense, diagonal: &Norms) -> Norms {
         let norms = self.measure(tile);
-        let sizes = norms.bands.iter().zip(diagonal.bands).map(|(a, b)| f64::from(a * b).powi(2));
-        let size = sizes.sum::<f64>().sqrt() * self.keep * (self.reach * sites_each).sqrt().max(1.0);
-        Norms { kept: self.cheapest(size as f32), ..norms }
+        let squares = norms.bands.iter().zip(diagonal.bands).map(|(a, b)| f64::from(a * b).powi(2));
+        Norms { kept: self.cheapest((KEPT * squares.sum::<f64>().sqrt()) as f32), ..norms }
     }
 
     /// The formats that a tile kept in `kept` may come to be narrowed to.

@@ -64,7 +64,7 @@ pub(super) fn plan(
         (Tile::Sample { i, j }, _, [Summary::Factor(norms)]) => {
             run(Task::Sample(*norms), Some((Tile::Factor { i, j }, Form::Whole)))
         }
-        (Tile::Scout { .. }, 0, [Summary::Factor(left)]) if left.kept as u8 as f64 >= graph.rule.hint => {
+        (Tile::Scout { .. }, 0, [Summary::Factor(left)]) if left.kept >= Precision::F16 => {
             conclude(Summary::Something)
         }
         (Tile::Scout { .. }, 0, _) => run(Task::Generate, None),

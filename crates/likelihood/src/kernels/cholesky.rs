@@ -62,8 +62,7 @@ impl Kernels {
             return Outcome::Finished(Summary::Nothing, None);
         }
         tile.solve_transposed(diagonal);
-        let sites_each = (graph.layout.tiles() as f64 / (j + 1) as f64).min(graph.layout.tile as f64);
-        self.keep(graph.rule.keep(&tile, norms, sites_each), tile)
+        self.keep(graph.rule.keep(&tile, norms), tile)
     }
 
     pub(super) fn keep(&self, norms: Norms, tile: Dense) -> Outcome<Self> {

@@ -6,6 +6,7 @@ use tile::Dense;
 use super::Kernels;
 use crate::graph::cholesky::Task;
 use crate::graph::{self, Summary};
+use crate::rule::SAMPLE_BIAS;
 
 impl Kernels {
     pub(super) fn run_sample(&self, i: usize, run: &Run<Self>) -> Outcome<Self> {
@@ -27,7 +28,7 @@ impl Kernels {
     pub(super) fn report(&self, sample: &Dense) -> Outcome<Self> {
         let graph = &self.evaluation.graph;
         let share = (sample.rows() * sample.cols()) as f64 / graph.layout.tile.pow(2) as f64;
-        let vanishes = graph.rule.vanishes(sample, share * crate::rule::knob("DOUBT", 1.0).powi(-2));
+        let vanishes = graph.rule.vanishes(sample, share * SAMPLE_BIAS.powi(2));
         Outcome::Finished(if vanishes { Summary::Nothing } else { Summary::Something }, None)
     }
 }
