@@ -15,6 +15,7 @@ mod pilot;
 mod problem;
 mod report;
 mod rule;
+mod sample;
 mod verdict;
 
 pub use attempt::{Attempt, Mode, Request};

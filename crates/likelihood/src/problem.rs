@@ -1,12 +1,11 @@
 //! A dataset, and what is worked out from it once for all its evaluations.
 
-use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use covariance::{Dataset, Sites};
 
-use crate::graph::scouting::SAMPLE;
 use crate::pilot;
+use crate::sample::Sample;
 
 /// Sites and their values, in some order.
 pub(crate) struct Ordered {
@@ -16,38 +15,6 @@ pub(crate) struct Ordered {
     pub values: Vec<f64>,
     /// For each tile row, if the order is one of tiles.
     pub samples: Vec<Sample>,
-}
-
-/// The sites that stand for a tile row in scouting.
-pub(crate) struct Sample {
-    /// Their rows in the tile.
-    pub rows: Vec<usize>,
-    pub sites: Sites,
-}
-
-impl Sample {
-    /// From each stretch of the tile's curve, the loneliest site: the one that its neighbours explain least,
-    /// and whose row of the factor reaches furthest.
-    fn choose(sites: &Sites, tile: Range<usize>) -> Self {
-        let squared_distance =
-            |a, b| sites.point(a).iter().zip(sites.point(b)).map(|(a, b)| (a - b).powi(2)).sum();
-        let loneliness = |site: usize| {
-            let near = site.saturating_sub(8).max(tile.start)..tile.end.min(site + 9);
-            let mut distances: Vec<f64> = near.map(|other| squared_distance(site, other)).collect();
-            distances.sort_by(f64::total_cmp);
-            distances.iter().take(4).sum::<f64>()
-        };
-        let count = tile.len().min(SAMPLE);
-        let stretch =
-            |nth: usize| tile.start + nth * tile.len() / count..tile.start + (nth + 1) * tile.len() / count;
-        let loneliest =
-            |nth| stretch(nth).map(|site| (loneliness(site), site)).max_by(|a, b| a.0.total_cmp(&b.0));
-        let chosen: Vec<_> = (0..count).filter_map(loneliest).map(|(_, site)| site as u32).collect();
-        Self {
-            rows: chosen.iter().map(|&site| site as usize - tile.start).collect(),
-            sites: sites.select(&chosen),
-        }
-    }
 }
 
 /// A dataset that is ready to be evaluated on.

@@ -13,7 +13,10 @@ impl Kernels {
     pub(super) fn run_cholesky(&self, i: usize, j: usize, run: Run<Self>) -> Outcome<Self> {
         let mut accumulator = match run.state {
             Some(Work::Factor(accumulator)) => accumulator,
-            _ if matches!(run.tile, Tile::Scout { .. }) => Accumulator::new(self.generate_sample(i, j)),
+            _ if matches!(run.tile, Tile::Scout { .. }) => match self.generate_sample(i, j) {
+                Some(sample) => Accumulator::new(sample),
+                None => return Outcome::Finished(Summary::Something, None),
+            },
             _ if i == j => Accumulator::lower(self.generate(i, j)),
             _ => Accumulator::new(self.generate(i, j)),
         };
@@ -35,7 +38,7 @@ impl Kernels {
         match &last.task {
             graph::Task::Cholesky(Task::Potrf) => self.potrf(j, accumulator.finish()),
             graph::Task::Cholesky(Task::Trsm(norms)) => {
-                self.trsm(j, accumulator.finish(), last.operands[0].numbers(), norms)
+                self.trsm(accumulator.finish(), last.operands[0].numbers(), norms)
             }
             graph::Task::Cholesky(Task::Report) => self.report(&accumulator.finish()),
             _ => Outcome::Open(Work::Factor(accumulator)),
@@ -56,7 +59,7 @@ impl Kernels {
         }
     }
 
-    fn trsm(&self, j: usize, mut tile: Dense, diagonal: &Cast, norms: &Norms) -> Outcome<Self> {
+    fn trsm(&self, mut tile: Dense, diagonal: &Cast, norms: &Norms) -> Outcome<Self> {
         let graph = &self.evaluation.graph;
         if graph.rule.vanishes(&tile, 1.0) {
             return Outcome::Finished(Summary::Nothing, None);

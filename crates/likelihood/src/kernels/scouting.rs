@@ -4,9 +4,13 @@ use ptg::{Outcome, Run};
 use tile::Dense;
 
 use super::Kernels;
+use crate::Evaluation;
 use crate::graph::cholesky::Task;
 use crate::graph::{self, Summary};
 use crate::rule::SAMPLE_BIAS;
+
+/// A sample is trusted if no entry of its tile can be this many times its largest.
+const PEAK: f64 = 8.0;
 
 impl Kernels {
     pub(super) fn run_sample(&self, i: usize, run: &Run<Self>) -> Outcome<Self> {
@@ -19,10 +23,15 @@ impl Kernels {
         self.keep(self.evaluation.graph.rule.for_scouts(norms), sample)
     }
 
-    /// The sampled rows and columns of an off-diagonal tile of the covariance matrix.
-    pub(super) fn generate_sample(&self, i: usize, j: usize) -> Dense {
-        let [rows, cols] = [i, j].map(|t| &self.evaluation.data.samples[t].sites);
-        self.evaluation.matern.between((rows, 0..rows.len()), (cols, 0..cols.len()))
+    /// The sampled rows and columns of an off-diagonal tile of the covariance matrix. Nothing if the tile may
+    /// have a peak that they miss, as where two tiles touch and the range is short.
+    pub(super) fn generate_sample(&self, i: usize, j: usize) -> Option<Dense> {
+        let Evaluation { data, matern, graph, .. } = &*self.evaluation;
+        let (rows, cols) = (&data.samples[i], &data.samples[j]);
+        let sample = matern.between((&rows.sites, 0..rows.rows.len()), (&cols.sites, 0..cols.rows.len()));
+        let seen = sample.panels().flatten().flatten().fold(0.0, |most, &entry| entry.max(most));
+        let possible = matern.at_squared_distance(rows.squared_gap(cols));
+        (possible < (PEAK * seen).max(graph.rule.budget())).then_some(sample)
     }
 
     pub(super) fn report(&self, sample: &Dense) -> Outcome<Self> {
