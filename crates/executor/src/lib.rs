@@ -22,6 +22,7 @@ use transport::{Endpoint, Peer};
 use self::board::Board;
 use self::meter::BusyClock;
 pub use self::trace::chrome_trace;
+use self::worker::or_die;
 
 /// An engine that has got nowhere for this long asks again.
 const TICK: Duration = Duration::from_millis(250);
@@ -155,14 +156,16 @@ impl Executor {
         let weak = Arc::downgrade(&shared);
         shared.endpoint.on_parcel(move |from, head, body| {
             if let Some(shared) = weak.upgrade() {
-                shared.on_parcel(from, &head, &body);
+                or_die(|| shared.on_parcel(from, &head, &body));
             }
         });
         tokio::spawn(keep_ticking(Arc::downgrade(&shared)));
         for number in 0..config.threads {
             let shared = shared.clone();
             let thread = std::thread::Builder::new().name(format!("worker-{number}"));
-            thread.spawn(move || worker::work(&shared, number)).expect("a node can start its workers");
+            thread
+                .spawn(move || or_die(|| worker::serve(&shared, number)))
+                .expect("a node can start its workers");
         }
         (Self(shared), receiver)
     }
@@ -191,6 +194,6 @@ async fn keep_ticking(shared: Weak<Shared>) {
     loop {
         tokio::time::sleep(TICK).await;
         let Some(shared) = shared.upgrade() else { return };
-        shared.tick();
+        or_die(|| shared.tick());
     }
 }

@@ -12,6 +12,10 @@ use crate::meter::Meter;
 use crate::wire::{Batch, Message};
 use crate::{Duty, RunStatus, Shared};
 
+/// Long enough to keep an accumulator in cache through most of its updates.
+const RUN_LENGTH: usize = 64;
+const FAN_OUT: usize = 4;
+
 /// What a worker needs of a run, without holding the board.
 #[derive(Clone)]
 pub(crate) struct Tools {
@@ -29,10 +33,6 @@ pub(crate) struct Run {
     places: HashMap<u64, usize>,
 }
 
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(format!("K_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}
-
 impl Run {
     /// Builds the graph. The run has no receive budget until the board gives it one.
     pub fn prepare(shared: &Shared, duty: &Duty, me: usize) -> Result<Self, Refusal> {
@@ -46,9 +46,9 @@ impl Run {
         }
         let limits = Limits {
             receive_bytes: 0,
-            open_tiles: knob("OPEN", layout.open_tiles(shared.config.threads)),
-            run_length: knob("RUN", 64),
-            fan_out: knob("FAN", 4),
+            open_tiles: layout.open_tiles(shared.config.threads),
+            run_length: RUN_LENGTH,
+            fan_out: FAN_OUT,
         };
         let memory = Allowance::new(shared.pool.clone(), duty.memory);
         let counters = meter.clone();

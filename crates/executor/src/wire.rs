@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use likelihood::graph::{LikelihoodGraph, Summary, Tile};
+use likelihood::graph::{LikelihoodGraph, Summary, Tile, is_critical};
 use likelihood::{Held, Kernels};
 use ptg::{Action, Form, Read};
 use serde::{Deserialize, Serialize};
@@ -56,7 +56,8 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
-    /// Notes go ahead of all copies, and copies in the order of the tasks that wait for them.
+    /// Notes go first, then copies on a critical path. The rest go in the order that they were pulled, which
+    /// is by priority within a run, and is fair between runs.
     pub fn post(self, endpoint: &Endpoint) {
         let post = |to: usize, priority, head, body| {
             let head = Bytes::from(postcard::to_stdvec(&(self.run, head)).expect("a head is plain data"));
@@ -76,7 +77,7 @@ impl Batch {
                     self.meter.sent_copy(order.tile, copy.numbers().precision(), body.len());
                     post(
                         order.reader,
-                        order.priority.saturating_add(1),
+                        if is_critical(order.priority) { 1 } else { 2 },
                         Head::Copy(order.tile, order.form),
                         body,
                     );

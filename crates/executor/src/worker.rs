@@ -10,14 +10,14 @@ use crate::board::Job;
 use crate::run::{Run, Tools};
 use crate::{Duty, Event, Shared};
 
-pub(crate) fn work(shared: &Shared, number: usize) {
-    // The board may be half changed after a panic. A dead node is repaired; a wedged one would hang its gangs.
-    if catch_unwind(AssertUnwindSafe(|| serve(shared, number))).is_err() {
+/// The board may be half changed after a panic. A dead node is repaired; a wedged one would hang its gangs.
+pub(crate) fn or_die(task: impl FnOnce()) {
+    if catch_unwind(AssertUnwindSafe(task)).is_err() {
         std::process::abort();
     }
 }
 
-fn serve(shared: &Shared, number: usize) {
+pub(crate) fn serve(shared: &Shared, number: usize) {
     while let Some(job) = next_job(shared) {
         let (run, verdict) = match job {
             Job::Prepare(run, me, duty) => (run, prepare(shared, run, me, &duty)),

@@ -19,12 +19,16 @@ pub(crate) const TOLERANCE: f64 = 5e-9;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 
 /// What the sweeps measure, summed over sites. With `w = inv(L) v`, `x = inv(L)' w`, `z = inv(L) (Sigma x - v)`:
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sums {
     /// `2 sum log L_ii`.
     pub(crate) log_pivots: f64,
     /// `v'x - w'z`: the quadratic form, but for `z' inv(I + F) z`.
     pub(crate) quadratic: f64,
+    /// `w'z`, which is `w'Fw`.
+    pub(crate) correction: f64,
+    /// `g'z - w'Fg` for each probe. `F` is symmetric, so this is `g'` times the error in `z`.
+    pub(crate) asymmetry: Vec<f64>,
     /// `|z|^2`.
     pub(crate) residual: f64,
     /// `|x|^2`.
@@ -43,6 +47,9 @@ impl Sums {
     pub(crate) fn add(&mut self, other: &Self) {
         self.log_pivots += other.log_pivots;
         self.quadratic += other.quadratic;
+        self.correction += other.correction;
+        self.asymmetry.resize(other.asymmetry.len(), 0.0);
+        self.asymmetry.iter_mut().zip(&other.asymmetry).for_each(|(sum, more)| *sum += more);
         self.residual += other.residual;
         self.solution += other.solution;
         self.trace += other.trace;
@@ -71,9 +78,15 @@ impl Checked {
         let logdet = sums.log_pivots + sums.trace / PROBES + rescaling;
         let norm = NORM_MARGIN * (sums.defect / PROBES).sqrt();
         let second_order = (norm * norm / 2.0 + sums.residual) / (1.0 - norm);
-        let twice_error = if norm < 0.5 { trace_margin() * norm + second_order } else { f64::INFINITY };
-        // An entry of Sigma is itself only good to a few roundings, which no factor can mend or see.
-        let entries = 8.0 * sums.solution + 2.0 * sums.precision / PROBES;
+        // The correction is first order in z, so damage to z must show. Either measure of it will do, and
+        // each is small when the other is not: one for a good factor, and one for a well-conditioned matrix.
+        let z_error = NORM_MARGIN * (sums.asymmetry.iter().map(|a| a * a).sum::<f64>() / PROBES).sqrt();
+        let damage = sums.correction.abs().min(z_error * sums.quadratic.abs().sqrt());
+        let twice_error =
+            if norm < 0.5 { trace_margin() * norm + second_order + damage } else { f64::INFINITY };
+        // An entry of Sigma is itself only good to a few roundings, which no factor can mend or see. On a
+        // lattice the same rounding recurs n times, and data with a pattern can line those up.
+        let entries = (8.0 + 4.0 * (n as f64).sqrt()) * sums.solution + 6.0 * sums.precision / PROBES;
         let terms = 4.0 * (constant + rescaling.abs() + sums.log_pivots.abs() + sums.quadratic.abs());
         Self {
             loglik: -0.5 * (constant + logdet + sums.quadratic),
@@ -121,11 +134,11 @@ mod tests {
         assert!(Checked::new(&good, 100, 0.0).passes());
         for bad in [f64::NAN, f64::INFINITY] {
             let spoilt = [
-                Sums { log_pivots: bad, ..good },
-                Sums { quadratic: bad, ..good },
-                Sums { residual: bad, ..good },
-                Sums { trace: bad, ..good },
-                Sums { defect: bad, ..good },
+                Sums { log_pivots: bad, ..good.clone() },
+                Sums { quadratic: bad, ..good.clone() },
+                Sums { residual: bad, ..good.clone() },
+                Sums { trace: bad, ..good.clone() },
+                Sums { defect: bad, ..good.clone() },
             ];
             assert!(spoilt.iter().all(|sums| !Checked::new(sums, 100, 0.0).passes()));
         }

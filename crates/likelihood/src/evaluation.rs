@@ -10,7 +10,6 @@ use crate::check::{self, Checked, TOLERANCE};
 use crate::graph::{Ending, Failure, LikelihoodGraph};
 use crate::pilot::Pilot;
 use crate::problem::Ordered;
-use crate::rule::knob;
 use crate::{Answer, Attempt, Layout, Problem, Refusal, Report, Rule, Tally, Verdict, demand};
 
 /// Attempts in mixed precision before all double is tried.
@@ -73,17 +72,17 @@ impl Evaluation {
         let mut spent = self.attempt.spent.clone();
         spent.add(&ending.tally);
         let is_double = self.graph.rule.budget() == 0.0;
-        let sums = match ending.sums {
+        let sums = match &ending.sums {
             Ok(sums) => sums,
             Err(Failure::Memory) => return self.with_more_room(spent),
             Err(Failure::Pivot { site }) if is_double => {
                 return Verdict::Refused(Refusal::NotPositiveDefinite {
-                    row: self.data.rows[site] as usize + 1,
+                    row: self.data.rows[*site] as usize + 1,
                 });
             }
             Err(Failure::Pivot { .. }) => return self.tightened(0.0, spent),
         };
-        let checked = Checked::new(&sums, self.graph.layout.n, log_scale(self.exponent));
+        let checked = Checked::new(sums, self.graph.layout.n, log_scale(self.exponent));
         if checked.passes() {
             Verdict::Answer(Answer {
                 loglik: checked.loglik,
@@ -149,7 +148,9 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
     let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
     let tolerated = check::tolerated_norm(per_site * layout.n as f64);
-    let budget = knob("AIM", 1.0) * tolerated / (pilot.precision * layout.tiles() as f64);
+    // The rule counts on rounding errors averaging out over a strip of columns, which a tiny tile lacks.
+    let strip = (layout.tile.min(tile::STRIP) as f64 / tile::STRIP as f64).sqrt();
+    let budget = strip * tolerated / (pilot.precision * layout.tiles() as f64);
     if budget > f64::EPSILON { budget } else { 0.0 }
 }
 

@@ -10,6 +10,8 @@ use crate::attempt::Care;
 
 /// Tile indices are 16 bits wide. No cluster could hold this many tiles anyway.
 const MOST_TILES: usize = 30_000;
+/// With fewer tiles a side, scouts cost more than the few tiles that they save.
+const FEWEST_SCOUTED: usize = 64;
 /// What the tiles of a patch may take while they are open.
 const PATCH_BYTES: usize = 256 << 20;
 /// What one stride of a patch may take of a node's receive budget.
@@ -32,7 +34,7 @@ pub struct Layout {
     pub patch_rows: usize,
     /// The updates that a tile of a patch takes at a turn.
     pub stride: usize,
-    /// The first column whose tiles are scouted before they are computed, if any are.
+    /// The first column whose tiles are scouted before they are computed, if any are: the finest level.
     pub scouted_from: Option<usize>,
 }
 
@@ -42,14 +44,10 @@ impl Layout {
         let (tile, grid) = (tile_size(n, attempt), grid(nodes));
         let side = (PATCH_BYTES / (12 * tile * tile)).isqrt().clamp(4, 8);
         let (patch_rows, patch_cols) = if grid.cols == 1 { (2 * side, 1) } else { (side, side) };
-        let (patch_rows, patch_cols) = (
-            crate::rule::knob("PR", patch_rows as f64) as usize,
-            crate::rule::knob("PC", patch_cols as f64) as usize,
-        );
         let stride = (STRIDE_BYTES / ((patch_rows + patch_cols) * 8 * tile * tile)).max(1);
-        let worth_scouting =
-            attempt.care != Care::Double && n / tile >= crate::rule::knob("SCOUT", 48.0) as usize;
-        let scouted_from = worth_scouting.then(|| n / tile / crate::rule::knob("FROM", 16.0) as usize);
+        let tiles = n.div_ceil(tile);
+        let scouted_from =
+            (attempt.care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
         Self { n, tile, nodes, grid, window: grid.cols * patch_cols, patch_rows, stride, scouted_from }
     }
 
@@ -93,10 +91,6 @@ pub(crate) fn tile_size(n: usize, attempt: &Attempt) -> usize {
 /// A single column of nodes keeps each row of the factor on one node, and is best for a few. Beyond that, a
 /// tile's readers are a row and a column of the grid, so a squarer grid moves less, even if some nodes sit out.
 fn grid(nodes: usize) -> Grid {
-    let forced = crate::rule::knob("Q", 0.0) as usize;
-    if forced > 0 {
-        return Grid { rows: (nodes / forced).max(1), cols: forced.min(nodes) };
-    }
     let cost = |grid: &Grid| {
         let readers = (grid.rows - 1) as f64 + 2.0 * (grid.cols - 1) as f64;
         (1.0 + readers / 40.0) / (grid.rows * grid.cols) as f64

@@ -31,10 +31,6 @@ const SCOUTED: f32 = 0.5;
 /// A sample is of a tile's loneliest sites, and overstates it by about this much.
 pub(crate) const SAMPLE_BIAS: f64 = 2.0;
 
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(format!("K_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}
-
 /// What is announced about a finished tile of the factor.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Norms {

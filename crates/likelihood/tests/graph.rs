@@ -5,10 +5,10 @@ mod common;
 use std::collections::BTreeSet;
 
 use common::{Trial, attempt, problem};
-use covariance::Parameters;
 use covariance::simulate::Case;
+use covariance::{Dataset, Parameters};
 use likelihood::graph::LikelihoodGraph;
-use likelihood::{Layout, Mode, Refusal, Rule, Verdict};
+use likelihood::{Layout, Mode, Problem, Refusal, Rule, Verdict};
 use ptg::Graph;
 
 #[test]
@@ -32,8 +32,17 @@ fn every_input_is_made_once_and_ranks_before_its_reader() {
 
 #[test]
 fn the_factor_has_the_same_bits_on_any_gang() {
-    let problem = problem(Case::Cities, 1_500);
-    let attempt = attempt(Case::Cities.parameters(), Mode::Mixed, 64);
+    has_the_same_bits(1_500, 64);
+}
+
+#[test]
+fn and_so_does_one_that_is_scouted() {
+    has_the_same_bits(5_000, 64);
+}
+
+fn has_the_same_bits(sites: usize, tile: usize) {
+    let problem = problem(Case::Cities, sites);
+    let attempt = attempt(Case::Cities.parameters(), Mode::Mixed, tile);
     let alone = Trial::on(1).answer(&problem, attempt.clone());
     let updates = alone.report.updates;
     assert!(updates.f64.min(updates.f32).min(updates.f16).min(updates.skipped) > 0, "{updates:?}");
@@ -71,4 +80,18 @@ fn a_factor_that_outgrows_memory_asks_for_more_and_at_last_is_refused() {
     let verdict =
         trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.parameters(), Mode::Mixed, 32));
     assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory { .. })), "{verdict:?}");
+}
+
+/// The roundings of the matrix's entries recur on a lattice, and stripes line them up. In extended precision
+/// this log-likelihood differs from the all-double one by 3.6e-8.
+#[test]
+fn stripes_on_an_ill_conditioned_lattice_are_refused() {
+    let row = |site: i32| {
+        format!("{},{},{}\n", f64::from(site / 72) / 64.0, f64::from(site % 72) / 64.0, site % 2 * 2 - 1)
+    };
+    let csv = format!("x,y,value\n{}", (0..72 * 72).map(row).collect::<String>());
+    let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
+    let parameters = Parameters { variance: 1.0, range: 0.5, smoothness: 2.5, nugget: 2.5e-7 };
+    let verdict = Trial::on(1).settle(&problem, attempt(parameters, Mode::Double, 256));
+    assert!(matches!(verdict, Verdict::Refused(Refusal::IllConditioned { .. })), "{verdict:?}");
 }

@@ -61,6 +61,8 @@ fn survives(seed: u64, problems: &[(Case, Problem)]) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
     let (case, problem) = problems.choose(rng).unwrap();
     let (nodes, tile) = (*[2, 3, 4, 5, 7, 9, 12, 16].choose(rng).unwrap(), rng.random_range(20..=32));
+    // Now and then, tiles so small and many that they are scouted.
+    let tile = if seed.is_multiple_of(25) { (problem.dataset().len() / 64).max(1) } else { tile };
     let layout =
         Layout::choose(problem.dataset().len(), &attempt(case.parameters(), Mode::Mixed, tile), nodes);
     let mut trial = Trial::on(nodes);
@@ -130,5 +132,6 @@ fn faults_change_no_bit_and_each_update_is_applied_once() {
             });
         }
     });
+    assert!(seeds.end - seeds.start < 20 || repairs.load(Relaxed) > 0, "no schedule made a repair");
     println!("seeds {seeds:?} passed; {repairs:?} of them rebuilt a lost node's tiles");
 }

@@ -80,8 +80,13 @@ fn times_stopped(harm: Harm, parameters: Parameters) -> usize {
     let truth = trial.answer(&problem, with(Mode::Double)).loglik;
     let factor = [(1, 1), (2, 1), (5, 5), (9, 4), (12, 11), (20, 3), (21, 10), (23, 14), (23, 22), (23, 23)];
     let factor = factor.map(|(i, j)| (Tile::Factor { i, j }, [1, u32::from(j)]));
-    let vectors =
-        [Sweep::Whiten, Sweep::Back, Sweep::Check].map(|sweep| (Tile::Solved { sweep, t: 7 }, [0, 0]));
+    let blocks = |sweep| [Tile::Solved { sweep, t: 7 }, Tile::Partial { sweep, t: 7, lane: 0 }];
+    let vectors = [Sweep::Whiten, Sweep::Back, Sweep::Check].into_iter().flat_map(blocks);
+    let vectors = vectors.map(|tile| (tile, [0, 0]));
+    // Unharmed, both pass at once; so whatever is stopped below was stopped for its harm.
+    for mode in [Mode::Mixed, Mode::Double] {
+        assert!(matches!(trial.run(&problem, with(mode), ()).unwrap().0, Verdict::Answer(_)));
+    }
     let mut stopped = 0;
     for (tile, step) in
         factor.into_iter().chain(vectors).flat_map(|(tile, steps)| steps.map(|step| (tile, step)))
@@ -133,5 +138,5 @@ fn a_tile_cast_the_wrong_way_is_caught() {
 
 #[test]
 fn a_flipped_bit_is_caught() {
-    [36, 44, 51, 55, 62, 63].into_iter().for_each(|bit| is_caught(Harm::FlippedBit(bit)));
+    [36, 38, 40, 42, 44, 51, 55, 62, 63].into_iter().for_each(|bit| is_caught(Harm::FlippedBit(bit)));
 }

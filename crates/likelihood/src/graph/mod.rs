@@ -106,7 +106,7 @@ pub enum Summary {
         checksum: u64,
     },
     /// The check's sums over one block, or over all.
-    Sums(Sums),
+    Sums(Arc<Sums>),
     /// A node's counters.
     Tally(Arc<Tally>),
     /// The graph's result.

@@ -3,18 +3,18 @@
 //! A far tile vanishes by cancellation, so the norms of its inputs do not show it. A *scout* runs the tile's
 //! updates on a sample of its rows and columns, for a sixty-fourth of the arithmetic or less.
 //!
-//! | tile     | step    | reads                        | does                                    |
-//! |----------|---------|------------------------------|-----------------------------------------|
-//! | `Sample` | 0       | `L_ij`                       | copies some of its rows                 |
-//! | `Scout`  | 0       | `L_i,j-1`, if that is old    | generates, unless that tile is large    |
-//! | `Scout`  | `1 + k` | samples of `L_ik` and `L_jk` | updates, for the columns before `j`'s window |
-//! | `Scout`  | last    |                              | says `Nothing` or `Something`           |
+//! | tile     | step    | reads                        | does                          |
+//! |----------|---------|------------------------------|-------------------------------|
+//! | `Sample` | 0       | `L_ij`                       | copies some of its rows       |
+//! | `Scout`  | 0       |                              | generates                     |
+//! | `Scout`  | `1 + k` | samples of `L_ik` and `L_jk` | updates, up to a horizon      |
+//! | `Scout`  | last    |                              | says `Nothing` or `Something` |
 //!
-//! A scout leaves out the columns of its own window, or it would hold up the tile's updates until they are
-//! done. What those columns would still take off is small if the tile is, and the check guards the guess.
+//! A scout leaves out the last few columns, or it would hold up the tile's updates until they are done. What
+//! those columns would still take off is small if the tile is, and the check guards the guess.
 
 use ptg::{Form, Inputs, Plan, Reads};
-use tile::{Precision, STRIP};
+use tile::STRIP;
 
 use super::cholesky::{self, Task};
 use super::{Index, LikelihoodGraph, Summary, Tile};
@@ -24,18 +24,20 @@ use crate::Layout;
 pub(crate) const SAMPLE: usize = STRIP;
 /// Tiles this near the diagonal are neighbours in space too.
 const NEIGHBOURS: Index = 3;
+/// The columns that a scout leaves out. The same on every grid, as it decides the factor's bits.
+const LAG: Index = 12;
 
 pub(super) fn is_scouted(layout: &Layout, i: Index, j: Index) -> bool {
-    layout.scouted_from.is_some_and(|first| usize::from(horizon(layout, j)) >= first) && i - j > NEIGHBOURS
+    layout.scouted_from.is_some_and(|first| usize::from(j) >= first) && i - j > NEIGHBOURS
 }
 
 pub(super) fn is_sampled(layout: &Layout, i: Index, j: Index) -> bool {
     layout.scouted_from.is_some() && i > j
 }
 
-/// The first column that a scout in column `j` does not look at.
+/// The first column that a scout in column `j` does not look at. It never leaves out the coarse levels.
 fn horizon(layout: &Layout, j: Index) -> Index {
-    j - (usize::from(j) % layout.window) as Index
+    j.saturating_sub(LAG).max(layout.scouted_from.unwrap_or(0) as Index)
 }
 
 pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
@@ -43,10 +45,8 @@ pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
 }
 
 pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
-    let one = |tile| [tile].into_iter().collect();
     match (tile, step as Index) {
-        (Tile::Sample { i, j }, _) => one(Tile::Factor { i, j }),
-        (Tile::Scout { i, j }, 0) if horizon(layout, j) == j => one(Tile::Factor { i, j: j - 1 }),
+        (Tile::Sample { i, j }, _) => [Tile::Factor { i, j }].into_iter().collect(),
         (Tile::Scout { i, j }, step @ 1..) if step <= horizon(layout, j) => samples(i, j, step - 1).into(),
         _ => Inputs::<LikelihoodGraph>::new(),
     }
@@ -59,20 +59,16 @@ pub(super) fn plan(
     inputs: &[&Summary],
 ) -> Plan<LikelihoodGraph> {
     let run = |task, read| Plan::Run(super::Task::Cholesky(task), Reads::<LikelihoodGraph>::from_iter(read));
-    let conclude = |summary| Plan::Conclude(super::Task::Announce(summary));
     match (tile, step as Index, inputs) {
         (Tile::Sample { i, j }, _, [Summary::Factor(norms)]) => {
             run(Task::Sample(*norms), Some((Tile::Factor { i, j }, Form::Whole)))
-        }
-        (Tile::Scout { .. }, 0, [Summary::Factor(left)]) if left.kept >= Precision::F16 => {
-            conclude(Summary::Something)
         }
         (Tile::Scout { .. }, 0, _) => run(Task::Generate, None),
         (Tile::Scout { i, j }, step, [_, _]) => {
             cholesky::update(&graph.rule, samples(i, j, step - 1), inputs)
         }
         (Tile::Scout { .. }, ..) => run(Task::Report, None),
-        _ => conclude(Summary::Nothing),
+        _ => Plan::Conclude(super::Task::Announce(Summary::Nothing)),
     }
 }
 

@@ -13,10 +13,7 @@ impl Kernels {
     pub(super) fn run_cholesky(&self, i: usize, j: usize, run: Run<Self>) -> Outcome<Self> {
         let mut accumulator = match run.state {
             Some(Work::Factor(accumulator)) => accumulator,
-            _ if matches!(run.tile, Tile::Scout { .. }) => match self.generate_sample(i, j) {
-                Some(sample) => Accumulator::new(sample),
-                None => return Outcome::Finished(Summary::Something, None),
-            },
+            _ if matches!(run.tile, Tile::Scout { .. }) => Accumulator::new(self.generate_sample(i, j)),
             _ if i == j => Accumulator::lower(self.generate(i, j)),
             _ => Accumulator::new(self.generate(i, j)),
         };

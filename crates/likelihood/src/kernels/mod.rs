@@ -98,7 +98,7 @@ impl Kernels {
             return Outcome::Open(Work::Ending(ending));
         }
         let summary = match run.tile {
-            Tile::Total => ending.sums.map_or_else(Summary::Failed, Summary::Sums),
+            Tile::Total => ending.sums.map(Arc::new).map_or_else(Summary::Failed, Summary::Sums),
             Tile::Tally { .. } => Summary::Tally(Arc::new(ending.tally)),
             _ => Summary::Ending(ending.into()),
         };

@@ -23,15 +23,18 @@ impl Kernels {
         self.keep(self.evaluation.graph.rule.for_scouts(norms), sample)
     }
 
-    /// The sampled rows and columns of an off-diagonal tile of the covariance matrix. Nothing if the tile may
-    /// have a peak that they miss, as where two tiles touch and the range is short.
-    pub(super) fn generate_sample(&self, i: usize, j: usize) -> Option<Dense> {
-        let Evaluation { data, matern, graph, .. } = &*self.evaluation;
+    /// The sampled rows and columns of an off-diagonal tile of the covariance matrix. If the tile may have
+    /// a peak that they miss, as where two tiles touch and the range is short, the peak is put in.
+    pub(super) fn generate_sample(&self, i: usize, j: usize) -> Dense {
+        let Evaluation { data, matern, .. } = &*self.evaluation;
         let (rows, cols) = (&data.samples[i], &data.samples[j]);
-        let sample = matern.between((&rows.sites, 0..rows.rows.len()), (&cols.sites, 0..cols.rows.len()));
+        let mut sample = matern.between((&rows.sites, 0..rows.rows.len()), (&cols.sites, 0..cols.rows.len()));
         let seen = sample.panels().flatten().flatten().fold(0.0, |most, &entry| entry.max(most));
         let possible = matern.at_squared_distance(rows.squared_gap(cols));
-        (possible < (PEAK * seen).max(graph.rule.budget())).then_some(sample)
+        if possible > PEAK * seen {
+            sample.set(0, 0, possible);
+        }
+        sample
     }
 
     pub(super) fn report(&self, sample: &Dense) -> Outcome<Self> {

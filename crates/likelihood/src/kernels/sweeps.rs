@@ -90,7 +90,7 @@ impl Kernels {
                     let sums = self.measure(t, operand(0), &operand(1).to_dense(), &block.vectors);
                     let sums = Sums { checksum, log_pivots: block.log_pivots, ..sums };
                     let vectors = Held::Whole(Arc::new(Original::new(block.vectors, Precision::F64)));
-                    return Outcome::Finished(Summary::Sums(sums), Some(vectors));
+                    return Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(vectors));
                 }
             }
         }
@@ -115,13 +115,17 @@ impl Kernels {
 
     /// The check's sums over block `t`, from the results of the three sweeps.
     fn measure(&self, t: usize, whitened: &Cast, x: &Dense, z: &Dense) -> Sums {
-        let (g, mut sums) = (self.with_probes(t, whitened), Sums::default());
+        let g = self.with_probes(t, whitened);
+        let mut sums = Sums { asymmetry: vec![0.0; VECTORS - 1], ..Sums::default() };
         for (c, site) in self.evaluation.graph.layout.sites(t).enumerate() {
-            sums.quadratic += self.evaluation.value(site) * x.get(0, c) - g.get(0, c) * z.get(0, c);
+            let correction = g.get(0, c) * z.get(0, c);
+            sums.quadratic += self.evaluation.value(site) * x.get(0, c) - correction;
+            sums.correction += correction;
             sums.residual += z.get(0, c).powi(2);
             sums.solution += x.get(0, c).powi(2);
             for r in 1..VECTORS {
                 let defect = z.get(r, c) - g.get(r, c);
+                sums.asymmetry[r - 1] += g.get(r, c) * z.get(0, c) - g.get(0, c) * defect;
                 sums.trace += g.get(r, c) * defect;
                 sums.defect += defect * defect;
                 sums.precision += x.get(r, c).powi(2);

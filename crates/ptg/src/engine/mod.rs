@@ -175,6 +175,8 @@ impl<K: Kernel> Engine<K> {
         self.quiet_ticks = 0;
         self.actions.extend(waiting.orders.into_iter().map(|order| Action::Send(order, data.clone())));
         waiting.tiles.into_iter().for_each(|tile| self.queue_to_run(tile));
+        // If its readers finished without it, the copy has just given up its room.
+        self.advance();
     }
 
     /// Carries on without a node: its tiles are dealt out among the rest and made again.
