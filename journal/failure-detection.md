@@ -14,7 +14,8 @@ the leader to make its suspicion official.
 
 **The leader doubts itself first.** What it has heard belongs to an *office*, which ends if it is deposed, has had no
 quorum for 2 s, or finds that it slept for 1.5 s. Each new office gives everyone the full timeout. If over a third
-of the members (and more than three) fall silent together, it waits three times as long.
+of the members (and more than three) fall silent together, it waits three times as long. That doubt lasts one timeout
+more: as first written it ended when two thirds were back, and would have evicted the rest.
 
 **A node that cannot reach the leader goes through another voter.** Otherwise one badly connected leader would evict
 many sound nodes, and one fault would refuse evaluations.

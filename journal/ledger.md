@@ -52,11 +52,11 @@ as well, was not measured.
 - Shutdown hung. Once stopped, a call failed at once, so the heartbeat loop spun without ever yielding, and the
   cancellation wrapped round it never got to run. The loop now looks at the flag itself.
 - The status named both the old and the new voters during a change, so a replacement looked finished when it was not.
-  A test caught that on its second run. The record now names the old ones until the change is complete.
+  A test caught that, but not on every run. The record now names the old ones until the change is complete.
 
 ## Limits
 
 - Nothing is ever deleted: every answer stays in the voters' memory and in each snapshot.
-- The file's format has no version, and the nodes of a cluster must run the same release.
+- The nodes of a cluster must run the same release. A file in another format is refused, not converted.
 - A node that is told to fetch a copy of a dataset counts as that copy. If it never can (a full disk), the dataset
   stays at two copies instead of three.

@@ -41,7 +41,7 @@ there is no evidence. There are four kinds, and the last shuts the gate whoever 
 | Each log entry says how much every voter had synced, and this one now has less | a rollback to before the lagging voter's last entry |
 | Every node, voter or not, carries the highest committed index that it has seen | any rollback, if one node that saw the commit is still running and in reach |
 
-`Config::patience` sets the wait, and can make it endless.
+`cholla node --wait-for-voters` makes the wait endless.
 
 ## The fault model
 

@@ -12,6 +12,7 @@ const MASS_SILENCE_FACTOR: u32 = 3;
 pub struct Detector {
     timeout: Duration,
     began: Instant,
+    last_mass_silence: Option<Instant>,
     heard: HashMap<MemberId, Heard>,
 }
 
@@ -23,7 +24,7 @@ struct Heard {
 
 impl Detector {
     pub fn new(timeout: Duration, now: Instant) -> Self {
-        Self { timeout, began: now, heard: HashMap::new() }
+        Self { timeout, began: now, last_mass_silence: None, heard: HashMap::new() }
     }
 
     pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
@@ -45,7 +46,12 @@ impl Detector {
         self.heard.retain(|_, heard| now - heard.at < longest * 2);
         let silence = |id: &MemberId| now - self.heard.get(id).map_or(self.began, |heard| heard.at);
         let quiet = members.iter().filter(|id| silence(id) > self.timeout / 2).count();
-        let limit = if quiet > (members.len() / 3).max(3) { longest } else { self.timeout };
+        if quiet > (members.len() / 3).max(3) {
+            self.last_mass_silence = Some(now);
+        }
+        // The doubt outlasts its cause, or the last third of a crowd that is coming back would be evicted.
+        let in_doubt = self.last_mass_silence.is_some_and(|at| now - at < self.timeout);
+        let limit = if in_doubt { longest } else { self.timeout };
         members.iter().filter(|id| silence(id) > limit).copied().collect()
     }
 }

@@ -37,6 +37,17 @@ fn a_leader_that_hears_almost_no_one_doubts_itself_for_longer() {
     assert_eq!(detector.overdue(&members, at(13)), members);
 }
 
+#[test]
+fn the_last_of_a_crowd_have_time_to_come_back() {
+    let at = clock();
+    let (mut detector, members) = (Detector::new(TIMEOUT, at(0)), Vec::from_iter(0..100));
+    assert_eq!(detector.overdue(&members, at(5)), []);
+    (0..90).for_each(|member| detector.hear(member, true, at(6)));
+    assert_eq!(detector.overdue(&members, at(6)), []);
+    (0..99).for_each(|member| detector.hear(member, true, at(9)));
+    assert_eq!(detector.overdue(&members, at(9)), [99]);
+}
+
 /// Who is blamed when these complaints are repeated once a second for `seconds`.
 fn blamed(pairs: &[(u64, u64)], seconds: u64, silent: u64) -> Option<u64> {
     let (at, mut complaints) = (clock(), Complaints::new(TIMEOUT));

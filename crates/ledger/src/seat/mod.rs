@@ -13,6 +13,7 @@ mod store;
 mod survey;
 
 use std::io;
+use std::io::ErrorKind::{PermissionDenied, ResourceBusy, Unsupported};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -72,9 +73,7 @@ impl Voter {
 pub async fn open(dir: &Path) -> io::Result<(Option<Store>, DiskId)> {
     tokio::fs::create_dir_all(dir).await?;
     let store = match reopen(dir).await {
-        Err(error)
-            if matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::PermissionDenied) =>
-        {
+        Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {
             return Err(error);
         }
         opened => opened.ok(),

@@ -30,6 +30,9 @@ const SUPERSEDED: &str = "ledger.superseded";
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
+/// Raise this with any change to a stored type, or to what a logged command does.
+const FORMAT: u32 = 1;
+
 const QUEUED_WRITES: usize = 1024;
 const CACHE_BYTES: usize = 8 << 20;
 
@@ -215,6 +218,10 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
         Err(redb::TableError::TableDoesNotExist(_)) => return Ok(contents),
         table => table?,
     };
+    if values.get("format")?.is_some_and(|format| format.value() != encode(&FORMAT)) {
+        let advice = "the ledger's file was written by another release of Cholla; run that release";
+        return Err(io::Error::new(io::ErrorKind::Unsupported, advice).into());
+    }
     for row in values.iter()? {
         let (name, value) = row?;
         match name.value() {
@@ -266,7 +273,10 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
     let (mut values, mut log) = (transaction.open_table(VALUES)?, transaction.open_table(LOG)?);
     for write in writes {
         let (name, value) = match write {
-            Write::Disk(disk) => ("disk", encode(&disk)),
+            Write::Disk(disk) => {
+                values.insert("format", &*encode(&FORMAT))?;
+                ("disk", encode(&disk))
+            }
             Write::Directory(directory) => ("directory", encode(&directory)),
             Write::Seal(seal) => ("seal", encode(&seal)),
             Write::Vote(vote) => ("vote", encode(&vote)),
