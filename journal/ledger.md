@@ -53,6 +53,9 @@ as well, was not measured.
   cancellation wrapped round it never got to run. The loop now looks at the flag itself.
 - The status named both the old and the new voters during a change, so a replacement looked finished when it was not.
   A test caught that, but not on every run. The record now names the old ones until the change is complete.
+- When all three voters left at once, a sound node was evicted. Voters that had been replaced still named their last
+  leader, and it followed them round for 9 s. Now only a present voter gives a hint, and a caller follows one hint at
+  most before it goes back to its list.
 
 ## Limits
 

@@ -28,6 +28,8 @@ pub struct Router {
 #[derive(Default)]
 struct Guess {
     target: Option<SocketAddr>,
+    /// Whether the target is only another node's word. Its own hint is then not followed: hints can form a ring.
+    hearsay: bool,
     turn: usize,
     shunned: Option<(SocketAddr, Instant)>,
 }
@@ -110,16 +112,19 @@ impl Router {
     }
 
     fn prove(&self, target: SocketAddr) {
+        let mut guess = self.guess.lock();
         if self.proven.send_if_modified(|proven| proven.replace(target) != Some(target)) {
-            self.guess.lock().target = Some(target).filter(|&target| target != self.context.address);
+            guess.target = Some(target).filter(|&target| target != self.context.address);
         }
+        guess.hearsay &= guess.target.is_some_and(|aimed| aimed != target);
     }
 
     /// Moves on from `tried`, unless another call already has.
     fn retarget(&self, tried: SocketAddr, hint: Option<SocketAddr>) {
         let mut guess = self.guess.lock();
         if guess.target == Some(tried) {
-            guess.target = hint.filter(|&hint| hint != self.context.address);
+            guess.target = hint.filter(|&hint| hint != self.context.address && !guess.hearsay);
+            guess.hearsay = guess.target.is_some();
         }
     }
 
@@ -142,10 +147,11 @@ pub async fn answer_call(context: Arc<Context>, call: Call) -> Option<Answer> {
         return Some(outcome.map_or(Answer::Elsewhere(None), |outcome| Answer::Settled(Box::new(outcome))));
     }
     let voter = context.voter.borrow().clone();
-    let Some((voter, leader)) = voter.and_then(|voter| voter.leader().map(|leader| (voter, leader))) else {
-        return Some(Answer::Elsewhere(None));
-    };
-    if call.relay_to != Some(leader) || leader == context.address {
+    // A voter that was replaced is not told of later leaders.
+    let voter = voter.filter(|_| context.directory.borrow().voters.contains(&context.address));
+    let leader = voter.as_ref().and_then(|voter| voter.leader()).filter(|&leader| leader != context.address);
+    let Some((voter, leader)) = voter.zip(leader) else { return Some(Answer::Elsewhere(None)) };
+    if call.relay_to != Some(leader) {
         return Some(Answer::Elsewhere(Some(leader)));
     }
     let (service, limit) = (call.request.service(), context.config.failure_timeout);

@@ -46,6 +46,23 @@ fn a_long_poll_ends_with_the_verdict() {
 }
 
 #[test]
+fn all_the_voters_can_leave_at_once() {
+    let cluster = Cluster::new(5);
+    std::thread::scope(|scope| {
+        for node in 0..3 {
+            let cluster = &cluster;
+            scope.spawn(move || eventually("it leaves", || cluster.on(node, async |l| l.leave().await).ok()));
+        }
+    });
+    // Those who left still run, and remember leaders that are no more.
+    std::thread::sleep(TIMEOUT * 2);
+    for node in 3..5 {
+        let status = eventually("an answer", || cluster.on(node, async |l| l.status(&operator()).await).ok());
+        assert_eq!((status.members.len(), status.losses), (2, 0));
+    }
+}
+
+#[test]
 fn a_cluster_grows_to_five_voters_and_shrinks_without_a_loss() {
     let mut cluster = Cluster::new(1);
     let fit = cluster.fit(None);
