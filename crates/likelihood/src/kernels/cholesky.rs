@@ -9,6 +9,9 @@ use tile::{Accumulator, Cast, Dense, Original, Precision, Term};
 use super::{Held, Kernels, Work};
 use crate::graph::{self, Failure, Norms, Summary, Tile, cholesky::Task};
 
+/// The diagonal is near 1, so a smaller pivot is a zero that rounding happened to leave positive.
+const LEAST_PIVOT: f64 = 1e-14;
+
 impl Kernels {
     pub(super) fn run_cholesky(&self, i: usize, j: usize, run: Run<Self>) -> Outcome<Self> {
         let mut accumulator = match run.state {
@@ -50,9 +53,13 @@ impl Kernels {
 
     fn potrf(&self, j: usize, mut tile: Dense) -> Outcome<Self> {
         let graph = &self.evaluation.graph;
-        match tile.cholesky() {
-            Ok(()) => self.keep(graph.rule.measure(&tile), tile),
-            Err(pivot) => failed(Failure::Pivot { site: graph.layout.sites(j).start + pivot.index }),
+        let failure = match tile.cholesky() {
+            Ok(()) => (0..tile.rows()).find(|&index| tile.get(index, index).powi(2) < LEAST_PIVOT),
+            Err(pivot) => Some(pivot.index),
+        };
+        match failure {
+            None => self.keep(graph.rule.measure(&tile), tile),
+            Some(index) => failed(Failure::Pivot { site: graph.layout.sites(j).start + index }),
         }
     }
 
