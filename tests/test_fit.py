@@ -16,6 +16,16 @@ SITES = 5000
 KNOTS = 200_000
 
 
+def dense(points, values, parameters):
+    return reference.loglik(points, False, values, parameters)
+
+
+def on_sphere(lon_lat):
+    lon, lat = np.radians(lon_lat).T
+    unit = np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
+    return reference.EARTH_RADIUS_KM * unit
+
+
 class DenseProfile:
     """The log-likelihood at its best variance, by log range, log smoothness and log(nugget / variance).
 
@@ -55,7 +65,7 @@ class DenseProfile:
         x = minimize(lambda x: -self.peak(x)[0], np.log(start), method="COBYQA", bounds=bounds, options=options).x
         (length, smoothness, ratio), variance = np.exp(x), self.peak(x)[1]
         parameters = {"variance": variance, "range": length, "smoothness": smoothness, "nugget": ratio * variance}
-        return reference.loglik(self.points, self.values, parameters)
+        return dense(self.points, self.values, parameters)
 
 
 def fit(*arguments):
@@ -73,7 +83,7 @@ def simulate(path, sites, *flags):
 def check(name, result, points, values, maximum):
     print(f"{name}: SciPy {maximum:.5f}, Cholla {result['loglik']:.5f} in {result['evaluations']} evaluations")
     assert result["converged"] and result["evaluations"] <= 150
-    assert result["loglik"] == pytest.approx(reference.loglik(points, values, result["parameters"]), rel=1e-8)
+    assert result["loglik"] == pytest.approx(dense(points, values, result["parameters"]), rel=1e-8)
     assert result["loglik"] > maximum - 0.01
 
 
@@ -92,7 +102,7 @@ def test_real_data_reach_scipys_maximum(request, tmp_path):
         table["value"] -= table["value"].mean()
         table.to_csv(tmp_path / "data.csv", index=False)
         result = fit(tmp_path / "data.csv")
-        points, values = reference.on_sphere(table[["lon", "lat"]].to_numpy()), table["value"].to_numpy()
+        points, values = on_sphere(table[["lon", "lat"]].to_numpy()), table["value"].to_numpy()
         profile, found = DenseProfile(points, values), result["parameters"]
         ratio = np.clip(found["nugget"] / found["variance"], 1e-8, 1e3)
         starts = [[profile.diameter / 10, 0.5, 0.1], [found["range"], found["smoothness"], ratio]]
@@ -106,7 +116,7 @@ def test_fixed_parameters_stay_fixed(tmp_path):
     for name in "variance", "range":
         for factor in 0.98, 1.02:
             beside = result["parameters"] | {name: factor * result["parameters"][name]}
-            assert reference.loglik(points, values, beside) < result["loglik"]
+            assert dense(points, values, beside) < result["loglik"]
 
 
 def test_an_estimate_on_a_bound_is_flagged(tmp_path):
