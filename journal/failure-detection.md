@@ -47,5 +47,8 @@ Five node processes on a 32-core Xeon under a load average of 50 to 90, idle the
 | the leader killed | 3.2, 3.1, 3.4 | 6.8, 6.9, 6.9 |
 | the leader stopped | 3.0, 3.0, 3.0 | 7.2, 7.2, 7.2 |
 
+With 300 node processes on that machine (formed in 2.6 s), three leaders in turn were killed, stopped and killed. They were
+declared lost after 6.8, 7.4 and 6.7 s, and no other node was.
+
 The leader's loss costs an election and then a whole timeout of grace. Raft's timers could be shorter, but an election
 needs two syncs in a row, and a throttled disk takes half a second over one.

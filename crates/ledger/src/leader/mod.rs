@@ -65,6 +65,8 @@ struct Tenure<'a>(&'a Office);
 
 impl Drop for Tenure<'_> {
     fn drop(&mut self) {
+        // A leader that has just replaced itself tells its waiting callers who the voters are now.
+        self.0.bear_witness();
         self.0.context.office.send_replace(None);
         self.0.ended.cancel();
     }
