@@ -5,13 +5,12 @@ import http.client
 import json
 import os
 import secrets
-import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
 
-SMALL_DISK = "256m"
+from .disk import Disk
 
 
 def default_binary():
@@ -25,15 +24,12 @@ class Lab:
         self.urls = [f"http://{address}" for address in network.http]
         self.nodes = list(range(len(self.urls)))
         self.processes = {}
-        # Only some disks can fill up, so that the others have a real disk's slow syncs.
-        self.small_disks = self.nodes[:2] if network.is_private else []
+        self.disks = [Disk(self.folder / f"disk-{node}") for node in self.nodes]
 
     def __enter__(self):
         for node in self.nodes:
-            self.data(node).mkdir(parents=True)
-            if node in self.small_disks:
-                mount = ["mount", "-t", "tmpfs", "-o", f"size={SMALL_DISK}", "none", self.data(node).parent]
-                subprocess.run(mount, check=True)
+            if self.network.is_private:
+                self.disks[node].mount()
             self.start(node)
         if not all(self.await_ready(node, members=len(self.nodes)) for node in self.nodes):
             self.__exit__()
@@ -44,14 +40,11 @@ class Lab:
         for node in list(self.processes):
             self.kill(node)
 
-    def data(self, node):
-        return self.folder / f"disk-{node}" / "data"
-
     def log(self, node):
         return self.folder / f"node-{node}.log"
 
     def start(self, node):
-        command = [*self.network.enter(node), self.binary, "node", "--data", self.data(node)]
+        command = [*self.network.enter(node), self.binary, "node", "--data", self.disks[node].data]
         command += ["--listen", self.network.peers[node], "--http", self.network.http[node]]
         command += ["--seeds", ",".join(self.network.peers[:3]), "--threads", "1", "--memory", "2GiB"]
         environment = {**os.environ, "CHOLLA_TOKEN": self.token, "CHOLLA_SECRET": self.secret}
@@ -71,32 +64,6 @@ class Lab:
 
     def has_exited(self, node):
         return node in self.processes and self.processes[node].poll() is not None
-
-    def wipe(self, node):
-        shutil.rmtree(self.data(node), ignore_errors=True)
-
-    def back_up(self, node):
-        """Copies the disk of a node that is paused or dead."""
-        shutil.rmtree(self.folder / f"backup-{node}", ignore_errors=True)
-        shutil.copytree(self.data(node), self.folder / f"backup-{node}")
-
-    def restore(self, node):
-        self.wipe(node)
-        shutil.copytree(self.folder / f"backup-{node}", self.data(node))
-
-    def tear(self, node, rng):
-        """Cuts the end off the file that was written last."""
-        files = [path for path in self.data(node).rglob("*") if path.is_file()]
-        newest = max(files, key=lambda path: path.stat().st_mtime_ns)
-        os.truncate(newest, max(0, newest.stat().st_size - rng.randrange(1, 9000)))
-
-    def fill_disk(self, node):
-        with contextlib.suppress(OSError), (self.data(node).parent / "ballast").open("ab", 0) as ballast:
-            while True:
-                ballast.write(bytes(1 << 20))
-
-    def free_disk(self, node):
-        (self.data(node).parent / "ballast").unlink()
 
     def ask(self, node, path):
         connection = http.client.HTTPConnection(self.network.http[node], timeout=3)

@@ -100,12 +100,11 @@ def ordinary_client(client, shared):
 def wide_client(client, dataset):
     fit, rng = client.open_fit(dataset), client.rng
     for _ in rounds(client):
-        # The quick one behind the slow one ends first, and must not show first.
-        slow = workload.wide(rng, len(client.run.urls))
-        singular = {"parameters": {**workload.parameters(rng), "nugget": 0.0}}
-        behind = [singular] if rng.random() < 0.2 else []
+        requests = [workload.wide(rng, len(client.run.urls))]
+        if rng.random() < 0.3:
+            requests.append(workload.quick(rng))
         with contextlib.suppress(Denied):
-            for request, evaluation in run_batch(client, fit, [slow, *behind]):
+            for request, evaluation in run_batch(client, fit, requests):
                 if evaluation["state"] == "saved" and evaluation["report"]["nodes_lost"]:
                     client.run.survivors.append(request)
 

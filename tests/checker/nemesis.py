@@ -5,19 +5,20 @@ import random
 import time
 
 from . import record
+from .disk import Disk
 from .history import NOTICE_SECONDS, SETTLE_SECONDS
 
-ONE_NODE = ["kill", "restart", "flap", "pause", "stutter", "wipe", "old_disk", "torn"]
-ONE_NODE += ["isolate", "deafen", "mute", "full_disk"]
-MANY_NODES = ["kill_two", "kill_all", "lone_survivor", "split", "split_one_way", "cut_link", "amnesia"]
-NEED_NAMESPACES = {"isolate", "deafen", "mute", "full_disk", "split", "split_one_way", "cut_link", "amnesia"}
+ONE_NODE = ["kill", "restart", "flap", "pause", "blink", "stutter", "wipe", "old_disk", "torn"]
+MANY_NODES = ["kill_two", "kill_all", "lone_survivor"]
+NEED_NAMESPACES = ["isolate", "deafen", "mute", "split", "split_one_way", "cut_link", "amnesia", "time_warp"]
+NEED_MOUNTS = ["full_disk", "power_loss", "blackout", "blackout_and_wipe", "storm"]
 # Long enough that a fresh evaluation meets each fault alone, with no excuse from the last.
 CALM_SECONDS = SETTLE_SECONDS + 3
 
 
 def schedule(seed):
     """Every fault once. Last, two nodes go for good, one well after the other."""
-    faults = ONE_NODE + MANY_NODES
+    faults = ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS
     random.Random(seed).shuffle(faults)
     return [*faults, "destroy", "destroy"]
 
@@ -31,16 +32,21 @@ class Nemesis:
     def inflict(self, faults):
         time.sleep(2)
         for node in self.lab.nodes:
-            self.lab.pause(node)
-            self.lab.back_up(node)
-            self.lab.resume(node)
+            self.back_up(node)
         for name in faults:
-            if name in NEED_NAMESPACES and not self.lab.network.is_private:
+            lacks_mounts = name in NEED_MOUNTS and not all(disk.is_mounted for disk in self.lab.disks)
+            if lacks_mounts or (name in NEED_NAMESPACES and not self.lab.network.is_private):
+                print(f"SKIPPED: {name}", flush=True)
                 continue
             time.sleep(self.rng.uniform(0, 1))
             self.look_for_crashes()
             getattr(self, name)()
             time.sleep(CALM_SECONDS)
+
+    def back_up(self, node):
+        self.lab.pause(node)
+        self.lab.disks[node].back_up()
+        self.lab.resume(node)
 
     def look_for_crashes(self):
         for node in filter(self.lab.has_exited, self.lab.nodes):
@@ -83,12 +89,19 @@ class Nemesis:
                 kind="stuck", nodes=[node], start=record.now(), end=record.now(), note="never ready"
             )
 
+    def stop(self, nodes, loses_power=False):
+        for node in nodes:
+            self.lab.pause(node)  # So that they all stop at one instant.
+        for node in nodes:
+            if loses_power:
+                self.lab.disks[node].cut_power()
+            self.lab.kill(node)
+            if loses_power:
+                self.lab.disks[node].restore_power()
+
     def bounce(self, kind, nodes, meanwhile):
         with self.fault(kind, nodes):
-            for node in nodes:
-                self.lab.pause(node)  # So that they all stop at one instant.
-            for node in nodes:
-                self.lab.kill(node)
+            self.stop(nodes, loses_power=kind == "power_loss")
             meanwhile()
             for node in nodes:
                 self.lab.start(node)
@@ -99,7 +112,7 @@ class Nemesis:
 
     def restart(self):
         node = self.victims()[0]
-        self.bounce("restart", [node], lambda: self.lab.back_up(node))
+        self.bounce("restart", [node], self.lab.disks[node].back_up)
 
     def flap(self):
         node = self.victims()[0]
@@ -109,21 +122,31 @@ class Nemesis:
 
     def wipe(self):
         node = self.victims()[0]
-        self.bounce("wipe", [node], lambda: self.lab.wipe(node))
+        self.bounce("wipe", [node], self.lab.disks[node].wipe)
 
     def old_disk(self):
         node = self.victims()[0]
-        self.bounce("old_disk", [node], lambda: self.lab.restore(node))
+        self.bounce("old_disk", [node], self.lab.disks[node].go_back)
 
     def torn(self):
         node = self.victims()[0]
-        self.bounce("torn", [node], lambda: self.lab.tear(node, self.rng))
+        self.bounce("torn", [node], lambda: self.lab.disks[node].tear(self.rng))
 
     def kill_two(self):
         self.bounce("kill", self.victims()[:2], self.outage)
 
     def kill_all(self):
         self.bounce("kill", self.living, lambda: time.sleep(1))
+
+    def power_loss(self):
+        self.bounce("power_loss", self.victims()[:1], lambda: time.sleep(1))
+
+    def blackout(self):
+        self.bounce("power_loss", self.living, lambda: None)
+
+    def blackout_and_wipe(self):
+        """The second disk must really have had whatever the first one had."""
+        self.bounce("power_loss", self.living, self.lab.disks[self.victims()[0]].wipe)
 
     def lone_survivor(self):
         self.bounce("kill", self.victims()[1:], self.outage)
@@ -142,6 +165,16 @@ class Nemesis:
             self.outage()
             self.lab.resume(node)
 
+    def blink(self):
+        """Wakes just as the others give up on it."""
+        node = self.victims()[0]
+        with self.fault("slow", [node]):
+            for _ in range(3):
+                self.lab.pause(node)
+                time.sleep(self.rng.uniform(3.5, 5))
+                self.lab.resume(node)
+                time.sleep(self.rng.uniform(0.1, 1))
+
     def stutter(self):
         node = self.victims()[0]
         with self.fault("slow", [node]):
@@ -152,12 +185,12 @@ class Nemesis:
                 time.sleep(0.05)
 
     def full_disk(self):
-        node = self.rng.choice([node for node in self.lab.small_disks if node not in self.gone])
+        node = self.victims()[0]
         with self.fault("full_disk", [node]):
             for _ in range(40):
-                self.lab.fill_disk(node)
+                self.lab.disks[node].fill()
                 time.sleep(0.2)
-            self.lab.free_disk(node)
+            self.lab.disks[node].free()
             # Stopping is a fair answer to a full disk, and an operator would start the node again.
             if self.lab.has_exited(node):
                 self.lab.start(node)
@@ -196,7 +229,41 @@ class Nemesis:
         nodes = self.victims()
         self.partition(nodes[:1], nodes[1:2], both_ways=True)
 
+    def storm(self):
+        """Overlapping faults, with no time to recover between them. No disk is lost."""
+        with self.fault("storm", self.living):
+            down = set()
+            for _ in range(40):
+                nodes, dice = self.rng.sample(self.living, len(self.living)), self.rng.random()
+                if dice < 0.15:
+                    self.lab.network.cut(nodes[:2], nodes[2:])
+                elif dice < 0.3:
+                    self.lab.network.heal()
+                elif dice < 0.55 and nodes[0] not in down:
+                    self.stop(nodes[:1], loses_power=True)
+                    down.add(nodes[0])
+                elif dice < 0.7 and nodes[0] not in down:
+                    self.lab.pause(nodes[0])
+                elif nodes[0] not in down:
+                    self.revive(down)
+                time.sleep(self.rng.uniform(0, 1.6))
+            self.lab.network.heal()
+            self.revive(down)
+        self.await_return(self.living)
+
+    def revive(self, down):
+        while down:
+            self.lab.start(down.pop())
+        for node in self.living:
+            self.lab.resume(node)
+
     def amnesia(self):
+        self.forget(Disk.wipe)
+
+    def time_warp(self):
+        self.forget(Disk.go_back)
+
+    def forget(self, how):
         """One disk forgets a bare majority's writes, then meets only voters who never saw them.
 
         If it votes before it catches up, that new majority erases what was acknowledged.
@@ -205,17 +272,13 @@ class Nemesis:
         majority = len(voters) // 2 + 1
         *witnesses, forgetful = voters[:majority]
         behind = voters[majority:]
-        forget = self.rng.choice([self.lab.wipe, self.lab.restore])
-        with self.fault("amnesia", self.living, note=f"{forget.__name__} {forgetful}, kill {witnesses}"):
-            self.lab.pause(forgetful)
-            self.lab.back_up(forgetful)
-            self.lab.resume(forgetful)
+        with self.fault("amnesia", self.living, note=f"{how.__name__} {forgetful}, kill {witnesses}"):
+            self.back_up(forgetful)
             self.lab.network.cut(voters[:majority], behind)
             time.sleep(2)
-            for node in voters[:majority]:
-                self.lab.kill(node)
+            self.stop(voters[:majority])
             self.lab.network.heal()
-            forget(forgetful)
+            how(self.lab.disks[forgetful])
             self.lab.start(forgetful)
             time.sleep(12)
             for node in witnesses:

@@ -15,13 +15,13 @@ def isolate(nodes):
     here = os.readlink("/proc/self/ns/net")
     if os.environ.get(_INSIDE, here) != here:
         return Bridged(nodes)
-    trial = "ip link add name hub type bridge && nft add table ip trial && mount -t tmpfs none /mnt"
+    trial = "ip link add name hub type bridge && nft add table ip trial"
     if (
         os.geteuid() == 0
         and subprocess.run(f"{' '.join(_UNSHARE)} sh -c '{trial}'", shell=True).returncode == 0
     ):
         os.execvpe("unshare", [*_UNSHARE, sys.executable, *sys.orig_argv[1:]], {**os.environ, _INSIDE: here})
-    print("SKIPPED: partitions and full disks need root, namespaces, ip and nft", flush=True)
+    print("SKIPPED: partitions, full disks and power loss need root, namespaces, ip and nft", flush=True)
     return Loopback(nodes)
 
 

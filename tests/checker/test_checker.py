@@ -25,7 +25,7 @@ def check(folder, *faults):
     done = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     if "SKIPPED" in done.stdout:
-        warnings.warn("partitions were left out: they need root, namespaces, ip and nft", stacklevel=1)
+        warnings.warn("some faults were left out: they need root, namespaces, ip and nft", stacklevel=1)
     return json.loads((folder / "verdict.json").read_text())["covered"]
 
 

@@ -56,6 +56,11 @@ def wide(rng, nodes):
     }
 
 
+def quick(rng):
+    """So weakly correlated that it overtakes a wide evaluation, which must not show."""
+    return {"parameters": parameters(rng, [(0.002, 0.5, 0.1)]), "nodes": 3}
+
+
 def is_singular(parameters):
     return parameters["nugget"] == 0
 
