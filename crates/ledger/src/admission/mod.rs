@@ -1,8 +1,9 @@
 //! Admission: which waiting evaluations start now, and on which nodes. A pure function.
 //!
-//! Each node has [`RUNS_PER_NODE`] slots, and a run takes one on every node of its gang. The slots are
-//! divided evenly between the fits, and a fit's share between its evaluations. So a lone evaluation is as
-//! wide as is useful, and under load gangs are as narrow as keeps every node busy.
+//! Every node added to a gang adds traffic, and on small machines traffic costs more than arithmetic. So the
+//! nodes are divided evenly between the fits, and a fit's share between its evaluations: a lone evaluation is
+//! as wide as is useful, and under load gangs are narrow and have their nodes to themselves. Runs share a
+//! node only when a fit would otherwise have to wait for what others hold beyond their share.
 
 #[cfg(test)]
 mod tests;
@@ -15,10 +16,10 @@ use transport::Peer;
 use crate::record::{Demand, RunId};
 use crate::state::{Decision, Place};
 
-/// Runs that keep a node busy: one computes while the other waits for tiles.
-const RUNS_PER_NODE: usize = 2;
 /// A fit that is below its share starts at once, beside runs that cannot be taken back, up to this many.
-const MOST_RUNS_PER_NODE: usize = 8;
+const MOST_RUNS_PER_NODE: usize = 16;
+/// A node with many workers takes a run for each this many, since a small evaluation cannot use them all.
+const THREADS_PER_RUN: usize = 8;
 
 /// A member that takes work.
 #[derive(Debug, Clone)]
@@ -48,8 +49,10 @@ pub struct Queue {
     pub jobs: VecDeque<Job>,
     /// All its evaluations that wait or run.
     pub unfinished: usize,
-    /// Slots that its runs take.
+    /// Nodes that its runs take.
     pub held: usize,
+    /// Nodes that all its evaluations could use.
+    pub wanted: usize,
     /// The cluster's latest run when it was last served.
     pub since: RunId,
 }
@@ -57,13 +60,16 @@ pub struct Queue {
 /// Pairs of nodes that lately could not reach each other, the lower address first.
 pub type Cuts = BTreeSet<(SocketAddr, SocketAddr)>;
 
-/// Decides what starts, and what can never fit.
-pub fn admit(nodes: Vec<Node>, mut queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decision> {
+/// Decides what starts, and what can never fit. `resting` fits have just had their last answer, and a node is
+/// kept for the next point of each.
+pub fn admit(nodes: Vec<Node>, mut queues: Vec<Queue>, resting: usize, cuts: &Cuts) -> Vec<Decision> {
     let mut capacities: Vec<u64> = nodes.iter().map(|node| node.memory).collect();
     capacities.sort_unstable_by(|a, b| b.cmp(a));
     let nodes: Vec<Node> = nodes.into_iter().filter(|node| node.answering).collect();
     let share = fair_share(&queues, nodes.len());
-    let mut cluster = Cluster { nodes, capacities, cuts, reserved: None };
+    let due: usize = queues.iter().map(|queue| queue.held.max(queue.wanted.min(share))).sum();
+    let spare = nodes.len().saturating_sub(due + resting);
+    let mut cluster = Cluster { nodes, capacities, cuts, spare, reserved: None };
     let mut decisions = Vec::new();
 
     queues.retain(|queue| !queue.jobs.is_empty() && !cluster.nodes.is_empty());
@@ -78,29 +84,27 @@ pub fn admit(nodes: Vec<Node>, mut queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decis
     decisions
 }
 
-/// The slots that each fit may count on. What a small fit cannot use goes to the others.
+/// The whole nodes that each fit may count on. What a small fit cannot use goes to the others.
 fn fair_share(queues: &[Queue], nodes: usize) -> usize {
-    let wanted = |queue: &Queue| {
-        let widest = queue.jobs.front().map_or(0, |job| job.forced.unwrap_or(job.demand.useful_nodes));
-        // A fit with nothing waiting may be about to submit again: keep its share for it.
-        if queue.jobs.is_empty() { queue.held } else { widest.clamp(1, nodes.max(1)) * queue.unfinished }
-    };
-    let mut wants: Vec<usize> = queues.iter().map(wanted).collect();
+    let mut wants: Vec<usize> = queues.iter().map(|queue| queue.wanted).collect();
     wants.sort_unstable();
-    let mut slots = RUNS_PER_NODE * nodes;
+    let mut left = nodes;
     for (served, &want) in wants.iter().enumerate() {
-        let share = slots.div_ceil(wants.len() - served);
+        let share = left / (wants.len() - served);
         if want > share {
             return share.max(1);
         }
-        slots -= want;
+        left -= want;
     }
-    RUNS_PER_NODE * nodes
+    nodes.max(1)
 }
 
-/// Bytes on each node of a gang. They leave room to rebuild the tiles of one lost member.
+/// Bytes on each node of a gang. They leave room for the tiles of one lost member, or in the narrowest gangs
+/// for some of them: a repair that runs out of memory starts over.
 fn footprint(demand: &Demand, width: usize) -> u64 {
-    demand.bytes.div_ceil(width.saturating_sub(1).max(1) as u64).saturating_add(demand.bytes_per_node)
+    let part = demand.bytes.div_ceil(width as u64);
+    let heirloom = if width > 1 { part / (width as u64 - 1).max(4) } else { 0 };
+    part.saturating_add(heirloom).saturating_add(demand.bytes_per_node)
 }
 
 struct Cluster<'a> {
@@ -108,6 +112,8 @@ struct Cluster<'a> {
     /// The memory of every member, largest first.
     capacities: Vec<u64>,
     cuts: &'a Cuts,
+    /// Nodes that are left when every fit has its share. They go to whoever asks first.
+    spare: usize,
     reserved: Option<Reservation>,
 }
 
@@ -122,23 +128,34 @@ struct Reservation {
 impl Cluster<'_> {
     fn decide(&mut self, job: Job, queue: &mut Queue, share: usize) -> Option<Decision> {
         let Job { place, attempts, demand, forced } = job;
-        let fits = |width: usize, part: u64| footprint(&demand, width) <= self.capacities[width - 1] / part;
+        let fits = |width: usize| footprint(&demand, width) <= self.capacities[width - 1];
         let widths = 1..=self.capacities.len();
-        let Some(narrowest) = widths.clone().find(|&width| fits(width, 1)) else {
+        let Some(narrowest) = widths.clone().find(|&width| fits(width)) else {
             let width = self.capacities.len();
             let needed = footprint(&demand, width).saturating_mul(width as u64);
             return Some(Decision::TooLarge { place, needed, available: self.capacities.iter().sum() });
         };
-        let widest = widths.clone().rfind(|&width| fits(width, 1)).unwrap_or(narrowest);
-        // Where it can, a run takes at most half of a node's memory, so that others can start beside it.
-        let roomy = widths.into_iter().find(|&width| fits(width, 2)).unwrap_or(widest);
-        let even = share.div_ceil(queue.unfinished.max(1)).min(demand.useful_nodes).max(roomy);
-        let width = forced.unwrap_or(even).min(self.nodes.len()).clamp(narrowest, widest);
+        let widest = widths.clone().rfind(|&width| fits(width)).unwrap_or(narrowest);
+        // Where it can, a run leaves a tenth of a node's memory, so that small ones can start beside it.
+        let leaves_room = |&width: &usize| footprint(&demand, width) <= self.capacities[width - 1] / 10 * 9;
+        let roomy = widths.into_iter().find(leaves_room).unwrap_or(widest);
+        let due = share.saturating_sub(queue.held);
+        let even =
+            (due / (queue.jobs.len() + 1)).max(1) + usize::from(queue.unfinished == 1 && self.spare > 0);
+        let width = forced.unwrap_or(even.min(demand.useful_nodes).max(roomy));
+        let width = width.min(self.nodes.len()).clamp(narrowest, widest);
 
-        let entitled = queue.held == 0 || queue.held + width <= share;
-        let crowd = if entitled { MOST_RUNS_PER_NODE } else { RUNS_PER_NODE };
+        let entitled = queue.held == 0 || width <= due;
+        let spare = self.spare >= width.saturating_sub(due);
+        let has_slot = |node: &Node| match (entitled, node.threads / THREADS_PER_RUN) {
+            (true, _) => node.runs.len() < MOST_RUNS_PER_NODE,
+            (false, runs) => node.runs.len() < runs.max(usize::from(spare)),
+        };
+        // Better a narrower gang than one that shares its nodes, and goes at the pace of the busiest.
         let least = if forced.is_some() { width } else { width.div_ceil(2).max(narrowest) };
-        let Some(gang) = self.find_gang(&demand, width, least, narrowest, crowd) else {
+        let idle = self.nodes.iter().filter(|node| node.runs.is_empty()).count();
+        let width = if idle >= least { width.min(idle) } else { width };
+        let Some(gang) = self.find_gang(&demand, width, least, narrowest, has_slot) else {
             if queue.held == 0 && self.reserved.is_none() {
                 self.reserved = Some(Reservation { since: queue.since, bytes: footprint(&demand, width) });
             }
@@ -147,6 +164,7 @@ impl Cluster<'_> {
         let memory = footprint(&demand, gang.len());
         gang.iter().for_each(|&i| self.nodes[i].runs.push((RunId::MAX, memory)));
         queue.held += gang.len();
+        self.spare = self.spare.saturating_sub(gang.len().saturating_sub(due));
         Some(Decision::Start {
             place,
             attempts,
@@ -162,12 +180,11 @@ impl Cluster<'_> {
         width: usize,
         least: usize,
         narrowest: usize,
-        crowd: usize,
+        has_slot: impl Fn(&Node) -> bool,
     ) -> Option<Vec<usize>> {
         let has_room = |i: usize, width| self.room(&self.nodes[i]) >= footprint(demand, width);
-        let mut open: Vec<usize> = (0..self.nodes.len())
-            .filter(|&i| self.nodes[i].runs.len() < crowd && has_room(i, width))
-            .collect();
+        let mut open: Vec<usize> =
+            (0..self.nodes.len()).filter(|&i| has_slot(&self.nodes[i]) && has_room(i, width)).collect();
         if open.len() < least {
             return None;
         }

@@ -16,7 +16,7 @@ fn queue(fit: u64, jobs: u64, bytes: u64, useful_nodes: usize) -> Queue {
     let demand = Demand { core_seconds: 1.0, bytes, bytes_per_node: 1 << 20, useful_nodes };
     let jobs: VecDeque<_> =
         (0..jobs).map(|seq| Job { place: (fit, seq), attempts: 1, demand, forced: None }).collect();
-    Queue { unfinished: jobs.len(), jobs, held: 0, since: 0 }
+    Queue { unfinished: jobs.len(), wanted: jobs.len() * useful_nodes.max(1), jobs, held: 0, since: 0 }
 }
 
 /// The fit and the width of each start.
@@ -25,7 +25,7 @@ fn starts(nodes: Vec<Node>, queues: Vec<Queue>) -> Vec<(u64, usize)> {
         Decision::Start { place: (fit, _), gang, .. } => (fit, gang.len()),
         refusal => panic!("{refusal:?}"),
     };
-    admit(nodes, queues, &Cuts::new()).into_iter().map(start).collect()
+    admit(nodes, queues, 0, &Cuts::new()).into_iter().map(start).collect()
 }
 
 #[test]
@@ -35,14 +35,23 @@ fn a_lone_evaluation_is_as_wide_as_is_useful() {
 }
 
 #[test]
-fn twelve_fits_share_the_nodes_two_runs_to_each() {
-    let started = starts(nodes(24), (1..=12).map(|fit| queue(fit, 1, GIB, 24)).collect());
-    assert_eq!(Vec::from_iter(started.iter().map(|start| start.1)), [4; 12]);
+fn twelve_fits_have_nodes_to_themselves_and_the_spare_ones_are_spread() {
+    let twelve = || (1..=12).map(|fit| queue(fit, 1, GIB, 24)).collect();
+    let widths = |count| Vec::from_iter(starts(nodes(count), twelve()).iter().map(|start| start.1));
+    assert_eq!(widths(24), [2; 12]);
+    assert_eq!(widths(16), [2, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1]);
+    assert_eq!(widths(4), [1; 12]);
+}
+
+#[test]
+fn a_node_is_kept_for_a_fit_between_two_points() {
+    let decisions = admit(nodes(3), vec![queue(1, 1, GIB, 3), queue(2, 1, GIB, 3)], 1, &Cuts::new());
+    assert!(decisions.iter().all(|start| matches!(start, Decision::Start { gang, .. } if gang.len() == 1)));
 }
 
 #[test]
 fn a_batch_runs_on_gangs_of_one_and_does_not_hold_up_a_small_fit() {
-    assert_eq!(starts(nodes(4), vec![queue(1, 40, GIB, 4)]), [(1, 1); 8]);
+    assert_eq!(starts(nodes(4), vec![queue(1, 40, GIB, 4)]), [(1, 1); 4]);
     let mut full = nodes(4);
     full.iter_mut().for_each(|node| node.runs = vec![(1, GIB), (2, GIB)]);
     let batch = Queue { held: 8, unfinished: 40, ..queue(1, 32, GIB, 4) };
@@ -63,7 +72,7 @@ fn only_what_no_gang_could_hold_is_too_large() {
     let mut quiet = nodes(4);
     quiet[0].answering = false;
     assert_eq!(starts(quiet, vec![queue(1, 1, 11 * GIB, 4)]), []);
-    let refused = admit(nodes(4), vec![queue(1, 1, 13 * GIB, 4)], &Cuts::new());
+    let refused = admit(nodes(4), vec![queue(1, 1, 14 * GIB, 4)], 0, &Cuts::new());
     assert!(matches!(refused[..], [Decision::TooLarge { needed, available, .. }] if needed > available));
 }
 
@@ -80,7 +89,7 @@ proptest! {
             queue.jobs.iter_mut().for_each(|job| job.forced = forced);
             queue
         });
-        let decisions = admit(cluster.clone(), queues.collect(), &Cuts::new());
+        let decisions = admit(cluster.clone(), queues.collect(), 0, &Cuts::new());
         prop_assert!(!decisions.is_empty());
         for decision in decisions {
             let Decision::Start { gang, memory, .. } = decision else { continue };

@@ -208,7 +208,7 @@ impl Office {
         if queues.iter().all(|queue| queue.jobs.is_empty()) {
             return Vec::new();
         }
-        let mut nodes = state.nodes();
+        let (mut nodes, resting) = (state.nodes(), state.resting());
         drop(state);
         let detector = self.detector.lock();
         nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));
@@ -218,7 +218,7 @@ impl Office {
             return Vec::new();
         }
         let cuts = self.complaints.lock().cuts();
-        admit(nodes, queues, &cuts)
+        admit(nodes, queues, resting, &cuts)
     }
 
     /// Calls at the seeds, lest one was wiped and is about to found a cluster, and at some lost members.

@@ -57,6 +57,8 @@ pub struct State {
     fits: Vec<fits::Series>,
     /// The fits with evaluations that have not ended.
     active: BTreeMap<FitId, runs::Backlog>,
+    /// Fits whose last evaluation has just ended, and when.
+    resting: BTreeMap<FitId, Stamp>,
     /// Open optimizers with no member to drive them.
     undriven: BTreeSet<FitId>,
     runs: BTreeMap<RunId, runs::Underway>,

@@ -16,12 +16,21 @@ use crate::record::*;
 /// Waiting evaluations of one fit that admission sees at once. It is called again when they have started.
 const LOOK_AHEAD: usize = 64;
 
+/// How long an optimizer is expected to think between an answer and its next point, in milliseconds.
+const REST_MS: u64 = 500;
+
 /// An attempt to be run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Task {
     pub attempt: Bytes,
     pub demand: Demand,
     pub nodes: Option<usize>,
+}
+
+impl Task {
+    fn useful_nodes(&self) -> usize {
+        self.nodes.unwrap_or(self.demand.useful_nodes).clamp(1, u16::MAX.into())
+    }
 }
 
 /// The evaluations of one fit that have not ended, by `seq`.
@@ -69,6 +78,7 @@ impl Loss {
 impl State {
     pub(super) fn enqueue(&mut self, (fit, seq): Place, task: Task) {
         let since = self.last_run;
+        self.resting.remove(&fit);
         let backlog = self.active.entry(fit).or_insert_with(|| Backlog { since, ..Backlog::default() });
         backlog.waiting.insert(seq, task);
     }
@@ -79,6 +89,8 @@ impl State {
         let (waiting, run) = (backlog.waiting.remove(&seq), backlog.running.remove(&seq));
         if backlog.len() == 0 {
             self.active.remove(&fit);
+            self.resting.retain(|_, since| self.now.abs_diff(*since) < REST_MS);
+            self.resting.insert(fit, self.now);
         }
         let Some(run) = run else { return waiting };
         let underway = self.runs.remove(&run)?;
@@ -219,14 +231,27 @@ impl State {
                 let attempts = self.step((fit, seq)).attempts;
                 Job { place: (fit, seq), attempts, demand: task.demand, forced: task.nodes }
             };
+            let running = backlog.running.values().map(|run| &self.runs[run].task);
             Queue {
                 jobs: backlog.waiting.iter().take(LOOK_AHEAD).map(job).collect(),
                 unfinished: backlog.len(),
                 held: backlog.running.values().map(|run| self.runs[run].gang.len()).sum(),
+                wanted: backlog
+                    .waiting
+                    .values()
+                    .take(LOOK_AHEAD)
+                    .chain(running)
+                    .map(Task::useful_nodes)
+                    .sum(),
                 since: backlog.since,
             }
         };
         self.active.iter().map(queue).collect()
+    }
+
+    /// How many fits have just had their last answer, and are likely to submit again.
+    pub fn resting(&self) -> usize {
+        self.resting.values().filter(|&&since| self.now.abs_diff(since) < REST_MS).count()
     }
 
     /// The members that take work, as admission sees them.

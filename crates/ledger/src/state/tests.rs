@@ -182,7 +182,9 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
     let some_member = state.members.keys().nth(a as usize % 5).copied().unwrap_or(id);
     match what {
         0..=2 => state.send(a % 4),
-        3..=5 => state.take(Command::Admit(admit(state.nodes(), state.queues(), &Cuts::new()))),
+        3..=5 => {
+            state.take(Command::Admit(admit(state.nodes(), state.queues(), state.resting(), &Cuts::new())))
+        }
         6..=8 => state.succeed(some_member, run),
         9..=10 => state.take(Command::Join(member(id))),
         11 => state.take(Command::Evict(vec![some_member])),
