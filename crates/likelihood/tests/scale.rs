@@ -4,7 +4,8 @@
 
 mod common;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -73,6 +74,8 @@ impl Graph for Scheduled {
 struct StandIn {
     graph: Arc<Scheduled>,
     tasks: Rc<Cell<u64>>,
+    /// When the last run ended, of each tile on or next to the diagonal.
+    ended: Rc<RefCell<HashMap<(u16, u16), Time>>>,
 }
 
 impl StandIn {
@@ -109,7 +112,7 @@ impl Kernel for StandIn {
 }
 
 impl Costs for StandIn {
-    fn duration(&self, run: &Run<Self>) -> Time {
+    fn duration(&self, run: &Run<Self>, now: Time) -> Time {
         let side = TILE as f64;
         let flops_per_entry = |task: &Task| match (task, run.tile) {
             (Task::Cholesky(cholesky::Task::Update { .. }), Tile::Factor { i, j }) if i != j => 2.0 * side,
@@ -118,7 +121,13 @@ impl Costs for StandIn {
             _ => 128.0,
         };
         let flops: f64 = run.steps.iter().map(|step| flops_per_entry(&step.task) * side * side).sum();
-        (flops / FLOPS_PER_NANOSECOND) as Time
+        let duration = (flops / FLOPS_PER_NANOSECOND) as Time;
+        if let Tile::Factor { i, j } = run.tile
+            && i - j <= 1
+        {
+            self.ended.borrow_mut().insert((i, j), now + duration);
+        }
+        duration
     }
 
     fn transfer(&self, read: Read<Scheduled>, (): &()) -> ((), u64) {
@@ -131,20 +140,20 @@ enum Design {
     AsBuilt,
     /// Every tile is open, and every copy is pulled as soon as it is announced.
     NoFlowControl,
-    /// Every tile is open, and ready tasks run in the order that they became so.
+    /// The same, and tasks run one by one in the order that they became ready.
     FirstInFirstOut,
 }
 
-fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> Measures {
+/// Also returns the mean seconds from the last input of a diagonal tile to its factor.
+fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measures, f64) {
     let layout =
         Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), Mode::Double, TILE), nodes);
     let built = Limits { receive_bytes: budget, open_tiles: layout.open_tiles(1), run_length: 4, fan_out: 4 };
+    let unbounded = Limits { receive_bytes: u64::MAX / 2, open_tiles: usize::MAX, ..built };
     let limits = match design {
         Design::AsBuilt => built,
-        Design::NoFlowControl => {
-            Limits { receive_bytes: u64::MAX / 2, open_tiles: usize::MAX, run_length: usize::MAX, ..built }
-        }
-        Design::FirstInFirstOut => Limits { open_tiles: usize::MAX, ..built },
+        Design::NoFlowControl => Limits { run_length: usize::MAX, ..unbounded },
+        Design::FirstInFirstOut => Limits { run_length: 1, ..unbounded },
     };
     let arrivals = matches!(design, Design::FirstInFirstOut).then(AtomicU64::default);
     let graph = Arc::new(Scheduled {
@@ -153,13 +162,17 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> Measures
     });
     let cluster =
         Cluster { workers: 1, latency: 50_000, bytes_per_second: 1.25e9, tick: 60_000_000_000, limits };
-    let tasks = Rc::new(Cell::new(0));
-    let kernel = |_| StandIn { graph: graph.clone(), tasks: tasks.clone() };
+    let (tasks, ended) = (Rc::new(Cell::new(0)), Rc::<RefCell<HashMap<_, _>>>::default());
+    let kernel = |_| StandIn { graph: graph.clone(), tasks: tasks.clone(), ended: ended.clone() };
     let (_, measures) =
         Simulation::new(&graph, cluster, Faults::default(), kernel).run(Tile::Ending, Time::MAX).unwrap();
     assert_eq!(tasks.get(), layout.updates() + (tiles * (tiles + 1)) as u64);
+    let ended = ended.take();
+    let waits = (1..tiles as u16).map(|j| ended[&(j, j)] - ended[&(j, j - 1)]);
+    let pivot_delay = waits.sum::<Time>() as f64 / 1e9 / (tiles - 1) as f64;
     println!(
-        "{design:?}, {tiles} tiles a side on {:?}: {} tasks, {:.0} s, idle {:.3}, moved {:.1} TB, peak receive {:.2} GiB",
+        "{design:?}, {tiles} tiles a side on {:?}: {} tasks, {:.0} s, idle {:.3}, pivot delay {pivot_delay:.2} s, \
+         moved {:.1} TB, peak receive {:.2} GiB",
         layout.grid,
         tasks.get(),
         measures.elapsed as f64 / 1e9,
@@ -167,7 +180,7 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> Measures
         measures.bytes_moved as f64 / 1e12,
         measures.peak_receive_bytes as f64 / f64::from(1 << 30),
     );
-    measures
+    (measures, pivot_delay)
 }
 
 fn compare(tiles: usize, nodes: usize) {
@@ -178,9 +191,8 @@ fn compare(tiles: usize, nodes: usize) {
             .map(|design| scope.spawn(move || simulate(tiles, nodes, budget, design)))
             .map(|run| run.join().unwrap())
     });
-    assert!(built.peak_receive_bytes <= budget && starved.peak_receive_bytes <= budget);
-    assert!(flooded.peak_receive_bytes > 4 * budget);
-    assert!(starved.idle_fraction > built.idle_fraction);
+    assert!(built.0.peak_receive_bytes <= budget && flooded.0.peak_receive_bytes > 4 * budget);
+    assert!(starved.0.idle_fraction > built.0.idle_fraction && starved.1 > 2.0 * built.1);
 }
 
 #[test]

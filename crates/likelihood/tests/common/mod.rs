@@ -65,7 +65,7 @@ impl<S: Spy> Kernel for Watched<S> {
 }
 
 impl<S: Spy> Costs for Watched<S> {
-    fn duration(&self, run: &Run<Self>) -> Time {
+    fn duration(&self, run: &Run<Self>, _: Time) -> Time {
         1_000 * run.steps.len() as Time
     }
 

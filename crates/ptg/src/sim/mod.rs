@@ -21,8 +21,8 @@ type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
 
 /// What the simulator must know about a kernel, to charge for it.
 pub trait Costs: Kernel {
-    /// How long a run takes.
-    fn duration(&self, run: &Run<Self>) -> Time;
+    /// How long a run takes that starts `now`.
+    fn duration(&self, run: &Run<Self>, now: Time) -> Time;
 
     /// What the reader gets when `data` is sent as `read`, and how many bytes travel.
     fn transfer(&self, read: Read<Self::Graph>, data: &Self::Data) -> (Self::Data, u64);
@@ -182,7 +182,7 @@ impl<K: Costs> Simulation<K> {
         {
             let machine = &mut self.machines[node];
             machine.free_workers -= 1;
-            let duration = machine.kernel.duration(&run);
+            let duration = machine.kernel.duration(&run, self.now);
             let ran = Event::Ran(run.tile, machine.kernel.run(run));
             self.busy += duration;
             self.schedule(self.now + duration, node, ran);
