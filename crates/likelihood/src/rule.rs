@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
-use tile::{Dense, Precision, STRIP};
+use tile::{Precision, STRIP};
 
 /// A tile's columns are judged in at most this many bands.
 pub(crate) const BANDS: usize = 16;
@@ -26,6 +26,8 @@ const ROUNDED_IN_SINGLE: f64 = ROUNDED / 6.0;
 const VANISHED: f64 = 4.5;
 /// How much smaller than an update a finished tile's rounding counts, for the same reason.
 const KEPT: f64 = 0.12;
+/// An updated tile times the roundoff of single, if it is to be solved in single.
+const SOLVED_IN_SINGLE: f64 = 0.1;
 /// A scout only has to get the size right, so it is told of tiles this much smaller, and picks cheaper formats.
 const SCOUTED: f32 = 0.5;
 /// A sample is of a tile's loneliest sites, and overstates it by about this much.
@@ -98,9 +100,19 @@ impl Rule {
         parts
     }
 
-    /// Whether an updated tile is too small to be worth solving for, judging by this `share` of its entries.
-    pub(crate) fn vanishes(&self, updated: &Dense, share: f64) -> bool {
-        (updated.strip_squares().iter().sum::<f64>() / share).sqrt() < VANISHED * self.budget
+    /// Whether an updated tile of this norm is too small to be worth solving for.
+    pub(crate) fn vanishes(&self, norm: f64) -> bool {
+        norm < VANISHED * self.budget
+    }
+
+    /// Whether an updated tile of this norm is likely to be solved well enough in single.
+    pub(crate) fn single_will_do(&self, norm: f64) -> bool {
+        norm * Precision::F32.unit_roundoff() < SOLVED_IN_SINGLE * self.budget
+    }
+
+    /// Whether it was. Cancellation in the solve shows only in the norms of the result.
+    pub(crate) fn single_has_done(&self, solved: &Norms, diagonal: &Norms) -> bool {
+        solved.kept < Precision::F64 && self.single_will_do(exposure(solved, diagonal))
     }
 
     /// What a tile's sample announces.
@@ -109,20 +121,18 @@ impl Rule {
     }
 
     /// The norms of a diagonal tile, which is always kept in double.
-    pub(crate) fn measure(&self, tile: &Dense) -> Norms {
+    pub(crate) fn measure(&self, strip_squares: &[f64]) -> Norms {
         let mut bands = [0.0; BANDS];
-        for (band, squares) in bands.iter_mut().zip(tile.strip_squares().chunks(self.band_width())) {
+        for (band, squares) in bands.iter_mut().zip(strip_squares.chunks(self.band_width())) {
             *band = squares.iter().sum::<f64>().sqrt() as f32;
         }
         Norms { bands, kept: Precision::F64 }
     }
 
-    /// The norms of a panel tile, and the format to keep it in. Rounding it errs by its product with the
-    /// diagonal tile, which is about the largest that any reader will multiply it by.
-    pub(crate) fn keep(&self, tile: &Dense, diagonal: &Norms) -> Norms {
-        let norms = self.measure(tile);
-        let squares = norms.bands.iter().zip(diagonal.bands).map(|(a, b)| f64::from(a * b).powi(2));
-        Norms { kept: self.cheapest((KEPT * squares.sum::<f64>().sqrt()) as f32), ..norms }
+    /// The norms of a panel tile, and the format to keep it in.
+    pub(crate) fn keep(&self, strip_squares: &[f64], diagonal: &Norms) -> Norms {
+        let norms = self.measure(strip_squares);
+        Norms { kept: self.cheapest(exposure(&norms, diagonal) as f32), ..norms }
     }
 
     /// The formats that a tile kept in `kept` may come to be narrowed to.
@@ -137,4 +147,11 @@ impl Rule {
     fn band_width(&self) -> usize {
         self.strips.div_ceil(BANDS)
     }
+}
+
+/// The size of what rounding a panel tile spoils: its product with the diagonal tile, which is about the
+/// largest that any reader will multiply it by.
+fn exposure(tile: &Norms, diagonal: &Norms) -> f64 {
+    let squares = tile.bands.iter().zip(diagonal.bands).map(|(a, b)| f64::from(a * b).powi(2));
+    KEPT * squares.sum::<f64>().sqrt()
 }

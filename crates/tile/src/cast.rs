@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use bytemuck::Pod;
 use bytes::Bytes;
 
 use crate::buffer::{Buffer, LINE, Shape};
@@ -94,6 +95,37 @@ impl Cast {
     /// A new work tile with exactly these values.
     pub fn to_dense(&self) -> Dense {
         Dense { shape: self.header.shape, buffer: convert::widened(self) }
+    }
+
+    /// A new work tile with exactly the values of these rows.
+    pub fn select_rows(&self, rows: &[usize]) -> Dense {
+        let factor = self.header.scale.factor();
+        match self.precision() {
+            Precision::F64 => self.select(rows, 1, |word: f64, _| word),
+            Precision::F32 => self.select(rows, 1, |word: f32, _| word.into()),
+            Precision::F16 => self.select(rows, 1, |word, _| f64::from(from_f16(word)) * factor),
+            Precision::Bf16 => self.select(rows, 2, |word, c| from_bf16_pair(word)[c % 2].into()),
+        }
+    }
+
+    /// Gathers a stored column's words before it widens them, so that the widening is vectorized.
+    #[inline(always)]
+    fn select<W: Pod>(&self, rows: &[usize], in_word: usize, widen: impl Fn(W, usize) -> f64) -> Dense {
+        let words = self.buffer.entries::<W>();
+        Dense::from_panels(rows.len(), self.cols(), |p, panel| {
+            let starts: [usize; PANEL] = std::array::from_fn(|lane| {
+                let row = rows[(p * PANEL + lane).min(rows.len() - 1)];
+                self.header.shape.column_of(row, 0) / in_word * PANEL + row % PANEL
+            });
+            for (c, column) in panel.iter_mut().enumerate() {
+                let mut gathered = [W::zeroed(); PANEL];
+                gathered
+                    .iter_mut()
+                    .zip(&starts)
+                    .for_each(|(word, start)| *word = words[start + c / in_word * PANEL]);
+                column.iter_mut().zip(gathered).for_each(|(entry, word)| *entry = widen(word, c));
+            }
+        })
     }
 
     /// The tile as bytes that any CPU can read, without a copy.

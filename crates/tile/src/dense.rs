@@ -3,8 +3,8 @@
 use std::fmt;
 
 use crate::buffer::{Buffer, Shape};
-use crate::kernels::{convert, product, triangular};
-use crate::{Cast, PANEL, Precision};
+use crate::kernels::{convert, product, single_solve, triangular};
+use crate::{Cast, PANEL, Precision, Singles};
 
 /// A Cholesky factorization met a pivot that was not positive and finite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -117,6 +117,11 @@ impl Dense {
         triangular::solve::<true>(self, l);
     }
 
+    /// `self inv(L)'` in single arithmetic, for an `L` in single: twice as fast.
+    pub fn solved_in_single(&self, l: &Cast) -> Singles {
+        Singles { shape: self.shape, buffer: single_solve::solved(self, l) }
+    }
+
     /// `self <- self inv(L)`, by substitution, for a lower triangular double `L`.
     pub fn solve(&mut self, l: &Cast) {
         triangular::solve::<false>(self, l);
@@ -125,6 +130,18 @@ impl Dense {
     /// `self += alpha A B'` in double arithmetic. `A` is double; `B` has any precision and is widened exactly.
     pub fn add_product_transposed(&mut self, alpha: f64, a: &Cast, b: &Cast) {
         product::add::<true>(self, alpha, a, b);
+    }
+
+    /// `self += A B'` for a double `B` that is never stored: `fill` writes all of each panel, as for
+    /// [`Self::from_panels`], and the panel is used while it is in cache. The tile that the caller will read
+    /// `next` is fetched meanwhile.
+    pub fn add_generated_product(
+        &mut self,
+        a: &Cast,
+        mut fill: impl FnMut(usize, &mut [[f64; PANEL]]),
+        next: Option<&Cast>,
+    ) {
+        product::add_generated(self, a, &mut fill, next);
     }
 
     /// `self += alpha A B`, with operands as in [`Self::add_product_transposed`].

@@ -36,6 +36,15 @@ pub(crate) fn to_bf16(x: f64) -> u32 {
     (kept as f32).to_bits()
 }
 
+/// As [`to_bf16`], for twice as many entries to a vector.
+#[inline(always)]
+pub(crate) fn single_to_bf16(x: f32) -> u32 {
+    let bits = x.to_bits();
+    let rounded = bits.wrapping_add(0x7fff + (bits >> 16 & 1)) & 0xffff_0000;
+    let kept = if x.abs() < SINGLE_FLOOR as f32 { 0 } else { rounded };
+    if x.is_nan() { f32::NAN.to_bits() } else { kept }
+}
+
 /// The even and the odd column's entry of a word that holds two bfloat16s.
 #[inline(always)]
 pub(crate) fn from_bf16_pair(word: u32) -> [f32; 2] {

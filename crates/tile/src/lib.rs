@@ -19,6 +19,7 @@ mod format;
 mod kernels;
 mod original;
 mod precision;
+mod singles;
 mod slab;
 #[cfg(test)]
 mod tests;
@@ -30,6 +31,7 @@ pub use dense::{Dense, Pivot};
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use original::{Original, Widening};
 pub use precision::Precision;
+pub use singles::Singles;
 pub use wire::WireError;
 
 /// Rows that are stored together, column after column.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::format::Scale;
 use crate::kernels::convert;
 use crate::wire::{Header, WireError};
-use crate::{Cast, Dense, Precision};
+use crate::{Cast, Dense, Precision, Singles};
 
 /// A tile was asked for in more precision than it was kept in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +39,25 @@ impl Original {
         } else {
             (buffer, scale) = convert::narrowed(&buffer, precision);
         }
-        let whole = Cast::new(Header { shape, precision, scale, whole: true }, buffer);
+        Self::holding(Cast::new(Header { shape, precision, scale, whole: true }, buffer))
+    }
+
+    /// Finishes a tile of singles likewise.
+    ///
+    /// # Panics
+    /// If `precision` is double.
+    pub fn from_singles(Singles { shape, buffer }: Singles, precision: Precision) -> Self {
+        assert!(precision < Precision::F64, "a tile of singles cannot pass for doubles");
+        let header = Header { shape, precision: Precision::F32, scale: Scale::default(), whole: true };
+        let singles = Cast::new(header, buffer);
+        if precision == Precision::F32 {
+            return Self::holding(singles);
+        }
+        let (buffer, scale) = convert::recast(&singles, precision);
+        Self::holding(Cast::new(Header { precision, scale, ..header }, buffer))
+    }
+
+    fn holding(whole: Cast) -> Self {
         Self { whole, narrowed: Default::default() }
     }
 
@@ -88,6 +106,6 @@ impl Original {
         if !header.whole {
             return Err(WireError::Narrowed(header.precision));
         }
-        Ok(Self { whole: Cast::from_wire(bytes)?, narrowed: Default::default() })
+        Cast::from_wire(bytes).map(Self::holding)
     }
 }

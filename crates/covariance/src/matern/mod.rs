@@ -39,32 +39,54 @@ impl Matern {
 
     /// A block of the covariance matrix, with the nugget wherever the row's index is the column's.
     pub fn tile(&self, sites: &Sites, rows: Range<usize>, cols: Range<usize>) -> Dense {
-        let mut tile = self.between((sites, rows.clone()), (sites, cols.clone()));
+        Dense::from_panels(rows.len(), cols.len(), self.panels(sites, rows, cols))
+    }
+
+    /// Writes any panel of such a [tile](Self::tile), for a reader that does not need to keep it.
+    pub fn panels(
+        &self,
+        sites: &Sites,
+        rows: Range<usize>,
+        cols: Range<usize>,
+    ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
+        let fill = self.panels_between((sites, rows.clone()), (sites, cols.clone()));
         let Parameters { variance, nugget, .. } = self.parameters;
-        for index in rows.start.max(cols.start)..rows.end.min(cols.end) {
-            tile.set(index - rows.start, index - cols.start, variance + nugget);
+        move |p, panel| {
+            fill(p, panel);
+            let first = rows.start + p * PANEL;
+            for index in first.max(cols.start)..(first + PANEL).min(rows.end).min(cols.end) {
+                panel[index - cols.start][index - first] = variance + nugget;
+            }
         }
-        tile
     }
 
     /// The covariances between two sets of sites, with no nugget, as prediction needs them.
-    pub fn between(
+    pub fn between(&self, rows: (&Sites, Range<usize>), cols: (&Sites, Range<usize>)) -> Dense {
+        Dense::from_panels(rows.1.len(), cols.1.len(), self.panels_between(rows, cols))
+    }
+
+    fn panels_between(
         &self,
         (row_sites, rows): (&Sites, Range<usize>),
         (col_sites, cols): (&Sites, Range<usize>),
-    ) -> Dense {
+    ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
+        let row_parts = row_sites.parts();
         let columns = col_sites.parts().map(|part| &part[cols.clone()]);
         let fill = match row_sites.parts_used().max(col_sites.parts_used()) {
             2 => kernel::fill::<2>,
             3 => kernel::fill::<3>,
             _ => kernel::fill::<PARTS>,
         };
-        Dense::from_panels(rows.len(), cols.len(), |index, panel| {
-            // Padding repeats the last site, so that it asks for no octave of its own.
-            let row = |lane: usize| (rows.start + index * PANEL + lane).min(rows.end - 1);
-            let lanes = row_sites.parts().map(|part| std::array::from_fn(|lane| part[row(lane)]));
+        move |index, panel| {
+            let mut lanes = [[0.0; PANEL]; PARTS];
+            for (lanes, part) in lanes.iter_mut().zip(row_parts) {
+                let sites = &part[rows.start + index * PANEL..rows.end];
+                // Padding repeats the last site, so that it asks for no octave of its own.
+                let padded = || std::array::from_fn(|lane| sites[lane.min(sites.len() - 1)]);
+                *lanes = sites.first_chunk().copied().unwrap_or_else(padded);
+            }
             fill(self, &lanes, columns, panel);
-        })
+        }
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ptg::{Outcome, Run};
-use tile::{Accumulator, Cast, Dense, Original, Precision, Term};
+use tile::{Accumulator, Cast, Dense, Original, PANEL, Precision, Term};
 
 use super::{Held, Kernels, Work};
 use crate::graph::{self, Failure, Norms, Summary, Tile, cholesky::Task};
@@ -38,7 +38,7 @@ impl Kernels {
         match &last.task {
             graph::Task::Cholesky(Task::Potrf) => self.potrf(j, accumulator.finish()),
             graph::Task::Cholesky(Task::Trsm(norms)) => {
-                self.trsm(accumulator.finish(), last.operands[0].numbers(), norms)
+                self.trsm(accumulator.finish(), &last.operands, norms)
             }
             graph::Task::Cholesky(Task::Report) => self.report(&accumulator.finish()),
             _ => Outcome::Open(Work::Factor(accumulator)),
@@ -46,9 +46,15 @@ impl Kernels {
     }
 
     /// A tile of the covariance matrix.
-    pub(super) fn generate(&self, i: usize, j: usize) -> Dense {
+    fn generate(&self, i: usize, j: usize) -> Dense {
         let layout = &self.evaluation.graph.layout;
         self.evaluation.matern.tile(&self.evaluation.data.sites, layout.sites(i), layout.sites(j))
+    }
+
+    /// The same tile, a panel at a time.
+    pub(super) fn panels(&self, i: usize, j: usize) -> impl Fn(usize, &mut [[f64; PANEL]]) {
+        let layout = &self.evaluation.graph.layout;
+        self.evaluation.matern.panels(&self.evaluation.data.sites, layout.sites(i), layout.sites(j))
     }
 
     fn potrf(&self, j: usize, mut tile: Dense) -> Outcome<Self> {
@@ -58,31 +64,42 @@ impl Kernels {
             Err(pivot) => Some(pivot.index),
         };
         match failure {
-            None => self.keep(graph.rule.measure(&tile), tile),
+            None => self.keep(graph.rule.measure(&tile.strip_squares()), Original::new(tile, Precision::F64)),
             Some(index) => failed(Failure::Pivot { site: graph.layout.sites(j).start + index }),
         }
     }
 
-    fn trsm(&self, mut tile: Dense, diagonal: &Cast, norms: &Norms) -> Outcome<Self> {
-        let graph = &self.evaluation.graph;
-        if graph.rule.vanishes(&tile, 1.0) {
+    fn trsm(&self, mut tile: Dense, diagonal: &[Held], diagonal_norms: &Norms) -> Outcome<Self> {
+        let (rule, norm) = (&self.evaluation.graph.rule, norm(&tile));
+        if rule.vanishes(norm) {
             return Outcome::Finished(Summary::Nothing, None);
         }
-        tile.solve_transposed(diagonal);
-        self.keep(graph.rule.keep(&tile, norms), tile)
+        // The solved tile times the diagonal one is this tile, unless there is cancellation.
+        if rule.single_will_do(norm) {
+            let solved = tile.solved_in_single(operand(diagonal, Precision::F32));
+            let norms = rule.keep(&solved.strip_squares(), diagonal_norms);
+            if rule.single_has_done(&norms, diagonal_norms) {
+                return self.keep(norms, Original::from_singles(solved, norms.kept));
+            }
+        }
+        tile.solve_transposed(operand(diagonal, Precision::F64));
+        let norms = rule.keep(&tile.strip_squares(), diagonal_norms);
+        self.keep(norms, Original::new(tile, norms.kept))
     }
 
-    pub(super) fn keep(&self, norms: Norms, tile: Dense) -> Outcome<Self> {
+    pub(super) fn keep(&self, norms: Norms, tile: Original) -> Outcome<Self> {
+        let (rows, cols) = (tile.whole().rows(), tile.whole().cols());
         let formats = self.evaluation.graph.rule.narrowings(norms.kept).chain([norms.kept]);
-        if !self.memory.take(formats.map(|format| Cast::size(tile.rows(), tile.cols(), format) as u64).sum())
-        {
+        if !self.memory.take(formats.map(|format| Cast::size(rows, cols, format) as u64).sum()) {
             return failed(Failure::Memory);
         }
-        Outcome::Finished(
-            Summary::Factor(norms),
-            Some(Held::Whole(Arc::new(Original::new(tile, norms.kept)))),
-        )
+        Outcome::Finished(Summary::Factor(norms), Some(Held::Whole(Arc::new(tile))))
     }
+}
+
+/// The Frobenius norm.
+pub(super) fn norm(tile: &Dense) -> f64 {
+    tile.strip_squares().iter().sum::<f64>().sqrt()
 }
 
 fn operand(forms: &[Held], precision: Precision) -> &Cast {

@@ -1,9 +1,10 @@
 //! The tasks that only scouts and samples have.
 
 use ptg::{Outcome, Run};
-use tile::Dense;
+use tile::{Dense, Original};
 
 use super::Kernels;
+use super::cholesky::norm;
 use crate::Evaluation;
 use crate::graph::cholesky::Task;
 use crate::graph::{self, Summary};
@@ -19,8 +20,8 @@ impl Kernels {
             unreachable!("a sample has one task")
         };
         let (tile, rows) = (step.operands[0].numbers(), &self.evaluation.data.samples[i].rows);
-        let sample = Dense::from_fn(rows.len(), tile.cols(), |r, c| tile.get(rows[r], c));
-        self.keep(self.evaluation.graph.rule.for_scouts(norms), sample)
+        let norms = self.evaluation.graph.rule.for_scouts(norms);
+        self.keep(norms, Original::new(tile.select_rows(rows), norms.kept))
     }
 
     /// The sampled rows and columns of an off-diagonal tile of the covariance matrix. If the tile may have
@@ -40,7 +41,7 @@ impl Kernels {
     pub(super) fn report(&self, sample: &Dense) -> Outcome<Self> {
         let graph = &self.evaluation.graph;
         let share = (sample.rows() * sample.cols()) as f64 / graph.layout.tile.pow(2) as f64;
-        let vanishes = graph.rule.vanishes(sample, share * SAMPLE_BIAS.powi(2));
+        let vanishes = graph.rule.vanishes(norm(sample) / (share.sqrt() * SAMPLE_BIAS));
         Outcome::Finished(if vanishes { Summary::Nothing } else { Summary::Something }, None)
     }
 }

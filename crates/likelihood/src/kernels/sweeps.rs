@@ -48,13 +48,17 @@ impl Kernels {
                 Block { vectors, checksum: 0, log_pivots: 0.0 }
             }
         };
-        for step in &run.steps {
+        for (nth, step) in run.steps.iter().enumerate() {
             let graph::Task::Sweep(task) = step.task else { unreachable!("a chain keeps to one class") };
             let operand = |index: usize| step.operands[index].numbers();
             match (task, sweep) {
                 (Task::Multiply { k }, _) => {
-                    let sigma = Original::new(self.generate(t, k.into()), Precision::F64);
-                    block.vectors.add_product_transposed(1.0, operand(0), sigma.whole());
+                    let next = run.steps.get(nth + 1).and_then(|step| step.operands.first());
+                    block.vectors.add_generated_product(
+                        operand(0),
+                        self.panels(t, k.into()),
+                        next.map(Held::numbers),
+                    );
                 }
                 (Task::Eliminate { .. }, Sweep::Back) => {
                     block.vectors.add_product(-1.0, operand(1), operand(0))

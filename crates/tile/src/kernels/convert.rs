@@ -7,8 +7,8 @@ use std::ops::Range;
 use super::family::{Family, Job};
 use super::simd::Isa;
 use crate::buffer::Buffer;
-use crate::format::{DOUBLE_FLOOR, Scale, flush, from_bf16_pair, to_bf16, to_f16, to_f32};
-use crate::{Cast, Dense, PANEL, Precision, STRIP};
+use crate::format::{DOUBLE_FLOOR, Scale, flush, from_bf16_pair, single_to_bf16, to_bf16, to_f16, to_f32};
+use crate::{Cast, Dense, PANEL, Precision, STRIP, Singles};
 
 /// The entries in one strip of one panel. Every tile is a whole number of these.
 const PIECE: usize = PANEL * STRIP;
@@ -77,6 +77,23 @@ vectorized! {
 }
 
 vectorized! {
+    fn strip_squares_of_singles<'a>(_, tile: &'a Singles) -> Vec<f64> {
+        let mut strips = vec![[0.0; 4 * PANEL]; tile.shape.width() / STRIP];
+        for panel in tile.buffer.entries::<[[f32; 4 * PANEL]; STRIP / 4]>().chunks_exact(strips.len()) {
+            for (strip, piece) in strips.iter_mut().zip(panel) {
+                let mut sums = *strip;
+                for columns in piece {
+                    sums.iter_mut().zip(columns).for_each(|(sum, entry)| *sum += entry * entry);
+                }
+                *strip = sums;
+                keep_lanes_together();
+            }
+        }
+        strips.iter().map(|sums| sums.iter().sum::<f32>().into()).collect()
+    }
+}
+
+vectorized! {
     /// The entries of a tile, as doubles.
     fn widened<'a>(isa, tile: &'a Cast) -> Buffer {
         let entries = tile.header.shape.entries();
@@ -116,23 +133,51 @@ vectorized! {
         if tile.precision() == Precision::F64 {
             return narrowed(&tile.buffer, precision);
         }
-        let (entries, mut piece) = (tile.header.shape.entries(), [0.0; PIECE]);
-        let mut scale = Scale::default();
+        let entries = tile.header.shape.entries();
+        let mut buffer = Buffer::with_capacity::<u16>(entries);
         if precision == Precision::F16 {
-            let mut most = 0.0f64;
-            for start in (0..entries).step_by(PIECE) {
-                widen_to_doubles(isa, tile, start, &mut piece);
-                most = most.max(largest(&piece));
+            let scale = Scale::fitting(largest_single(tile.buffer.entries()).into());
+            let inverse = scale.factor().recip() as f32;
+            for piece in tile.buffer.entries::<[[f32; PANEL]; STRIP]>() {
+                for (halves, column) in buffer.grow(STRIP).iter_mut().zip(piece) {
+                    let mut scaled = *column;
+                    scaled.iter_mut().for_each(|single| *single *= inverse);
+                    *halves = isa.narrow_f16(scaled);
+                    keep_lanes_together();
+                }
             }
-            scale = Scale::fitting(most);
+            return (buffer, scale);
         }
-        let mut buffer = Buffer::with_capacity::<u8>(entries * precision.bytes());
+        let mut widened = [0.0; PIECE];
         for start in (0..entries).step_by(PIECE) {
-            widen_to_doubles(isa, tile, start, &mut piece);
-            append_narrowed(&mut buffer, &piece, precision, scale);
+            let piece: &[f32] = if tile.precision() == Precision::F32 {
+                &tile.buffer.entries()[start..][..PIECE]
+            } else {
+                widen(isa, tile, start, &mut widened);
+                &widened
+            };
+            let pairs = bytemuck::cast_slice::<f32, [[f32; PANEL]; 2]>(piece);
+            for (words, [even, odd]) in buffer.grow::<[u32; PANEL]>(STRIP / 2).iter_mut().zip(pairs) {
+                let mut paired = [0; PANEL];
+                for lane in 0..PANEL {
+                    paired[lane] = single_to_bf16(even[lane]) >> 16 | single_to_bf16(odd[lane]);
+                }
+                *words = paired;
+                keep_lanes_together();
+            }
         }
-        (buffer, scale)
+        (buffer, Scale::default())
     }
+}
+
+/// The largest finite magnitude.
+#[inline(always)]
+fn largest_single(entries: &[f32]) -> f32 {
+    let mut most = 0;
+    for entry in entries {
+        most = most.max(if entry.is_finite() { entry.abs().to_bits() } else { 0 });
+    }
+    f32::from_bits(most)
 }
 
 /// The largest finite magnitude.

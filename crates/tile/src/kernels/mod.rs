@@ -13,6 +13,7 @@ pub(crate) mod family;
 mod prefetch;
 pub(crate) mod product;
 mod simd;
+pub(crate) mod single_solve;
 pub(crate) mod triangular;
 pub(crate) mod update;
 #[cfg(target_arch = "x86_64")]

@@ -1,7 +1,7 @@
 //! The little that the kernels ask of an instruction set, and a portable way to do it.
 
 use crate::PANEL;
-use crate::format::from_f16;
+use crate::format::{from_f16, to_f16};
 
 /// A register of sums, or of operands.
 ///
@@ -28,17 +28,18 @@ pub(super) trait AddTo<T>: Vector {
 }
 
 /// What substitution needs besides. Safety is as for [`Vector`].
-pub(super) trait Doubles: Vector<Word = f64> + AddTo<f64> {
-    unsafe fn store(self, to: *mut f64);
+pub(super) trait Solving: Vector {
+    unsafe fn store(self, to: *mut Self::Word);
     unsafe fn mul(self, b: Self) -> Self;
 }
 
 /// An instruction set. A value proves that the CPU has it.
 pub(super) trait Isa: Copy {
-    type Double: Doubles;
-    type Single: Vector<Word = f32> + AddTo<f32> + AddTo<f64>;
+    type Double: Solving<Word = f64> + AddTo<f64>;
+    type Single: Solving<Word = f32> + AddTo<f32> + AddTo<f64>;
 
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL];
+    fn narrow_f16(self, singles: [f32; PANEL]) -> [u16; PANEL];
 }
 
 /// Plain arrays, which the compiler maps to 128-bit registers. Products are rounded before they are added.
@@ -52,6 +53,11 @@ impl Isa for Portable {
     #[inline(always)]
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {
         halves.map(from_f16)
+    }
+
+    #[inline(always)]
+    fn narrow_f16(self, singles: [f32; PANEL]) -> [u16; PANEL] {
+        singles.map(|single| to_f16(single.into()))
     }
 }
 
@@ -100,15 +106,18 @@ where
     }
 }
 
-impl Doubles for [f64; 2] {
+impl<T: Copy + std::ops::Mul<Output = T>, const N: usize> Solving for [T; N]
+where
+    Self: Vector<Word = T>,
+{
     #[inline(always)]
-    unsafe fn store(self, to: *mut f64) {
-        // SAFETY: the caller vouches for two values.
+    unsafe fn store(self, to: *mut T) {
+        // SAFETY: the caller vouches for N values.
         unsafe { to.cast::<Self>().write(self) }
     }
 
     #[inline(always)]
     unsafe fn mul(self, b: Self) -> Self {
-        [self[0] * b[0], self[1] * b[1]]
+        std::array::from_fn(|i| self[i] * b[i])
     }
 }

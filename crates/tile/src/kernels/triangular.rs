@@ -6,7 +6,7 @@
 use super::block::{self, Operand, Run, Target};
 use super::family::{Family, Job};
 use super::prefetch::{Ahead, Wanted};
-use super::simd::{Doubles, Isa};
+use super::simd::{Isa, Solving};
 use super::{SQUARE, unroll};
 use crate::format::{DOUBLE_FLOOR, flush};
 use crate::{Cast, Dense, PANEL, Pivot, Precision};
@@ -140,7 +140,7 @@ fn substitute<I: Isa, const TRANSPOSED: bool>(_: I, x: &mut Square, l: &Square, 
 /// # Safety
 /// The CPU has the features of `V`.
 #[inline(always)]
-unsafe fn substitute_lanes<V: Doubles, const TRANSPOSED: bool>(
+unsafe fn substitute_lanes<V: Solving<Word = f64>, const TRANSPOSED: bool>(
     x: &mut Square,
     l: &Square,
     reciprocals: &[f64; PANEL],

@@ -4,8 +4,10 @@ use std::arch::x86_64::*;
 use std::mem::transmute;
 
 use super::family::Job;
-use super::simd::{AddTo, Doubles, Isa, Vector};
+use super::simd::{AddTo, Isa, Solving, Vector};
 use crate::PANEL;
+
+const TO_NEAREST: i32 = _MM_FROUND_TO_NEAREST_INT;
 
 pub(super) fn has_avx2() -> bool {
     is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") && is_x86_feature_detected!("f16c")
@@ -50,6 +52,13 @@ impl Isa for Avx2 {
         // SAFETY: `self` proves F16C.
         bytemuck::cast(unsafe { [_mm256_cvtph_ps(low), _mm256_cvtph_ps(high)] })
     }
+
+    #[inline(always)]
+    fn narrow_f16(self, singles: [f32; PANEL]) -> [u16; PANEL] {
+        let [low, high]: [__m256; 2] = bytemuck::cast(singles);
+        // SAFETY: `self` proves F16C.
+        bytemuck::cast(unsafe { [_mm256_cvtps_ph::<TO_NEAREST>(low), _mm256_cvtps_ph::<TO_NEAREST>(high)] })
+    }
 }
 
 impl Isa for Avx512 {
@@ -60,6 +69,12 @@ impl Isa for Avx512 {
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {
         // SAFETY: `self` proves AVX-512, and any 64 bytes are 16 singles.
         unsafe { transmute::<__m512, [f32; PANEL]>(_mm512_cvtph_ps(bytemuck::cast(*halves))) }
+    }
+
+    #[inline(always)]
+    fn narrow_f16(self, singles: [f32; PANEL]) -> [u16; PANEL] {
+        // SAFETY: `self` proves AVX-512, and any 16 singles are a vector.
+        bytemuck::cast(unsafe { _mm512_cvtps_ph::<TO_NEAREST>(transmute::<[f32; PANEL], __m512>(singles)) })
     }
 }
 
@@ -75,7 +90,7 @@ macro_rules! methods {
 }
 
 macro_rules! vector {
-    ($register:ty, $word:ty, $columns:literal: $zero:ident $load:ident $store:ident $splat:ident $fma:ident) => {
+    ($register:ty, $word:ty, $columns:literal: $zero:ident $load:ident $store:ident $splat:ident $mul:ident $fma:ident) => {
         impl Vector for $register {
             type Word = $word;
             const LANES: usize = size_of::<Self>() / size_of::<$word>();
@@ -89,6 +104,13 @@ macro_rules! vector {
             }
         }
 
+        impl Solving for $register {
+            methods! {
+                fn store(self, to: *mut $word) { $store(to, self) }
+                fn mul(self, b: Self) -> Self { $mul(self, b) }
+            }
+        }
+
         impl AddTo<$word> for $register {
             methods! {
                 fn add_to(self, entries: *mut $word, alpha: $word) {
@@ -99,24 +121,14 @@ macro_rules! vector {
     };
 }
 
-vector!(__m256d, f64, 6: _mm256_setzero_pd _mm256_loadu_pd _mm256_storeu_pd _mm256_set1_pd _mm256_fmadd_pd);
-vector!(__m256, f32, 6: _mm256_setzero_ps _mm256_loadu_ps _mm256_storeu_ps _mm256_set1_ps _mm256_fmadd_ps);
-vector!(__m512d, f64, 8: _mm512_setzero_pd _mm512_loadu_pd _mm512_storeu_pd _mm512_set1_pd _mm512_fmadd_pd);
-vector!(__m512, f32, 8: _mm512_setzero_ps _mm512_loadu_ps _mm512_storeu_ps _mm512_set1_ps _mm512_fmadd_ps);
-
-impl Doubles for __m256d {
-    methods! {
-        fn store(self, to: *mut f64) { _mm256_storeu_pd(to, self) }
-        fn mul(self, b: Self) -> Self { _mm256_mul_pd(self, b) }
-    }
-}
-
-impl Doubles for __m512d {
-    methods! {
-        fn store(self, to: *mut f64) { _mm512_storeu_pd(to, self) }
-        fn mul(self, b: Self) -> Self { _mm512_mul_pd(self, b) }
-    }
-}
+vector!(__m256d, f64, 6: _mm256_setzero_pd _mm256_loadu_pd _mm256_storeu_pd _mm256_set1_pd
+    _mm256_mul_pd _mm256_fmadd_pd);
+vector!(__m256, f32, 6: _mm256_setzero_ps _mm256_loadu_ps _mm256_storeu_ps _mm256_set1_ps
+    _mm256_mul_ps _mm256_fmadd_ps);
+vector!(__m512d, f64, 8: _mm512_setzero_pd _mm512_loadu_pd _mm512_storeu_pd _mm512_set1_pd
+    _mm512_mul_pd _mm512_fmadd_pd);
+vector!(__m512, f32, 8: _mm512_setzero_ps _mm512_loadu_ps _mm512_storeu_ps _mm512_set1_ps
+    _mm512_mul_ps _mm512_fmadd_ps);
 
 impl AddTo<f64> for __m256 {
     methods! {

@@ -2,6 +2,7 @@
 
 mod algebra;
 mod rounding;
+mod shortcuts;
 mod wire;
 
 use rand::{Rng, SeedableRng};
