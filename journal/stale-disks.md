@@ -74,3 +74,7 @@ All members rejoin under new identities, because run numbers from the lost tail 
 
 Five node processes on one machine, all killed and started again, until a write was acknowledged: 0.3, 0.1 and 0.3 s.
 With the leader never coming back: 12.8, 12.6 and 12.7 s. (`tests/cluster/disks.rs` has the cases, without the times.)
+
+The black-box checker (`tests/checker`) kept 16 of 16 promises in each of three runs of selected faults, its `amnesia` among them:
+seed 31 on 4 nodes (23 faults, 12,902 results), seed 32 on 8 (20, 12,518) and seed 33 on 3 (17, 13,857). It kills
+processes, which keeps unsynced writes, so these runs say nothing of a real loss of power.
