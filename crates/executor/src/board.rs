@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use likelihood::Kernels;
-use likelihood::graph::is_critical;
 use transport::Peer;
 
 use crate::run::Run;
@@ -51,7 +50,7 @@ impl Entry {
             Stage::Waiting => Some((false, f64::MIN)),
             Stage::Preparing => None,
             Stage::Running(run) => {
-                let others_wait = is_critical(run.engine.next_priority()?) && self.duty.gang.len() > 1;
+                let others_wait = run.engine.next_priority()? < ptg::ROUTINE && self.duty.gang.len() > 1;
                 Some((!others_wait, self.served))
             }
         }

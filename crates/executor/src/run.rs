@@ -14,6 +14,8 @@ use crate::{Duty, RunStatus, Shared};
 
 /// Long enough to keep an accumulator in cache through most of its updates.
 const RUN_LENGTH: usize = 64;
+/// Enough to keep a link busy, and little enough that a critical tile does not queue behind it for long.
+const PULL_BYTES: u64 = 8 << 20;
 const FAN_OUT: usize = 4;
 
 /// What a worker needs of a run, without holding the board.
@@ -46,6 +48,7 @@ impl Run {
         }
         let limits = Limits {
             receive_bytes: 0,
+            pull_bytes: PULL_BYTES,
             open_tiles: layout.open_tiles(shared.config.threads),
             run_length: RUN_LENGTH,
             fan_out: FAN_OUT,
@@ -73,6 +76,7 @@ impl Run {
         match message {
             Message::Notes(notes) => notes.into_iter().for_each(|note| self.engine.hear(from, note)),
             Message::Copy(read, held) => self.engine.receive(from, read, held),
+            Message::Offer(tile, summary, held) => self.engine.accept(from, tile, summary, held),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use likelihood::graph::{LikelihoodGraph, Summary, Tile, is_critical};
+use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Held, Kernels};
 use ptg::{Action, Form, Read};
 use serde::{Deserialize, Serialize};
@@ -23,21 +23,24 @@ enum Head {
     Notes(Vec<Note>),
     /// The numbers are the parcel's body.
     Copy(Tile, Form<Precision>),
+    /// The whole tile is the parcel's body.
+    Offer(Tile, Summary),
 }
 
 pub(crate) enum Message {
     Notes(Vec<Note>),
     Copy(Read<LikelihoodGraph>, Held),
+    Offer(Tile, Summary, Held),
 }
 
 /// A parcel's run, and what it says.
 pub(crate) fn decode(head: &[u8], body: &[u8]) -> Result<(u64, Message), Box<dyn std::error::Error>> {
     let (run, head) = postcard::from_bytes(head)?;
+    let whole = || Original::from_wire(body).map(|original| Held::Whole(Arc::new(original)));
     let message = match head {
         Head::Notes(notes) => Message::Notes(notes),
-        Head::Copy(tile, form @ Form::Whole) => {
-            Message::Copy((tile, form), Held::Whole(Arc::new(Original::from_wire(body)?)))
-        }
+        Head::Offer(tile, summary) => Message::Offer(tile, summary, whole()?),
+        Head::Copy(tile, Form::Whole) => Message::Copy((tile, Form::Whole), whole()?),
         Head::Copy(tile, Form::Narrowed(_)) => {
             // The numbers say what they are, so a copy cannot pass for a wider one.
             let cast = Cast::from_wire(body)?;
@@ -64,23 +67,25 @@ impl Batch {
             self.meter.sent_notes(head.len());
             endpoint.post(&self.gang[to], Parcel { priority, head, body });
         };
+        let send = |to, priority, head, tile, copy: &Held| {
+            let body = match copy {
+                Held::Whole(original) => original.to_wire(),
+                Held::Narrowed(cast) => cast.to_wire(),
+            };
+            self.meter.sent_copy(tile, copy.numbers().precision(), body.len());
+            post(to, priority, head, body);
+        };
         let mut notes = BTreeMap::<usize, Vec<Note>>::new();
         for action in self.actions {
             match action {
                 Action::Tell(to, note) => notes.entry(to).or_default().push(note),
+                Action::Offer(to, tile, summary, held) => {
+                    send(to, 1, Head::Offer(tile, summary), tile, &held)
+                }
                 Action::Send(order, held) => {
                     let Some(copy) = held.in_form(order.form) else { continue };
-                    let body = match &copy {
-                        Held::Whole(original) => original.to_wire(),
-                        Held::Narrowed(cast) => cast.to_wire(),
-                    };
-                    self.meter.sent_copy(order.tile, copy.numbers().precision(), body.len());
-                    post(
-                        order.reader,
-                        if is_critical(order.priority) { 1 } else { 2 },
-                        Head::Copy(order.tile, order.form),
-                        body,
-                    );
+                    let priority = if order.priority < ptg::ROUTINE { 1 } else { 2 };
+                    send(order.reader, priority, Head::Copy(order.tile, order.form), order.tile, &copy);
                 }
             }
         }

@@ -48,9 +48,10 @@ impl Graph for Scheduled {
         self.graph.last_reader(tile)
     }
     fn priority(&self, tile: Tile, step: u32) -> u64 {
-        self.arrivals
-            .as_ref()
-            .map_or_else(|| self.graph.priority(tile, step), |count| count.fetch_add(1, Relaxed))
+        self.arrivals.as_ref().map_or_else(
+            || self.graph.priority(tile, step),
+            |count| ptg::ROUTINE + count.fetch_add(1, Relaxed),
+        )
     }
     fn steps(&self, tile: Tile) -> u32 {
         self.graph.steps(tile)
@@ -148,8 +149,15 @@ enum Design {
 fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measures, f64) {
     let layout =
         Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), Mode::Double, TILE), nodes);
-    let built = Limits { receive_bytes: budget, open_tiles: layout.open_tiles(1), run_length: 4, fan_out: 4 };
-    let unbounded = Limits { receive_bytes: u64::MAX / 2, open_tiles: usize::MAX, ..built };
+    let built = Limits {
+        receive_bytes: budget,
+        pull_bytes: 128 << 20,
+        open_tiles: layout.open_tiles(1),
+        run_length: 4,
+        fan_out: 4,
+    };
+    let unbounded =
+        Limits { receive_bytes: u64::MAX / 2, pull_bytes: u64::MAX, open_tiles: usize::MAX, ..built };
     let limits = match design {
         Design::AsBuilt => built,
         Design::NoFlowControl => Limits { run_length: usize::MAX, ..unbounded },

@@ -17,6 +17,10 @@ pub type Reads<G> = ArrayVec<Read<G>, MAX_READS>;
 /// A tile in one form.
 pub type Read<G> = (<G as Graph>::Tile, Form<<G as Graph>::Format>);
 
+/// Priorities from this one up are routine. Smaller ones are on the critical path: their inputs are sent
+/// unasked as soon as they are finished, by the owner itself, and ahead of other transfers.
+pub const ROUTINE: u64 = 1 << 60;
+
 pub(crate) const MAX_READS: usize = 6;
 
 /// A task graph, described from indices and never unrolled.

@@ -3,6 +3,8 @@
 //! A reader *watches* a tile, hears that it is *finished*, decides what form it needs, reserves room and
 //! *pulls*. The reader starts every exchange and the answer never changes, so any message may be lost,
 //! repeated or overtaken: a reader that hears nothing asks again.
+//!
+//! That is three legs. On the critical path a reader *awaits* instead, and is offered the whole tile in one.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +15,8 @@ use crate::{Form, Graph, Kernel, Node};
 pub enum Note<T, S, F> {
     /// Tell me when this tile is finished.
     Watch(T),
+    /// The same, and if it is not finished yet, offer me the whole tile when it is.
+    Await(T),
     /// The answer to a watch.
     Finished(T, S),
     /// To the owner: fill this order, or have a node that pulled earlier relay it.
@@ -43,4 +47,6 @@ pub enum Action<K: Kernel> {
     Tell(Node, NoteOf<K::Graph>),
     /// Send data to the order's reader, narrowing it first if it is whole and the order is not.
     Send(OrderOf<K::Graph>, K::Data),
+    /// Send a node a whole tile that it awaits, with its summary.
+    Offer(Node, <K::Graph as Graph>::Tile, <K::Graph as Graph>::Summary, K::Data),
 }

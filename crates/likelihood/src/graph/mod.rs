@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, Precision};
 
 pub use self::ending::Ending;
-pub use self::order::is_critical;
 use self::sweeps::Sweep;
 pub use crate::check::Sums;
 pub use crate::rule::{Norms, Part};

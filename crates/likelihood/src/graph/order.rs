@@ -3,14 +3,14 @@
 //! The factor is made left-looking: a window of columns at a time, and in a window row by row. So a tile
 //! exists in double only while it is open, and the dense trailing matrix never does.
 
-use super::sweeps::Sweep;
+use ptg::ROUTINE;
+
+use super::sweeps::{self, Sweep};
 use super::{Index, Tile, scouting};
 use crate::Layout;
 
 /// Tiles this near the diagonal are on the critical path.
 const CRITICAL_BAND: Index = 1;
-/// Added to the priority of all that is not on it.
-const ROUTINE: u64 = 1 << 60;
 /// Sorts after every tile column.
 const AFTER_ROW: usize = 1 << 20;
 
@@ -49,14 +49,9 @@ pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
     match tile {
         Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_patch(i, j, 1 + stride),
         Tile::Scout { i, j } | Tile::Sample { i, j } => in_patch(i, j, 0),
-        Tile::Partial { .. } => ROUTINE + rank(layout, tile),
+        Tile::Partial { .. } if !sweeps::is_critical(layout, tile, step) => ROUTINE + rank(layout, tile),
         _ => rank(layout, tile),
     }
-}
-
-/// Whether a priority is that of a task on the critical path.
-pub fn is_critical(priority: u64) -> bool {
-    priority < ROUTINE
 }
 
 pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {

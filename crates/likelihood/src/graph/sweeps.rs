@@ -109,6 +109,15 @@ fn task(layout: &Layout, tile: Tile, step: u32) -> Task {
     }
 }
 
+/// Whether a step of a partial is one that the next block waits for as soon as the last is solved.
+pub(super) fn is_critical(layout: &Layout, tile: Tile, step: u32) -> bool {
+    let Tile::Partial { sweep, t, .. } = tile else { return true };
+    match task(layout, tile, step) {
+        Task::Eliminate { k } => sweep != Sweep::Whiten && k.abs_diff(t) <= 2,
+        task => matches!(task, Task::Close),
+    }
+}
+
 pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
     let (Tile::Partial { sweep, t, .. } | Tile::Solved { sweep, t }) = tile else {
         unreachable!("not a block of vectors")

@@ -16,7 +16,7 @@ pub const CLUSTER: Cluster = Cluster {
     latency: 2_000,
     bytes_per_second: 4e9,
     tick: 100_000,
-    limits: Limits { receive_bytes: 1 << 30, open_tiles: 8, run_length: 16, fan_out: 2 },
+    limits: Limits { receive_bytes: 1 << 30, pull_bytes: 1 << 16, open_tiles: 8, run_length: 16, fan_out: 2 },
 };
 
 pub fn problem(case: Case, sites: usize) -> Problem {

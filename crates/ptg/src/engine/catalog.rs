@@ -8,8 +8,15 @@ use crate::Graph;
 
 pub(super) struct Catalog<G: Graph> {
     finished: FxHashMap<G::Tile, G::Summary>,
-    /// Unfinished inputs, each with the open tiles whose planning has stopped at it.
-    awaited: FxHashMap<G::Tile, Vec<G::Tile>>,
+    awaited: FxHashMap<G::Tile, Awaited<G::Tile>>,
+}
+
+/// An input that is not known to be finished.
+struct Awaited<T> {
+    /// Whether a critical task reads it.
+    is_critical: bool,
+    /// The open tiles whose planning has stopped at it.
+    readers: Vec<T>,
 }
 
 impl<G: Graph> Default for Catalog<G> {
@@ -27,18 +34,25 @@ impl<G: Graph> Catalog<G> {
         self.awaited.keys().copied()
     }
 
-    /// Notes that a tile will be needed. True if that is news.
-    pub fn expect(&mut self, tile: G::Tile) -> bool {
+    /// Notes that a tile will be needed. True if that, or its being critical, is news.
+    pub fn expect(&mut self, tile: G::Tile, is_critical: bool) -> bool {
         if self.finished.contains_key(&tile) {
             return false;
         }
-        let Entry::Vacant(entry) = self.awaited.entry(tile) else { return false };
-        entry.insert(Vec::new());
-        true
+        match self.awaited.entry(tile) {
+            Entry::Vacant(entry) => {
+                entry.insert(Awaited { is_critical, readers: Vec::new() });
+                true
+            }
+            Entry::Occupied(entry) => {
+                is_critical && !std::mem::replace(&mut entry.into_mut().is_critical, true)
+            }
+        }
     }
 
     pub fn wait(&mut self, input: G::Tile, reader: G::Tile) {
-        let readers = self.awaited.entry(input).or_default();
+        let unwatched = Awaited { is_critical: false, readers: Vec::new() };
+        let readers = &mut self.awaited.entry(input).or_insert(unwatched).readers;
         if !readers.contains(&reader) {
             readers.push(reader);
         }
@@ -48,7 +62,7 @@ impl<G: Graph> Catalog<G> {
     pub fn record(&mut self, tile: G::Tile, summary: G::Summary) -> Option<Vec<G::Tile>> {
         let Entry::Vacant(entry) = self.finished.entry(tile) else { return None };
         entry.insert(summary);
-        Some(self.awaited.remove(&tile).unwrap_or_default())
+        Some(self.awaited.remove(&tile).map(|awaited| awaited.readers).unwrap_or_default())
     }
 
     pub fn forget(&mut self, is_lost: impl Fn(G::Tile) -> bool) {

@@ -1,7 +1,10 @@
 //! Copies of other nodes' tiles, within a budget of bytes.
 //!
-//! A copy takes its room from the moment that it is pulled. It is pinned while a planned step reads it, and
-//! after that is kept for later readers until it expires or its room is needed.
+//! A copy takes its room from the moment that a step is planned to read it. It is pinned until those steps have
+//! run, and after that is kept for later readers until it expires or its room is needed.
+//!
+//! Only a few bytes are pulled at a time, most urgent first. More would just fill the network's queues, where
+//! nothing can overtake.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::Tile;
 use crate::protocol::OrderOf;
-use crate::{Kernel, Read};
+use crate::{Kernel, ROUTINE, Read};
 
 /// Who waits for a copy that is on its way.
 pub(super) struct Waiting<K: Kernel> {
@@ -30,6 +33,8 @@ struct Copy<K: Kernel> {
     pins: u32,
     last_reader: u64,
     released: u64,
+    /// Its place among the unpulled.
+    queued: Option<(u64, u64)>,
 }
 
 pub(super) struct Copies<K: Kernel> {
@@ -40,6 +45,11 @@ pub(super) struct Copies<K: Kernel> {
     releases: u64,
     bytes: u64,
     pinned_bytes: u64,
+    /// Copies in transit that are yet to be pulled, by priority and then by age.
+    unpulled: BTreeMap<(u64, u64), Read<K::Graph>>,
+    reservations: u64,
+    /// The room of those that have been.
+    pulled_bytes: u64,
 }
 
 impl<K: Kernel> Default for Copies<K> {
@@ -51,6 +61,9 @@ impl<K: Kernel> Default for Copies<K> {
             releases: 0,
             bytes: 0,
             pinned_bytes: 0,
+            unpulled: BTreeMap::new(),
+            reservations: 0,
+            pulled_bytes: 0,
         }
     }
 }
@@ -75,8 +88,9 @@ impl<K: Kernel> Copies<K> {
         reads.iter().all(|&read| self.get(read).is_some())
     }
 
+    /// The orders that have been sent and not filled.
     pub fn in_transit(&self) -> impl Iterator<Item = OrderOf<K::Graph>> {
-        self.copies.values().filter_map(|copy| match copy.content {
+        self.copies.values().filter(|copy| copy.queued.is_none()).filter_map(|copy| match copy.content {
             Content::InTransit(order, _) => Some(order),
             Content::Here(_) => None,
         })
@@ -99,7 +113,7 @@ impl<K: Kernel> Copies<K> {
     }
 
     /// Pins a copy for a step of `reader`. False if there is no such copy yet.
-    pub fn pin(&mut self, read: Read<K::Graph>, reader: Tile<K>) -> bool {
+    pub fn pin(&mut self, read: Read<K::Graph>, reader: Tile<K>, priority: u64) -> bool {
         let Some(copy) = self.copies.get_mut(&read) else { return false };
         if copy.pins == 0 {
             self.by_release.remove(&copy.released);
@@ -107,8 +121,13 @@ impl<K: Kernel> Copies<K> {
             self.pinned_bytes += copy.room;
         }
         copy.pins += 1;
-        if let Content::InTransit(_, waiting) = &mut copy.content {
+        if let Content::InTransit(order, waiting) = &mut copy.content {
             waiting.tiles.push(reader);
+            if let Some(place) = copy.queued.as_mut().filter(|place| priority < place.0) {
+                self.unpulled.remove(place);
+                (place.0, order.priority) = (priority, priority);
+                self.unpulled.insert(*place, read);
+            }
         }
         true
     }
@@ -128,16 +147,48 @@ impl<K: Kernel> Copies<K> {
     /// Sets room aside for a copy that is being pulled, pinned for a step of `reader`.
     pub fn reserve(&mut self, order: OrderOf<K::Graph>, room: u64, last_reader: u64, reader: Tile<K>) {
         let content = Content::InTransit(order, Waiting { tiles: vec![reader], orders: Vec::new() });
+        self.reservations += 1;
+        let (read, place) = ((order.tile, order.form), (order.priority, self.reservations));
         self.copies
-            .insert((order.tile, order.form), Copy { content, room, pins: 2, last_reader, released: 0 });
+            .insert(read, Copy { content, room, pins: 2, last_reader, released: 0, queued: Some(place) });
+        self.unpulled.insert(place, read);
         self.bytes += room;
         self.pinned_bytes += room;
+    }
+
+    /// The next order to send, if it is critical or fewer than `window` bytes are on their way.
+    pub fn next_pull(&mut self, window: u64) -> Option<OrderOf<K::Graph>> {
+        let next = self
+            .unpulled
+            .first_entry()
+            .filter(|next| next.key().0 < ROUTINE || self.pulled_bytes < window)?;
+        let copy = self.copies.get_mut(&next.remove()).expect("an unpulled copy has its room");
+        copy.queued = None;
+        self.pulled_bytes += copy.room;
+        if let Content::InTransit(order, _) = copy.content { Some(order) } else { None }
+    }
+
+    /// Keeps a copy that no step has asked for yet, if that takes no pinned copy's room.
+    pub fn keep(&mut self, read: Read<K::Graph>, data: K::Data, room: u64, last_reader: u64, budget: u64) {
+        if self.contains(read) || self.pinned_bytes + room > budget {
+            return;
+        }
+        self.make_room(room, budget);
+        let content = Content::Here(data);
+        self.copies.insert(read, Copy { content, room, pins: 1, last_reader, released: 0, queued: None });
+        self.bytes += room;
+        self.pinned_bytes += room;
+        self.unpin(read);
     }
 
     /// Puts a copy in its room and returns who waited for it, or nothing if it was not awaited.
     pub fn arrive(&mut self, read: Read<K::Graph>, data: &K::Data) -> Option<Waiting<K>> {
         let copy =
             self.copies.get_mut(&read).filter(|copy| matches!(copy.content, Content::InTransit(..)))?;
+        match copy.queued.take() {
+            Some(place) => _ = self.unpulled.remove(&place),
+            None => self.pulled_bytes -= copy.room,
+        }
         let before = std::mem::replace(&mut copy.content, Content::Here(data.clone()));
         self.unpin(read);
         match before {
@@ -148,7 +199,7 @@ impl<K: Kernel> Copies<K> {
 
     /// Holds another node's order until the copy comes. False if it is not coming.
     pub fn relay_on_arrival(&mut self, order: OrderOf<K::Graph>) -> bool {
-        let Some(Copy { content: Content::InTransit(_, waiting), .. }) =
+        let Some(Copy { content: Content::InTransit(_, waiting), queued: None, .. }) =
             self.copies.get_mut(&(order.tile, order.form))
         else {
             return false;
@@ -161,6 +212,8 @@ impl<K: Kernel> Copies<K> {
     /// Gives up every copy in transit, which no step may still pin, and returns the orders held for them.
     pub fn abandon_transfers(&mut self) -> Vec<OrderOf<K::Graph>> {
         let mut orders = Vec::new();
+        self.unpulled.clear();
+        self.pulled_bytes = 0;
         for (_, copy) in self.copies.extract_if(|_, copy| matches!(copy.content, Content::InTransit(..))) {
             assert_eq!(copy.pins, 1, "a step still waits for an abandoned copy");
             self.bytes -= copy.room;

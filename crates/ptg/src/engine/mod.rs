@@ -28,7 +28,7 @@ use self::copies::Copies;
 use self::store::Store;
 use crate::placement::Placement;
 use crate::protocol::{NoteOf, OrderOf};
-use crate::{Action, Form, Graph, Kernel, Node, Note, Order, Outcome, Plan, Read, Reads, Run, Step};
+use crate::{Action, Form, Graph, Kernel, Node, Note, Order, Outcome, Plan, ROUTINE, Read, Reads, Run, Step};
 
 type Tile<K> = <<K as Kernel>::Graph as Graph>::Tile;
 type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
@@ -42,6 +42,8 @@ const LONGEST_BACKOFF: u32 = 8;
 pub struct Limits {
     /// Bytes of received copies, held or on their way. A single step may exceed it, if it alone needs more.
     pub receive_bytes: u64,
+    /// Bytes of copies that are asked for at a time, besides critical ones.
+    pub pull_bytes: u64,
     /// Tiles being worked on at once: the look-ahead. Twice this while a lost node's tiles are rebuilt.
     pub open_tiles: usize,
     /// Steps of one chain planned ahead, and so the longest that a worker is kept from more urgent work.
@@ -149,15 +151,14 @@ impl<K: Kernel> Engine<K> {
             return;
         }
         match note {
-            Note::Watch(tile) => match self.catalog.get(tile).filter(|_| self.owner(tile) == self.me) {
-                Some(summary) => self.tell(from, Note::Finished(tile, summary.clone())),
-                None => self.store.add_watcher(tile, from),
-            },
+            Note::Watch(tile) => self.add_watcher(tile, from, false),
+            Note::Await(tile) => self.add_watcher(tile, from, true),
             Note::Finished(tile, summary) if self.owner(tile) == from => {
                 self.learn(tile, summary);
                 self.advance();
             }
             Note::Finished(..) => {}
+            Note::Pull(order) if order.priority < ROUTINE => self.deliver(order),
             Note::Pull(order) => match self.store.relay_for(order, self.limits.fan_out) {
                 Some(relay) if self.placement.is_member(relay) => self.tell(relay, Note::Deliver(order)),
                 _ => self.deliver(order),
@@ -175,8 +176,19 @@ impl<K: Kernel> Engine<K> {
         self.quiet_ticks = 0;
         self.actions.extend(waiting.orders.into_iter().map(|order| Action::Send(order, data.clone())));
         waiting.tiles.into_iter().for_each(|tile| self.queue_to_run(tile));
-        // If its readers finished without it, the copy has just given up its room.
+        // The next can be pulled; and if its readers finished without it, it has just given up its room.
         self.advance();
+    }
+
+    /// Takes in a tile that its owner has offered: the news that it is finished, and the copy if there is room.
+    pub fn accept(&mut self, from: Node, tile: Tile<K>, summary: Summary<K>, data: K::Data) {
+        if !self.placement.is_member(from) || self.owner(tile) != from {
+            return;
+        }
+        let read = (tile, Form::Whole);
+        let (room, last_reader) = (self.graph.room(read, &summary), self.graph.last_reader(tile));
+        self.copies.keep(read, data, room, last_reader, self.limits.receive_bytes);
+        self.hear(from, Note::Finished(tile, summary));
     }
 
     /// Carries on without a node: its tiles are dealt out among the rest and made again.
@@ -279,8 +291,12 @@ impl<K: Kernel> Engine<K> {
             self.queue_to_run(tile);
             if !had_room {
                 // Nothing less urgent may take the room that this tile waits for.
-                return self.to_plan.push(Reverse((priority, tile)));
+                self.to_plan.push(Reverse((priority, tile)));
+                break;
             }
+        }
+        while let Some(order) = self.copies.next_pull(self.limits.pull_bytes) {
+            self.tell(self.owner(order.tile), Note::Pull(order));
         }
     }
 
@@ -299,9 +315,13 @@ impl<K: Kernel> Engine<K> {
         }
         let chain = &self.chains[&tile];
         for step in chain.next..chain.steps {
+            let is_critical = self.graph.priority(tile, step) < ROUTINE;
             for input in self.graph.inputs(tile, step) {
-                if self.catalog.expect(input) {
-                    self.tell(self.owner(input), Note::Watch(input));
+                if self.catalog.expect(input, is_critical) {
+                    self.tell(
+                        self.owner(input),
+                        if is_critical { Note::Await(input) } else { Note::Watch(input) },
+                    );
                 }
             }
         }
@@ -375,13 +395,12 @@ impl<K: Kernel> Engine<K> {
             return None;
         }
         let new: Reads<K::Graph> =
-            pins.iter().copied().filter(|&read| !self.copies.pin(read, tile)).collect();
+            pins.iter().copied().filter(|&read| !self.copies.pin(read, tile, priority)).collect();
         let rooms: ArrayVec<u64, { crate::graph::MAX_READS }> = new.iter().map(|&read| room(read)).collect();
         self.copies.make_room(rooms.iter().sum(), self.limits.receive_bytes);
         for ((input, form), room) in new.into_iter().zip(rooms) {
             let order = Order { tile: input, form, reader: self.me, priority };
             self.copies.reserve(order, room, self.graph.last_reader(input), tile);
-            self.tell(self.owner(input), Note::Pull(order));
         }
         Some((reads, pins))
     }
@@ -409,10 +428,20 @@ impl<K: Kernel> Engine<K> {
         chain.unplan().for_each(|read| self.copies.unpin(read));
         self.lanes[chain.lane].open -= 1;
         self.open_ranks.remove(&self.graph.rank(tile));
-        for watcher in self.store.finish(tile, data) {
-            self.tell(watcher, Note::Finished(tile, summary.clone()));
+        for (watcher, awaits) in self.store.finish(tile, data.clone()) {
+            match data.as_ref().filter(|_| awaits && self.placement.is_member(watcher)) {
+                Some(data) => self.actions.push(Action::Offer(watcher, tile, summary.clone(), data.clone())),
+                None => self.tell(watcher, Note::Finished(tile, summary.clone())),
+            }
         }
         self.learn(tile, summary);
+    }
+
+    fn add_watcher(&mut self, tile: Tile<K>, watcher: Node, awaits: bool) {
+        match self.catalog.get(tile).filter(|_| self.owner(tile) == self.me) {
+            Some(summary) => self.tell(watcher, Note::Finished(tile, summary.clone())),
+            None => self.store.add_watcher(tile, watcher, awaits),
+        }
     }
 
     fn learn(&mut self, tile: Tile<K>, summary: Summary<K>) {

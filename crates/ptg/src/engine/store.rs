@@ -1,5 +1,7 @@
 //! A node's own finished tiles, and who has asked for them.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 
 use super::Tile;
@@ -9,7 +11,8 @@ use crate::{Kernel, Node, Read};
 pub(super) struct Store<K: Kernel> {
     /// Kept to the end of the run: they are all that a lost node's tiles can be rebuilt from.
     tiles: FxHashMap<Tile<K>, K::Data>,
-    watchers: FxHashMap<Tile<K>, Vec<Node>>,
+    /// For each unfinished tile, who watches it and whether they await an offer.
+    watchers: FxHashMap<Tile<K>, BTreeMap<Node, bool>>,
     /// Who pulled each copy, in order: a tree in heap layout, with the owner as its root.
     trees: FxHashMap<Read<K::Graph>, Vec<u32>>,
 }
@@ -26,15 +29,12 @@ impl<K: Kernel> Store<K> {
         self.tiles.get(&tile)
     }
 
-    pub fn add_watcher(&mut self, tile: Tile<K>, node: Node) {
-        let watchers = self.watchers.entry(tile).or_default();
-        if !watchers.contains(&node) {
-            watchers.push(node);
-        }
+    pub fn add_watcher(&mut self, tile: Tile<K>, node: Node, awaits: bool) {
+        *self.watchers.entry(tile).or_default().entry(node).or_default() |= awaits;
     }
 
     /// Keeps a tile and returns who is to be told.
-    pub fn finish(&mut self, tile: Tile<K>, data: Option<K::Data>) -> Vec<Node> {
+    pub fn finish(&mut self, tile: Tile<K>, data: Option<K::Data>) -> BTreeMap<Node, bool> {
         self.tiles.extend(data.map(|data| (tile, data)));
         self.watchers.remove(&tile).unwrap_or_default()
     }

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::faults::{Cut, Faults, Loss, Pause};
 use crate::protocol::NoteOf;
-use crate::{Action, Engine, Graph, Kernel, Limits, Node, Outcome, Read, Run};
+use crate::{Action, Engine, Form, Graph, Kernel, Limits, Node, Outcome, Read, Run};
 
 /// Simulated time, in nanoseconds.
 pub type Time = u64;
@@ -58,15 +58,16 @@ pub struct Measures {
 
 enum Event<K: Kernel> {
     Note(Node, NoteOf<K::Graph>),
-    Copy(Node, Read<K::Graph>, K::Data),
+    /// With its summary, if it is an offer.
+    Copy(Node, Read<K::Graph>, K::Data, Option<Summary<K>>),
     Ran(Tile<K>, Outcome<K>),
     LinkFree,
     Tick,
     Lose(Node),
 }
 
-/// A copy that waits for its sender's link: its reader, what it is, and its bytes.
-type Outgoing<K> = (Node, Read<<K as Kernel>::Graph>, <K as Kernel>::Data, u64);
+/// A copy that waits for its sender's link: its reader, what it is, and its summary if it is an offer.
+type Outgoing<K> = (Node, Read<<K as Kernel>::Graph>, <K as Kernel>::Data, Option<Summary<K>>);
 
 struct Machine<K: Kernel> {
     engine: Engine<K>,
@@ -158,7 +159,10 @@ impl<K: Costs> Simulation<K> {
         let machine = &mut self.machines[node];
         match event {
             Event::Note(from, note) => machine.engine.hear(from, note),
-            Event::Copy(from, read, data) => machine.engine.receive(from, read, data),
+            Event::Copy(from, read, data, None) => machine.engine.receive(from, read, data),
+            Event::Copy(from, (tile, _), data, Some(summary)) => {
+                machine.engine.accept(from, tile, summary, data)
+            }
             Event::Ran(tile, outcome) => {
                 machine.free_workers += 1;
                 machine.engine.complete(tile, outcome);
@@ -191,27 +195,29 @@ impl<K: Costs> Simulation<K> {
 
     fn send(&mut self, node: Node) {
         for action in self.machines[node].engine.actions().collect::<Vec<_>>() {
-            match action {
-                Action::Tell(to, note) => self.post(node, to, 0, || Event::Note(node, note.clone())),
-                Action::Send(order, data) => {
-                    let (machine, read) = (&mut self.machines[node], (order.tile, order.form));
-                    let (data, bytes) = machine.kernel.transfer(read, &data);
-                    self.sequence += 1;
-                    machine
-                        .outgoing
-                        .insert((order.priority, self.sequence), (order.reader, read, data, bytes));
+            let (priority, outgoing) = match action {
+                Action::Tell(to, note) => {
+                    self.post(node, to, 0, || Event::Note(node, note.clone()));
+                    continue;
                 }
-            }
+                Action::Send(order, data) => {
+                    (order.priority, (order.reader, (order.tile, order.form), data, None))
+                }
+                Action::Offer(to, tile, summary, data) => (0, (to, (tile, Form::Whole), data, Some(summary))),
+            };
+            self.sequence += 1;
+            self.machines[node].outgoing.insert((priority, self.sequence), outgoing);
         }
         let machine = &mut self.machines[node];
         if !machine.sending
-            && let Some((_, (to, read, data, bytes))) = machine.outgoing.pop_first()
+            && let Some((_, (to, read, data, summary))) = machine.outgoing.pop_first()
         {
+            let (data, bytes) = machine.kernel.transfer(read, &data);
             machine.sending = true;
             self.measures.bytes_moved += bytes;
             let on_the_wire = (bytes as f64 * 1e9 / self.cluster.bytes_per_second) as Time;
             self.schedule(self.now + on_the_wire, node, Event::LinkFree);
-            self.post(node, to, on_the_wire, || Event::Copy(node, read, data.clone()));
+            self.post(node, to, on_the_wire, || Event::Copy(node, read, data.clone(), summary.clone()));
         }
     }
 
