@@ -68,6 +68,9 @@ enum Command {
     /// Make a temporary folder, print its path, and remove it when standard input closes
     #[command(hide = true)]
     Scratch,
+    /// Start a temporary cluster, print its URLs and token, and stop it when standard input closes
+    #[command(hide = true)]
+    Embed(local::embed::Options),
 }
 
 /// Runs the command that this process was given. The status is 0 only for a result, and 2 for bad usage.
@@ -120,6 +123,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
             Ok(std::io::stdout().write_all(&script).map_err(cannot("write the script"))?)
         }
         Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),
+        Command::Embed(options) => block_on(local::embed::run(options, output)),
     }
 }
 

@@ -1,5 +1,6 @@
 //! Clusters of node processes on this machine: lasting ones for `up`, and scratch ones for one command.
 
+pub mod embed;
 mod ports;
 pub mod scratch;
 pub mod up;

@@ -19,7 +19,7 @@ use crate::client::Client;
 
 /// The fields are dropped in this order: the nodes end before their folder goes.
 pub struct ScratchCluster {
-    cluster: Cluster,
+    pub(super) cluster: Cluster,
     _tether: PipeWriter,
     _lease: PipeWriter,
     _keeper: Keeper,
