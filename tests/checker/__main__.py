@@ -17,11 +17,12 @@ def parse_arguments():
     known = ", ".join(sorted(set(nemesis.schedule(0))))
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--nodes", type=int, default=7)
     parser.add_argument("--faults", help=f"in order, with commas; default: all of {known}")
     parser.add_argument("--wide-sites", type=int, default=8000, help="size of the cluster-wide evaluations")
     parser.add_argument("--binary", default=default_binary())
     parser.add_argument("--out", type=Path, help="new folder for the record, the logs and the disks")
+    parser.add_argument("flags", nargs="*", help="after --: more flags for every node")
     return parser.parse_args()
 
 
@@ -31,7 +32,7 @@ def main():
     folder = options.out or Path(tempfile.mkdtemp(prefix="cholla-checker-"))
     faults = options.faults.split(",") if options.faults else nemesis.schedule(options.seed)
     print(f"seed {options.seed}, record in {folder}", flush=True)
-    with Lab(options.binary, folder, wiring) as lab, ThreadPoolExecutor(1) as pool:
+    with Lab(options.binary, folder, wiring, options.flags) as lab, ThreadPoolExecutor(1) as pool:
         run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites)
         harm = nemesis.Nemesis(lab, options.seed, folder / "faults.jsonl")
         run.gone = harm.gone

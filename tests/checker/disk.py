@@ -53,6 +53,18 @@ class Disk:
         shutil.copytree(self.backup, self.data)
         self._settle()
 
+    def snapshot(self):
+        """Copies the blocks beneath the file system, as a hypervisor would."""
+        subprocess.run(["fsfreeze", "--freeze", self.root], check=True)
+        subprocess.run(["cp", "--sparse=always", self.image, self.root.with_suffix(".snapshot")], check=True)
+        subprocess.run(["fsfreeze", "--unfreeze", self.root], check=True)
+
+    def roll_back(self):
+        """Unlike `go_back`, leaves no trace: inodes and times are as they were."""
+        subprocess.run(["umount", self.root], check=True)
+        self.root.with_suffix(".snapshot").replace(self.image)
+        self._attach().check_returncode()
+
     def _settle(self):
         """Our own tampering must not be undone by a later loss of power."""
         if self.is_mounted:

@@ -18,7 +18,8 @@ def default_binary():
 
 
 class Lab:
-    def __init__(self, binary, folder, network):
+    def __init__(self, binary, folder, network, flags=()):
+        self.flags = flags
         self.binary, self.folder, self.network = binary, Path(folder), network
         self.token, self.secret = secrets.token_hex(16), secrets.token_hex(16)
         self.urls = [f"http://{address}" for address in network.http]
@@ -47,6 +48,7 @@ class Lab:
         command = [*self.network.enter(node), self.binary, "node", "--data", self.disks[node].data]
         command += ["--listen", self.network.peers[node], "--http", self.network.http[node]]
         command += ["--seeds", ",".join(self.network.peers[:3]), "--threads", "1", "--memory", "2GiB"]
+        command += self.flags
         environment = {**os.environ, "CHOLLA_TOKEN": self.token, "CHOLLA_SECRET": self.secret}
         with self.log(node).open("a") as log:
             self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
@@ -55,6 +57,10 @@ class Lab:
         if process := self.processes.pop(node, None):
             process.kill()
             process.wait()
+
+    def terminate(self, node):
+        self.processes[node].terminate()
+        self.processes[node].wait(timeout=60)
 
     def pause(self, node):
         self.processes[node].send_signal(signal.SIGSTOP)

@@ -7,20 +7,30 @@ import time
 from . import record
 from .disk import Disk
 from .history import NOTICE_SECONDS, SETTLE_SECONDS
+from .load import HANG_SECONDS
 
-ONE_NODE = ["kill", "restart", "flap", "pause", "blink", "stutter", "wipe", "old_disk", "torn"]
+ONE_NODE = ["kill", "restart", "leave", "flap", "pause", "blink", "stutter", "wipe", "old_disk", "torn"]
 MANY_NODES = ["kill_two", "kill_all", "lone_survivor"]
 NEED_NAMESPACES = ["isolate", "deafen", "mute", "split", "split_one_way", "cut_link", "amnesia", "time_warp"]
-NEED_MOUNTS = ["full_disk", "power_loss", "blackout", "blackout_and_wipe", "storm"]
+NEED_MOUNTS = [
+    "full_disk",
+    "power_loss",
+    "blackout",
+    "blackout_and_wipe",
+    "storm",
+    "roll_back",
+    "time_warp_unseen",
+]
+FINAL = ["destroy", "destroy", "blackout_and_destroy"]
 # Long enough that a fresh evaluation meets each fault alone, with no excuse from the last.
 CALM_SECONDS = SETTLE_SECONDS + 3
 
 
 def schedule(seed):
-    """Every fault once. Last, two nodes go for good, one well after the other."""
+    """Every fault once. Last, three nodes go for good, each well after the other."""
     faults = ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS
     random.Random(seed).shuffle(faults)
-    return [*faults, "destroy", "destroy"]
+    return faults + FINAL
 
 
 class Nemesis:
@@ -32,9 +42,11 @@ class Nemesis:
     def inflict(self, faults):
         time.sleep(2)
         for node in self.lab.nodes:
-            self.back_up(node)
+            self.copy_disk(node, Disk.back_up)
         for name in faults:
-            lacks_mounts = name in NEED_MOUNTS and not all(disk.is_mounted for disk in self.lab.disks)
+            lacks_mounts = name in [*NEED_MOUNTS, "blackout_and_destroy", "no_witness"] and not all(
+                disk.is_mounted for disk in self.lab.disks
+            )
             if lacks_mounts or (name in NEED_NAMESPACES and not self.lab.network.is_private):
                 print(f"SKIPPED: {name}", flush=True)
                 continue
@@ -43,9 +55,9 @@ class Nemesis:
             getattr(self, name)()
             time.sleep(CALM_SECONDS)
 
-    def back_up(self, node):
+    def copy_disk(self, node, how):
         self.lab.pause(node)
-        self.lab.disks[node].back_up()
+        how(self.lab.disks[node])
         self.lab.resume(node)
 
     def look_for_crashes(self):
@@ -114,6 +126,13 @@ class Nemesis:
         node = self.victims()[0]
         self.bounce("restart", [node], self.lab.disks[node].back_up)
 
+    def leave(self):
+        node = self.victims()[0]
+        with self.fault("leave", [node]):
+            self.lab.terminate(node)
+            self.lab.start(node)
+        self.await_return([node])
+
     def flap(self):
         node = self.victims()[0]
         for _ in range(3):
@@ -127,6 +146,13 @@ class Nemesis:
     def old_disk(self):
         node = self.victims()[0]
         self.bounce("old_disk", [node], self.lab.disks[node].go_back)
+
+    def roll_back(self):
+        node = self.victims()[0]
+        with self.fault("slow", [node]):
+            self.copy_disk(node, Disk.snapshot)
+        time.sleep(3)
+        self.bounce("old_disk", [node], self.lab.disks[node].roll_back)
 
     def torn(self):
         node = self.victims()[0]
@@ -157,6 +183,14 @@ class Nemesis:
         self.gone.add(node)
         self.lab.kill(node)
         time.sleep(NOTICE_SECONDS - SETTLE_SECONDS)
+
+    def blackout_and_destroy(self):
+        """The power fails everywhere, and the leader never comes back."""
+        node = (self.lab.voters() or self.living)[0]
+        self.log.write(kind="destroy", nodes=[node], start=record.now(), end=None)
+        self.gone.add(node)
+        self.lab.pause(node)
+        self.bounce("power_loss", self.living, lambda: self.lab.kill(node))
 
     def pause(self):
         node = self.victims()[0]
@@ -258,12 +292,35 @@ class Nemesis:
             self.lab.resume(node)
 
     def amnesia(self):
-        self.forget(Disk.wipe)
+        self.forget(lambda disk: None, Disk.wipe)
 
     def time_warp(self):
-        self.forget(Disk.go_back)
+        self.forget(Disk.back_up, Disk.go_back)
 
-    def forget(self, how):
+    def time_warp_unseen(self):
+        self.forget(Disk.snapshot, Disk.roll_back)
+
+    def no_witness(self):
+        """A disk rolls back to the very moment of a cut, and all who know better are down.
+
+        Not in the schedule: nodes survive it only with `--wait-for-voters`. See README.md.
+        """
+        voters = self.lab.voters()
+        forgetful, behind = voters[1], voters[len(voters) // 2 + 1 :]
+        rest = [node for node in self.living if node not in behind]
+        with self.fault("amnesia", self.living, note=f"roll_back {forgetful}, spare {behind}"):
+            self.lab.network.cut(rest, behind)
+            self.copy_disk(forgetful, Disk.snapshot)
+            time.sleep(2)
+            self.stop(rest)
+            self.lab.network.heal()
+            self.lab.disks[forgetful].roll_back()
+            self.lab.start(forgetful)
+            time.sleep(HANG_SECONDS)
+            self.revive(set(rest) - {forgetful})
+        self.await_return(self.living)
+
+    def forget(self, remember, how):
         """One disk forgets a bare majority's writes, then meets only voters who never saw them.
 
         If it votes before it catches up, that new majority erases what was acknowledged.
@@ -273,14 +330,14 @@ class Nemesis:
         *witnesses, forgetful = voters[:majority]
         behind = voters[majority:]
         with self.fault("amnesia", self.living, note=f"{how.__name__} {forgetful}, kill {witnesses}"):
-            self.back_up(forgetful)
+            self.copy_disk(forgetful, remember)
             self.lab.network.cut(voters[:majority], behind)
             time.sleep(2)
             self.stop(voters[:majority])
             self.lab.network.heal()
             how(self.lab.disks[forgetful])
             self.lab.start(forgetful)
-            time.sleep(12)
+            time.sleep(HANG_SECONDS)
             for node in witnesses:
                 self.lab.start(node)
         self.await_return(self.living)
