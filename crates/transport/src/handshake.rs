@@ -48,6 +48,12 @@ impl Secret {
         Hmac::new_from_slice(key).map(Self).map_err(|_| ShortSecret)
     }
 
+    /// A secret that only programs of the same `version` share, so that no others can connect.
+    #[must_use]
+    pub fn for_version(self, version: &str) -> Self {
+        Self(self.0.chain_update(version))
+    }
+
     fn proof(&self, role: &str, greeting: &[u8], answer: &[u8]) -> Hmac<Sha256> {
         self.0.clone().chain_update(role).chain_update(greeting).chain_update(answer)
     }

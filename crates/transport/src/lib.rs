@@ -58,7 +58,7 @@ pub enum Error {
     #[error("cannot connect ({0}); check that the node is up and that its address is right")]
     Unreachable(std::io::ErrorKind),
     /// The handshake failed.
-    #[error("the node holds another cluster secret or speaks another protocol; check its secret file")]
+    #[error("the node holds another cluster secret or is another version; check its secret file and program")]
     Stranger,
     /// The address now belongs to another incarnation.
     #[error("the node has restarted")]

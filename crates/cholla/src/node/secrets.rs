@@ -18,7 +18,9 @@ impl Secrets {
         let secret = read(options.secret_file.as_deref(), "--secret-file", "CHOLLA_SECRET")?;
         let token = read(options.token_file.as_deref(), "--token-file", "CHOLLA_TOKEN")?;
         let token_key = blake3::derive_key("cholla issued tokens", secret.as_bytes());
-        Ok((Self { operator: Self::hash(&token).into(), token_key }, transport::Secret::new(secret)?))
+        // A gang of two versions would hang, each member in its own graph.
+        let secret = transport::Secret::new(secret)?.for_version(env!("CHOLLA_FINGERPRINT"));
+        Ok((Self { operator: Self::hash(&token).into(), token_key }, secret))
     }
 
     /// All that the ledger knows of a token.
