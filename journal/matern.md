@@ -14,8 +14,8 @@ bits are the index, so there is no root or logarithm, and an entry is a pure fun
 - Against mpmath at 40 digits, on 700 points with smoothness 1e-9 to 10 and distance 1e-60 to 1000 ranges, the worst
   error was 1.1e-16 of the variance (`tests/matern.rs`).
 - Correlations below 1e-30 become zero, so that no product in the factorization is subnormal.
-- Coordinates are subtracted as given, so an offset costs nothing. Longitude and latitude first become points in
-  space, each off by about a nanometre: sites a metre apart have a distance good to 1e-9 only.
+- Coordinates are subtracted as given, so an offset costs nothing. Points on the sphere are double-double,
+  because one double gave wrong answers (`accuracy.md`). That took them from about 0.95 to 1.36 ns an entry, on a busier machine.
 
 ## Speed
 

@@ -10,6 +10,8 @@ from scipy.special import gamma, kv
 
 EARTH_RADIUS_KM = 6371.0
 BLOCK = 256
+# One threaded dpotrf of 30,000 rows reported a failed pivot in a well-conditioned matrix; smaller calls do not.
+PANEL = 2048
 
 
 def distances(a, b, geographic):
@@ -45,8 +47,15 @@ def lower_covariance(points, geographic, parameters):
 
 def factor(sigma):
     """The lower Cholesky factor, in place, or None if a pivot fails."""
-    upper, failed = lapack.dpotrf(sigma.T, overwrite_a=True)
-    return None if failed else upper.T
+    for start in range(0, len(sigma), PANEL):
+        end = start + PANEL
+        sigma[start:, start:end] -= sigma[start:, :start] @ sigma[start:end, :start].T
+        corner, failed = lapack.dpotrf(sigma[start:end, start:end], lower=True)
+        if failed:
+            return None
+        sigma[start:end, start:end], sigma[start:end, end:] = corner, 0
+        sigma[end:, start:end] = solve_triangular(corner, sigma[end:, start:end].T, lower=True).T
+    return sigma
 
 
 def from_factor(lower, values):

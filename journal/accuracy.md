@@ -1,0 +1,49 @@
+# Is the 1e-8 promise kept?
+
+`tests/test_accuracy.py` sends seeded cases of 1 to 1,100 sites through a three-node cluster, with tiles of 32 to 100,
+and compares with SciPy. *Varied* cases cover what users do. *Hostile* ones have smoothness 0.05 to 10, sites 1e-13
+apart, values scaled by 1e30 and log-likelihoods down to 1e-4. A refusal counts as a fault unless two orderings of the
+reference differ by more than 1e-11. A long-double reference, with its own Bessel function, says whose error a
+disagreement is; it never changes a verdict.
+
+## What it found
+
+1. **Wrong answers on the sphere, by up to 8.4e-7** with a bound of 1.3e-10 (hostile 2/118, 2/215, 2/910). Rounding a
+   point in space moves it a nanometre, which matters between near-duplicates, and the check shares the error. I had
+   noted this and judged it harmless. Points on the sphere are now double-double. The reference had the same fault
+   (off by 6e-7), and now uses the haversine formula.
+2. **A wrong answer on a grid:** 1.4e-8 from SciPy with a bound of 4.0e-9 (varied 2/1026). Cholla was off by 6.4e-9 and
+   SciPy by 7.2e-9 the other way. On a lattice equal distances round alike, so the check's allowance for the rounding of
+   the entries, a multiple of `|inv(Sigma) v|^2`, was too small. Seed 2, on the executor without HTTP:
+
+   | Multiple | 3,000 varied: wrong | refused | refused without cause | 1,500 hostile: refused | without cause |
+   |---|---|---|---|---|---|
+   | 8 | 1 | 120 | 0 | 283 | 6 |
+   | 16 | 0 | 133 | 0 | 296 | 8 |
+   | 24 | 0 | 147 | 1 | 304 | 10 |
+   | 32 | 0 | 154 | 1 | 306 | 10 |
+
+   The check now uses `8 + 4 sqrt(n)`, which is larger still, because patterned data can line the roundings up.
+3. **A repeated site with no nugget** got `inaccurate` and no row in three of four cases, because the pivot rounded to
+   a positive number. A pivot below 1e-14 now fails.
+4. In the reference, one threaded LAPACK `dpotrf` of 30,000 rows reported a failed pivot at a nugget of 5%. The same
+   matrix factors in panels of 2,048 and then agrees with Cholla. I did not find the cause.
+
+## Results after those fixes
+
+`pytest tests/test_accuracy.py -s --cases 1100 --case-seed 2`, and `--hostile 1000 --case-seed 587853776`, on the Xeon:
+
+| | wrong | worst error | true error / bound | refused | without cause | double / single / half / skipped |
+|---|---|---|---|---|---|---|
+| 1,100 varied | 0 | 5.3e-10 | 0.10 | 75 | **1** | 30 / 24 / 12 / 34 |
+| 1,000 hostile | 0 | 2.9e-9 | 0.99 | 206 | **11** | 21 / 23 / 12 / 45 |
+
+The ratio is against long double, on the 1% of cases that looked worst against SciPy.
+
+**Both long runs fail, on those twelve refusals.** Eight have a log-likelihood below 0.4 in size. In all twelve the two
+orderings agree, by luck or because they share their entries, while being 1.3e-11 to 5.6e-7 from the long-double value.
+For nine of them SciPy was within 1e-9, so an answer was possible. The test's rule was left as it is.
+
+The first 30,000 rows of the real sets (`--data FOLDER`; mean removed, smoothness 0.7, nugget 5%) each took one attempt.
+Errors: Argo 1.8e-11, CO2 4.7e-11, NO2 5.0e-11, with 96 to 98% of updates skipped. The factor's checksum is the same on
+1, 4 and 7 nodes, in mixed and in double.
