@@ -4,6 +4,8 @@ Rates are Gflop/s on one core, for tiles of 256, from `cargo run --release -p ch
 was a 32-vCPU Xeon VM with AVX-512 and AMX, busy with other work: a rate halves at times, probably when the core's other
 thread is in use. Figures are median calls, gathered from several runs. *Cold* operands come from a pool of 1 GiB.
 
+[real-mix.md](real-mix.md) has the later work, on whole evaluations.
+
 ## Why not a BLAS
 
 A BLAS repacks both operands on every call. Here a finished tile is read hundreds of times, often only a strip or two of
@@ -66,6 +68,5 @@ for 7% more resident memory.
 
 ## Not yet tried
 
-- Binary16 on AMX, as three products of bfloat16 halves.
 - The portable single-precision kernel is barely faster than the double one; we have not looked into why.
 - Nothing has been built or run on a CPU other than x86-64.
