@@ -1,5 +1,10 @@
+import os
+
 import pytest
 from cluster import Cluster
+
+# The reference's matrices are small, and spinning BLAS threads would starve the nodes.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
 def pytest_addoption(parser):
