@@ -6,6 +6,7 @@
 mod board;
 mod meter;
 mod run;
+mod survey;
 mod trace;
 mod wire;
 mod worker;
@@ -21,6 +22,7 @@ use transport::{Endpoint, Peer};
 
 use self::board::Board;
 use self::meter::BusyClock;
+pub use self::survey::{Cell, Survey};
 pub use self::trace::chrome_trace;
 use self::worker::or_die;
 
@@ -175,6 +177,16 @@ impl Executor {
         let mut board = self.0.board.lock();
         board.reconcile(duties, self.0.endpoint.me());
         self.0.release(board);
+    }
+
+    /// The number of worker threads.
+    pub fn workers(&self) -> usize {
+        self.0.config.threads
+    }
+
+    /// What this node knows of a run's factor. Nothing is recorded for this: it reads the engine's catalog.
+    pub fn survey(&self, run: u64) -> Option<Survey> {
+        self.0.board.lock().run(run).map(|run| run.survey())
     }
 
     /// What the node is doing.

@@ -10,7 +10,7 @@ use transport::Peer;
 
 use crate::meter::Meter;
 use crate::wire::{Batch, Message};
-use crate::{Duty, RunStatus, Shared};
+use crate::{Duty, RunStatus, Shared, Survey};
 
 /// Long enough to keep an accumulator in cache through most of its updates.
 const RUN_LENGTH: usize = 64;
@@ -105,6 +105,10 @@ impl Run {
         self.tools.meter.sample_memory();
         self.engine.tick();
         self.engine.stall().map(|(Stall::Unfinished(_, node) | Stall::InTransit(_, node))| self.gang[node])
+    }
+
+    pub fn survey(&self) -> Survey {
+        Survey::take(self.evaluation.graph().layout.tiles(), |tile| self.engine.summary(tile))
     }
 
     pub fn status(&self, run: u64) -> RunStatus {
