@@ -92,7 +92,8 @@ class Cluster:
         request = urllib.request.Request(self.urls[node] + path, body, headers, method=method)
         try:
             with DIRECT.open(request, timeout=timeout) as response:
-                return json.load(response)
+                is_json = response.headers.get_content_type() == "application/json"
+                return json.load(response) if is_json else response.read().decode()
         except urllib.error.HTTPError as error:
             raise Refused(error.code, json.load(error)["error"]) from None
 

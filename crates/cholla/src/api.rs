@@ -1,7 +1,11 @@
 //! The JSON that the HTTP API reads and writes, shared by the node and the client.
 
+mod operations;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+pub use operations::*;
 
 /// Why a request or an evaluation was turned down.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -367,7 +371,7 @@ pub struct Node {
     pub role: NodeRole,
     /// It finishes its runs and takes no more.
     pub leaving: bool,
-    /// It did not answer just now, so `busy_seconds` and `peak_rss_bytes` are 0.
+    /// It did not answer just now, so its time, memory and bytes are 0.
     pub silent: bool,
     /// Worker threads.
     pub threads: u64,
@@ -377,6 +381,10 @@ pub struct Node {
     pub busy_seconds: f64,
     /// Since its process started.
     pub peak_rss_bytes: u64,
+    /// To other nodes, since its process started.
+    pub bytes_sent: u64,
+    /// From other nodes.
+    pub bytes_received: u64,
     /// How many gangs it is in.
     pub runs: u64,
 }

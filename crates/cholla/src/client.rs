@@ -23,6 +23,7 @@ const BYTES_A_SECOND: u64 = 250_000;
 const PAUSE: Duration = Duration::from_millis(200);
 /// How many nodes to know of, if the caller named fewer.
 const SERVERS: usize = 5;
+const TRUST: &str = "to trust a private authority, name its certificate in SSL_CERT_FILE";
 
 /// Talks to one node of a cluster, and moves to the next when that one fails.
 pub struct Client {
@@ -59,9 +60,8 @@ impl Client {
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(invalid("the token holds spaces or control characters; copy it again"));
         }
-        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT).build().map_err(outage)?;
-        let servers = servers.iter().map(|server| parse_url(server)).collect::<Result<_, _>>()?;
-        Ok(Self { http, servers, current: 0, token, patience: FIRST_PATIENCE })
+        let servers: Vec<_> = servers.iter().map(|server| parse_url(server)).collect::<Result<_, _>>()?;
+        Ok(Self { http: connector(&servers)?, servers, current: 0, token, patience: FIRST_PATIENCE })
     }
 
     /// Learns of a few more nodes, so that losing the only one named does not end a long wait.
@@ -69,7 +69,9 @@ impl Client {
         if self.servers.len() < SERVERS {
             let nodes = self.status().await?.nodes;
             for url in nodes.iter().filter_map(|node| parse_url(&node.url).ok()) {
-                if self.servers.len() < SERVERS && !self.servers.contains(&url) {
+                // A token that was meant to travel under TLS must not go to a node without it.
+                let alike = self.servers.iter().any(|server| server.scheme() == url.scheme());
+                if alike && self.servers.len() < SERVERS && !self.servers.contains(&url) {
                     self.servers.push(url);
                 }
             }
@@ -93,6 +95,25 @@ impl Client {
     pub async fn upload(&mut self, csv: Bytes) -> Result<api::Dataset, Error> {
         self.send(Request { content_type: "text/csv", ..Request::new(Method::POST, "/v1/datasets", csv) })
             .await
+    }
+
+    /// The datasets that this token may see.
+    pub async fn datasets(&mut self) -> Result<api::Datasets, Error> {
+        self.get("/v1/datasets").await
+    }
+
+    /// Deletes a dataset.
+    pub async fn delete_dataset(&mut self, id: &str) -> Result<api::StoredDataset, Error> {
+        self.send(Request::new(Method::DELETE, &format!("/v1/datasets/{id}"), Bytes::new())).await
+    }
+
+    /// A fit's final evaluations, as CSV.
+    pub async fn history(&mut self, fit: &str) -> Result<String, Error> {
+        let text = |status, body: &[u8]| match status {
+            200 => Ok(String::from_utf8_lossy(body).into_owned()),
+            _ => decode(status, body),
+        };
+        self.insist(Request::new(Method::GET, &format!("/v1/fits/{fit}/history"), Bytes::new()), text).await
     }
 
     /// Opens a fit.
@@ -160,6 +181,14 @@ impl Client {
     }
 
     async fn send<T: DeserializeOwned>(&mut self, request: Request<'_>) -> Result<T, Error> {
+        self.insist(request, decode).await
+    }
+
+    async fn insist<T>(
+        &mut self,
+        request: Request<'_>,
+        decode: impl Fn(u16, &[u8]) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let start = Instant::now();
         let mut tries = 0;
         loop {
@@ -195,11 +224,26 @@ impl Client {
     }
 }
 
+fn connector(servers: &[Url]) -> Result<reqwest::Client, Error> {
+    let mut builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT);
+    if servers.iter().all(|server| server.scheme() == "http") {
+        // Plain HTTP must work on a machine that has no store of certificates.
+        builder = builder.tls_certs_only([]);
+    }
+    builder.build().map_err(|_| Error::new(Code::InvalidInput, format!("no authority is trusted; {TRUST}")))
+}
+
 fn parse_url(server: &str) -> Result<Url, Error> {
     let scheme = if server.contains("://") { "" } else { "http://" };
-    Url::parse(&format!("{scheme}{server}")).ok().filter(|url| url.scheme() == "http").ok_or_else(|| {
-        Error::new(Code::InvalidInput, format!("`{server}` is not a server; write it as http://HOST:PORT"))
-    })
+    Url::parse(&format!("{scheme}{server}"))
+        .ok()
+        .filter(|url| matches!(url.scheme(), "http" | "https"))
+        .ok_or_else(|| {
+            Error::new(
+                Code::InvalidInput,
+                format!("`{server}` is not a server; write it as http://HOST:PORT"),
+            )
+        })
 }
 
 fn decode<T: DeserializeOwned>(status: u16, body: &[u8]) -> Result<T, Error> {
@@ -220,5 +264,7 @@ fn outage(error: reqwest::Error) -> Error {
     while let Some(deeper) = cause.source() {
         cause = deeper;
     }
-    Error::new(Code::Unavailable, format!("no answer from {server} ({cause}); check that the cluster is up"))
+    let remedy =
+        if cause.to_string().contains("certificate") { TRUST } else { "check that the cluster is up" };
+    Error::new(Code::Unavailable, format!("no answer from {server} ({cause}); {remedy}"))
 }

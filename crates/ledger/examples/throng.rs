@@ -25,8 +25,13 @@ async fn main() -> Result<()> {
     join_all(ledgers.iter().map(Ledger::ready)).await;
     println!("{nodes} nodes joined in {:.2?}", began.elapsed());
 
-    let upload =
-        Upload { hash: [0; 32], n: 1, size: 1, holders: ledgers.iter().take(3).map(Ledger::disk).collect() };
+    let upload = Upload {
+        hash: [0; 32],
+        n: 1,
+        size: 1,
+        holders: ledgers.iter().take(3).map(Ledger::disk).collect(),
+        era: 0,
+    };
     let dataset = ledgers[0].record_dataset(&caller, None, upload).await?.id;
     let until = Instant::now() + Duration::from_secs(seconds as u64);
     let analysts =

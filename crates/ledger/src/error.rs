@@ -41,6 +41,15 @@ pub enum Error {
         /// The bound, in bytes.
         limit: usize,
     },
+    /// The dataset cannot be deleted yet.
+    #[error("fit {fit} is at work on this dataset; wait for it, or cancel it")]
+    DatasetInUse {
+        /// One of the fits that use it.
+        fit: crate::FitId,
+    },
+    /// The fit has no data any more.
+    #[error("this fit's dataset was deleted; upload it again, and create a new fit")]
+    DatasetDeleted,
 }
 
 /// What was not found.
@@ -68,6 +77,7 @@ impl Error {
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
+            Self::DatasetInUse { .. } | Self::DatasetDeleted => "conflict",
             Self::TooLong { .. } => "invalid_input",
         }
     }

@@ -22,6 +22,8 @@ use crate::{Config, Error, seat};
 
 /// The longest command. The record is kept in memory, so anything bulky belongs in a file.
 const LONGEST_COMMAND: usize = 1 << 20;
+/// Files that one query asks about.
+const MOST_DIGESTS: usize = 4096;
 
 /// Takes the one kind of reply that a request can have.
 macro_rules! expect {
@@ -110,6 +112,25 @@ impl Ledger {
             Reply::Targets(members, required) => Ok((members, required)),
             _ => Err(Error::Unavailable),
         }
+    }
+
+    /// Keeps nodes from erasing the file that is about to be copied, and returns the [`Upload::era`].
+    pub async fn expect_upload(&self, hash: Digest) -> Result<u64, Error> {
+        expect!(self.write(Command::ExpectUpload(hash)).await, Era)
+    }
+
+    /// Deletes a dataset that no fit is at work on. Deleting it again changes nothing.
+    pub async fn delete_dataset(&self, caller: &Caller, id: DatasetId) -> Result<Dataset, Error> {
+        expect!(self.order(caller, None, Order::DeleteDataset(id)).await, Dataset)
+    }
+
+    /// Which of these files may be erased, provided that they have not been saved again since this call began.
+    pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
+        let mut condemned = Vec::new();
+        for some in among.chunks(MOST_DIGESTS) {
+            condemned.extend(expect!(self.read(Query::Condemned(some.to_vec())).await, Condemned)?);
+        }
+        Ok(condemned)
     }
 
     /// Records a dataset. The same file from the same owner is the same dataset.

@@ -104,6 +104,8 @@ pub struct Upload {
     pub size: u64,
     /// At least two, unless the cluster has only ever had one node.
     pub holders: Vec<DiskId>,
+    /// What `expect_upload` returned before those copies were made.
+    pub era: u64,
 }
 
 /// A recorded dataset, and where its file can be had.
@@ -354,6 +356,8 @@ pub struct Assignments {
     pub drives: Vec<Drive>,
     /// Files to have on disk: fetch each unless it is there and whole, sync it, and say so.
     pub fetches: Vec<Dataset>,
+    /// How often a file has lost its last dataset. When this changes, ask which of one's own are condemned.
+    pub condemnations: u64,
 }
 
 /// The cluster at one moment.

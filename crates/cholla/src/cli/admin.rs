@@ -28,6 +28,11 @@ enum FitsAction {
         /// As `cholla fits` lists it
         id: String,
     },
+    /// Print a fit's evaluations as CSV
+    Export {
+        /// As `cholla fits` lists it
+        id: String,
+    },
     /// Stop a fit; what it has saved stays
     Cancel {
         /// As `cholla fits` lists it
@@ -109,6 +114,10 @@ pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
             client.discover().await?;
             fit::conclude(&fit::follow(&mut client, &id).await?, output)?;
         }
+        FitsAction::Export { id } => {
+            let csv = client.history(&id).await?;
+            output.result(&json!({ "csv": csv }), |_| csv.trim_end().into());
+        }
         FitsAction::Cancel { id } => {
             output.result(&client.cancel_fit(&id).await?, |fit| format!("Fit {id} is {}", state(fit)));
         }
@@ -180,6 +189,6 @@ fn state(fit: &api::Fit) -> String {
     format!("{:?}", fit.state).to_lowercase()
 }
 
-fn titled<const N: usize>(titles: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+pub fn titled<const N: usize>(titles: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
     table(std::iter::once(titles.map(String::from)).chain(rows))
 }

@@ -1,6 +1,7 @@
 //! The command line. Results go to standard output, and everything else to standard error.
 
 mod admin;
+mod datasets;
 mod fit;
 mod local;
 mod loglik;
@@ -52,8 +53,10 @@ enum Command {
     Node(node::Options),
     /// Show a cluster's nodes, queue and fits
     Status(session::Server),
-    /// List, follow or cancel a cluster's fits
+    /// List, follow, export or cancel a cluster's fits
     Fits(admin::FitsOptions),
+    /// List or delete a cluster's datasets
+    Datasets(datasets::Options),
     /// Issue, list or revoke tokens (operators only)
     Token(admin::TokenOptions),
     /// Have a node hand over its work and leave the cluster (operators only)
@@ -114,6 +117,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         }
         Command::Status(server) => block_on(admin::status(server, output)),
         Command::Fits(options) => block_on(admin::fits(options, output)),
+        Command::Datasets(options) => block_on(datasets::run(options, output)),
         Command::Token(options) => block_on(admin::token(options, output)),
         Command::Leave(options) => block_on(admin::leave(options, output)),
         Command::Recover(options) => admin::recover(&options, output),

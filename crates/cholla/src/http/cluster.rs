@@ -110,7 +110,7 @@ fn show(
         false => NodeRole::Other,
     };
     let silent = usage.is_none();
-    let Usage { busy_seconds, peak_rss_bytes } = usage.unwrap_or_default();
+    let Usage { busy_seconds, peak_rss_bytes, bytes_sent, bytes_received } = usage.unwrap_or_default();
     api::Node {
         id: name(member),
         address: address.to_string(),
@@ -122,6 +122,8 @@ fn show(
         memory: member.profile.memory,
         busy_seconds,
         peak_rss_bytes,
+        bytes_sent,
+        bytes_received,
         runs: gangs.get(&member.peer.id).copied().unwrap_or(0),
     }
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
+use ledger::DatasetId;
 
 use super::App;
 use super::errors::Reply;
-use super::extract::{self, Bearer, Key};
-use crate::api::{Code, Dataset, Error};
+use super::extract::{self, Bearer, Key, Path};
+use crate::api::{Code, Dataset, Datasets, Error, StoredDataset};
 use crate::node::datasets::LARGEST_FILE;
 
 /// The bytes of all uploads in hand: one of the largest, and small ones beside it.
@@ -36,4 +37,27 @@ pub async fn upload(
     let csv = extract::read(body, LARGEST_FILE).await?;
     let dataset = app.node.datasets.upload(&caller, key, csv).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
+}
+
+/// List your datasets, or all of them for an operator.
+#[utoipa::path(get, path = "/v1/datasets", tag = "datasets", responses((status = OK, body = Datasets)))]
+pub async fn list_datasets(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Datasets> {
+    Ok(Json(Datasets { datasets: app.node.ledger.datasets(&caller).await?.into_iter().map(show).collect() }))
+}
+
+/// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.
+#[utoipa::path(delete, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
+    responses((status = OK, body = StoredDataset)))]
+pub async fn delete_dataset(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<DatasetId>,
+) -> Reply<StoredDataset> {
+    let dataset = app.node.ledger.delete_dataset(&caller, id).await?;
+    tracing::info!(dataset = id, by = caller.owner, "deleted a dataset");
+    Ok(Json(show(dataset)))
+}
+
+fn show(ledger::Dataset { id, owner, n, size, sources, .. }: ledger::Dataset) -> StoredDataset {
+    StoredDataset { id: id.to_string(), owner, n: n as u64, bytes: size, copies: sources.len() as u64 }
 }

@@ -70,19 +70,23 @@ pub async fn follow_fit(
     let mut shown = show(&fit)?;
     if shown.loglik.is_none() && fit.settled > 0 {
         let spec: Option<Optimize> = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-        let peak = |it: &Evaluation| {
-            let value = Value { loglik: it.loglik?, logdet: it.logdet?, quadratic: it.quadratic? };
-            // The optimizer evaluates at any variance that suits it; what it has found is the profile.
-            Some(match &spec {
-                Some(spec) => Peak::of(&spec.fixed, fit.n as f64, it.parameters, value),
-                None => Peak { parameters: it.parameters, loglik: value.loglik },
-            })
-        };
         let evaluations = evaluations::all(&app, &caller, id, 0).await?;
-        let best = evaluations.iter().filter_map(peak).max_by(|a, b| a.loglik.total_cmp(&b.loglik));
+        let best = evaluations
+            .iter()
+            .filter_map(|it| peak(spec.as_ref(), fit.n, it))
+            .max_by(|a, b| a.loglik.total_cmp(&b.loglik));
         (shown.parameters, shown.loglik) = best.map(|best| (best.parameters, best.loglik)).unzip();
     }
     Ok(Json(shown))
+}
+
+/// The optimizer evaluates at any variance that suits it; what it has found is the profile.
+pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Peak> {
+    let value = Value { loglik: it.loglik?, logdet: it.logdet?, quadratic: it.quadratic? };
+    Some(match spec {
+        Some(spec) => Peak::of(&spec.fixed, n as f64, it.parameters, value),
+        None => Peak { parameters: it.parameters, loglik: value.loglik },
+    })
 }
 
 /// Cancel a fit and its unfinished evaluations. What is saved stays.

@@ -6,7 +6,11 @@ mod errors;
 mod evaluations;
 mod extract;
 mod fits;
+mod history;
+mod metrics;
 mod openapi;
+mod page;
+mod runs;
 mod server;
 mod tokens;
 
@@ -14,9 +18,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_rustls::TlsAcceptor;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -33,6 +38,7 @@ struct App {
     waiters: Arc<Semaphore>,
     /// One permit for each byte of the uploads in hand.
     upload_room: Arc<Semaphore>,
+    requests: metrics::Requests,
 }
 
 impl App {
@@ -49,15 +55,18 @@ impl App {
     }
 }
 
-pub(crate) async fn serve(listener: TcpListener, node: Arc<Node>) {
+pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
     let waiters = Arc::new(Semaphore::new(WAITERS));
     let upload_room = Arc::new(Semaphore::new(datasets::UPLOAD_ROOM));
-    server::accept(listener, router().with_state(App { node, waiters, upload_room })).await;
+    let requests = metrics::Requests::default();
+    let router = router().layer(middleware::from_fn_with_state(requests.clone(), metrics::observe));
+    server::accept(listener, tls, router.with_state(App { node, waiters, upload_room, requests })).await;
 }
 
 fn router() -> Router<App> {
     let (router, document) = OpenApiRouter::with_openapi(openapi::outline())
-        .routes(routes!(datasets::upload))
+        .routes(routes!(datasets::upload, datasets::list_datasets))
+        .routes(routes!(datasets::delete_dataset))
         .routes(routes!(fits::open_fit, fits::list_fits))
         .routes(routes!(fits::follow_fit))
         .routes(routes!(fits::cancel_fit))
@@ -70,10 +79,16 @@ fn router() -> Router<App> {
         .routes(routes!(cluster::ready))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::leave))
+        .routes(routes!(history::history))
+        .routes(routes!(runs::list_runs))
+        .routes(routes!(runs::tiles))
+        .routes(routes!(metrics::node_metrics))
+        .routes(routes!(metrics::cluster_metrics))
         .split_for_parts();
     let document = Arc::new(openapi::complete(document));
     router
         .route("/v1/openapi.json", get(async move || Json(document.clone())))
+        .merge(page::routes())
         .fallback(errors::unknown_route)
         .method_not_allowed_fallback(errors::unknown_method)
 }

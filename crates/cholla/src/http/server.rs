@@ -7,25 +7,27 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 
 const CONNECTIONS: usize = 4096;
 const LONGEST_HEAD: usize = 64 << 10;
 /// Also how long an idle connection is kept.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(2);
 
-pub async fn accept(listener: TcpListener, router: Router) {
+pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
     let room = Arc::new(Semaphore::new(CONNECTIONS));
     while let Ok(permit) = room.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let router = router.clone();
+                let (tls, router) = (tls.clone(), router.clone());
                 tokio::spawn(async move {
-                    converse(stream, router).await;
+                    attend(stream, tls, router).await;
                     drop(permit);
                 });
             }
@@ -37,11 +39,19 @@ pub async fn accept(listener: TcpListener, router: Router) {
     }
 }
 
-async fn converse(stream: TcpStream, router: Router) {
+async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
     drop(stream.set_nodelay(true));
     // A client that stops reading must not keep its place for ever.
     #[cfg(target_os = "linux")]
     drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(HEAD_TIMEOUT)));
+    let Some(tls) = tls else { return converse(stream, router).await };
+    match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok(stream) => converse(stream, router).await,
+        Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
+    }
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_TIMEOUT)

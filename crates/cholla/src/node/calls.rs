@@ -20,6 +20,7 @@ pub enum Service {
     Progress,
     Trace,
     Leave,
+    Survey,
 }
 
 /// A request that another node answers.

@@ -10,6 +10,8 @@ pub(crate) mod probes;
 pub(crate) mod records;
 pub(crate) mod secrets;
 mod startup;
+mod surveys;
+mod tls;
 mod traces;
 
 use std::io;
@@ -25,6 +27,7 @@ use transport::Endpoint;
 
 pub use host::usable_memory;
 pub use options::{Options, parse_size};
+pub use tls::TlsError;
 
 /// How long a node drains its runs after SIGTERM. Service managers kill at 30 s or later.
 const TERMINATION_GRACE: Duration = Duration::from_secs(20);
@@ -48,6 +51,9 @@ pub enum Error {
     /// The node listens on every interface, and does not say which to dial.
     #[error("other nodes cannot dial {0}; give --advertise HOST:PORT")]
     Unadvertised(std::net::SocketAddr),
+    /// The certificate or its key will not do.
+    #[error(transparent)]
+    Tls(#[from] TlsError),
     /// The system refused something.
     #[error("cannot {what}: {cause}")]
     System {
@@ -103,13 +109,16 @@ pub fn run(options: Options) -> Result<(), Error> {
 async fn live(options: &Options, threads: usize) -> Result<(), Error> {
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::doing("catch SIGINT"))?;
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::doing("catch SIGTERM"))?;
+    let tls = tls::acceptor(options)?;
     let (node, events, listener) = tokio::select! {
         started = startup::start(options, threads) => started?,
         _ = interrupt.recv() => return Ok(()),
         _ = terminate.recv() => return Ok(()),
     };
     probes::answer(&node);
-    tokio::spawn(crate::http::serve(listener, node.clone()));
+    surveys::answer(&node);
+    tokio::spawn(datasets::keep_sweeping(node.clone()));
+    tokio::spawn(crate::http::serve(listener, tls, node.clone()));
     let duties = tokio::spawn(duties::follow(node.clone(), events));
 
     let outcome = tokio::select! {

@@ -25,6 +25,14 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise_http: Option<String>,
 
+    /// Serve the API and the page over HTTPS only, with this chain of certificates (PEM)
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+
+    /// The private key of that certificate (PEM)
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+
     /// The nodes that found the cluster: the same few on every node [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Vec<String>,

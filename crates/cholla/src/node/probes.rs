@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use ledger::{Member, RunId};
 use serde::{Deserialize, Serialize};
+use transport::Counters;
 
 use super::calls::{self, Question, Service};
 use super::{Node, host};
@@ -21,6 +22,8 @@ const WITNESSES: usize = 3;
 pub struct Usage {
     pub busy_seconds: f64,
     pub peak_rss_bytes: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,9 +59,7 @@ impl Question for Leave {
 
 pub(super) fn answer(node: &Arc<Node>) {
     let this = node.clone();
-    calls::answer(&node.endpoint, move |HowBusy| {
-        ready(Usage { busy_seconds: this.executor.status().busy_seconds, peak_rss_bytes: host::peak_rss() })
-    });
+    calls::answer(&node.endpoint, move |HowBusy| ready(this.own_usage()));
     let this = node.clone();
     calls::answer(&node.endpoint, move |HowFar(run)| ready(this.own_progress(run)));
     let this = node.clone();
@@ -72,6 +73,20 @@ pub(super) fn answer(node: &Arc<Node>) {
 }
 
 impl Node {
+    pub fn own_usage(&self) -> Usage {
+        let Counters { bytes_sent, bytes_received, .. } = self.traffic();
+        let busy_seconds = self.executor.status().busy_seconds;
+        Usage { busy_seconds, peak_rss_bytes: host::peak_rss(), bytes_sent, bytes_received }
+    }
+
+    pub fn traffic(&self) -> Counters {
+        self.endpoint.counters()
+    }
+
+    pub fn workers(&self) -> usize {
+        self.executor.workers()
+    }
+
     /// One entry for each member: `None` if it is silent.
     pub async fn usage(&self, members: &[Member]) -> Vec<Option<Usage>> {
         let addresses: Vec<_> = members.iter().map(|member| member.peer.address).collect();

@@ -46,7 +46,8 @@ pub async fn start(
         http.set_ip(endpoint.me().address.ip());
     }
 
-    let url = format!("http://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
+    let scheme = if options.tls_cert.is_some() { "https" } else { "http" };
+    let url = format!("{scheme}://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
     let Options { receive_budget, failure_timeout, .. } = *options;
     let usable = host::usable_memory();
     let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));

@@ -36,6 +36,9 @@ pub enum Command {
     Exclude { run: RunId, member: MemberId },
     /// From the leader: the quorum was away, so the runs under way are not to blame for their losses.
     Pardon,
+
+    /// From a member: copies of this file are about to be made for an upload.
+    ExpectUpload(Digest),
 }
 
 /// What a client can ask for.
@@ -48,6 +51,7 @@ pub enum Order {
     CancelFit(FitId),
     Submit { fit: FitId, submission: Submission, queue_limit: usize },
     CancelEvaluation(Place),
+    DeleteDataset(DatasetId),
 }
 
 /// Makes an order take effect once.
@@ -87,4 +91,6 @@ pub enum Reply {
     Assignments(u64, Assignments),
     /// The incarnation is not a member, and never will be again.
     Evicted,
+    Era(u64),
+    Condemned(Vec<Digest>),
 }

@@ -18,8 +18,9 @@ const TARGETS: usize = 8;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Recorded {
-    owner: String,
+    pub owner: String,
     pub hash: Digest,
+    pub deleted: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -27,24 +28,29 @@ pub struct File {
     n: usize,
     size: u64,
     /// Each owner's dataset with this content.
-    datasets: BTreeMap<String, DatasetId>,
+    pub datasets: BTreeMap<String, DatasetId>,
     /// Every disk that ever held it. None is forgotten: it may come back with the last copy.
-    holders: BTreeSet<DiskId>,
+    pub holders: BTreeSet<DiskId>,
     /// The members that were told to fetch or recheck it, and have not yet answered.
-    fetching: BTreeSet<MemberId>,
+    pub fetching: BTreeSet<MemberId>,
+    /// Nodes may erase it.
+    pub condemned: bool,
+    /// How often it has been condemned.
+    pub era: u64,
 }
 
 impl State {
     pub(super) fn record_dataset(&mut self, caller: &Caller, upload: Upload) -> Result<Subject, Error> {
-        let Upload { hash, n, size, holders } = upload;
+        let Upload { hash, n, size, holders, era } = upload;
         let holders = BTreeSet::from_iter(holders);
-        if holders.len() < self.copies_required() {
+        let may_be_erased = self.files.get(&hash).is_some_and(|file| file.condemned || file.era != era);
+        if holders.len() < self.copies_required() || may_be_erased {
             return Err(Error::TooFewCopies);
         }
         let file = self.files.entry(hash).or_insert_with(|| File { n, size, ..File::default() });
         file.holders.extend(holders);
         let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
-            self.datasets.push(Recorded { owner: caller.owner.clone(), hash });
+            self.datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });
             self.datasets.len() as u64
         });
         self.announce_sources(hash);
@@ -72,7 +78,8 @@ impl State {
     }
 
     pub(super) fn confirm_copy(&mut self, id: MemberId, hash: Digest) {
-        let (Some(file), Some(enrolled)) = (self.files.get_mut(&hash), self.members.get_mut(&id)) else {
+        let wanted = self.files.get_mut(&hash).filter(|file| !file.datasets.is_empty());
+        let (Some(file), Some(enrolled)) = (wanted, self.members.get_mut(&id)) else {
             return;
         };
         enrolled.fetches.remove(&hash);
@@ -119,7 +126,7 @@ impl State {
         let fetching = file.fetching.iter().filter_map(|&id| self.member(id));
         let covered: BTreeSet<DiskId> =
             self.sources(file).chain(fetching).filter(|member| !member.leaving).map(|m| m.disk).collect();
-        if covered.len() >= COPIES {
+        if covered.len() >= COPIES || file.datasets.is_empty() {
             return;
         }
         let spare = self.ranked_for(hash).filter(|member| !member.leaving && !covered.contains(&member.disk));
@@ -149,7 +156,8 @@ impl State {
     }
 
     pub(super) fn check_dataset(&self, caller: &Caller, id: DatasetId) -> Result<(), Error> {
-        let dataset = numbered(&self.datasets, id).filter(|dataset| caller.may_see(&dataset.owner));
+        let dataset =
+            numbered(&self.datasets, id).filter(|dataset| !dataset.deleted && caller.may_see(&dataset.owner));
         dataset.map(|_| ()).ok_or(Error::NotFound(Kind::Dataset))
     }
 
@@ -158,7 +166,7 @@ impl State {
     }
 
     pub(super) fn show_dataset(&self, id: DatasetId) -> Dataset {
-        let Recorded { owner, hash } = self.datasets[id as usize - 1].clone();
+        let Recorded { owner, hash, .. } = self.datasets[id as usize - 1].clone();
         let file = &self.files[&hash];
         let sources = self.sources(file).map(|member| member.peer).collect();
         Dataset { id, owner, hash, n: file.n, size: file.size, sources }
@@ -166,6 +174,6 @@ impl State {
 
     pub(super) fn show_file(&self, hash: &Digest) -> Dataset {
         let first = self.files[hash].datasets.values().min();
-        self.show_dataset(*first.expect("a file is recorded together with its first dataset"))
+        self.show_dataset(*first.expect("only a file with a dataset is fetched"))
     }
 }

@@ -130,6 +130,7 @@ impl State {
             runs: enrolled.runs.iter().map(|&run| self.show_run(run)).collect(),
             drives: enrolled.drives.iter().filter_map(|&fit| self.show_drive(fit)).collect(),
             fetches: enrolled.fetches.iter().map(|hash| self.show_file(hash)).collect(),
+            condemnations: self.condemnations,
         })
     }
 }

@@ -5,6 +5,7 @@
 
 mod command;
 mod datasets;
+mod deletion;
 mod fits;
 mod keys;
 mod members;
@@ -54,6 +55,7 @@ pub struct State {
     keys: keys::Keys,
     datasets: Vec<datasets::Recorded>,
     files: BTreeMap<Digest, datasets::File>,
+    condemnations: u64,
     fits: Vec<fits::Series>,
     /// The fits with evaluations that have not ended.
     active: BTreeMap<FitId, runs::Backlog>,
@@ -85,6 +87,7 @@ impl State {
         match command {
             Command::Client { caller, key, order } => return self.obey(&caller, key, order),
             Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
+            Command::ExpectUpload(hash) => return Ok(Reply::Era(self.expect_upload(hash))),
             Command::Report { member, run, verdict } => self.report(member, run, verdict)?,
             Command::Join(member) => self.join(member),
             Command::Leave(member) => self.begin_leaving(member),
@@ -107,6 +110,7 @@ impl State {
             Order::IssueToken { hash, grantee } => self.tokens.issue(caller, hash, grantee, self.now),
             Order::RevokeToken(id) => self.tokens.revoke(caller, id),
             Order::RecordDataset(upload) => self.record_dataset(caller, upload),
+            Order::DeleteDataset(id) => self.delete_dataset(caller, id),
             Order::CreateFit { dataset, spec } => self.create_fit(caller, dataset, spec),
             Order::CancelFit(fit) => self.cancel_fit(caller, fit),
             Order::Submit { fit, submission, queue_limit } => {

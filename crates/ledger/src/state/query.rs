@@ -43,6 +43,8 @@ pub enum Query {
         from: Place,
     },
     Status(Caller),
+    /// Which of these files may be erased.
+    Condemned(Vec<Digest>),
 }
 
 impl Query {
@@ -96,6 +98,7 @@ impl State {
                 let more = page.last().is_some_and(|last| last.seq + 1 < end);
                 Reply::Evaluations((page, more))
             }
+            Query::Condemned(among) => Reply::Condemned(self.condemned(among)),
             Query::Status(caller) => Reply::Status(self.status(caller, leader)),
         })
     }

@@ -27,7 +27,9 @@ impl State {
         let mut state = Self::default();
         state.set_voters((1..=3).map(|id| member(id).peer.address).collect());
         (1..=nodes).for_each(|id| drop(state.take(Command::Join(member(id)))));
-        state.order(Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2] })).unwrap();
+        state
+            .order(Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era: 0 }))
+            .unwrap();
         state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
         state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
         state
@@ -89,6 +91,47 @@ fn outcomes_show_in_the_order_submitted() {
 }
 
 #[test]
+fn a_dataset_is_deleted_only_when_no_fit_is_at_work_on_it() {
+    let mut state = State::sample(3);
+    let run = state.launch(&[1]);
+    assert_eq!(state.order(Order::DeleteDataset(1)), Err(Error::DatasetInUse { fit: 1 }));
+    state.succeed(1, run).unwrap();
+    state.order(Order::CreateFit { dataset: 1, spec: Some("search".into()) }).unwrap();
+    assert_eq!(state.order(Order::DeleteDataset(1)), Err(Error::DatasetInUse { fit: 3 }));
+    state.order(Order::CancelFit(3)).unwrap();
+    state.order(Order::DeleteDataset(1)).unwrap();
+    assert_eq!(state.send(1), Err(Error::DatasetDeleted));
+    assert_eq!(state.shown(0).0, EvaluationState::Saved("x".into()));
+}
+
+#[test]
+fn no_repair_or_late_copy_brings_a_deleted_file_back() {
+    let mut state = State::sample(3);
+    assert_eq!(state.assignments(3).unwrap().fetches.len(), 1);
+    state.order(Order::DeleteDataset(1)).unwrap();
+    state.take(Command::Holds { member: 3, hash: HASH }).unwrap();
+    state.take(Command::Evict(vec![2])).unwrap();
+    [13, 4].into_iter().for_each(|id| drop(state.take(Command::Join(member(id)))));
+    assert!([1, 13, 4].iter().all(|&id| state.assignments(id).unwrap().fetches.is_empty()));
+    assert_eq!(state.condemned(&[HASH, [9; 32]]), [HASH]);
+}
+
+#[test]
+fn copies_made_before_a_deletion_are_not_recorded_after_it() {
+    let mut state = State::sample(3);
+    let upload = |era| Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era });
+    let early = state.expect_upload(HASH);
+    state.order(Order::DeleteDataset(1)).unwrap();
+    let late = state.expect_upload(HASH);
+    assert!(state.condemned(&[HASH]).is_empty());
+    assert_eq!(state.order(upload(early)), Err(Error::TooFewCopies));
+    assert!(matches!(state.order(upload(late)), Ok(Reply::Dataset(Dataset { id: 2, .. }))));
+    // A repeat of the first deletion must not touch the new dataset.
+    state.order(Order::DeleteDataset(1)).unwrap();
+    assert!(state.condemned(&[HASH]).is_empty());
+}
+
+#[test]
 fn only_a_present_member_of_the_current_run_is_believed() {
     let mut state = State::sample(4);
     let first = state.launch(&[1, 2, 3]);
@@ -139,7 +182,7 @@ fn neither_an_outage_nor_a_clean_leave_is_a_loss() {
 #[test]
 fn nothing_is_acknowledged_on_one_disk_once_there_were_two_nodes() {
     let mut state = State::sample(3);
-    let lone = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 1] };
+    let lone = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 1], era: 0 };
     assert_eq!(state.order(Order::RecordDataset(lone)), Err(Error::TooFewCopies));
     state.restart_with(member(1).peer.address);
     assert_eq!(state.send(1), Err(Error::Unavailable));

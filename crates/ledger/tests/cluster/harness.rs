@@ -187,7 +187,7 @@ impl Cluster {
     pub fn fit(&self, spec: Option<Bytes>) -> FitId {
         let holders =
             self.awake().into_iter().map(|node| self.on(node, async |ledger| ledger.disk())).collect();
-        let upload = Upload { hash: [7; 32], n: 100, size: 1000, holders };
+        let upload = Upload { hash: [7; 32], n: 100, size: 1000, holders, era: 0 };
         let dataset =
             self.insist(async |ledger| ledger.record_dataset(&operator(), None, upload.clone()).await);
         let key = Some(rand::random::<u64>().to_string());

@@ -3,9 +3,11 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ledger::Digest;
+use parking_lot::Mutex;
 
 use crate::node::calls::CHUNK;
 
@@ -18,6 +20,14 @@ pub fn digest(file: &[u8]) -> Digest {
 #[derive(Clone)]
 pub struct Disk {
     folder: PathBuf,
+    /// How many saves have begun. Held while erasing.
+    saves: Arc<Mutex<u64>>,
+}
+
+/// The files that were on the disk at one moment.
+pub struct Inventory {
+    pub hashes: Vec<Digest>,
+    saves: u64,
 }
 
 impl Disk {
@@ -26,7 +36,7 @@ impl Disk {
         let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
         let drafts = paths.filter(|path| path.extension().is_some_and(|extension| extension == UNFINISHED));
         drafts.for_each(|draft| drop(fs::remove_file(draft)));
-        Self { folder }
+        Self { folder, saves: Arc::default() }
     }
 
     /// The whole file, if it is there and undamaged.
@@ -51,6 +61,7 @@ impl Disk {
 
     /// Returns once the file would survive a loss of power.
     pub fn save(&self, hash: &Digest, file: &[u8]) -> io::Result<()> {
+        *self.saves.lock() += 1;
         fs::create_dir_all(&self.folder)?;
         let path = self.path(hash);
         if fs::read(&path).is_ok_and(|saved| saved == file) {
@@ -70,6 +81,32 @@ impl Disk {
         File::open(self.folder.join(".."))?.sync_all()
     }
 
+    pub fn inventory(&self) -> Inventory {
+        let saves = *self.saves.lock();
+        let names = fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        let hashes = names.filter_map(|name| blake3::Hash::from_hex(name.as_encoded_bytes()).ok());
+        Inventory { hashes: hashes.map(Digest::from).collect(), saves }
+    }
+
+    /// Erases nothing, and returns false, if a save has begun since `inventory`: it may be for a new upload of
+    /// a file that was condemned a moment ago.
+    pub fn erase(&self, condemned: &[Digest], inventory: &Inventory) -> bool {
+        let saves = self.saves.lock();
+        if *saves != inventory.saves {
+            return condemned.is_empty();
+        }
+        for path in condemned.iter().map(|hash| self.path(hash)) {
+            match fs::remove_file(&path) {
+                Ok(()) => tracing::info!(path = %path.display(), "erased a deleted dataset"),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => {
+                    tracing::warn!(path = %path.display(), %error, "cannot erase a deleted dataset")
+                }
+            }
+        }
+        true
+    }
+
     fn path(&self, hash: &Digest) -> PathBuf {
         self.folder.join(blake3::Hash::from(*hash).to_hex().as_str())
     }
@@ -78,6 +115,17 @@ impl Disk {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_was_saved_during_a_sweep_is_spared() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, hash) = (Disk::open(folder.path().join("datasets")), digest(b"file"));
+        disk.save(&hash, b"file").unwrap();
+        let inventory = disk.inventory();
+        disk.save(&hash, b"file").unwrap();
+        assert!(!disk.erase(&inventory.hashes, &inventory) && disk.read(&hash).is_some());
+        assert!(disk.erase(&inventory.hashes, &disk.inventory()) && disk.read(&hash).is_none());
+    }
 
     #[test]
     fn a_damaged_file_is_not_read_and_is_saved_anew() {

@@ -94,6 +94,10 @@ impl Files {
         files
     }
 
+    pub fn disk(&self) -> &Disk {
+        &self.disk
+    }
+
     /// Takes in a file that a client sent.
     pub async fn adopt(&self, bytes: Bytes) -> File {
         let (hash, bytes) = blocking(move || (digest(&bytes), bytes)).await;

@@ -3,6 +3,7 @@
 mod disk;
 mod files;
 mod spread;
+mod sweep;
 mod upload;
 
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use transport::{Endpoint, Peer};
 pub use files::LARGEST_FILE;
 use files::{File, Files};
 use spread::Sources;
+pub(super) use sweep::keep_sweeping;
 
 use super::blocking;
 use crate::api::{self, Code};

@@ -1,0 +1,60 @@
+// The figures at the top, and the nodes. Rates are differences between two looks at the nodes' counters.
+
+import { $, bar, bytes, count, fillList, fillTable, get, mark, percent, sum, whole } from "./common.js";
+
+/** Rates are taken over this many refreshes. */
+const WINDOW = 5;
+const looks = [];
+
+export async function refreshCluster() {
+  const [status, totals] = await Promise.all([get("status"), get("runs")]);
+  const heard = status.nodes.filter((node) => !node.silent);
+  looks.push({ at: performance.now() / 1000, nodes: new Map(heard.map((node) => [node.id, node])) });
+  if (looks.length > WINDOW + 1) looks.shift();
+
+  const nodes = status.nodes.map((node) => ({ ...node, rates: rates(node) }));
+  const measured = nodes.filter((node) => node.rates);
+  const busy = sum(measured.map((node) => node.rates.busy * node.threads)) / sum(measured.map((node) => node.threads));
+  fillList($("figures"), {
+    "Nodes answering": `${whole(heard.length)} of ${whole(nodes.length)}`,
+    "Workers idle": measured.length ? percent(1 - busy) : "–",
+    "Between nodes": measured.length ? `${bytes(sum(measured.map((node) => node.rates.sent)))}/s` : "–",
+    Running: whole(status.running),
+    Queued: whole(status.queued),
+    "Saved / failed": `${whole(totals.saved)} / ${whole(totals.failed)}`,
+  });
+  $("queue-title").textContent = `${whole(status.running)} running, ${whole(status.queued)} waiting for nodes`;
+  const workers = count(sum(nodes.map((node) => node.threads)), "worker");
+  const warning = status.saved_twice ? "" : " · one disk only: nothing is saved twice";
+  $("nodes-title").textContent = `${workers} · ${count(totals.nodes_lost, "node")} lost so far${warning}`;
+
+  nodes.sort((a, b) => b.silent - a.silent || a.address.localeCompare(b.address, "en", { numeric: true }));
+  const titles = ["Node", "Health", "Ledger", "Workers", "Busy", "Gangs", "Peak memory", "Sending", "Sent", "Received"];
+  fillTable($("nodes"), titles, nodes.map(row), "");
+  // A status asks every node, so a large cluster is asked less often.
+  return 1 + nodes.length / 100;
+}
+
+function rates(node) {
+  const first = looks.slice(0, -1).find((look) => look.nodes.has(node.id));
+  if (!first || node.silent) return null;
+  const rate = (counter) => (node[counter] - first.nodes.get(node.id)[counter]) / (looks.at(-1).at - first.at);
+  return { busy: Math.min(1, rate("busy_seconds") / node.threads), sent: rate("bytes_sent") };
+}
+
+function row(node) {
+  const known = (size) => (node.silent ? "–" : bytes(size));
+  const cells = [
+    node.address,
+    node.silent ? mark("bad", "silent") : node.leaving ? mark("wary", "leaving") : mark("good", "up"),
+    node.role === "other" ? "" : node.role,
+    node.threads,
+    node.rates ? bar(node.rates.busy) : "–",
+    node.runs,
+    known(node.peak_rss_bytes),
+    node.rates ? `${bytes(node.rates.sent)}/s` : "–",
+    known(node.bytes_sent),
+    known(node.bytes_received),
+  ];
+  return { cells };
+}

@@ -1,0 +1,38 @@
+//! Erasing the files of deleted datasets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use super::Datasets;
+use crate::node::{Node, blocking};
+
+const RETRY: Duration = Duration::from_secs(2);
+/// A copy that was on its way during a sweep is found by the next.
+const ROUTINE: Duration = Duration::from_secs(600);
+
+/// Sweeps on joining and after each deletion, but never in a cluster that has had none.
+pub async fn keep_sweeping(node: Arc<Node>) {
+    let mut assignments = node.ledger.assignments();
+    loop {
+        let seen = assignments.borrow_and_update().condemnations;
+        let pause = if seen == 0 || node.datasets.sweep().await { ROUTINE } else { RETRY };
+        if let Ok(Err(_)) = timeout(pause, assignments.wait_for(|now| now.condemnations != seen)).await {
+            return;
+        }
+    }
+}
+
+impl Datasets {
+    /// False if it should be tried again.
+    async fn sweep(&self) -> bool {
+        let disk = self.files.disk().clone();
+        let (inventory, disk) = blocking(move || (disk.inventory(), disk)).await;
+        let mut held = inventory.hashes.clone();
+        held.extend(self.cache.lock().iter().map(|cached| cached.file.hash));
+        let Ok(condemned) = self.ledger.condemned(&held).await else { return false };
+        self.cache.lock().retain(|cached| !condemned.contains(&cached.file.hash));
+        blocking(move || disk.erase(&condemned, &inventory)).await
+    }
+}

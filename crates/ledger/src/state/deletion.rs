@@ -1,0 +1,64 @@
+//! Deleting datasets, and telling nodes which files they may erase.
+//!
+//! A file is *condemned* when its last dataset is deleted. Nodes ask which of their files are, and erase those.
+//! The same bytes may be uploaded again at any moment, so an upload first lifts the sentence and notes the
+//! file's *era*, which every condemnation ends. Copies that were made in an earlier era may have been erased,
+//! and are not recorded.
+
+use super::keys::Subject;
+use super::{State, numbered};
+use crate::record::*;
+use crate::{Error, Kind};
+
+impl State {
+    pub(super) fn delete_dataset(&mut self, caller: &Caller, id: DatasetId) -> Result<Subject, Error> {
+        let dataset = numbered(&self.datasets, id).filter(|dataset| caller.may_see(&dataset.owner));
+        if dataset.ok_or(Error::NotFound(Kind::Dataset))?.deleted {
+            return Ok(Subject::Dataset(id));
+        }
+        if let Some(fit) = self.fit_at_work_on(id) {
+            return Err(Error::DatasetInUse { fit });
+        }
+        let dataset = &mut self.datasets[id as usize - 1];
+        dataset.deleted = true;
+        let hash = dataset.hash;
+        let file = self.files.entry(hash).or_default();
+        file.datasets.remove(&dataset.owner);
+        if file.datasets.is_empty() {
+            self.condemn(hash);
+        }
+        Ok(Subject::Dataset(id))
+    }
+
+    fn fit_at_work_on(&self, dataset: DatasetId) -> Option<FitId> {
+        let driven = self.members.values().flat_map(|enrolled| &enrolled.drives);
+        let mut at_work = self.active.keys().chain(&self.undriven).chain(driven).copied();
+        at_work.find(|&fit| self.series(fit).dataset == dataset)
+    }
+
+    fn condemn(&mut self, hash: Digest) {
+        let file = self.files.entry(hash).or_default();
+        file.holders.clear();
+        file.fetching.clear();
+        file.condemned = true;
+        file.era += 1;
+        self.condemnations += 1;
+        // Any member may have kept a copy after computing on it.
+        for id in Vec::from_iter(self.members.keys().copied()) {
+            self.touch(id).map(|enrolled| enrolled.fetches.remove(&hash));
+        }
+    }
+
+    /// Returns the file's era.
+    pub(super) fn expect_upload(&mut self, hash: Digest) -> u64 {
+        let Some(file) = self.files.get_mut(&hash) else { return 0 };
+        file.condemned = false;
+        file.era
+    }
+
+    /// Never a file that the record does not know: its upload may be under way.
+    pub(super) fn condemned(&self, among: &[Digest]) -> Vec<Digest> {
+        let is_condemned = |hash: &Digest| self.files.get(hash).is_some_and(|file| file.condemned);
+        among.iter().copied().filter(is_condemned).collect()
+    }
+}
