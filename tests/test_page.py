@@ -1,0 +1,103 @@
+"""The web page, in headless Chromium against a running cluster."""
+
+import shutil
+
+import pytest
+from cluster import Cluster, wait_until
+from selenium import webdriver
+from test_service import POINT, SLOW, sites
+
+pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs Chromium and its driver")
+
+COLOURS = """
+const {width, height} = tiles, pixels = tiles.getContext("2d").getImageData(0, 0, width, height).data;
+return [...new Set(new Uint32Array(pixels.buffer))].filter((pixel) => pixel).length;
+"""
+
+
+def chromium():
+    options = webdriver.ChromeOptions()
+    flags = ["headless", "no-sandbox", "disable-dev-shm-usage", "no-proxy-server", "disable-background-networking"]
+    for flag in [*flags, "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "window-size=1320,1100"]:
+        options.add_argument(f"--{flag}")
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    return webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver")))
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with chromium() as running:
+        yield running
+
+
+def sign_in(browser, url, token):
+    browser.get(url)
+    browser.execute_script("sessionStorage.clear()")
+    browser.get_log("browser")
+    browser.get(url)
+    browser.find_element("id", "token").send_keys(token + "\n")
+
+
+def text(browser, selector):
+    return browser.execute_script("return document.querySelector(arguments[0]).innerText", selector)
+
+
+def await_text(browser, selector, wanted):
+    wait_until(lambda: wanted in text(browser, selector), f"{wanted!r} in {selector}")
+
+
+def test_a_token_opens_its_own_work_only(browser, cluster):
+    name = "<b>ann</b>"
+    token = cluster.request("POST", "/v1/tokens", {"name": name})
+    cluster.new_fit(cluster.upload(sites(10)))
+    dataset = cluster.request("POST", "/v1/datasets", sites(10), token=token["token"])["id"]
+    cluster.request("POST", "/v1/fits", {"dataset": dataset}, token=token["token"])
+
+    sign_in(browser, cluster.urls[1], "a guess")
+    await_text(browser, "#trouble", "unknown or revoked")
+    assert not browser.find_element("tag name", "main").is_displayed()
+
+    sign_in(browser, cluster.urls[1], token["token"])
+    await_text(browser, "#fits", name)
+    assert "operator" not in text(browser, "#fits")
+    cluster.request("DELETE", f"/v1/tokens/{token['id']}")
+    wait_until(lambda: name not in browser.page_source and "Your token" in text(browser, "body"), "the form")
+
+
+def test_a_fit_is_seen_to_converge(browser, cluster):
+    sign_in(browser, cluster.urls[2], cluster.token)
+    fit = cluster.new_fit(cluster.upload(sites(200)), optimize={"fixed": {"smoothness": 1.5}})
+    done = cluster.request("GET", f"/v1/fits/{fit}?wait=80")
+    await_text(browser, "#fit-title", f"fit {fit} of operator, after {done['ended']} evaluations")
+    await_text(browser, "#estimate", f"{done['loglik']:.3f}")
+    saved = cluster.request("GET", f"/v1/fits/{fit}/history").count(",saved,")
+    assert len(browser.find_elements("css selector", "#convergence circle")) == saved
+    # The page's own policy makes an error of any outside asset.
+    assert browser.get_log("browser") == []
+
+
+def test_the_tile_map_advances_and_a_lost_node_shows(browser, tmp_path):
+    with Cluster(3, tmp_path) as cluster:
+        sign_in(browser, cluster.urls[0], cluster.token)
+        await_text(browser, "#figures", "3 of 3")
+        fit = cluster.new_fit(cluster.upload(sites(12_000)))
+        seq = cluster.submit(fit, POINT, nodes=3, **SLOW)
+
+        def finished():
+            rows = cluster.request("GET", f"/v1/fits/{fit}/evaluations/{seq}/tiles", node=1)["rows"]
+            assert [len(row) for row in rows] in ([], list(range(1, 97)))
+            assert set("".join(rows)) <= set("d0.")
+            return "".join(rows).count("d")
+
+        first = wait_until(finished, "a finished tile")
+        await_text(browser, "#run-title", f"fit {fit}, evaluation {seq}, on 3 nodes")
+        wait_until(lambda: browser.execute_script(COLOURS) >= 2, "finished and unfinished tiles on the canvas")
+        wait_until(lambda: finished() > first, "more finished tiles")
+        assert "12,000" in text(browser, "#runs")
+        cluster.request("POST", f"/v1/fits/{fit}/cancel")
+        await_text(browser, "#runs", "Nothing is running")
+
+        cluster.kill(2)
+        await_text(browser, "#nodes-title", "1 node lost")
+        cluster.kill(0)
+        await_text(browser, "#trouble", "does not answer")
