@@ -47,3 +47,7 @@ For nine of them SciPy was within 1e-9, so an answer was possible. The test's ru
 The first 30,000 rows of the real sets (`--data FOLDER`; mean removed, smoothness 0.7, nugget 5%) each took one attempt.
 Errors: Argo 1.8e-11, CO2 4.7e-11, NO2 5.0e-11, with 96 to 98% of updates skipped. The factor's checksum is the same on
 1, 4 and 7 nodes, in mixed and in double.
+
+**Open: the default run fails on varied 1/113** (clustered sites, no lattice). With a multiple of 8 it was answered to
+1.2e-10; with `8 + 4 sqrt(n)` its bound is 2.0e-8 and it is refused, while the two orderings agree to 9.4e-13. With BLAS on 32
+threads the reference rounds differently and the run passes. Untried: charge `sqrt(n)` only where distances repeat.
