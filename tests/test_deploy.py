@@ -1,0 +1,139 @@
+"""The files in deploy/, and a node under the limits that a scheduler sets."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import BINARY, cholla, wait_until
+from test_operations import KEYS, lone_node
+from test_service import POINT, sites
+
+DEPLOY = Path(__file__).parents[1] / "deploy"
+FLAGS = [f"--{name}={value}" for name, value in POINT.items()]
+
+# Three machines on this one, each with a loopback address of its own. Nothing here needs munge or cgroups.
+MACHINES = ["m2", "m3", "m4"]
+SLURM_CONF = """
+ClusterName=test
+SlurmctldHost={host}(127.0.0.1)
+AuthType=auth/none
+CredType=cred/none
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MpiDefault=none
+SelectType=select/cons_tres
+SlurmdParameters=config_overrides
+SchedulerParameters=batch_sched_delay=0
+StateSaveLocation={folder}
+SlurmdSpoolDir={folder}/%n
+SlurmctldPidFile={folder}/controller.pid
+SlurmdPidFile={folder}/%n.pid
+NodeName=m[2-4] NodeAddr=127.0.0.[2-4] Port=[6002-6004] CPUs=1 RealMemory=1000
+PartitionName=all Nodes=ALL Default=YES
+"""
+
+
+@pytest.fixture
+def slurm(tmp_path):
+    """Runs commands beside a private Slurm. That trusts everyone, so it has a network namespace to itself."""
+    if not shutil.which("slurmctld") or subprocess.run(["unshare", "--net", "true"]).returncode:
+        pytest.skip("needs Slurm, and the right to make a network namespace")
+    folder, host = tmp_path / "s", socket.gethostname().split(".")[0]
+    for machine in MACHINES:
+        (folder / machine).mkdir(parents=True)
+    (folder / "conf").write_text(SLURM_CONF.format(host=host, folder=folder))
+    env = os.environ | {"SLURM_CONF": str(folder / "conf"), "PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}"}
+    with contextlib.ExitStack() as stack:
+
+        def start(*command):
+            process = stack.enter_context(subprocess.Popen(command, env=env))
+            stack.callback(process.terminate)
+            return process
+
+        def run(*command):
+            return subprocess.run([*enter, *command], env=env, cwd=tmp_path, stdout=subprocess.PIPE, text=True).stdout
+
+        holder = start("unshare", "--net", "sleep", "600")
+        wait_until(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "sleep\n", "the namespace")
+        enter = ["nsenter", "--net", f"--target={holder.pid}"]
+        # The resolver finds no IPv4 address at all on a machine that has only 127.0.0.1.
+        run("sh", "-c", "ip link set lo up && ip address add 127.0.0.2/8 dev lo")
+        start(*enter, "slurmctld", "-D")
+        for machine in MACHINES:
+            start(*enter, "slurmd", "-D", "-N", machine)
+        stack.callback(run, "scancel", "--full", "--signal=KILL", "--name=cholla")
+        wait_until(lambda: run("sinfo", "--noheader", "--format=%D %t").split() == ["3", "idle"], "idle machines")
+        yield run
+
+
+def node_with_data(folder):
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if f"--data\0{folder}\0".encode() in (process / "cmdline").read_bytes():
+                return int(process.name)
+
+
+def test_a_slurm_job_computes_and_outlives_a_node(slurm, tmp_path):
+    (tmp_path / "data.csv").write_bytes(sites(500))
+    os.mkfifo(tmp_path / "go")
+    work = f"touch formed; read <go; cholla loglik data.csv {' '.join(FLAGS)} --json >answer.json"
+    script = [DEPLOY / "cholla.sbatch", "bash", "-c", work]
+    slurm("sbatch", "--nodes=3", "--export=ALL,CHOLLA_NODE_FLAGS=--threads=1", *script)
+    wait_until((tmp_path / "formed").exists, "the cluster to form", 90)
+    assert "3 of 3 nodes" in (tmp_path / "slurm-1.out").read_text()
+
+    os.kill(node_with_data(tmp_path / "cholla-1/m4"), signal.SIGKILL)
+    (tmp_path / "go").write_text("\n")
+
+    wait_until(lambda: not slurm("squeue", "--noheader"), "the job to end", 90)
+    assert "JobState=COMPLETED" in slurm("scontrol", "show", "job", "1")
+    assert json.loads((tmp_path / "answer.json").read_text())["state"] == "saved"
+    assert "stopped" in (tmp_path / "cholla-1/m2.log").read_text()
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
+def test_the_unit_is_sound(tmp_path):
+    unit = tmp_path / "cholla.service"
+    unit.write_text((DEPLOY / "cholla.service").read_text().replace("/usr/local/bin/cholla", BINARY))
+    verified = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+    assert verified.returncode == 0 and "cholla.service" not in verified.stderr
+
+
+def test_a_node_takes_the_cores_of_its_cgroup(tmp_path):
+    groups = [line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines()]
+    own = next((path for _, names, path in groups if "cpu" in names.split(",")), None)
+    if own is None or not os.access(f"/sys/fs/cgroup/cpu{own}", os.W_OK):
+        pytest.skip("needs the right to make a cpu cgroup of version 1")
+    group = Path(f"/sys/fs/cgroup/cpu{own}") / f"cholla-test-{os.getpid()}"
+    group.mkdir()
+    try:
+        (group / "cpu.cfs_quota_us").write_text((group / "cpu.cfs_period_us").read_text())
+        with lone_node(tmp_path, wrapper=["sh", "-c", f'echo $$ >{group}/cgroup.procs && exec "$@"', "sh"]) as node:
+            assert node["threads"] == 1
+    finally:
+        group.rmdir()
+
+
+@pytest.mark.parametrize("file", ["memory.max", "memory/memory.limit_in_bytes"])
+def test_a_node_keeps_within_the_memory_of_its_cgroup(tmp_path, file):
+    """The limit is shown to the node in a mount namespace of its own. No kernel enforces it, so the peak is checked."""
+    controller = "::" if file == "memory.max" else ":memory:"
+    if controller not in Path("/proc/self/cgroup").read_text() or subprocess.run(["unshare", "-m", "true"]).returncode:
+        pytest.skip("needs this version of cgroups, and the right to make a mount namespace")
+    limit = 512 << 20
+    show = f'mount -t tmpfs none /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory && echo {limit} >/sys/fs/cgroup/{file}'
+    with lone_node(tmp_path, "--threads", "2", wrapper=["unshare", "-m", "sh", "-c", show + ' && exec "$@"', "sh"]) as node:
+
+        def loglik(n):
+            (tmp_path / "data.csv").write_bytes(sites(n))
+            command = ["loglik", tmp_path / "data.csv", *FLAGS, "--precision=double", "--server", node["url"], "--json"]
+            return json.loads(cholla(*command, env=KEYS).stdout)
+
+        assert loglik(12_000)["error"]["code"] == "too_large"
+        assert loglik(4_000)["report"]["peak_rss_bytes"] < limit
