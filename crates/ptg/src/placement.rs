@@ -1,7 +1,5 @@
 //! Which node owns which tile, before and after a loss.
 
-use serde::{Deserialize, Serialize};
-
 /// A node's index in its gang.
 pub type Node = usize;
 
@@ -14,24 +12,54 @@ pub struct Home {
     pub strand: usize,
 }
 
-/// A two-dimensional block-cyclic layout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A two-dimensional block-cyclic layout: a pattern of nodes that is repeated over the tiles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grid {
-    /// Tile rows are dealt over this many rows of nodes.
+    /// Rows of the pattern.
     pub rows: usize,
-    /// Tile columns are dealt over this many columns of nodes.
+    /// Columns of the pattern.
     pub cols: usize,
+    symmetric: bool,
 }
 
 impl Grid {
-    /// The home of the tile in row `i` and column `j`. A node's part of a tile row is one strand.
-    pub fn home(self, i: usize, j: usize) -> Home {
-        Home { node: i % self.rows * self.cols + j % self.cols, strand: i / self.rows }
+    /// A node for each cell.
+    pub fn plain(rows: usize, cols: usize) -> Self {
+        Self { rows, cols, symmetric: false }
     }
 
-    /// A node's row and column, unless the grid leaves it out.
-    pub fn position(self, node: Node) -> Option<(usize, usize)> {
-        (node < self.rows * self.cols).then(|| (node / self.cols, node % self.cols))
+    /// A square pattern of `2 * half` cells a side, in which a cell and its mirror image share a node, and
+    /// diagonal cells share one in pairs. Row `i` and column `i` then fall on the same nodes.
+    pub fn symmetric(half: usize) -> Self {
+        Self { rows: 2 * half, cols: 2 * half, symmetric: true }
+    }
+
+    /// How many nodes it uses.
+    pub fn nodes(self) -> usize {
+        self.rows * self.cols / if self.symmetric { 2 } else { 1 }
+    }
+
+    /// How many other nodes have a tile in row `i` or column `i`, besides one that has a tile in the row.
+    pub fn readers(self) -> usize {
+        if self.symmetric { self.rows - 1 } else { self.rows + self.cols - 2 }
+    }
+
+    /// The home of the tile in row `i` and column `j`. A node's part of a tile row is one strand.
+    pub fn home(self, i: usize, j: usize) -> Home {
+        let (r, c) = (i % self.rows, j % self.cols);
+        let below = |row: usize| row * (row - 1) / 2;
+        let node = match self.symmetric {
+            false => r * self.cols + c,
+            true if r == c => below(self.rows) + r / 2,
+            true => below(r.max(c)) + r.min(c),
+        };
+        Home { node, strand: i / self.rows }
+    }
+
+    /// The rows and columns of a node's cells.
+    pub fn cells(self, node: Node) -> impl Iterator<Item = (usize, usize)> + Send {
+        let all = (0..self.rows * self.cols).map(move |cell| (cell / self.cols, cell % self.cols));
+        all.filter(move |&(r, c)| self.home(r, c).node == node)
     }
 }
 
