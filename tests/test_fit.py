@@ -69,7 +69,8 @@ class DenseProfile:
 
 
 def fit(*arguments):
-    done = cholla("fit", *arguments, "--json", timeout=1800)
+    """With a zero mean, as the references here have."""
+    done = cholla("fit", *arguments, "--no-intercept", "--json", timeout=1800)
     assert done.returncode == 0, done.stderr
     return json.loads(done.stdout)
 

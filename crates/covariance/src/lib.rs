@@ -5,13 +5,15 @@
 
 mod dataset;
 mod matern;
+mod mean;
 mod order;
 mod parameters;
 pub mod simulate;
 mod sites;
 
-pub use dataset::{CellProblem, DataError, Dataset, MAX_BYTES, MAX_ROWS};
+pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_BYTES, MAX_ROWS};
 pub use matern::Matern;
+pub use mean::{Design, MAX_COVARIATES, Mean, MeanError};
 pub use order::{curve_order, tile_order};
 pub use parameters::{ParameterError, Parameters};
 pub use sites::{EARTH_RADIUS_KM, Sites};

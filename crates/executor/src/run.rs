@@ -40,7 +40,7 @@ impl Run {
     pub fn prepare(shared: &Shared, duty: &Duty, me: usize) -> Result<Self, Refusal> {
         let meter = Arc::new(Meter::new(shared.busy.clone(), me, duty.attempt.request().trace));
         let gang = Gang { nodes: duty.gang.len(), fast_bf16: duty.bf16 };
-        let evaluation = Arc::new(Evaluation::new(&duty.problem, duty.attempt.clone(), gang));
+        let evaluation = Arc::new(Evaluation::new(&duty.problem, duty.attempt.clone(), gang)?);
         let layout = evaluation.graph().layout;
         let (needed, budget) = (layout.least_receive_bytes(), shared.config.receive_budget);
         if gang.nodes > 1 && budget < needed {

@@ -1,6 +1,8 @@
 //! What was asked for, and how carefully to try for it this time.
 
-use covariance::Parameters;
+use std::sync::Arc;
+
+use covariance::{Columns, Mean, Parameters};
 use serde::{Deserialize, Serialize};
 
 use crate::Tally;
@@ -26,6 +28,24 @@ pub struct Request {
     pub tile: Option<usize>,
     /// Whether to record a timeline.
     pub trace: bool,
+    /// The mean, whose coefficients are profiled out.
+    pub mean: Mean,
+    /// Whether the likelihood is the restricted one (REML).
+    pub restricted: bool,
+    /// New sites to predict at: up to [`MAX_NEW_SITES`](crate::MAX_NEW_SITES).
+    pub predict: Option<Arc<Columns>>,
+}
+
+impl Request {
+    /// The likelihood with a zero mean, and every choice left to Cholla.
+    pub fn at(parameters: Parameters) -> Self {
+        let (precision, mean) = Default::default();
+        Self { parameters, precision, tile: None, trace: false, mean, restricted: false, predict: None }
+    }
+
+    pub(crate) fn new_sites(&self) -> usize {
+        self.predict.as_ref().map_or(0, |columns| columns.rows())
+    }
 }
 
 /// Where an attempt's error budget comes from.

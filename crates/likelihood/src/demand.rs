@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
 use crate::attempt::Care;
-use crate::check::VECTORS;
+use crate::check::PROBES;
 use crate::layout::tile_size;
 
 /// A tile in double with a copy in every narrower format.
@@ -33,12 +33,14 @@ pub fn demand(n: usize, attempt: &Attempt) -> Demand {
         Care::Double => dense_seconds,
         Care::Predicted | Care::Budget(_) => dense_seconds.min(25e-9),
     };
-    let core_seconds = entries * (seconds_per_entry + 8e-9);
-    let vectors = padded * (VECTORS * 8) as f64;
+    let (data_vectors, new_sites) = (1 + attempt.request.mean.terms(), attempt.request.new_sites() as f64);
+    let core_seconds = entries * (seconds_per_entry + 8e-9 + new_sites * 2.0 / 60e9);
+    let vectors = padded * ((data_vectors + PROBES) * 8) as f64;
+    let kriging = 3.0 * padded * new_sites * 8.0 * attempt.roominess;
     let open_tiles = (64 * 12 * tile * tile) as f64;
     Demand {
         core_seconds,
-        bytes: (entries * bytes_per_entry(n, attempt) + 4.0 * vectors) as u64,
+        bytes: (entries * bytes_per_entry(n, attempt) + 4.0 * vectors + kriging) as u64,
         bytes_per_node: (vectors + open_tiles.min(12.0 * entries)) as u64,
         useful_nodes: ((core_seconds / 0.05).sqrt() * 1.5).max(1.0) as usize,
     }

@@ -3,13 +3,14 @@
 use std::f64::consts::{LN_2, TAU};
 use std::sync::Arc;
 
-use covariance::{Matern, Parameters};
+use covariance::{Design, Matern, Parameters};
 
 use crate::attempt::Care;
-use crate::check::{self, Checked, TOLERANCE};
+use crate::check::{self, Checked, NORM_MARGIN, Sums, TOLERANCE, VARIANCE_TOLERANCE};
 use crate::graph::{Ending, Failure, LikelihoodGraph};
 use crate::pilot::Pilot;
 use crate::problem::Ordered;
+use crate::statistics::Targets;
 use crate::{Answer, Attempt, Layout, Problem, Refusal, Report, Rule, Tally, Verdict, demand};
 
 /// Attempts in mixed precision before all double is tried.
@@ -36,30 +37,38 @@ pub struct Gang {
 pub struct Evaluation {
     pub(crate) graph: Arc<LikelihoodGraph>,
     pub(crate) data: Arc<Ordered>,
+    pub(crate) design: Arc<Design>,
+    pub(crate) targets: Option<Targets>,
     pub(crate) matern: Matern,
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
-    attempt: Attempt,
+    pub(crate) attempt: Attempt,
 }
 
 impl Evaluation {
     /// Orders the sites if that is not yet done, and sets the error budget.
-    pub fn new(problem: &Problem, attempt: Attempt, gang: Gang) -> Self {
+    pub fn new(problem: &Problem, attempt: Attempt, gang: Gang) -> Result<Self, Refusal> {
+        let design = problem.design(&attempt.request.mean).map_err(|why| Refusal::Input(why.to_string()))?;
+        let targets =
+            attempt.request.predict.as_ref().map(|new| Targets::new(problem.dataset(), &design, new));
+        let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
         let given = attempt.request.parameters;
         let exponent = ((given.variance + given.nugget).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);
         let (variance, nugget) = (given.variance * scale * scale, given.nugget * scale * scale);
         let matern = Matern::new(&Parameters { variance, nugget, ..given });
         let layout = Layout::choose(problem.dataset().len(), &attempt, gang.nodes);
+        let value = |row: u32| design.vectors()[0][row as usize] * scale;
         let budget = match attempt.care {
-            Care::Predicted => Pilot::run(problem.sample(), &matern, scale)
+            Care::Predicted => Pilot::run(problem.sample(), &matern, value)
                 .map_or(0.0, |pilot| predict_budget(&pilot, &layout, log_scale(exponent))),
             Care::Budget(budget) => budget,
             Care::Double => 0.0,
         };
         let graph = LikelihoodGraph { layout, rule: Rule::new(layout.tile, budget, gang.fast_bf16) };
-        Self { graph: Arc::new(graph), data: problem.coarse_to_fine(layout.tile), matern, exponent, attempt }
+        let data = problem.coarse_to_fine(layout.tile);
+        Ok(Self { graph: Arc::new(graph), data, design, targets, matern, exponent, attempt })
     }
 
     /// The graph to run.
@@ -71,39 +80,64 @@ impl Evaluation {
     pub fn verdict(&self, ending: &Ending) -> Verdict {
         let mut spent = self.attempt.spent.clone();
         spent.add(&ending.tally);
-        let is_double = self.graph.rule.budget() == 0.0;
-        let sums = match &ending.sums {
-            Ok(sums) => sums,
-            Err(Failure::Memory) => return self.with_more_room(spent),
-            Err(Failure::Pivot { site }) if is_double => {
-                return Verdict::Refused(Refusal::NotPositiveDefinite {
-                    row: self.data.rows[*site] as usize + 1,
-                });
+        match &ending.sums {
+            Ok(sums) => self.judge(sums, spent),
+            Err(Failure::Memory) => self.with_more_room(spent),
+            Err(Failure::Pivot { site }) if self.is_double() => {
+                Verdict::Refused(Refusal::NotPositiveDefinite { row: self.data.rows[*site] as usize + 1 })
             }
-            Err(Failure::Pivot { .. }) => return self.tightened(0.0, spent),
-        };
-        let checked = Checked::new(sums, self.graph.layout.n, log_scale(self.exponent));
-        if checked.passes() {
-            Verdict::Answer(Answer {
-                loglik: checked.loglik,
-                logdet: checked.logdet,
-                quadratic: checked.quadratic,
-                error_bound: checked.error() / checked.loglik.abs(),
-                checksum: sums.checksum,
-                report: Report::new(&self.graph.layout, &spent),
-                trace: self.attempt.request.trace.then_some(spent.spans),
-            })
-        } else if is_double {
-            Verdict::Refused(refusal(&checked, self.graph.layout.n))
-        } else {
-            let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
-            self.tightened(AIM * allowed / checked.factor_error, spent)
+            Err(Failure::Pivot { .. }) => self.tightened(0.0, spent),
         }
     }
 
-    /// A value of the data, scaled to go with the matrix.
-    pub(crate) fn value(&self, site: usize) -> f64 {
-        self.data.values[site] * 2_f64.powi(-self.exponent)
+    fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
+        let (n, volume) = (self.graph.layout.n, self.design.log_volume());
+        let checked =
+            Checked::new(sums, n, log_scale(self.exponent), volume, self.attempt.request.restricted);
+        if !checked.passes() {
+            let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
+            return self.retry(AIM * allowed / checked.factor_error, refusal(&checked, n), spent);
+        }
+        let (coefficients, (prediction, excess)) =
+            (self.coefficients(&checked), self.prediction(&checked, sums));
+        if excess > 1.0 {
+            return self.retry(AIM / excess, Refusal::Unpredictable, spent);
+        }
+        if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
+            return Verdict::Refused(Refusal::Input(
+                "a coefficient overflows; rescale the covariates".into(),
+            ));
+        }
+        Verdict::Answer(Answer {
+            loglik: checked.loglik,
+            logdet: checked.logdet,
+            quadratic: checked.residual.quadratic,
+            error_bound: checked.error() / checked.loglik.abs(),
+            coefficients,
+            prediction,
+            checksum: sums.checksum,
+            report: Report::new(&self.graph.layout, &spent),
+            trace: self.attempt.request.trace.then_some(spent.spans),
+        })
+    }
+
+    fn is_double(&self) -> bool {
+        self.graph.rule.budget() == 0.0
+    }
+
+    fn retry(&self, factor: f64, otherwise: Refusal, spent: Tally) -> Verdict {
+        if self.is_double() { Verdict::Refused(otherwise) } else { self.tightened(factor, spent) }
+    }
+
+    /// What a scaled value of 1 is in the data's units.
+    pub(crate) fn unit(&self) -> f64 {
+        2_f64.powi(self.exponent)
+    }
+
+    /// An entry of one of the data's vectors. The first is scaled to go with the matrix.
+    pub(crate) fn value(&self, vector: usize, site: usize) -> f64 {
+        let entry = self.design.vectors()[vector][self.data.rows[site] as usize];
+        if vector == 0 { entry / self.unit() } else { entry }
     }
 
     /// Seeds the probes: the same on every node, and new for every point and attempt.
@@ -147,7 +181,8 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     let per_site = (0.5 * (TAU.ln() + log_scale + pilot.deviance)).abs();
     // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
     let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
-    let tolerated = check::tolerated_norm(per_site * layout.n as f64);
+    let for_variances = if layout.new_sites > 0 { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
+    let tolerated = check::tolerated_norm(per_site * layout.n as f64).min(for_variances);
     // The rule counts on rounding errors averaging out over a strip of columns, which a tiny tile lacks.
     let strip = (layout.tile.min(tile::STRIP) as f64 / tile::STRIP as f64).sqrt();
     let budget = strip * tolerated / (pilot.precision * layout.tiles() as f64);

@@ -7,6 +7,9 @@ use tile::{Cast, Precision};
 
 use crate::Attempt;
 use crate::attempt::Care;
+use crate::check::PROBES;
+use crate::graph::Batch;
+use crate::graph::sweeps::Sweep;
 
 /// Tile indices are 16 bits wide. No cluster could hold this many tiles anyway.
 const MOST_TILES: usize = 30_000;
@@ -16,6 +19,8 @@ const FEWEST_SCOUTED: usize = 64;
 const PATCH_BYTES: usize = 256 << 20;
 /// What one stride of a patch may take of a node's receive budget.
 const STRIDE_BYTES: usize = 64 << 20;
+/// New sites that go through a sweep together.
+const BATCH: usize = 128;
 
 /// The shape of one attempt. It depends on nothing that the nodes of a gang could disagree about.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +41,10 @@ pub struct Layout {
     pub stride: usize,
     /// The first column whose tiles are scouted before they are computed, if any are: the finest level.
     pub scouted_from: Option<usize>,
+    /// The values, and one more for each term of the mean.
+    pub data_vectors: usize,
+    /// Sites to predict at.
+    pub new_sites: usize,
 }
 
 impl Layout {
@@ -48,7 +57,18 @@ impl Layout {
         let tiles = n.div_ceil(tile);
         let scouted_from =
             (attempt.care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
-        Self { n, tile, nodes, grid, window: grid.cols * patch_cols, patch_rows, stride, scouted_from }
+        Self {
+            n,
+            tile,
+            nodes,
+            grid,
+            window: grid.cols * patch_cols,
+            patch_rows,
+            stride,
+            scouted_from,
+            data_vectors: 1 + attempt.request.mean.terms(),
+            new_sites: attempt.request.new_sites(),
+        }
     }
 
     /// How many tiles a node should have open: enough for its workers, and in a gang enough for one patch to
@@ -68,6 +88,30 @@ impl Layout {
         t * self.tile..self.n.min((t + 1) * self.tile)
     }
 
+    /// The data's vectors and the probes.
+    pub fn vectors(&self) -> usize {
+        self.data_vectors + PROBES
+    }
+
+    /// How many batches the new sites come in.
+    pub fn batches(&self) -> Batch {
+        self.new_sites.div_ceil(BATCH) as Batch
+    }
+
+    /// The new sites of a batch.
+    pub fn batch(&self, batch: Batch) -> Range<usize> {
+        usize::from(batch) * BATCH..self.new_sites.min((usize::from(batch) + 1) * BATCH)
+    }
+
+    /// How many vectors a sweep solves for.
+    pub fn width(&self, sweep: Sweep) -> usize {
+        match sweep {
+            Sweep::Whiten => self.data_vectors,
+            Sweep::Back | Sweep::Check => self.vectors(),
+            Sweep::Krige(batch) => self.batch(batch).len(),
+        }
+    }
+
     /// How many updates a dense factorization makes.
     pub fn updates(&self) -> u64 {
         let t = self.tiles() as u64;
@@ -77,7 +121,8 @@ impl Layout {
     /// The receive budget below which one task's inputs may not fit: two tiles in every format, which is
     /// about four in double.
     pub fn least_receive_bytes(&self) -> u64 {
-        let size = |precision| Cast::size(self.tile.max(crate::check::VECTORS), self.tile, precision) as u64;
+        let rows = self.tile.max(self.vectors()).max(self.batch(0).len());
+        let size = |precision| Cast::size(rows, self.tile, precision) as u64;
         2 * Precision::ALL.into_iter().map(size).sum::<u64>()
     }
 }

@@ -16,6 +16,7 @@ mod problem;
 mod report;
 mod rule;
 mod sample;
+mod statistics;
 mod verdict;
 
 pub use attempt::{Attempt, Mode, Request};
@@ -27,4 +28,5 @@ pub use memory::{Allowance, Pool};
 pub use problem::Problem;
 pub use report::{Bytes, Report, Span, Tally, Updates};
 pub use rule::Rule;
+pub use statistics::{Coefficients, MAX_NEW_SITES, Prediction};
 pub use verdict::{Answer, Refusal, Verdict};

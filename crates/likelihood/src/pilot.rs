@@ -29,24 +29,24 @@ pub(crate) struct Pilot {
 }
 
 impl Pilot {
-    /// Nothing if even a block cannot be factored. Values are multiplied by `scale`.
-    pub fn run(sample: &Ordered, matern: &Matern, scale: f64) -> Option<Self> {
+    /// Nothing if even a block cannot be factored. `value` gives that of a row of the dataset.
+    pub fn run(sample: &Ordered, matern: &Matern, value: impl Fn(u32) -> f64) -> Option<Self> {
         let (mut precision, mut deviance, mut settled) = (0.0, 0.0, 0_u32);
-        for (block, values) in sample.values.chunks(BLOCK).enumerate() {
-            let (size, sites) = (values.len(), block * BLOCK..block * BLOCK + values.len());
+        for (block, rows) in sample.rows.chunks(BLOCK).enumerate() {
+            let (size, sites) = (rows.len(), block * BLOCK..block * BLOCK + rows.len());
             let mut factor = matern.tile(&sample.sites, sites.clone(), sites);
             factor.cholesky().ok()?;
             let mut inverse = Dense::from_fn(size, size, |r, c| f64::from(r == c));
             inverse.solve_transposed(Original::new(factor, Precision::F64).whole());
             precision += inverse.strip_squares().iter().sum::<f64>();
             for c in WARM_UP.min(size / 2)..size {
-                let whitened: f64 = (0..=c).map(|r| scale * values[r] * inverse.get(r, c)).sum();
+                let whitened: f64 = (0..=c).map(|r| value(rows[r]) * inverse.get(r, c)).sum();
                 deviance += whitened * whitened - 2.0 * inverse.get(c, c).ln();
                 settled += 1;
             }
         }
         Some(Self {
-            precision: precision / sample.values.len() as f64,
+            precision: precision / sample.rows.len() as f64,
             deviance: deviance / f64::from(settled),
         })
     }

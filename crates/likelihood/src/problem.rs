@@ -1,18 +1,21 @@
 //! A dataset, and what is worked out from it once for all its evaluations.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use covariance::{Dataset, Sites};
+use covariance::{Dataset, Design, Mean, MeanError, Sites};
 
 use crate::pilot;
 use crate::sample::Sample;
 
-/// Sites and their values, in some order.
+/// How many mean models of one dataset are kept ready.
+const DESIGNS: usize = 4;
+
+/// The sites, in some order.
 pub(crate) struct Ordered {
     /// The dataset's row for each site.
     pub rows: Vec<u32>,
     pub sites: Sites,
-    pub values: Vec<f64>,
     /// For each tile row, if the order is one of tiles.
     pub samples: Vec<Sample>,
 }
@@ -23,17 +26,29 @@ pub struct Problem {
     sample: OnceLock<Ordered>,
     /// For the tile size used last; a dataset rarely sees two.
     ordered: Mutex<Option<(usize, Arc<Ordered>)>>,
+    designs: Mutex<VecDeque<Arc<Design>>>,
 }
 
 impl Problem {
     /// Cheap: the sites are ordered when first needed.
     pub fn new(dataset: Dataset) -> Self {
-        Self { dataset, sample: OnceLock::new(), ordered: Mutex::new(None) }
+        Self { dataset, sample: OnceLock::new(), ordered: Mutex::new(None), designs: Mutex::default() }
     }
 
     /// The data, as uploaded.
     pub fn dataset(&self) -> &Dataset {
         &self.dataset
+    }
+
+    pub(crate) fn design(&self, mean: &Mean) -> Result<Arc<Design>, MeanError> {
+        let mut designs = self.designs.lock().expect("a design does not panic");
+        if let Some(design) = designs.iter().find(|design| design.mean() == mean) {
+            return Ok(design.clone());
+        }
+        let design = Arc::new(Design::new(&self.dataset, mean)?);
+        designs.push_front(design.clone());
+        designs.truncate(DESIGNS);
+        Ok(design)
     }
 
     pub(crate) fn coarse_to_fine(&self, tile: usize) -> Arc<Ordered> {
@@ -55,7 +70,6 @@ impl Problem {
     }
 
     fn select(&self, rows: Vec<u32>) -> Ordered {
-        let values = rows.iter().map(|&row| self.dataset.values()[row as usize]).collect();
-        Ordered { sites: self.dataset.sites().select(&rows), values, rows, samples: Vec::new() }
+        Ordered { sites: self.dataset.sites().select(&rows), rows, samples: Vec::new() }
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Report, Span};
+use crate::{Attempt, Coefficients, Prediction, Report, Span};
 
 /// What an attempt comes to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,10 +22,14 @@ pub struct Answer {
     pub loglik: f64,
     /// The log-determinant of the covariance matrix.
     pub logdet: f64,
-    /// `v' inv(Sigma) v`.
+    /// `v' inv(Sigma) v`, of the values less their fitted mean.
     pub quadratic: f64,
     /// A bound on the error of `loglik`, relative to its size.
     pub error_bound: f64,
+    /// Unless the mean is zero.
+    pub coefficients: Option<Coefficients>,
+    /// If new sites were given.
+    pub prediction: Option<Prediction>,
     /// Of every bit of the factor.
     pub checksum: u64,
     /// What it cost.
@@ -37,6 +41,15 @@ pub struct Answer {
 /// Why there is no answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
+    /// The covariates or the new sites cannot be used.
+    #[error("{0}")]
+    Input(String),
+    /// The log-likelihood passed, but the predictions did not.
+    #[error(
+        "the prediction variances cannot be vouched for even in double precision; raise the nugget, or lower \
+         the range or the smoothness"
+    )]
+    Unpredictable,
     /// A pivot failed in double precision.
     #[error(
         "the covariance matrix is not positive definite in double precision: the site in data row {row} \
@@ -99,8 +112,11 @@ impl Refusal {
     /// The error code of the public interface.
     pub fn code(&self) -> &'static str {
         match self {
+            Self::Input(_) => "invalid_input",
             Self::NotPositiveDefinite { .. } => "not_positive_definite",
-            Self::IllConditioned { .. } | Self::NearZero { .. } | Self::Overflow => "inaccurate",
+            Self::IllConditioned { .. } | Self::NearZero { .. } | Self::Overflow | Self::Unpredictable => {
+                "inaccurate"
+            }
             Self::ReceiveBudget { .. } | Self::OutOfMemory { .. } => "too_large",
             Self::Bug(_) => "internal",
         }

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use super::invalid;
-use super::output::{self, Failure, Output, count, figure};
+use super::model::{self, MeanOptions};
+use super::output::{self, Failure, Output, count};
 use super::session::{Interrupts, Place, Session};
 use crate::api::{self, Code, Error, Fit, FitState, SomeParameters};
 use crate::client::Client;
@@ -34,9 +35,16 @@ pub struct Options {
     #[arg(long, value_name = "B")]
     tile: Option<usize>,
 
+    /// Skip the dozen evaluations that give standard errors of the covariance parameters
+    #[arg(long)]
+    no_standard_errors: bool,
+
     /// Print the fit's id and leave it running on the server
     #[arg(long, conflicts_with = "nodes")]
     detach: bool,
+
+    #[command(flatten)]
+    mean: MeanOptions,
 
     #[command(flatten)]
     place: Place,
@@ -49,6 +57,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         max_evaluations: options.max_evaluations,
         precision: options.precision,
         tile: options.tile,
+        mean: options.mean.mean(),
+        standard_errors: !options.no_standard_errors,
     };
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.place, &options.data)).await?;
@@ -128,19 +138,21 @@ pub fn conclude(fit: &Fit, output: Output) -> Result<(), Failure> {
         }
     };
     output.result(fit, |fit| {
-        let rows = [
-            ("variance", figure(parameters.variance)),
-            ("range", figure(parameters.range)),
-            ("smoothness", figure(parameters.smoothness)),
-            ("nugget", figure(parameters.nugget)),
-            ("log-likelihood", format!("{loglik:.4}")),
-        ];
+        let api::Inference { mean, coefficients, uncertainty, aic, .. } = &fit.inference;
+        let api::Parameters { variance, range, smoothness, nugget } = parameters;
+        let named =
+            [("variance", variance), ("range", range), ("smoothness", smoothness), ("nugget", nugget)];
+        let mut rows: Vec<_> = coefficients.iter().flat_map(model::rows).collect();
+        rows.extend(named.map(|(name, value)| model::row(name, value, uncertainty.as_ref())));
+        let kind = if mean.as_ref().is_some_and(|mean| mean.reml) { " (REML)" } else { "" };
+        rows.push([format!("  log-likelihood{kind}"), format!("{loglik:.4}"), String::new()]);
+        rows.extend(aic.map(|aic| ["  AIC".into(), format!("{aic:.2}"), String::new()]));
         let verdict = match fit.converged {
             Some(true) => "Converged after",
             Some(false) => "Not converged after",
             None => "The best of",
         };
-        let estimates = output::table(rows.map(|(name, value)| [format!("  {name}"), value]));
+        let estimates = output::table(rows);
         format!("{verdict} {}:\n\n{estimates}", count(fit.evaluations, "evaluation"))
     });
     for warning in &fit.warnings {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use indicatif::HumanBytes;
 
+use super::model::{self, MeanOptions};
 use super::output::{self, Failure, Output, count};
 use super::session::{Interrupts, Place, Session};
 use super::{cannot, invalid};
@@ -12,9 +13,9 @@ use crate::api::{self, Error, Evaluation};
 use crate::client::Client;
 
 /// How often an evaluation that lost too many nodes is submitted again.
-const RESUBMISSIONS: usize = 3;
+pub const RESUBMISSIONS: usize = 3;
 /// How long an interrupted command may spend withdrawing its evaluation.
-const FAREWELL: Duration = Duration::from_secs(2);
+pub const FAREWELL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -55,6 +56,9 @@ pub struct Options {
     trace: Option<PathBuf>,
 
     #[command(flatten)]
+    mean: MeanOptions,
+
+    #[command(flatten)]
     place: Place,
 }
 
@@ -67,6 +71,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         tile,
         nodes: options.gang.or(options.place.nodes.map(usize::from)),
         trace: options.trace.is_some(),
+        mean: options.mean.mean().filter(|_| options.mean.any()),
+        predict: None,
     };
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.place, &options.data)).await?;
@@ -143,5 +149,9 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
         ),
         ("bytes", format!("{moved} moved, at most {} in a node's memory", HumanBytes(report.peak_rss_bytes))),
     ];
-    output::table(rows.map(|(name, value)| [name.into(), value]))
+    let mut text = output::table(rows.map(|(name, value)| [name.into(), value]));
+    if let Some(coefficients) = &evaluation.coefficients {
+        text += &format!("\n\nThe mean's coefficients:\n\n{}", output::table(model::rows(coefficients)));
+    }
+    text
 }

@@ -5,7 +5,9 @@ mod datasets;
 mod fit;
 mod local;
 mod loglik;
+mod model;
 mod output;
+mod predict;
 mod session;
 mod simulate;
 
@@ -23,7 +25,8 @@ use output::Output;
 const EXAMPLES: &str = "\
 Examples:
   cholla simulate --case medium --sites 5000 --output data.csv
-  cholla fit data.csv
+  cholla fit data.csv --json > fit.json
+  cholla predict data.csv --fit fit.json --grid 100 --out map.csv --map map.png
   cholla loglik data.csv --variance 1 --range 0.1 --smoothness 0.5 --nugget 0.05 --nodes 4
   cholla up --nodes 4 --dir cluster";
 
@@ -41,10 +44,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Find the maximum-likelihood variance, range, smoothness and nugget
+    /// Find the maximum-likelihood mean, variance, range, smoothness and nugget
     Fit(fit::Options),
     /// Evaluate one log-likelihood
     Loglik(loglik::Options),
+    /// Krige at new sites or on a grid, to CSV and as a map
+    Predict(predict::Options),
     /// Write a dataset drawn from the model
     Simulate(simulate::Options),
     /// Run a whole cluster on this machine until interrupted
@@ -106,6 +111,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
     match command {
         Command::Fit(options) => block_on(fit::run(options, output)),
         Command::Loglik(options) => block_on(loglik::run(options, output)),
+        Command::Predict(options) => block_on(predict::run(options, output)),
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),
         Command::Up(options) => block_on(local::up::run(options, output)),
         Command::Node(options) => {

@@ -99,6 +99,14 @@ pub fn figure(value: f64) -> String {
     }
 }
 
+/// Three significant digits.
+pub fn rough(value: f64) -> String {
+    match value.abs() {
+        size @ 1e-4..1e6 => format!("{value:.*}", (2.0 - size.log10().floor()) as usize),
+        _ => format!("{value:.2e}"),
+    }
+}
+
 /// "1 node", "2 nodes".
 pub fn count(number: u64, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })

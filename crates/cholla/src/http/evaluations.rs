@@ -13,7 +13,10 @@ use super::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path, Query};
 use crate::api::{self, Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
-use crate::node::records::{self, Saved};
+use crate::node::records::{self, Asked, Saved};
+
+/// Room for the most new sites with the most covariates.
+const LONGEST_REQUEST: usize = 3 << 20;
 
 /// Submit an evaluation. Answers once its place in the fit is on two disks.
 #[utoipa::path(post, path = "/v1/fits/{id}/evaluations", tag = "evaluations", params(("id" = String, Path)),
@@ -23,7 +26,7 @@ pub async fn submit(
     Bearer(caller): Bearer,
     Path(id): Path<FitId>,
     Key(key): Key,
-    Document(request): Document<NewEvaluation>,
+    Document(request): Document<NewEvaluation, LONGEST_REQUEST>,
 ) -> Reply<Evaluation> {
     let fit = app.node.ledger.fit(&caller, id, Duration::ZERO).await?;
     let submission = records::submission(&request, fit.n)?;
@@ -50,7 +53,8 @@ pub async fn list_evaluations(
 }
 
 pub async fn all(app: &App, caller: &Caller, fit: FitId, from: u64) -> Result<Vec<Evaluation>, Error> {
-    app.node.ledger.evaluations(caller, fit, from).await?.iter().map(show).collect()
+    let brief = |evaluation| Ok(Evaluation { prediction: None, ..show(evaluation)? });
+    app.node.ledger.evaluations(caller, fit, from).await?.iter().map(brief).collect()
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -123,14 +127,19 @@ pub async fn trace(
 }
 
 fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
+    let NewEvaluation { parameters, mean, .. } = records::decode::<Asked>(&evaluation.request)?.request;
     let queued = Evaluation {
         seq: evaluation.seq,
         state: api::State::Queued,
-        parameters: records::decode::<NewEvaluation>(&evaluation.request)?.parameters,
+        parameters,
+        mean,
         loglik: None,
         logdet: None,
         quadratic: None,
         error_bound: None,
+        logdet_information: None,
+        coefficients: None,
+        prediction: None,
         report: None,
         error: None,
         progress: None,
@@ -160,6 +169,9 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
                 logdet: Some(saved.logdet),
                 quadratic: Some(saved.quadratic),
                 error_bound: Some(saved.error_bound),
+                logdet_information: saved.logdet_information,
+                coefficients: saved.coefficients,
+                prediction: saved.prediction,
                 report: Some(report),
                 ..queued
             }

@@ -88,13 +88,13 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
 }
 
 /// A JSON body, whatever its `Content-Type` says, so that a bare `curl -d` works.
-pub struct Document<T>(pub T);
+pub struct Document<T, const LIMIT: usize = LONGEST_JSON>(pub T);
 
-impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Document<T> {
+impl<S: Sync, T: DeserializeOwned, const LIMIT: usize> FromRequest<S> for Document<T, LIMIT> {
     type Rejection = Error;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Error> {
-        let bytes = read(request.into_body(), LONGEST_JSON).await?;
+        let bytes = read(request.into_body(), LIMIT).await?;
         let mut json = serde_json::Deserializer::from_slice(&bytes);
         let document = serde_path_to_error::deserialize(&mut json)
             .map_err(|error| invalid(format!("in the body: {error}")))?;

@@ -82,9 +82,10 @@ pub async fn follow_fit(
 
 /// The optimizer evaluates at any variance that suits it; what it has found is the profile.
 pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Peak> {
-    let value = Value { loglik: it.loglik?, logdet: it.logdet?, quadratic: it.quadratic? };
+    let logdet = it.logdet? + it.logdet_information.unwrap_or(0.0);
+    let value = Value { loglik: it.loglik?, logdet, quadratic: it.quadratic?, coefficients: None };
     Some(match spec {
-        Some(spec) => Peak::of(&spec.fixed, n as f64, it.parameters, value),
+        Some(spec) => Peak::of(spec, n as f64, it.parameters, &value),
         None => Peak { parameters: it.parameters, loglik: value.loglik },
     })
 }
@@ -100,6 +101,7 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
     let open = Fit {
         id: fit.id.to_string(),
         dataset: fit.dataset.to_string(),
+        n: fit.n as u64,
         owner: fit.owner.clone(),
         state: FitState::Open,
         evaluations: fit.submitted,
@@ -107,6 +109,7 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         parameters: None,
         loglik: None,
         converged: None,
+        inference: Default::default(),
         warnings: Vec::new(),
         error: None,
     };
@@ -115,11 +118,12 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         ledger::FitState::Open => Fit { state: FitState::Running, ..open },
         ledger::FitState::Cancelled => Fit { state: FitState::Cancelled, ..open },
         ledger::FitState::Finished(result) => match records::decode(result)? {
-            Ok(Estimate { parameters, loglik, converged, warnings }) => Fit {
+            Ok(Estimate { parameters, loglik, converged, warnings, inference }) => Fit {
                 state: FitState::Done,
                 parameters: Some(parameters),
                 loglik: Some(loglik),
                 converged: Some(converged),
+                inference,
                 warnings,
                 ..open
             },

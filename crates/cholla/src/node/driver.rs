@@ -72,7 +72,7 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
             Step::Evaluate(points) => {
                 driver.evaluate(&points).await?.into_iter().for_each(|told| search.tell(told))
             }
-            Step::Done(estimate) => return Ok(estimate),
+            Step::Done(estimate) => return Ok(*estimate),
             Step::Failed(error) => return Err(error.into()),
         }
     }
@@ -112,8 +112,8 @@ impl Driver<'_> {
     }
 
     async fn submit(&mut self, parameters: Parameters) -> Result<ledger::Evaluation, Halt> {
-        let Optimize { precision, tile, .. } = self.spec;
-        let request = NewEvaluation { parameters, precision, tile, nodes: None, trace: false };
+        let Optimize { precision, tile, mean, .. } = self.spec.clone();
+        let request = NewEvaluation { tile, ..NewEvaluation::new(parameters, mean, precision) };
         let mut submission = records::submission(&request, self.drive.dataset.n)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;
@@ -130,8 +130,10 @@ impl Driver<'_> {
         let outcome = loop {
             match &evaluation.state {
                 EvaluationState::Saved(answer) => {
-                    let records::Saved { loglik, logdet, quadratic, .. } = records::decode(answer)?;
-                    break Ok(Value { loglik, logdet, quadratic });
+                    let saved: records::Saved = records::decode(answer)?;
+                    let logdet = saved.logdet + saved.logdet_information.unwrap_or(0.0);
+                    let records::Saved { loglik, quadratic, coefficients, .. } = saved;
+                    break Ok(Value { loglik, logdet, quadratic, coefficients });
                 }
                 EvaluationState::Failed(failure) => break Err(failure.into()),
                 _ => {

@@ -2,19 +2,32 @@
 //!
 //! What outlives a run is JSON, which keeps every bit of a float and lets later versions add fields.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use covariance::Columns;
 use ledger::{Demand, Submission};
-use likelihood::{Attempt, Mode, Request, Verdict};
+use likelihood::{Attempt, MAX_NEW_SITES, Mode, Request, Verdict};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::traces::Location;
-use crate::api::{self, Code, NewEvaluation, Precision};
+use crate::api::{self, Code, Estimates, Mean, NewEvaluation, Precision};
 
 /// The longest side of a tile that one frame can carry in double precision.
 const LARGEST_TILE: usize = 4096;
 /// Bounds the bookkeeping that a request can cause by asking for tiny tiles.
 const MOST_TILES_ACROSS: usize = 4096;
+
+/// What the ledger keeps of a request for good. New sites are many, so they leave only a digest, by which a
+/// request that is sent again is recognized.
+#[derive(Serialize, Deserialize)]
+pub struct Asked {
+    #[serde(flatten)]
+    pub request: NewEvaluation,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    new_sites: Option<String>,
+}
 
 /// An evaluation's answer.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +36,12 @@ pub struct Saved {
     pub logdet: f64,
     pub quadratic: f64,
     pub error_bound: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub logdet_information: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coefficients: Option<Estimates>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prediction: Option<api::Prediction>,
     /// Without the figures that the ledger counts itself.
     pub report: api::Report,
     pub trace: Option<Location>,
@@ -56,7 +75,7 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
 
 /// Checks a request on `n` sites, and prices its first attempt.
 pub fn submission(request: &NewEvaluation, n: usize) -> Result<Submission, api::Error> {
-    let &NewEvaluation { parameters, precision, tile, nodes, trace } = request;
+    let &NewEvaluation { parameters, precision, tile, nodes, trace, ref mean, ref predict } = request;
     let api::Parameters { variance, range, smoothness, nugget } = parameters;
     let parameters = covariance::Parameters { variance, range, smoothness, nugget };
     parameters.validate().map_err(|error| api::Error::new(Code::InvalidInput, error))?;
@@ -68,8 +87,29 @@ pub fn submission(request: &NewEvaluation, n: usize) -> Result<Submission, api::
         Precision::Mixed => Mode::Mixed,
         Precision::Double => Mode::Double,
     };
-    let (attempt, demand) = price(&Attempt::first(Request { parameters, precision, tile, trace }), n);
-    Ok(Submission { request: encode(request), attempt, demand, nodes, seq: None })
+    let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
+    mean.validate(n).map_err(|error| api::Error::new(Code::InvalidInput, error))?;
+    let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
+    let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
+    let first = Attempt::first(Request { parameters, precision, tile, trace, mean, restricted, predict });
+    let (attempt, demand) = price(&first, n);
+    let asked = Asked { request: NewEvaluation { predict: None, ..request.clone() }, new_sites };
+    Ok(Submission { request: encode(&asked), attempt, demand, nodes, seq: None })
+}
+
+/// Drops the columns that can be of no use. What is missing shows when the dataset is read.
+fn check_new_sites(columns: &api::NewSites, mean: &covariance::Mean) -> Result<Arc<Columns>, api::Error> {
+    let is_used =
+        |name: &String| ["x", "y", "z", "lon", "lat"].contains(&&**name) || mean.covariates.contains(name);
+    let mut columns = Columns(columns.clone());
+    columns.0.retain(|name, _| is_used(name));
+    if (1..=MAX_NEW_SITES).contains(&columns.rows()) {
+        return Ok(Arc::new(columns));
+    }
+    let message = format!(
+        "`predict` must have the coordinates of 1 to {MAX_NEW_SITES} sites; submit more as several evaluations"
+    );
+    Err(api::Error::new(Code::InvalidInput, message))
 }
 
 fn price(attempt: &Attempt, n: usize) -> (Bytes, Demand) {
@@ -81,11 +121,7 @@ fn price(attempt: &Attempt, n: usize) -> (Bytes, Demand) {
 
 pub fn verdict(verdict: Verdict, n: usize, trace: Option<Location>) -> ledger::Verdict {
     match verdict {
-        Verdict::Answer(answer) => {
-            let likelihood::Answer { loglik, logdet, quadratic, error_bound, .. } = answer;
-            let saved = Saved { loglik, logdet, quadratic, error_bound, report: report(&answer), trace };
-            ledger::Verdict::Answer(encode(&saved))
-        }
+        Verdict::Answer(answer) => ledger::Verdict::Answer(encode(&saved(answer, trace))),
         Verdict::Again(attempt) => {
             let (attempt, demand) = price(&attempt, n);
             ledger::Verdict::Again { attempt, demand }
@@ -98,6 +134,28 @@ pub fn verdict(verdict: Verdict, n: usize, trace: Option<Location>) -> ledger::V
 
 pub fn refusal(error: &api::Error) -> ledger::Verdict {
     ledger::Verdict::Refused { code: error.code.to_string(), message: error.message.clone() }
+}
+
+fn saved(answer: likelihood::Answer, trace: Option<Location>) -> Saved {
+    let report = report(&answer);
+    let likelihood::Answer { loglik, logdet, quadratic, error_bound, coefficients, prediction, .. } = answer;
+    let logdet_information = coefficients.as_ref().and_then(|it| it.logdet_information);
+    let coefficients = coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance));
+    let prediction = prediction.map(|it| {
+        let likelihood::Prediction { mean, variance, mean_error_bound, variance_error_bound } = it;
+        api::Prediction { mean, variance, mean_error_bound, variance_error_bound }
+    });
+    Saved {
+        loglik,
+        logdet,
+        quadratic,
+        error_bound,
+        logdet_information,
+        coefficients,
+        prediction,
+        report,
+        trace,
+    }
 }
 
 fn report(answer: &likelihood::Answer) -> api::Report {

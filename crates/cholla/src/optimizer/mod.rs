@@ -3,6 +3,8 @@
 //! A [`Search`] does no I/O, and what it asks for depends only on what it has been told, on any CPU. So a
 //! node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
 
+mod curvature;
+mod ending;
 mod space;
 mod survey;
 #[cfg(test)]
@@ -13,29 +15,29 @@ use std::collections::VecDeque;
 use bobyqa::{Bobyqa, Config, Status};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Code, Error, Optimize, Parameters, SomeParameters};
+use crate::api::{Code, Error, Estimates, Inference, Mean, Optimize, Parameters};
 use space::Space;
 use survey::Survey;
 
 const DEFAULT_EVALUATIONS: u32 = 150;
 const MOST_EVALUATIONS: u32 = 1000;
 const FIRST_RADIUS: f64 = 0.5;
-/// A refused point this close to the estimate, along every axis, may have stopped the search.
-const BESIDE: f64 = 0.05;
 /// A cost that meets BOBYQA's target, and so halts it at a point that has yet to be evaluated.
 const STOP: f64 = -1e29;
 /// Evaluating at this multiple of the best variance lowers the log-likelihood by about 1 a site.
 const AWAY_FROM_ZERO: f64 = 20.0;
 
 /// What the search needs of a saved evaluation.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Value {
     /// The log-likelihood.
     pub loglik: f64,
-    /// The log-determinant of the covariance matrix.
+    /// The log-determinant of the covariance matrix, with what REML adds to it.
     pub logdet: f64,
     /// `v' inv(Sigma) v`.
     pub quadratic: f64,
+    /// Of the mean, unless it is zero.
+    pub coefficients: Option<Estimates>,
 }
 
 /// The end of a search.
@@ -49,6 +51,9 @@ pub struct Estimate {
     pub converged: bool,
     /// What to know before trusting it.
     pub warnings: Vec<String>,
+    /// Coefficients, standard errors and AIC.
+    #[serde(default)]
+    pub inference: Inference,
 }
 
 /// What a search wants next.
@@ -57,7 +62,7 @@ pub enum Step {
     /// Evaluate these, side by side, and tell their outcomes in order.
     Evaluate(Vec<Parameters>),
     /// Nothing: this is the maximum.
-    Done(Estimate),
+    Done(Box<Estimate>),
     /// Nothing: there is no estimate to be had.
     Failed(Error),
 }
@@ -65,6 +70,7 @@ pub enum Step {
 /// One search for a maximum.
 #[derive(Clone, Debug)]
 pub struct Search {
+    options: Optimize,
     survey: Survey,
     space: Space,
     budget: usize,
@@ -73,6 +79,8 @@ pub struct Search {
     trials: Vec<Trial>,
     /// The outcome of the evaluation at the estimates themselves.
     confirmation: Option<Result<Value, Error>>,
+    /// The outcomes round the estimates, for their standard errors.
+    stencil: Vec<Result<Peak, Error>>,
 }
 
 #[derive(Clone, Debug)]
@@ -87,6 +95,7 @@ enum Purpose {
     /// The same point at another variance, in case it was refused for a log-likelihood near zero.
     SecondChance(Vec<f64>),
     Confirmation,
+    Curvature,
 }
 
 /// A point of the space whose outcome is known.
@@ -94,6 +103,8 @@ enum Purpose {
 struct Trial {
     x: Vec<f64>,
     outcome: Result<Peak, Error>,
+    /// At the peak's variance.
+    coefficients: Option<Estimates>,
 }
 
 /// The best that a point can do over all variances, or just its value if the variance is not profiled.
@@ -107,10 +118,11 @@ pub struct Peak {
 
 impl Peak {
     /// Scaling the matrix by `s` adds `n log s` to the log-determinant and divides the quadratic by `s`.
-    pub fn of(fixed: &SomeParameters, n: f64, at: Parameters, value: Value) -> Self {
-        if !space::profiles(fixed) {
+    pub fn of(options: &Optimize, sites: f64, at: Parameters, value: &Value) -> Self {
+        if !space::profiles(&options.fixed) {
             return Self { parameters: at, loglik: value.loglik };
         }
+        let n = observations(options, sites);
         let scale = value.quadratic / n;
         Self {
             parameters: Parameters { variance: at.variance * scale, nugget: at.nugget * scale, ..at },
@@ -127,10 +139,12 @@ impl Search {
             let message = format!("max_evaluations is {budget}; it must be from 2 to {MOST_EVALUATIONS}");
             return Err(Error::new(Code::InvalidInput, message));
         }
-        let survey = Survey::of(dataset);
+        let design = covariance::Design::new(dataset, &Mean::model(options.mean.as_ref()));
+        let survey = Survey::of(dataset, &design.map_err(|error| Error::new(Code::InvalidInput, error))?);
         let space = Space::new(&survey, options)?;
-        let (asked, trials) = Default::default();
-        Ok(Self { survey, space, budget: budget as usize, told: 0, asked, trials, confirmation: None })
+        let (asked, trials, confirmation, stencil) = Default::default();
+        let (options, budget) = (options.clone(), budget as usize);
+        Ok(Self { options, survey, space, budget, told: 0, asked, trials, confirmation, stencil })
     }
 
     /// The next step. Asking again before telling gives the same one.
@@ -165,16 +179,20 @@ impl Search {
         let Some(Query { purpose, parameters }) = self.asked.pop_front() else { return };
         self.told += 1;
         let inaccurate = outcome.as_ref().is_err_and(|error| error.code == Code::Inaccurate);
+        let peak = |value: &Value| Peak::of(&self.options, self.survey.sites, parameters, value);
         match purpose {
+            Purpose::Curvature => self.stencil.push(outcome.map(|value| peak(&value))),
             Purpose::Confirmation => self.confirmation = Some(outcome),
             Purpose::Trial(x) if inaccurate && self.space.profiles() && self.room() > 0 => {
                 let parameters = self.space.parameters(&x, parameters.variance * AWAY_FROM_ZERO);
                 self.asked.push_back(Query { purpose: Purpose::SecondChance(x), parameters });
             }
             Purpose::Trial(x) | Purpose::SecondChance(x) => {
-                let outcome =
-                    outcome.map(|value| Peak::of(&self.space.fixed, self.survey.sites, parameters, value));
-                self.trials.push(Trial { x, outcome });
+                let coefficients = outcome.as_ref().ok().and_then(|value| {
+                    let scale = peak(value).parameters.variance / parameters.variance;
+                    value.coefficients.clone().map(|coefficients| ending::rescaled(coefficients, scale))
+                });
+                self.trials.push(Trial { x, outcome: outcome.map(|value| peak(&value)), coefficients });
             }
         }
     }
@@ -184,8 +202,8 @@ impl Search {
         self.budget.saturating_sub(self.told + self.asked.len() + usize::from(self.space.profiles()))
     }
 
-    fn best(&self) -> Option<(&[f64], Peak)> {
-        let peaks = self.trials.iter().filter_map(|t| Some((t.x.as_slice(), *t.outcome.as_ref().ok()?)));
+    fn best(&self) -> Option<(&Trial, Peak)> {
+        let peaks = self.trials.iter().filter_map(|t| Some((t, *t.outcome.as_ref().ok()?)));
         peaks.max_by(|(_, a), (_, b)| a.loglik.total_cmp(&b.loglik))
     }
 
@@ -249,39 +267,11 @@ impl Search {
         };
         worst.unwrap_or(0.0) + 1.0
     }
+}
 
-    /// The end of the search, or nothing if the estimates have yet to be evaluated.
-    fn conclude(&mut self, converged: bool) -> Option<Step> {
-        let Some((x, Peak { parameters, mut loglik })) = self.best() else {
-            return Some(Step::Failed(Error::new(Code::InvalidInput, "the search could not start")));
-        };
-        let mut warnings = self.space.bounds_met(x);
-        match &self.confirmation {
-            None if self.space.profiles() => {
-                self.asked.push_back(Query { purpose: Purpose::Confirmation, parameters });
-                return None;
-            }
-            None => {}
-            Some(Ok(value)) => loglik = value.loglik,
-            Some(Err(error)) if ends_the_search(error) => return Some(Step::Failed(error.clone())),
-            Some(Err(error)) => warnings.push(format!(
-                "the log-likelihood is rescaled from an evaluation at another variance, and is not vouched \
-                 for to 1e-8, because the one at the estimates was refused: {error}"
-            )),
-        }
-        if !converged {
-            warnings.push("the search had not converged; start another from these estimates".into());
-        }
-        // BOBYQA also shrinks to a point against a wall of refusals, which is no maximum.
-        let beside = |trial: &&Trial| trial.x.iter().zip(x).all(|(a, b)| (a - b).abs() < BESIDE);
-        let wall = self.trials.iter().filter(beside).find_map(|trial| trial.outcome.as_ref().err());
-        let converged = converged && wall.is_none();
-        warnings.extend(
-            wall.map(|error| format!("the peak may lie beyond a refused point beside this one: {error}")),
-        );
-        warnings.extend(self.survey.warning());
-        Some(Step::Done(Estimate { parameters, loglik, converged, warnings }))
-    }
+/// REML is the likelihood of the contrasts that the mean does not enter, and those are fewer.
+fn observations(options: &Optimize, sites: f64) -> f64 {
+    sites - Mean::model(options.mean.as_ref().filter(|mean| mean.reml)).terms() as f64
 }
 
 /// Whether other parameters would fare no better.

@@ -54,7 +54,9 @@ impl Space {
     pub fn new(survey: &Survey, options: &Optimize) -> Result<Self, Error> {
         let (fixed, start) = (options.fixed, options.start);
         if survey.mean_square == 0.0 {
-            return Err(Error::new(Code::InvalidInput, "every value is zero, so there is nothing to fit"));
+            let why =
+                if options.mean.is_some() { "the mean explains every value" } else { "every value is zero" };
+            return Err(Error::new(Code::InvalidInput, format!("{why}, so there is nothing to fit")));
         }
         if survey.diameter == 0.0 && fixed.range.is_none() {
             return Err(Error::new(Code::InvalidInput, "all rows are at one site, which shows no range"));
@@ -131,6 +133,24 @@ impl Space {
         let frequency = range / (2.0 * self.spacing);
         let square = frequency * frequency;
         smoothness * square * pow(1.0 + square, -(smoothness + 1.0))
+    }
+
+    /// The axes on which `x` is more than `margin` from both bounds, and which of the variance, range,
+    /// smoothness and nugget are then left to vary.
+    pub fn interior(&self, x: &[f64], margin: f64) -> (Vec<usize>, [bool; 4]) {
+        let is_inside =
+            |&i: &usize| (self.axes[i].lower + margin..self.axes[i].upper - margin).contains(&x[i]);
+        let axes: Vec<_> = (0..x.len()).filter(is_inside).collect();
+        let has = |quantity| axes.iter().any(|&i| self.axes[i].quantity == quantity);
+        let variance = self.profiles() || (self.fixed.variance.is_none() && has(Quantity::Noise));
+        let nugget = self.fixed.nugget.is_none() && has(Quantity::Noise);
+        let varying = [variance, has(Quantity::Range), has(Quantity::Smoothness), nugget];
+        (axes, varying)
+    }
+
+    /// How many parameters are not fixed.
+    pub fn free(&self) -> usize {
+        self.axes.len() + usize::from(self.profiles())
     }
 
     /// A warning for each bound that `x` is on.

@@ -1,6 +1,6 @@
 //! The scales of a dataset, from which a search takes its start and bounds.
 
-use covariance::{Dataset, Sites};
+use covariance::{Dataset, Design, Sites};
 
 /// How many sites have their nearest neighbour sought.
 const PROBES: usize = 101;
@@ -12,13 +12,14 @@ pub struct Survey {
     pub diameter: f64,
     /// The median distance to the nearest other site.
     pub spacing: f64,
+    /// Of the values, less their mean by ordinary least squares if the model has one.
     pub mean: f64,
     pub mean_square: f64,
 }
 
 impl Survey {
-    pub fn of(dataset: &Dataset) -> Self {
-        let (values, sites) = (dataset.values(), dataset.len() as f64);
+    pub fn of(dataset: &Dataset, design: &Design) -> Self {
+        let (values, sites) = (&design.vectors()[0], dataset.len() as f64);
         Self {
             sites,
             diameter: dataset.sites().diameter(),
@@ -28,10 +29,13 @@ impl Survey {
         }
     }
 
-    /// The model's mean is zero, so it can only explain an offset by a huge variance and range.
+    /// A model without an intercept can only explain an offset by a huge variance and range.
     pub fn warning(&self) -> Option<String> {
         (self.mean * self.mean > 0.8 * self.mean_square).then(|| {
-            format!("the values have mean {:.4}, but the model's is zero; subtract it first", self.mean)
+            format!(
+                "the values have mean {:.4}, but the model has no intercept; add one, or subtract it first",
+                self.mean
+            )
         })
     }
 }

@@ -5,6 +5,7 @@ use covariance::{Dataset, Matern};
 use tile::{Dense, Original, Precision};
 
 use super::*;
+use crate::api::SomeParameters;
 
 const SITES: usize = 300;
 
@@ -25,7 +26,7 @@ fn evaluate(dataset: &Dataset, parameters: Parameters) -> Result<Value, Error> {
     solved.solve_transposed(Original::new(factor, Precision::F64).whole());
     let quadratic: f64 = (0..SITES).map(|i| solved.get(0, i).powi(2)).sum();
     let loglik = -0.5 * (SITES as f64 * std::f64::consts::TAU.ln() + logdet + quadratic);
-    Ok(Value { loglik, logdet, quadratic })
+    Ok(Value { loglik, logdet, quadratic, coefficients: None })
 }
 
 /// The search's end, and every point that it asked for.
@@ -43,7 +44,7 @@ fn search(
                 points.iter().for_each(|&point| search.tell(objective(point)));
                 path.extend(points);
             }
-            Step::Done(estimate) => return (Ok(estimate), path),
+            Step::Done(estimate) => return (Ok(*estimate), path),
             Step::Failed(error) => return (Err(error), path),
         }
     }
@@ -57,7 +58,7 @@ fn maximum(dataset: &Dataset) -> Estimate {
 fn the_estimate_is_a_peak_and_was_itself_evaluated() {
     let data = dataset(1.0);
     let (estimate, path) = search(&data, &Optimize::default(), |point| evaluate(&data, point));
-    let Estimate { parameters: top, loglik, converged, warnings } = estimate.unwrap();
+    let Estimate { parameters: top, loglik, converged, warnings, .. } = estimate.unwrap();
     assert!(converged && warnings.is_empty(), "{warnings:?}");
     assert_eq!(path.last(), Some(&top));
     assert_eq!(evaluate(&data, top).unwrap().loglik, loglik);

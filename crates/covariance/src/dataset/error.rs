@@ -17,6 +17,8 @@ pub enum DataError {
          separated by commas, with {LAYOUTS} and any covariates among them"
     )]
     MissingColumn { name: String, header: String },
+    #[error("the new sites need a column `{name}` of {rows} numbers; give every coordinate and covariate")]
+    Incomplete { name: String, rows: usize },
     #[error("two columns are named `{name}`; rename or remove one")]
     RepeatedColumn { name: String },
     #[error("the header has both `x,y` and `lon,lat`; rename the pair that should not set the distances")]

@@ -1,10 +1,12 @@
 //! Measurements read from CSV. Every row is used, or the file is refused.
 
+mod columns;
 mod error;
 mod table;
 
 use std::sync::Arc;
 
+pub use columns::Columns;
 pub use error::{CellProblem, DataError};
 use table::Table;
 pub use table::{MAX_BYTES, MAX_ROWS};
@@ -16,7 +18,7 @@ use crate::sites::Sites;
 pub struct Dataset {
     sites: Sites,
     values: Vec<f64>,
-    geographic: bool,
+    axes: &'static [(&'static str, Domain)],
     /// Other columns are parsed only when asked for, so a bad cell in an unused one does no harm.
     source: Arc<[u8]>,
 }
@@ -52,12 +54,7 @@ impl Dataset {
         if values.is_empty() {
             return Err(DataError::NoRows);
         }
-        let sites = if geographic {
-            Sites::from_lon_lat(points.into_iter().map(|[lon, lat, _]| [lon, lat]))
-        } else {
-            Sites::from_points(points)
-        };
-        Ok(Self { sites, values, geographic, source: bytes.into() })
+        Ok(Self { sites: sites(geographic, points), values, axes, source: bytes.into() })
     }
 
     /// The number of rows, at least one.
@@ -78,18 +75,40 @@ impl Dataset {
 
     /// Whether the sites came as longitude and latitude, which puts distances in km.
     pub fn is_geographic(&self) -> bool {
-        self.geographic
+        self.axes[0].0 == "lon"
+    }
+
+    /// The names of the columns that hold the coordinates.
+    pub fn axes(&self) -> Vec<String> {
+        self.axes.iter().map(|(name, _)| (*name).into()).collect()
+    }
+
+    /// New sites, from columns with the same coordinates as the dataset's.
+    pub fn locate(&self, columns: &Columns) -> Result<Sites, DataError> {
+        let mut points = vec![[0.0; 3]; columns.rows()];
+        for (axis, &(name, domain)) in self.axes.iter().enumerate() {
+            let column = columns.column_within(name, domain)?;
+            points.iter_mut().zip(column).for_each(|(point, &number)| point[axis] = number);
+        }
+        Ok(sites(self.is_geographic(), points))
     }
 
     /// Parses any column of the file, such as a covariate.
     pub fn column(&self, name: &str) -> Result<Vec<f64>, DataError> {
-        let mut table = Table::open(&self.source)?;
-        let column = table.find(name)?;
-        let mut numbers = Vec::with_capacity(self.len());
-        while table.advance()? {
-            numbers.push(table.number(column, measurement)?);
-        }
-        Ok(numbers)
+        Ok(self.columns(&[name.into()])?.remove(0))
+    }
+
+    /// Parses several columns in one pass.
+    pub fn columns(&self, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
+        columns::read(&self.source, names)
+    }
+}
+
+fn sites(geographic: bool, points: Vec<[f64; 3]>) -> Sites {
+    if geographic {
+        Sites::from_lon_lat(points.into_iter().map(|[lon, lat, _]| [lon, lat]))
+    } else {
+        Sites::from_points(points)
     }
 }
 

@@ -7,7 +7,7 @@ use ptg::{Inputs, Plan, Reads};
 use serde::{Deserialize, Serialize};
 
 use super::sweeps::Sweep;
-use super::{Failure, Index, LikelihoodGraph, Summary, Sums, Tile};
+use super::{Batch, Failure, Index, LikelihoodGraph, Summary, Sums, Tile};
 use crate::{Layout, Tally};
 
 /// All that is needed for a verdict.
@@ -28,14 +28,16 @@ pub enum Task {
 
 pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
     match tile {
-        Tile::Total => layout.tiles() as u32,
+        Tile::Total => layout.tiles() as u32 + u32::from(layout.batches()),
         Tile::Ending => 1 + layout.nodes as u32,
         _ => 1,
     }
 }
 
-pub(super) fn inputs(tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
+pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
+    let blocks = layout.tiles() as Index;
     let input = match (tile, step as Index) {
+        (Tile::Total, step) if step >= blocks => Tile::Kriged { batch: (step - blocks) as Batch },
         (Tile::Total, t) => Tile::Solved { sweep: Sweep::Check, t },
         (Tile::Ending, step @ 1..) => Tile::Tally { node: step - 1 },
         _ => Tile::Total,

@@ -1,7 +1,9 @@
-//! The task graph of one evaluation: the [`cholesky`] factor, three [`sweeps`] through it, and the [`ending`].
+//! The task graph of one evaluation: the [`cholesky`] factor, [`sweeps`] through it, any
+//! [`kriging`], and the [`ending`].
 
 pub mod cholesky;
 pub mod ending;
+pub mod kriging;
 mod order;
 pub mod scouting;
 pub mod sweeps;
@@ -21,6 +23,8 @@ use crate::{Layout, Rule, Tally};
 
 /// A tile row or column, a row or column of the grid, or a node.
 pub type Index = u16;
+/// Numbers the batches of new sites.
+pub type Batch = u8;
 
 /// Every tile of the graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,6 +40,8 @@ pub enum Tile {
     Partial { sweep: Sweep, t: Index, lane: Index },
     /// Block `t` of a sweep's result.
     Solved { sweep: Sweep, t: Index },
+    /// What was measured of a batch of new sites.
+    Kriged { batch: Batch },
     /// The check's sums over all sites.
     Total,
     /// One node's counters.
@@ -55,7 +61,9 @@ impl Tile {
                 Sweep::Whiten => "whiten",
                 Sweep::Back => "back",
                 Sweep::Check => "check",
+                Sweep::Krige(_) => "krige",
             },
+            Self::Kriged { .. } => "krige",
             Self::Total | Self::Tally { .. } | Self::Ending => "ending",
         }
     }
@@ -71,6 +79,7 @@ impl fmt::Display for Tile {
                 write!(f, "part {lane} of block {t} of the {} sweep", self.class())
             }
             Self::Solved { t, .. } => write!(f, "block {t} of the {} sweep", self.class()),
+            Self::Kriged { batch } => write!(f, "batch {batch} of the predictions"),
             Self::Total => write!(f, "the check's sums"),
             Self::Tally { node } => write!(f, "the counters of node {node}"),
             Self::Ending => write!(f, "the result"),
@@ -121,6 +130,8 @@ pub enum Task {
     Cholesky(cholesky::Task),
     /// On a block of vectors.
     Sweep(sweeps::Task),
+    /// On a batch of new sites.
+    Kriging(kriging::Task),
     /// On sums and counters.
     Ending(ending::Task),
     /// Finish the tile with this summary and no data.
@@ -160,6 +171,7 @@ impl Graph for LikelihoodGraph {
             }
             Tile::Partial { sweep, t, lane } => sweeps::partial_home(&self.layout, sweep, t, lane),
             Tile::Solved { t, .. } => self.layout.grid.home(t.into(), t.into()),
+            Tile::Kriged { batch } => self.layout.grid.home(batch.into(), batch.into()),
             Tile::Tally { node } => Home { node: node.into(), strand: 0 },
             Tile::Total | Tile::Ending => Home { node: 0, strand: 0 },
         }
@@ -186,6 +198,7 @@ impl Graph for LikelihoodGraph {
             Tile::Factor { j, .. } => cholesky::steps(j),
             Tile::Sample { .. } | Tile::Scout { .. } => scouting::steps(&self.layout, tile),
             Tile::Partial { .. } | Tile::Solved { .. } => sweeps::steps(&self.layout, tile),
+            Tile::Kriged { .. } => kriging::steps(&self.layout),
             Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::steps(&self.layout, tile),
         }
     }
@@ -195,7 +208,8 @@ impl Graph for LikelihoodGraph {
             Tile::Factor { i, j } => cholesky::inputs(&self.layout, i, j, step),
             Tile::Sample { .. } | Tile::Scout { .. } => scouting::inputs(&self.layout, tile, step),
             Tile::Partial { .. } | Tile::Solved { .. } => sweeps::inputs(&self.layout, tile, step),
-            Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::inputs(tile, step),
+            Tile::Kriged { batch } => kriging::inputs(batch, step),
+            Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::inputs(&self.layout, tile, step),
         }
     }
 
@@ -206,6 +220,7 @@ impl Graph for LikelihoodGraph {
             (_, Some(&failed)) => Plan::Conclude(Task::Announce(failed.clone())),
             (Tile::Factor { i, j }, None) => cholesky::plan(&self.rule, i, j, step, inputs),
             (Tile::Sample { .. } | Tile::Scout { .. }, None) => scouting::plan(self, tile, step, inputs),
+            (Tile::Kriged { batch }, None) => kriging::plan(batch, step, inputs),
             (Tile::Partial { .. } | Tile::Solved { .. }, None) => {
                 sweeps::plan(&self.layout, tile, step, inputs)
             }
@@ -214,7 +229,11 @@ impl Graph for LikelihoodGraph {
 
     fn room(&self, (tile, form): Read<Self>, summary: &Summary) -> u64 {
         let size = |rows, precision| Cast::size(rows, self.layout.tile, precision) as u64;
-        let rows = if matches!(tile, Tile::Sample { .. }) { scouting::SAMPLE } else { self.layout.tile };
+        let rows = match tile {
+            Tile::Sample { .. } => scouting::SAMPLE,
+            Tile::Partial { sweep, .. } | Tile::Solved { sweep, .. } => self.layout.width(sweep),
+            _ => self.layout.tile,
+        };
         let tile = |precision| size(rows, precision);
         match (form, summary) {
             (Form::Narrowed(precision), _) => tile(precision),
@@ -222,7 +241,7 @@ impl Graph for LikelihoodGraph {
             (Form::Whole, Summary::Factor(norms)) => {
                 tile(norms.kept) + self.rule.narrowings(norms.kept).map(tile).sum::<u64>()
             }
-            (Form::Whole, _) => size(crate::check::VECTORS, Precision::F64),
+            (Form::Whole, _) => tile(Precision::F64),
         }
     }
 }

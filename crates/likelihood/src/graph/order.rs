@@ -28,15 +28,17 @@ pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
         Tile::Sample { i, j } => return in_row(i, j, 2),
         Tile::Partial { sweep, t, lane } => (sweep, usize::from(t), usize::from(lane)),
         Tile::Solved { sweep, t } => (sweep, usize::from(t), layout.nodes),
-        Tile::Total => return key(3, 0, 0, 0),
-        Tile::Tally { node } => return key(4, 0, 0, node.into()),
-        Tile::Ending => return key(5, 0, 0, 0),
+        Tile::Kriged { batch } => return key(3, batch.into(), layout.tiles(), 0),
+        Tile::Total => return key(4, 0, 0, 0),
+        Tile::Tally { node } => return key(5, 0, 0, node.into()),
+        Tile::Ending => return key(6, 0, 0, 0),
     };
     match sweep {
         // The first sweep follows each row as it is finished, so that its latency is hidden.
         Sweep::Whiten => key(0, t / layout.window, t, AFTER_ROW + place),
         Sweep::Back => key(1, 0, layout.tiles() - 1 - t, place),
         Sweep::Check => key(2, 0, t, place),
+        Sweep::Krige(batch) => key(3, batch.into(), t, place),
     }
 }
 
@@ -51,6 +53,7 @@ pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
         Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_patch(i, j, 1 + stride),
         Tile::Scout { i, j } | Tile::Sample { i, j } => in_patch(i, j, 0),
         Tile::Partial { .. } if !sweeps::is_critical(layout, tile, step) => ROUTINE + rank(layout, tile),
+        Tile::Kriged { .. } => ROUTINE + rank(layout, tile),
         _ => rank(layout, tile),
     }
 }
@@ -63,6 +66,7 @@ pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
         }
         Tile::Partial { sweep, t, .. } => rank(layout, Tile::Solved { sweep, t }),
         Tile::Solved { sweep: Sweep::Whiten, .. } => key(1, 0, 0, 0),
+        Tile::Solved { sweep: Sweep::Krige(batch), .. } => rank(layout, Tile::Kriged { batch }),
         _ => rank(layout, Tile::Total),
     }
 }
@@ -95,7 +99,12 @@ fn tiles_at(layout: Layout, r: usize, c: usize) -> impl Iterator<Item = Tile> + 
     });
     let back = cyclic(0, count, c, grid.cols).rev().flat_map(move |t| block(Sweep::Back, t, r));
     let check = cyclic(0, count, r, grid.rows).flat_map(move |t| block(Sweep::Check, t, c));
-    factor.chain(back).chain(check)
+    let kriging = (0..layout.batches()).flat_map(move |batch| {
+        let is_here = (usize::from(batch) % grid.rows, usize::from(batch) % grid.cols) == (r, c);
+        let sweep = cyclic(0, count, r, grid.rows).flat_map(move |t| block(Sweep::Krige(batch), t, c));
+        sweep.chain(is_here.then_some(Tile::Kriged { batch }))
+    });
+    factor.chain(back).chain(check).chain(kriging)
 }
 
 /// A tile of the factor, after its scout and before its sample, if it has them.
@@ -112,7 +121,13 @@ fn cyclic(start: usize, end: usize, place: usize, period: usize) -> impl DoubleE
 
 pub(super) fn progress(layout: &Layout, frontier: Tile) -> f64 {
     let share = |t: Index| f64::from(t) / layout.tiles() as f64;
-    match frontier {
+    let batches = f64::from(layout.batches());
+    // A batch takes about an eighth as long as the likelihood.
+    let kriged = |batches_done: f64| 1.0 + batches_done / 8.0;
+    let done = match frontier {
+        Tile::Partial { sweep: Sweep::Krige(batch), t, .. }
+        | Tile::Solved { sweep: Sweep::Krige(batch), t } => kriged(f64::from(batch) + share(t).powi(2)),
+        Tile::Kriged { batch } => kriged(f64::from(batch) + 1.0),
         Tile::Factor { j: t, .. }
         | Tile::Sample { j: t, .. }
         | Tile::Scout { j: t, .. }
@@ -122,6 +137,7 @@ pub(super) fn progress(layout: &Layout, frontier: Tile) -> f64 {
             0.85 - 0.05 * share(t)
         }
         Tile::Partial { t, .. } | Tile::Solved { t, .. } => 0.85 + 0.15 * share(t),
-        Tile::Total | Tile::Tally { .. } | Tile::Ending => 1.0,
-    }
+        Tile::Total | Tile::Tally { .. } | Tile::Ending => kriged(batches),
+    };
+    done / kriged(batches)
 }

@@ -1,10 +1,11 @@
-//! Three triangular solves with the factor, on blocks of vectors.
+//! Triangular solves with the factor, on blocks of vectors.
 //!
 //! | sweep  | solves                       | for                                   |
 //! |--------|------------------------------|---------------------------------------|
 //! | Whiten | `L w = v`                    | the data                              |
 //! | Back   | `L' X = [w G]`               | the whitened data and the probes      |
 //! | Check  | `L Z = Sigma X - [v 0]`      | the same, with `Sigma` made afresh    |
+//! | Krige  | `L W = C`                    | covariances with new sites, if any    |
 //!
 //! The factor stays where it is. Each node adds up what its own tiles contribute to block `t`, in a *partial*,
 //! and the owner of `L_tt` adds up the partials and solves.
@@ -12,16 +13,17 @@
 use ptg::{Form, Home, Inputs, Plan};
 use serde::{Deserialize, Serialize};
 
-use super::{Index, LikelihoodGraph, Summary, Tile};
+use super::{Batch, Index, LikelihoodGraph, Summary, Tile};
 use crate::Layout;
 
-/// One of the three solves.
+/// One of the solves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "see the table above")]
 pub enum Sweep {
     Whiten,
     Back,
     Check,
+    Krige(Batch),
 }
 
 /// A task on a block of vectors. Its operands are its inputs, whole.
@@ -46,7 +48,7 @@ pub enum Task {
 
 pub(super) fn partial_home(layout: &Layout, sweep: Sweep, t: Index, lane: Index) -> Home {
     match sweep {
-        Sweep::Whiten | Sweep::Check => layout.grid.home(t.into(), lane.into()),
+        Sweep::Whiten | Sweep::Check | Sweep::Krige(_) => layout.grid.home(t.into(), lane.into()),
         Sweep::Back => Home { strand: t.into(), ..layout.grid.home(lane.into(), t.into()) },
     }
 }
@@ -60,7 +62,7 @@ fn lanes(layout: &Layout, sweep: Sweep) -> usize {
 fn counts(layout: &Layout, sweep: Sweep, t: Index, lane: Index) -> (usize, usize) {
     let before = |end: usize| end.saturating_sub(lane.into()).div_ceil(lanes(layout, sweep));
     match sweep {
-        Sweep::Whiten => (0, before(t.into())),
+        Sweep::Whiten | Sweep::Krige(_) => (0, before(t.into())),
         Sweep::Back => (0, before(layout.tiles()) - before(usize::from(t) + 1)),
         Sweep::Check => (before(layout.tiles()), before(t.into())),
     }

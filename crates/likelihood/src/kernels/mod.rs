@@ -1,6 +1,7 @@
 //! Runs the graph's tasks with the `tile` and `covariance` kernels.
 
 mod cholesky;
+mod kriging;
 mod scouting;
 mod sweeps;
 
@@ -53,6 +54,8 @@ pub enum Work {
     Factor(Accumulator),
     /// Of a sweep.
     Vectors(sweeps::Block),
+    /// Of a batch of new sites.
+    Kriging(Box<kriging::Products>),
     /// Of the ending.
     Ending(Box<Ending>),
 }
@@ -121,6 +124,7 @@ impl Kernel for Kernels {
             Tile::Partial { sweep, t, .. } | Tile::Solved { sweep, t } => {
                 self.run_sweep(sweep, t.into(), run)
             }
+            Tile::Kriged { batch } => self.run_kriging(batch, run),
             Tile::Total | Tile::Tally { .. } | Tile::Ending => self.run_ending(run),
         }
     }

@@ -11,9 +11,9 @@ use rand_distr::StandardNormal;
 use tile::{Cast, Dense, Original, Precision};
 
 use super::{Held, Kernels, Work};
-use crate::check::VECTORS;
+use crate::check::{Grams, PROBES};
 use crate::graph::sweeps::{Sweep, Task};
-use crate::graph::{self, Summary, Sums};
+use crate::graph::{self, Failure, Summary, Sums};
 
 /// A block of vectors that is being worked on.
 pub struct Block {
@@ -43,8 +43,13 @@ impl Kernels {
             (Some(Work::Vectors(block)), _) => block,
             (_, graph::Task::Sweep(Task::Close)) => return Outcome::Finished(Summary::Nothing, None),
             _ => {
-                let rows = if sweep == Sweep::Whiten { 1 } else { VECTORS };
-                let vectors = Dense::zeros(rows, self.evaluation.graph.layout.sites(t).len());
+                let layout = &self.evaluation.graph.layout;
+                let (rows, cols) = (layout.width(sweep), layout.sites(t).len());
+                let is_large = matches!(sweep, Sweep::Krige(_));
+                if is_large && !self.memory.take(Cast::size(rows, cols, Precision::F64) as u64) {
+                    return Outcome::Finished(Summary::Failed(Failure::Memory), None);
+                }
+                let vectors = Dense::zeros(rows, cols);
                 Block { vectors, checksum: 0, log_pivots: 0.0 }
             }
         };
@@ -73,6 +78,7 @@ impl Kernels {
                 (Task::Start, Sweep::Whiten) => self.set_data(t, 1.0, &mut block.vectors),
                 (Task::Start, Sweep::Back) => block.vectors = self.with_probes(t, operand(0)),
                 (Task::Start, Sweep::Check) => self.set_data(t, -1.0, &mut block.vectors),
+                (Task::Start, Sweep::Krige(batch)) => block.vectors = self.generate_across(batch, t),
                 (Task::Gather { checksum, .. }, _) => {
                     block.vectors.add(operand(0));
                     block.checksum = block.checksum.wrapping_add(checksum);
@@ -80,6 +86,10 @@ impl Kernels {
                 (Task::Solve, Sweep::Whiten) => {
                     block.vectors.solve_transposed(operand(0));
                     block.count(t, t, &step.operands[0]);
+                    return block.finish();
+                }
+                (Task::Solve, Sweep::Krige(_)) => {
+                    block.vectors.solve_transposed(operand(0));
                     return block.finish();
                 }
                 (Task::Solve, Sweep::Back) => {
@@ -92,9 +102,9 @@ impl Kernels {
                 }
                 (Task::Measure { checksum }, _) => {
                     let sums = self.measure(t, operand(0), &operand(1).to_dense(), &block.vectors);
-                    let sums = Sums { checksum, log_pivots: block.log_pivots, ..sums };
-                    let vectors = Held::Whole(Arc::new(Original::new(block.vectors, Precision::F64)));
-                    return Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(vectors));
+                    let z = Arc::new(Original::new(block.vectors, Precision::F64));
+                    let sums = Sums { checksum, log_pivots: block.log_pivots, seal: z.checksum(), ..sums };
+                    return Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(Held::Whole(z)));
                 }
             }
         }
@@ -102,39 +112,45 @@ impl Kernels {
     }
 
     fn set_data(&self, t: usize, sign: f64, vectors: &mut Dense) {
-        for (c, site) in self.evaluation.graph.layout.sites(t).enumerate() {
-            vectors.set(0, c, sign * self.evaluation.value(site));
+        let layout = &self.evaluation.graph.layout;
+        for (c, site) in layout.sites(t).enumerate() {
+            (0..layout.data_vectors).for_each(|r| vectors.set(r, c, sign * self.evaluation.value(r, site)));
         }
     }
 
     /// Block `t` of the whitened data and of the probes. Any node can draw the same probes again.
-    fn with_probes(&self, t: usize, whitened: &Cast) -> Dense {
+    pub(super) fn with_probes(&self, t: usize, whitened: &Cast) -> Dense {
         let mut rng = ChaCha8Rng::from_seed(self.evaluation.seed());
         rng.set_stream(t as u64);
-        Dense::from_fn(VECTORS, whitened.cols(), |r, c| match r {
-            0 => whitened.get(0, c),
-            _ => rng.sample(StandardNormal),
-        })
+        let data = whitened.rows();
+        let entry = |r, c| if r < data { whitened.get(r, c) } else { rng.sample(StandardNormal) };
+        Dense::from_fn(data + PROBES, whitened.cols(), entry)
     }
 
     /// The check's sums over block `t`, from the results of the three sweeps.
     fn measure(&self, t: usize, whitened: &Cast, x: &Dense, z: &Dense) -> Sums {
-        let g = self.with_probes(t, whitened);
-        let mut sums = Sums { asymmetry: vec![0.0; VECTORS - 1], ..Sums::default() };
+        let (g, data) = (self.with_probes(t, whitened), whitened.rows());
+        let (mut sums, mut grams) = (Sums::default(), Grams::zeros(data));
         for (c, site) in self.evaluation.graph.layout.sites(t).enumerate() {
-            let correction = g.get(0, c) * z.get(0, c);
-            sums.quadratic += self.evaluation.value(site) * x.get(0, c) - correction;
-            sums.correction += correction;
-            sums.residual += z.get(0, c).powi(2);
-            sums.solution += x.get(0, c).powi(2);
-            for r in 1..VECTORS {
+            let value = |vector| self.evaluation.value(vector, site);
+            for (at, (a, b)) in (0..data).flat_map(|a| (0..data).map(move |b| (a, b))).enumerate() {
+                let correction = g.get(a, c) * z.get(b, c);
+                grams.quadratic[at] += value(a) * x.get(b, c) - correction;
+                grams.correction[at] += correction;
+                grams.residual[at] += z.get(a, c) * z.get(b, c);
+                grams.solution[at] += x.get(a, c) * x.get(b, c);
+                grams.data[at] += value(a) * value(b);
+            }
+            for (probe, r) in (data..data + PROBES).enumerate() {
                 let defect = z.get(r, c) - g.get(r, c);
-                sums.asymmetry[r - 1] += g.get(r, c) * z.get(0, c) - g.get(0, c) * defect;
+                for a in 0..data {
+                    grams.asymmetry[a * PROBES + probe] += g.get(r, c) * z.get(a, c) - g.get(a, c) * defect;
+                }
                 sums.trace += g.get(r, c) * defect;
                 sums.defect += defect * defect;
                 sums.precision += x.get(r, c).powi(2);
             }
         }
-        sums
+        Sums { grams, ..sums }
     }
 }

@@ -29,7 +29,7 @@ pub fn drawn(case: Case, parameters: Parameters, sites: usize) -> Problem {
 }
 
 pub fn attempt(parameters: Parameters, precision: Mode, tile: usize) -> Attempt {
-    Attempt::first(Request { parameters, precision, tile: Some(tile), trace: false })
+    Attempt::first(Request { precision, tile: Some(tile), ..Request::at(parameters) })
 }
 
 /// Stands between the engine and the real kernels, to watch or to meddle.
@@ -97,7 +97,8 @@ impl Trial {
         attempt: Attempt,
         spy: impl Spy,
     ) -> Result<(Verdict, Measures), String> {
-        let evaluation = Arc::new(Evaluation::new(problem, attempt, self.gang));
+        let evaluation =
+            Arc::new(Evaluation::new(problem, attempt, self.gang).map_err(|why| why.to_string())?);
         let kernel = |node| {
             let memory = Allowance::new(Pool::new(self.memory), 0);
             Watched {

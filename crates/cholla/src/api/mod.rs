@@ -1,11 +1,13 @@
 //! The JSON that the HTTP API reads and writes, shared by the node and the client.
 
 mod operations;
+mod statistics;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use operations::*;
+pub use statistics::{Estimates, Inference, Mean, NewSites, Prediction};
 
 /// Why a request or an evaluation was turned down.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -147,6 +149,11 @@ pub struct Optimize {
     pub precision: Precision,
     /// For every evaluation.
     pub tile: Option<usize>,
+    /// Zero unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mean: Option<Mean>,
+    /// Spend up to 12 more evaluations on standard errors of the covariance parameters.
+    pub standard_errors: bool,
 }
 
 /// Where a fit stands.
@@ -172,6 +179,8 @@ pub struct Fit {
     pub id: String,
     /// The id of its dataset.
     pub dataset: String,
+    /// The number of sites.
+    pub n: u64,
     /// The name on the token that opened it.
     pub owner: String,
     /// Where it stands.
@@ -189,6 +198,9 @@ pub struct Fit {
     /// Once it is done: whether the optimizer met its tolerance.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub converged: Option<bool>,
+    /// Once it is done: coefficients, standard errors and AIC.
+    #[serde(flatten)]
+    pub inference: Inference,
     /// What to know before trusting the estimate.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
@@ -222,6 +234,20 @@ pub struct NewEvaluation {
     /// Record a timeline of the tasks.
     #[serde(default)]
     pub trace: bool,
+    /// Zero unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mean: Option<Mean>,
+    /// New sites to predict at.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, Vec<f64>>>)]
+    pub predict: Option<NewSites>,
+}
+
+impl NewEvaluation {
+    /// The likelihood with this mean, and every choice left to the cluster.
+    pub fn new(parameters: Parameters, mean: Option<Mean>, precision: Precision) -> Self {
+        Self { parameters, precision, tile: None, nodes: None, trace: false, mean, predict: None }
+    }
 }
 
 /// Where an evaluation stands. It is not final until all earlier ones of its fit are.
@@ -254,18 +280,30 @@ pub struct Evaluation {
     pub state: State,
     /// Where it is evaluated.
     pub parameters: Parameters,
+    /// Its mean, unless that is zero.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mean: Option<Mean>,
     /// Within `error_bound` of the exact value.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loglik: Option<f64>,
     /// The log-determinant of the covariance matrix.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub logdet: Option<f64>,
-    /// `v' inv(Sigma) v`.
+    /// `v' inv(Sigma) v`, of the values less their fitted mean.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quadratic: Option<f64>,
     /// Relative to `|loglik|`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error_bound: Option<f64>,
+    /// With REML: `logdet(X' inv(Sigma) X) - logdet(X'X)`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub logdet_information: Option<f64>,
+    /// Of the mean, by generalized least squares.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coefficients: Option<Estimates>,
+    /// At the new sites. Not in lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prediction: Option<Prediction>,
     /// What it cost.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub report: Option<Report>,

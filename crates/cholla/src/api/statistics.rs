@@ -1,0 +1,90 @@
+//! The JSON of mean models, standard errors and predictions.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A mean that is linear in columns of the data. Its coefficients are profiled out of the likelihood.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Mean {
+    /// Whether it has a constant term; true unless told otherwise.
+    pub intercept: bool,
+    /// Up to 24 numeric columns, by name.
+    pub covariates: Vec<String>,
+    /// Use the restricted likelihood.
+    pub reml: bool,
+}
+
+impl Default for Mean {
+    fn default() -> Self {
+        Self { intercept: true, covariates: Vec::new(), reml: false }
+    }
+}
+
+impl Mean {
+    /// The terms of a mean that may have been left out.
+    pub fn model(mean: Option<&Self>) -> covariance::Mean {
+        let terms =
+            |it: &Self| covariance::Mean { intercept: it.intercept, covariates: it.covariates.clone() };
+        mean.map(terms).unwrap_or_default()
+    }
+}
+
+/// Some estimates and their uncertainty.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Estimates {
+    /// What is estimated. The other fields are in this order.
+    pub names: Vec<String>,
+    /// The estimates.
+    pub estimates: Vec<f64>,
+    /// The roots of the diagonal of `covariance`.
+    pub standard_errors: Vec<f64>,
+    /// Of the estimates, row by row.
+    pub covariance: Vec<Vec<f64>>,
+}
+
+impl Estimates {
+    /// Works out the standard errors.
+    pub fn new(names: Vec<String>, estimates: Vec<f64>, covariance: Vec<Vec<f64>>) -> Self {
+        let standard_errors = covariance.iter().enumerate().map(|(index, row)| row[index].sqrt()).collect();
+        Self { names, estimates, standard_errors, covariance }
+    }
+}
+
+/// What a finished fit says about its model, besides the parameters.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Inference {
+    /// The mean that was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mean: Option<Mean>,
+    /// The mean's coefficients, with standard errors that take the covariance parameters as known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coefficients: Option<Estimates>,
+    /// The covariance parameters that are free and not on a bound, from the observed information.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uncertainty: Option<Estimates>,
+    /// The number of free covariance parameters and coefficients.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub degrees_of_freedom: Option<u64>,
+    /// Akaike's criterion. With REML, it only compares fits that have the same mean.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub aic: Option<f64>,
+}
+
+/// Up to 4,096 new sites: a column for each coordinate and each covariate, named as in the dataset.
+pub type NewSites = BTreeMap<String, Vec<f64>>;
+
+/// Kriging at new sites, in their order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Prediction {
+    /// The best linear unbiased predictor.
+    pub mean: Vec<f64>,
+    /// Its mean squared error for the field. Add the nugget for a new measurement.
+    pub variance: Vec<f64>,
+    /// No mean is further than this from the exact one.
+    pub mean_error_bound: f64,
+    /// No variance is further than this from the exact one.
+    pub variance_error_bound: f64,
+}

@@ -1,0 +1,52 @@
+//! The flags that describe a mean, and tables of estimates.
+
+use super::output::{self, figure};
+use crate::api::{Estimates, Mean};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The mean")]
+pub struct MeanOptions {
+    /// Give the mean a constant term [default, except for `loglik` with none of these flags]
+    #[arg(long, conflicts_with = "no_intercept")]
+    intercept: bool,
+
+    /// Leave the constant term out; with no covariates, the mean is zero
+    #[arg(long)]
+    no_intercept: bool,
+
+    /// Columns of the data that the mean is linear in
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    covariates: Vec<String>,
+
+    /// Use the restricted likelihood, which allows for the coefficients being estimated
+    #[arg(long)]
+    reml: bool,
+}
+
+impl MeanOptions {
+    /// Whether any of the flags was given.
+    pub fn any(&self) -> bool {
+        self.intercept || self.no_intercept || self.reml || !self.covariates.is_empty()
+    }
+
+    /// Nothing for a zero mean.
+    pub fn mean(&self) -> Option<Mean> {
+        let covariates = self.covariates.iter().map(|name| name.trim().into()).collect();
+        let mean = Mean { intercept: !self.no_intercept, covariates, reml: self.reml };
+        (mean.intercept || !mean.covariates.is_empty()).then_some(mean)
+    }
+}
+
+/// A name, an estimate and its standard error if it has one.
+pub fn row(name: &str, estimate: f64, among: Option<&Estimates>) -> [String; 3] {
+    let error = among.and_then(|all| Some(all.standard_errors[all.names.iter().position(|it| it == name)?]));
+    [
+        format!("  {name}"),
+        figure(estimate),
+        error.map(|error| format!("± {}", output::rough(error))).unwrap_or_default(),
+    ]
+}
+
+pub fn rows(all: &Estimates) -> impl Iterator<Item = [String; 3]> {
+    all.names.iter().zip(&all.estimates).map(move |(name, &estimate)| row(name, estimate, Some(all)))
+}

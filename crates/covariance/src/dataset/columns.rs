@@ -1,0 +1,57 @@
+//! New sites: coordinates and covariates by name, with no values.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{DataError, Domain, Table, measurement};
+
+/// Named columns of numbers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Columns(pub BTreeMap<String, Vec<f64>>);
+
+impl Columns {
+    /// Reads these columns of a plain or gzipped CSV file.
+    pub fn from_csv(bytes: &[u8], names: &[String]) -> Result<Self, DataError> {
+        let columns = Self(names.iter().cloned().zip(read(bytes, names)?).collect());
+        if columns.rows() == 0 { Err(DataError::NoRows) } else { Ok(columns) }
+    }
+
+    /// The length of the longest column.
+    pub fn rows(&self) -> usize {
+        self.0.values().map(Vec::len).max().unwrap_or(0)
+    }
+
+    /// One column, if it is there, complete, and of numbers that can be computed with.
+    pub fn column(&self, name: &str) -> Result<&[f64], DataError> {
+        self.column_within(name, measurement)
+    }
+
+    pub(super) fn column_within(&self, name: &str, domain: Domain) -> Result<&[f64], DataError> {
+        let column = self.0.get(name).filter(|column| column.len() == self.rows());
+        let column = column.ok_or_else(|| DataError::Incomplete { name: name.into(), rows: self.rows() })?;
+        for (&number, row) in column.iter().zip(1..) {
+            if let Some(problem) = domain(number) {
+                return Err(DataError::Cell {
+                    row,
+                    column: name.into(),
+                    text: format!("{number:?}"),
+                    problem,
+                });
+            }
+        }
+        Ok(column)
+    }
+}
+
+pub(super) fn read(bytes: &[u8], names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
+    let mut table = Table::open(bytes)?;
+    let places = names.iter().map(|name| table.find(name)).collect::<Result<Vec<_>, _>>()?;
+    let mut columns = vec![Vec::new(); names.len()];
+    while !names.is_empty() && table.advance()? {
+        for (column, &place) in columns.iter_mut().zip(&places) {
+            column.push(table.number(place, measurement)?);
+        }
+    }
+    Ok(columns)
+}

@@ -1,0 +1,140 @@
+//! What the sweeps measure about the data's vectors, two at a time.
+//!
+//! Every sweep is linear, so these also give what it would have measured of any combination of them.
+
+use serde::{Deserialize, Serialize};
+use tile::{Dense, Original, Precision};
+
+use super::{NORM_MARGIN, PROBES};
+
+/// Matrices with a row and a column for each vector `v`. With `w = inv(L) v`, `x = inv(L)' w` and
+/// `z = inv(L) (Sigma x - v)`:
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Grams {
+    /// `v'x - w'z`: the quadratic form, but for `z' inv(I + F) z`.
+    pub quadratic: Vec<f64>,
+    /// `w'z`, which is `w'Fw`.
+    pub correction: Vec<f64>,
+    /// `z'z`.
+    pub residual: Vec<f64>,
+    /// `x'x`.
+    pub solution: Vec<f64>,
+    /// `v'v`.
+    pub data: Vec<f64>,
+    /// `g'z - w'Fg`, a column for each probe. `F` is symmetric, so this is `g'` times the error in `z`.
+    pub asymmetry: Vec<f64>,
+}
+
+/// A combination of the vectors, and its lengths.
+#[derive(Clone, Debug)]
+pub(crate) struct Direction {
+    pub weights: Vec<f64>,
+    /// `v'x - w'z`.
+    pub quadratic: f64,
+    /// `|z|`.
+    pub residual: f64,
+    /// A bound on the error in `z`.
+    pub z_error: f64,
+    /// `|x|`.
+    pub solution: f64,
+    /// What `|w|`, `|x|` and `|v|` would be if nothing in the combination cancelled. Roundings do not.
+    pub reach: Reach,
+}
+
+impl Direction {
+    /// Whether it is the values' residual, rather than a combination of the mean's terms alone.
+    pub fn has_values(&self) -> bool {
+        self.weights[0] != 0.0
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reach {
+    pub whitened: f64,
+    pub solution: f64,
+    /// Zero for a zero mean, whose values are exactly as given.
+    pub data: f64,
+}
+
+impl Grams {
+    pub fn zeros(vectors: usize) -> Self {
+        let square = vec![0.0; vectors * vectors];
+        let [quadratic, correction, residual, solution, data] = std::array::from_fn(|_| square.clone());
+        Self { quadratic, correction, residual, solution, data, asymmetry: vec![0.0; vectors * PROBES] }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        let pairs = [
+            (&mut self.quadratic, &other.quadratic),
+            (&mut self.correction, &other.correction),
+            (&mut self.residual, &other.residual),
+            (&mut self.solution, &other.solution),
+            (&mut self.data, &other.data),
+            (&mut self.asymmetry, &other.asymmetry),
+        ];
+        for (sums, more) in pairs {
+            sums.resize(sums.len().max(more.len()), 0.0);
+            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+        }
+    }
+
+    /// Generalized least squares. Returns the residual of the first vector on the others, and a basis of
+    /// those others that is orthonormal under `inv(Sigma)`. Nothing if they seem to have none.
+    pub fn regress(&self) -> Option<(Direction, Vec<Direction>)> {
+        let vectors = self.quadratic.len().isqrt();
+        let unit = |index| (0..vectors).map(|other| f64::from(other == index)).collect::<Vec<_>>();
+        let mut basis = Vec::new();
+        if vectors > 1 {
+            let terms = vectors - 1;
+            let mut factor =
+                Dense::from_fn(terms, terms, |r, c| form(&self.quadratic, &unit(r + 1), &unit(c + 1)));
+            factor.cholesky().ok()?;
+            let mut inverse = Dense::from_fn(terms, terms, |r, c| f64::from(r == c));
+            inverse.solve_transposed(Original::new(factor, Precision::F64).whole());
+            let weights = |c| [0.0].into_iter().chain((0..terms).map(|r| inverse.get(r, c))).collect();
+            basis.extend((0..terms).map(|c| self.direction(weights(c))));
+        }
+        let mut weights = unit(0);
+        for direction in &basis {
+            let overlap = form(&self.quadratic, &weights, &direction.weights);
+            weights.iter_mut().zip(&direction.weights).for_each(|(weight, its)| *weight -= overlap * its);
+        }
+        Some((self.direction(weights), basis))
+    }
+
+    /// The first vector alone.
+    pub fn values(&self) -> Direction {
+        self.direction((0..self.quadratic.len().isqrt()).map(|index| f64::from(index == 0)).collect())
+    }
+
+    fn direction(&self, weights: Vec<f64>) -> Direction {
+        let length = |gram| form(gram, &weights, &weights).abs().sqrt();
+        let reach = |gram: &[f64]| {
+            let diagonal = gram.iter().step_by(weights.len() + 1);
+            weights.iter().zip(diagonal).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
+        };
+        let asymmetry = |probe: usize| dot(&weights, self.asymmetry[probe..].iter().step_by(PROBES)).powi(2);
+        Direction {
+            quadratic: form(&self.quadratic, &weights, &weights),
+            residual: length(&self.residual),
+            z_error: NORM_MARGIN * ((0..PROBES).map(asymmetry).sum::<f64>() / PROBES as f64).sqrt(),
+            solution: length(&self.solution),
+            reach: Reach {
+                whitened: reach(&self.quadratic),
+                solution: reach(&self.solution),
+                data: if weights.len() > 1 { reach(&self.data) } else { 0.0 },
+            },
+            weights,
+        }
+    }
+}
+
+/// `a' M b`, with the symmetric part of `M`.
+pub(super) fn form(matrix: &[f64], a: &[f64], b: &[f64]) -> f64 {
+    let one_way = |a: &[f64], b| matrix.chunks(a.len()).zip(a).map(|(row, a)| a * dot(b, row)).sum::<f64>();
+    one_way(a, b) / 2.0 + one_way(b, a) / 2.0
+}
+
+pub(super) fn dot<'a>(a: &[f64], b: impl IntoIterator<Item = &'a f64>) -> f64 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum()
+}

@@ -1,0 +1,219 @@
+//! The check: a bound on the error of the log-likelihood, from the matrix itself.
+//!
+//! For any factor `L`, let `F = inv(L) Sigma inv(L)' - I`. The sweeps apply `F` to Gaussian probes `g`, and to
+//! the whitened data, with `Sigma` generated afresh in double. `journal/check.md` derives the bound,
+//! and `journal/mean-model.md` what a mean adds to it.
+
+mod grams;
+mod kriging;
+
+use std::f64::consts::TAU;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::grams::Grams;
+use self::grams::{Direction, form};
+pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
+
+/// The probes go through the sweeps in one block with the data.
+pub(crate) const PROBES: usize = 63;
+/// Each of the three tails that the bound ignores has a chance below `exp(-CONFIDENCE)`, 7e-13.
+const CONFIDENCE: f64 = 28.0;
+/// `|F|` exceeds this many times the root mean square of `|Fg|` with no more than that chance.
+pub(crate) const NORM_MARGIN: f64 = 2.36;
+/// Half of the promised 1e-8. The other half is left to the reference's own rounding.
+pub(crate) const TOLERANCE: f64 = 5e-9;
+const ROUNDOFF: f64 = f64::EPSILON / 2.0;
+
+/// What the sweeps measure, summed over sites.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sums {
+    /// `2 sum log L_ii`.
+    pub(crate) log_pivots: f64,
+    pub(crate) grams: Grams,
+    /// `g'Fg`, over all probes.
+    pub(crate) trace: f64,
+    /// `|Fg|^2`, over all probes.
+    pub(crate) defect: f64,
+    /// `|inv(L)' g|^2`, over all probes.
+    pub(crate) precision: f64,
+    /// Of the factor's tiles.
+    pub(crate) checksum: u64,
+    /// Of the one block of `Z` that these sums were taken from, for kriging to tell that it reads the same.
+    pub(crate) seal: u64,
+    /// One for each new site.
+    pub(crate) kriged: Vec<Kriged>,
+}
+
+impl Sums {
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.log_pivots += other.log_pivots;
+        self.grams.add(&other.grams);
+        self.trace += other.trace;
+        self.defect += other.defect;
+        self.precision += other.precision;
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+        self.kriged.extend_from_slice(&other.kriged);
+    }
+}
+
+/// What is wrong with the factor and the matrix, whatever the data.
+#[derive(Clone, Copy, Debug)]
+struct Defects {
+    /// A bound on `|F|`.
+    norm: f64,
+    /// About the trace of `inv(Sigma)`.
+    precision: f64,
+    /// An entry of Sigma is itself only good to a few roundings, which no factor can mend or see. On a
+    /// lattice the same rounding recurs n times, and data with a pattern can line those up.
+    entry_roundings: f64,
+}
+
+impl Defects {
+    /// Bounds the error in `a' inv(Sigma) b`: what a better factor would remove, and what rounding adds.
+    fn error(&self, grams: &Grams, a: &Direction, b: &Direction) -> (f64, f64) {
+        let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
+        // The correction is first order in z, so damage to z must show. Either measure of it will do, and
+        // each is small when the other is not: one for a good factor, and one for a well-conditioned matrix.
+        // Damage can hide in the first by cancelling it, and only the quadratic form has the slack for that.
+        let by_asymmetry = both_ways(|a, b| a.z_error * b.quadratic.abs().sqrt());
+        let correction = form(&grams.correction, &a.weights, &b.weights).abs();
+        let damage =
+            if a.has_values() && b.has_values() { correction.min(by_asymmetry) } else { by_asymmetry };
+        let roundings = self.entry_roundings * both_ways(|a, b| a.solution * b.reach.solution)
+            + 2.0 * both_ways(|a, b| a.solution * b.reach.data)
+            + 4.0 * a.reach.whitened * b.reach.whitened;
+        (a.residual * b.residual / (1.0 - self.norm) + damage, ROUNDOFF * roundings)
+    }
+
+    /// The Frobenius norm of those bounds between some directions and others.
+    fn block_error(&self, grams: &Grams, some: &[Direction], others: &[Direction]) -> f64 {
+        let errors = some.iter().flat_map(|a| others.iter().map(move |b| self.error(grams, a, b)));
+        errors.map(|(factor, rounding)| (factor + rounding).powi(2)).sum::<f64>().sqrt()
+    }
+}
+
+/// A log-likelihood and how far off it can be.
+#[derive(Clone, Debug)]
+pub(crate) struct Checked {
+    pub loglik: f64,
+    pub logdet: f64,
+    pub logdet_information: f64,
+    /// The values less their fitted mean.
+    pub residual: Direction,
+    /// Of the mean's terms, orthonormal under `inv(Sigma)`.
+    pub basis: Vec<Direction>,
+    /// The error that a better factor would remove. Infinite if the factor is no good at all.
+    pub factor_error: f64,
+    /// The error that comes of the matrix and the check being in double themselves.
+    pub rounding_error: f64,
+    /// In standard errors.
+    pub coefficient_error: f64,
+    /// How far the basis may be from orthonormal.
+    basis_error: f64,
+    defects: Defects,
+}
+
+impl Checked {
+    /// The sums are of `n` sites, for a matrix whose diagonal was brought near 1 by a factor `exp(-log_scale)`,
+    /// and a design with this [`log_volume`](covariance::Design::log_volume).
+    pub fn new(sums: &Sums, n: usize, log_scale: f64, log_volume: f64, restricted: bool) -> Self {
+        let (grams, probes, sites) = (&sums.grams, PROBES as f64, n as f64);
+        let norm = NORM_MARGIN * (sums.defect / probes).sqrt();
+        let defects =
+            Defects { norm, precision: sums.precision / probes, entry_roundings: 8.0 + 4.0 * sites.sqrt() };
+        let regression = grams.regress();
+        let is_usable = regression.is_some() && norm < 0.5;
+        let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
+        let basis_error = defects.block_error(grams, &basis, &basis);
+        let coupling = defects.block_error(grams, std::slice::from_ref(&residual), &basis);
+
+        let (constant, rescaling) = (sites * TAU.ln(), sites * log_scale);
+        let logdet = sums.log_pivots + sums.trace / probes + rescaling;
+        let mut deviance = constant + logdet + residual.quadratic;
+        let (mut factor, mut rounding) = defects.error(grams, &residual, &residual);
+        factor += trace_margin() * norm + norm * norm / 2.0 / (1.0 - norm);
+        factor += coupling * coupling / (1.0 - basis_error);
+        rounding +=
+            ROUNDOFF * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + sums.log_pivots.abs()));
+
+        // The basis is triangular in the terms.
+        let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
+        let logdet_information = pivots.sum::<f64>() - log_volume;
+        if restricted {
+            deviance += logdet_information - basis.len() as f64 * TAU.ln();
+            factor += basis_error * basis_error / 2.0 / (1.0 - basis_error);
+            for (by_factor, by_rounding) in basis.iter().map(|along| defects.error(grams, along, along)) {
+                (factor, rounding) = (factor + by_factor, rounding + by_rounding);
+            }
+        }
+        Self {
+            loglik: -0.5 * deviance,
+            logdet,
+            logdet_information,
+            residual,
+            basis,
+            factor_error: if is_usable && basis_error < 0.5 { factor / 2.0 } else { f64::INFINITY },
+            rounding_error: rounding / 2.0,
+            coefficient_error: coupling / (1.0 - basis_error),
+            basis_error,
+            defects,
+        }
+    }
+
+    pub fn error(&self) -> f64 {
+        self.factor_error + self.rounding_error
+    }
+
+    /// False for anything that is not a number.
+    pub fn passes(&self) -> bool {
+        self.loglik.is_finite() && self.error() <= TOLERANCE * self.loglik.abs()
+    }
+}
+
+/// The largest `|F|` that is expected to pass, for a log-likelihood of this size.
+pub(crate) fn tolerated_norm(loglik: f64) -> f64 {
+    2.0 * TOLERANCE * loglik.abs() / (trace_margin() * NORM_MARGIN)
+}
+
+/// The mean of `g'Fg` is within this many times `|F|` of the trace.
+fn trace_margin() -> f64 {
+    let share = CONFIDENCE / PROBES as f64;
+    2.0 * share.sqrt() + 2.0 * share
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_norm_margin_has_the_stated_confidence() {
+        // Chernoff's bound on the lower tail of a chi-squared mean; rank one is the worst case.
+        let x = NORM_MARGIN.powi(-2);
+        assert!(PROBES as f64 / 2.0 * (x.ln() + 1.0 - x) <= -CONFIDENCE);
+    }
+
+    #[test]
+    fn what_is_not_a_number_never_passes() {
+        let passes = |sums: &Sums| Checked::new(sums, 100, 0.0, 0.0, false).passes();
+        for quadratic in [vec![100.0], vec![100.0, 1.0, 1.0, 2.0]] {
+            let grams = Grams { quadratic: quadratic.clone(), ..Grams::zeros(quadratic.len().isqrt()) };
+            let good = Sums { grams: grams.clone(), ..Sums::default() };
+            assert!(passes(&good));
+            for bad in [f64::NAN, f64::INFINITY] {
+                let last = |numbers: &[f64]| [&numbers[..numbers.len() - 1], &[bad]].concat();
+                let spoilt = [
+                    Sums { log_pivots: bad, ..good.clone() },
+                    Sums { grams: Grams { quadratic: last(&quadratic), ..grams.clone() }, ..good.clone() },
+                    Sums {
+                        grams: Grams { residual: last(&grams.residual), ..grams.clone() },
+                        ..good.clone()
+                    },
+                    Sums { trace: bad, ..good.clone() },
+                    Sums { defect: bad, ..good.clone() },
+                ];
+                assert!(!spoilt.iter().any(passes));
+            }
+        }
+    }
+}
