@@ -1,0 +1,43 @@
+"""Exact maximum likelihood and kriging for large spatial datasets.
+
+The computing is done by a Cholla cluster: the one in $CHOLLA_SERVER, or else one started on this machine.
+"""
+
+from .cluster import Cluster
+from .errors import (
+    Cancelled,
+    ChollaError,
+    FitWarning,
+    Inaccurate,
+    InvalidInput,
+    NodesLost,
+    NotFound,
+    NotPositiveDefinite,
+    TooLarge,
+    Unauthorized,
+    Unavailable,
+)
+from .fit import Fit
+from .model import Model
+from .records import Estimates, Evaluation, Parameters, Prediction
+
+__all__ = [
+    "Cancelled",
+    "ChollaError",
+    "Cluster",
+    "Estimates",
+    "Evaluation",
+    "Fit",
+    "FitWarning",
+    "Inaccurate",
+    "InvalidInput",
+    "Model",
+    "NodesLost",
+    "NotFound",
+    "NotPositiveDefinite",
+    "Parameters",
+    "Prediction",
+    "TooLarge",
+    "Unauthorized",
+    "Unavailable",
+]

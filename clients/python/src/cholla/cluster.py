@@ -1,0 +1,222 @@
+"""A connection that fails over between nodes, to a cluster that is up or to one started here."""
+
+import contextlib
+import importlib.metadata
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import threading
+import time
+import uuid
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, Self
+
+import urllib3
+
+from . import errors
+
+CONNECT_SECONDS = 3
+# Longer than a node takes to say that it has no quorum.
+ANSWER_SECONDS = 15
+SLOWEST_UPLOAD_BYTES_A_SECOND = 250_000
+# Servers that have never answered are more likely a mistyped address than an outage.
+FIRST_PATIENCE_SECONDS = 3
+PAUSE_SECONDS = 0.2
+KNOWN_SERVERS = 5
+
+
+@dataclass
+class _Belongings:
+    """What is one process's alone. Forked workers that shared a socket would read each other's answers."""
+
+    pool: urllib3.PoolManager
+    local: "subprocess.Popen[bytes] | None" = None
+
+
+class Cluster:
+    """A running cluster. Threads and worker processes may share one; a pickle of it holds the token.
+
+    Args:
+        server: Any of its nodes, as a list or separated by commas; by default $CHOLLA_SERVER.
+        token: By default $CHOLLA_TOKEN.
+        ca_file: The certificate that vouches for https servers; by default $SSL_CERT_FILE, or the system's.
+        patience: For how many seconds to retry a request before raising `Unavailable`.
+    """
+
+    def __init__(
+        self,
+        server: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        ca_file: str | None = None,
+        patience: float = 60,
+    ) -> None:
+        server = server or os.environ.get("CHOLLA_SERVER", "")
+        names = server.split(",") if isinstance(server, str) else server
+        self.urls = [_url(name) for name in names if name.strip()]
+        if not self.urls:
+            raise errors.InvalidInput("name a server, set CHOLLA_SERVER, or use Cluster.local()")
+        self._token = (token or os.environ.get("CHOLLA_TOKEN", "")).strip()
+        if not self._token:
+            raise errors.Unauthorized("pass your token or set CHOLLA_TOKEN; `cholla up` keeps one in DIR/token")
+        self._ca_file = ca_file or os.environ.get("SSL_CERT_FILE")
+        self._belongings: dict[int, _Belongings] = {}
+        self._current = 0
+        self._patience = min(patience, FIRST_PATIENCE_SECONDS)
+        # Knowing a few more nodes lets a session outlive the only one that it named.
+        others = [node["url"] for node in self.status()["nodes"] if node["url"] not in self.urls]
+        self.urls += others[: max(0, KNOWN_SERVERS - len(self.urls))]
+        self._patience = patience
+
+    @classmethod
+    def local(cls, nodes: int = 1, *, threads: int | None = None, memory: str | None = None) -> Self:
+        """Starts a cluster on this machine. It ends with `close` or with Python, and leaves no files.
+
+        By default its nodes share all the cores and memory. `memory` is for each node, such as "8GiB".
+        """
+        flags = {"nodes": nodes, "threads": threads, "memory": memory}
+        command = [_program(), "embed", "--json", *(f"--{k}={v}" for k, v in flags.items() if v is not None)]
+        # In a session of its own, the cluster outlasts a Ctrl-C that was meant for one call.
+        pipe = subprocess.PIPE
+        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, start_new_session=True)
+        try:
+            assert process.stdout
+            access = json.loads(process.stdout.readline() or "{}")
+            if "error" in access:
+                raise errors.from_json(access["error"])
+            if not access:
+                raise errors.ChollaError(f"{command[0]} ended without a word; try `cholla embed` in a shell")
+            cluster = cls(access["urls"], access["token"])
+        except BaseException:
+            _stop(process)
+            raise
+        cluster._own.local = process
+        return cluster
+
+    def close(self) -> None:
+        """Drops the connections, and stops the cluster if `local` started it."""
+        self._own.pool.clear()
+        if self._own.local:
+            _stop(self._own.local)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"Cluster({self.urls})"
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"_belongings": {}}
+
+    @property
+    def _own(self) -> _Belongings:
+        pid = os.getpid()
+        if pid not in self._belongings:
+            self._belongings[pid] = _Belongings(urllib3.PoolManager(maxsize=8, retries=False, ca_certs=self._ca_file))
+        return self._belongings[pid]
+
+    @property
+    def stopped(self) -> bool:
+        """Whether this was a local cluster that has ended."""
+        return self._own.local is not None and self._own.local.poll() is not None
+
+    def status(self) -> Any:
+        """The nodes, the queue and the active fits."""
+        return self.request("GET", "/v1/status")
+
+    def request(self, method: str, path: str, body: Any = None) -> Any:
+        """Any request of the HTTP API. Bytes are sent as CSV, and other bodies as JSON.
+
+        It is repeated from node to node under one idempotency key, so it takes effect once.
+        """
+        headers = {
+            "Authorization": f"Bearer {self._token}",
+            "Content-Type": "text/csv" if isinstance(body, bytes) else "application/json",
+            "Idempotency-Key": uuid.uuid4().hex,
+        }
+        if body is not None and not isinstance(body, bytes):
+            body = json.dumps(body, allow_nan=False).encode()
+        deadline, first = time.monotonic() + self._patience, self._current
+        for tries in itertools.count():
+            if self.stopped:
+                raise errors.Unavailable("the local cluster has stopped; make the model again")
+            server = (first + tries) % len(self.urls)
+            try:
+                answer = self._exchange(self.urls[server], method, path, headers, body)
+                self._current = server
+                return answer
+            except errors.ChollaError as error:
+                round_over = (tries + 1) % len(self.urls) == 0
+                if not error.retryable or (round_over and time.monotonic() > deadline):
+                    raise
+            if round_over:
+                time.sleep(PAUSE_SECONDS)
+
+    def cancel(self, path: str) -> None:
+        """Asks once, because the user who has just pressed Ctrl-C should not wait out an outage."""
+        headers = {"Authorization": f"Bearer {self._token}"}
+        with contextlib.suppress(urllib3.exceptions.HTTPError):
+            self._own.pool.request("POST", f"{self.urls[self._current]}{path}/cancel", headers=headers, timeout=1)
+
+    def _exchange(self, server: str, method: str, path: str, headers: dict[str, str], body: bytes | None) -> Any:
+        seconds = ANSWER_SECONDS + len(body or b"") / SLOWEST_UPLOAD_BYTES_A_SECOND
+        # urllib3 sends the body under the timeout for connecting.
+        timeout = urllib3.Timeout(connect=CONNECT_SECONDS + seconds - ANSWER_SECONDS, read=seconds)
+        try:
+            response = self._own.pool.request(method, server + path, headers=headers, body=body, timeout=timeout)
+        except urllib3.exceptions.HTTPError as cause:
+            raise errors.Unavailable(f"no answer from {server} ({cause}); check that the cluster is up") from None
+        try:
+            answer = json.loads(response.data)
+            if response.status < 300:
+                return answer
+            error = errors.from_json(answer["error"])
+        except (ValueError, KeyError, TypeError):
+            kind = errors.Unavailable if response.status >= 500 else errors.InvalidInput
+            error = kind(f"the answer of {server} (status {response.status}) is not Cholla's; check the URL")
+        raise error
+
+
+_default: Cluster | None = None
+_default_lock = threading.Lock()
+
+
+def default_cluster() -> Cluster:
+    """The cluster in $CHOLLA_SERVER, or else a local one that the whole session shares."""
+    global _default
+    if os.environ.get("CHOLLA_SERVER"):
+        return Cluster()
+    with _default_lock:
+        if _default is None or _default.stopped:
+            _default = Cluster.local()
+        return _default
+
+
+def _url(server: str) -> str:
+    server = server.strip().rstrip("/")
+    return server if "://" in server else f"http://{server}"
+
+
+def _stop(process: "subprocess.Popen[bytes]") -> None:
+    """The nodes and their folder follow the process, however it ends."""
+    process.kill()
+    process.__exit__(None, None, None)
+
+
+def _program() -> str:
+    """$CHOLLA_BIN, or the program that came in the wheel, whose folder need not be on the PATH."""
+    if named := os.environ.get("CHOLLA_BIN"):
+        return named
+    with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+        for file in importlib.metadata.files("cholla") or ():
+            if file.match("bin/cholla"):
+                return str(file.locate())
+    if found := shutil.which("cholla"):
+        return found
+    raise errors.InvalidInput("the `cholla` program is missing; install this package with pip, or set CHOLLA_BIN")

@@ -1,0 +1,80 @@
+"""The API's errors, one class for each kind that a caller may treat differently."""
+
+from collections.abc import Mapping
+from typing import Any
+
+
+class ChollaError(Exception):
+    """Anything that Cholla turns down. The message says what to do."""
+
+    code = "internal"
+    retryable = False
+
+
+class InvalidInput(ChollaError, ValueError):
+    """A row, a parameter or an argument is malformed."""
+
+    code = "invalid_input"
+
+
+class NotPositiveDefinite(ChollaError, ArithmeticError):
+    """The covariance matrix is singular in double precision."""
+
+    code = "not_positive_definite"
+
+
+class Inaccurate(ChollaError, ArithmeticError):
+    """A relative error of 1e-8 cannot be vouched for, even in double precision."""
+
+    code = "inaccurate"
+
+
+class TooLarge(ChollaError):
+    """The upload or the matrix does not fit."""
+
+    code = "too_large"
+
+
+class Cancelled(ChollaError):
+    """Its owner cancelled the work."""
+
+    code = "cancelled"
+
+
+class Unauthorized(ChollaError):
+    """The token is missing, unknown or revoked."""
+
+    code = "unauthorized"
+
+
+class NotFound(ChollaError):
+    """There is no such fit or dataset, or it is someone else's."""
+
+    code = "not_found"
+
+
+class Unavailable(ChollaError):
+    """No node could serve the request, though all were tried for a while."""
+
+    code = "unavailable"
+    retryable = True
+
+
+class NodesLost(ChollaError):
+    """An evaluation lost several of its nodes each time that it was submitted."""
+
+    code = "nodes_lost"
+    retryable = True
+
+
+class FitWarning(UserWarning):
+    """Something to know before trusting an estimate."""
+
+
+_BY_CODE = {kind.code: kind for kind in ChollaError.__subclasses__()}
+
+
+def from_json(error: Mapping[str, Any]) -> ChollaError:
+    raised = _BY_CODE.get(error["code"], ChollaError)(error["message"])
+    raised.code, raised.retryable = error["code"], error["retryable"]
+    return raised

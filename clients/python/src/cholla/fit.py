@@ -1,0 +1,84 @@
+"""A fitted model."""
+
+from typing import TYPE_CHECKING, Any
+
+import pandas as pd
+from numpy.typing import ArrayLike
+
+from .records import Estimates, Parameters, Precision, Prediction
+from .table import Table
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
+
+    from .model import Model
+
+
+class Summary(str):
+    """Text that a prompt or a notebook shows as it is."""
+
+    def __repr__(self) -> str:
+        return str(self)
+
+
+class Fit:
+    """The maximum of the likelihood, as `Model.fit` found it.
+
+    Attributes:
+        parameters: Of the covariance.
+        uncertainty: Of those parameters that are free and not on a bound, from the observed information.
+        coefficients: Of the mean, by generalized least squares.
+        warnings: What to know before trusting the estimates.
+    """
+
+    def __init__(self, model: "Model", json: Any) -> None:
+        self.model = model
+        self.id: str = json["id"]
+        self.parameters = Parameters(**json["parameters"])
+        self.uncertainty = Estimates.from_json(json.get("uncertainty"))
+        self.coefficients = Estimates.from_json(json.get("coefficients"), model.coefficient_names)
+        self.loglik: float = json["loglik"]
+        self.aic: float = json["aic"]
+        self.degrees_of_freedom: int = json["degrees_of_freedom"]
+        self.converged: bool = json["converged"]
+        self.evaluations: int = json["evaluations"]
+        self.warnings: list[str] = json.get("warnings", [])
+
+    def __repr__(self) -> str:
+        return f"Fit({self.parameters}, loglik={self.loglik}, converged={self.converged})"
+
+    def summary(self) -> Summary:
+        """The estimates and their standard errors, as text."""
+        covariance = pd.Series(self.parameters._asdict(), name="estimate").to_frame()
+        covariance["std. error"] = self.uncertainty.standard_errors
+        tables = {"Covariance (range in km)" if self.model.geographic else "Covariance": covariance}
+        if self.model.coefficient_names:
+            tables["Mean"] = self.coefficients.table()
+        lines = [f"Matérn model of {self.model.n:,} sites, fitted by {'REML' if self.model.reml else 'ML'}"]
+        for title, table in tables.items():
+            lines += ["", title, table.to_string(float_format="{:.5g}".format, na_rep="-")]
+        outcome = "converged" if self.converged else "NOT converged"
+        lines += ["", f"loglik {self.loglik:.3f}, AIC {self.aic:.3f}; {outcome} after {self.evaluations} evaluations"]
+        return Summary("\n".join(lines + [f"warning: {warning}" for warning in self.warnings]))
+
+    def predict(
+        self,
+        sites: Table | ArrayLike,
+        covariates: ArrayLike | None = None,
+        *,
+        precision: Precision = "mixed",
+        progress: bool | None = None,
+    ) -> Prediction:
+        """Kriging at the estimates; see `Model.predict`."""
+        return self.model.predict(self.parameters, sites, covariates, precision=precision, progress=progress)
+
+    def history(self) -> pd.DataFrame:
+        """Every point that the search tried, in order. One that was refused has no log-likelihood."""
+        evaluations = self.model.cluster.request("GET", f"/v1/fits/{self.id}/evaluations")["evaluations"]
+        return pd.DataFrame([each["parameters"] | {"loglik": each.get("loglik")} for each in evaluations])
+
+    def plot_convergence(self, ax: "Axes | None" = None) -> "Axes":
+        """Shows how the search approached the maximum."""
+        from . import plots
+
+        return plots.convergence(self.history(), ax)

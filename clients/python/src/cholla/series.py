@@ -1,0 +1,51 @@
+"""Evaluations that run side by side in one open fit."""
+
+from collections import deque
+from collections.abc import Sequence
+from typing import Any
+
+from tqdm.auto import tqdm
+
+from .cluster import Cluster
+
+FINAL = ("saved", "failed")
+SUBMISSIONS = 3
+
+
+def progress_bar(show: bool | None, **options: Any) -> "tqdm[Any]":
+    """By default, a bar appears in terminals and notebooks once the work has taken a second."""
+    return tqdm(disable=None if show is None else not show, delay=0 if show else 1, leave=False, **options)
+
+
+class Series:
+    def __init__(self, cluster: Cluster, dataset: str) -> None:
+        self._cluster = cluster
+        self.id: str = cluster.request("POST", "/v1/fits", {"dataset": dataset})["id"]
+
+    def run(self, requests: Sequence[Any], window: int, progress: bool | None) -> list[Any]:
+        """Keeps up to `window` requests in flight, and returns their final evaluations in the order given."""
+        evaluations: list[Any] = [None] * len(requests)
+        waiting = deque((index, 1) for index in range(len(requests)))
+        flying: deque[tuple[int, int, str]] = deque()
+        base = f"/v1/fits/{self.id}/evaluations"
+        with progress_bar(progress, total=len(requests), bar_format="{l_bar}{bar}| {elapsed}{postfix}") as bar:
+            try:
+                while waiting or flying:
+                    while waiting and len(flying) < window:
+                        index, tries = waiting.popleft()
+                        seq = self._cluster.request("POST", base, requests[index])["seq"]
+                        flying.append((index, tries, f"{base}/{seq}"))
+                    index, tries, path = flying[0]
+                    evaluation = self._cluster.request("GET", f"{path}?wait=1")
+                    if evaluation["state"] in FINAL:
+                        flying.popleft()
+                        evaluations[index] = evaluation
+                        if "error" in evaluation and evaluation["error"]["retryable"] and tries < SUBMISSIONS:
+                            waiting.appendleft((index, tries + 1))
+                    bar.set_postfix_str(evaluation.get("waiting_for", ""), refresh=False)
+                    bar.update(len(requests) - len(waiting) - len(flying) + evaluation.get("progress", 0) - bar.n)
+            finally:
+                # Work that nobody waits for would hold up this fit's later evaluations.
+                for _, _, path in reversed(flying):
+                    self._cluster.cancel(path)
+        return evaluations
