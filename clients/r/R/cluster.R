@@ -1,0 +1,96 @@
+session <- new.env(parent = emptyenv())
+session$clusters <- list()
+
+#' Choose where to compute
+#'
+#' `cholla_connect()` uses a cluster that is up. `cholla_local()` starts one on this machine, which ends with
+#' `close()` or with R, and leaves no files. It needs the `cholla` program, in `CHOLLA_BIN` or on the `PATH`.
+#' Functions that are given no cluster use `CHOLLA_SERVER` if it is set, and otherwise share one local cluster.
+#'
+#' A request that a node does not answer is repeated on the others, and takes effect once. Errors have the classes
+#' `cholla_error` and `cholla_<code>`, such as `cholla_not_positive_definite` or `cholla_unavailable`.
+#'
+#' @param server The URLs of any of the cluster's nodes.
+#' @param token Your token.
+#' @param ca_file The certificate that vouches for https servers, if the system's do not.
+#' @param patience For how many seconds to retry a request.
+#' @param nodes How many node processes to start.
+#' @param threads,memory For each node, as in `4` and `"8GiB"`. By default they share the whole machine.
+#' @param con,x A cluster.
+#' @param ... Ignored.
+#' @return A cluster, for the `cluster` argument of [cholla()] and [cholla_likelihood()].
+#' @examplesIf nzchar(Sys.which(Sys.getenv("CHOLLA_BIN", "cholla")))
+#' cluster <- cholla_local(threads = 2)
+#' cluster
+#' close(cluster)
+#' @export
+cholla_connect <- function(server = Sys.getenv("CHOLLA_SERVER"), token = Sys.getenv("CHOLLA_TOKEN"),
+                           ca_file = Sys.getenv("SSL_CERT_FILE"), patience = 60) {
+  urls <- sub("/+$", "", trimws(unlist(strsplit(server, ",", fixed = TRUE))))
+  if (!length(urls)) invalid("name a server, set CHOLLA_SERVER, or use cholla_local()")
+  if (!nzchar(token)) refuse("unauthorized", "pass your token or set CHOLLA_TOKEN")
+  cluster <- structure(new.env(parent = emptyenv()), class = "cholla_cluster")
+  cluster$urls <- ifelse(grepl("://", urls, fixed = TRUE), urls, paste0("http://", urls))
+  cluster$token <- trimws(token)
+  cluster$ca_file <- ca_file
+  cluster$current <- 1
+  # Servers that have never answered are more likely a mistyped address than an outage.
+  cluster$patience <- min(patience, 3)
+  # Knowing a few more nodes lets a session outlive the only one that it named.
+  members <- request(cluster, "GET", "/v1/status")$nodes
+  known <- union(cluster$urls, vapply(members, `[[`, "", "url"))
+  cluster$urls <- utils::head(known, max(5, length(urls)))
+  cluster$patience <- patience
+  cluster
+}
+
+#' @rdname cholla_connect
+#' @export
+cholla_local <- function(nodes = 1, threads = NULL, memory = NULL) {
+  program <- Sys.which(Sys.getenv("CHOLLA_BIN", "cholla"))
+  if (!nzchar(program)) {
+    invalid("the `cholla` program is missing; put it on the PATH, or set CHOLLA_BIN or CHOLLA_SERVER")
+  }
+  flags <- c(nodes = nodes, threads = threads, memory = memory)
+  arguments <- c("embed", "--json", paste0("--", names(flags), "=", flags))
+  process <- processx::process$new(program, arguments, stdin = "|", stdout = "|")
+  on.exit(process$kill())
+  line <- character()
+  while (!length(line) && process$is_incomplete_output()) {
+    process$poll_io(200)
+    line <- process$read_output_lines(1)
+  }
+  if (!length(line)) refuse("internal", paste(program, "ended without a word; try `cholla embed` in a shell"))
+  access <- stop_if_failed(from_json(line))
+  cluster <- cholla_connect(access$urls, access$token)
+  cluster$process <- process
+  on.exit()
+  cluster
+}
+
+#' @rdname cholla_connect
+#' @export
+close.cholla_cluster <- function(con, ...) {
+  if (!is.null(con$process)) con$process$kill()
+  con$closed <- TRUE
+  invisible(con)
+}
+
+#' @rdname cholla_connect
+#' @export
+print.cholla_cluster <- function(x, ...) {
+  cat("Cholla cluster at", toString(x$urls), if (has_stopped(x)) "(stopped)", "\n")
+  invisible(x)
+}
+
+has_stopped <- function(cluster) {
+  if (isTRUE(cluster$closed)) return(TRUE)
+  # A forked worker cannot wait for its parent's child, so it only asks whether the process exists.
+  !is.null(cluster$process) && !tools::pskill(cluster$process$get_pid(), 0)
+}
+
+default_cluster <- function() {
+  if (nzchar(Sys.getenv("CHOLLA_SERVER"))) return(cholla_connect())
+  if (is.null(session$cluster) || has_stopped(session$cluster)) session$cluster <- cholla_local()
+  session$cluster
+}

@@ -1,0 +1,81 @@
+#' Fit a spatial model by exact maximum likelihood
+#'
+#' The response is a linear mean, plus a Gaussian field with a Matern covariance, plus independent noise. At distance
+#' `d`, with `u = d / range` and `nu = smoothness`, the field's covariance is
+#' `variance * 2^(1 - nu) / gamma(nu) * u^nu * besselK(u, nu)`. The noise has variance `nugget`.
+#'
+#' The cluster runs the search. An interrupt cancels it.
+#'
+#' @param formula The response and its mean, as for [lm()]. `value ~ 0` has a mean of zero.
+#' @param data A data frame. Rows with missing values are treated as `getOption("na.action")` says.
+#' @param coords A one-sided formula of two or three coordinates. By default `~ lon + lat`, or else `~ x + y`.
+#' @param geographic Whether the coordinates are longitude and latitude in degrees, in which case distances are chords
+#'   in km. By default, they are if the second is named `lat` or `latitude`.
+#' @param reml Use the restricted likelihood.
+#' @param fixed,start Parameters to hold, or to start from, as in `c(smoothness = 0.5)`.
+#' @param standard_errors Also find standard errors for the covariance parameters, with up to 20 more evaluations.
+#' @param max_evaluations Give up after this many.
+#' @param precision Both keep the log-likelihood to 1e-8, but `"double"` suits finite differences better.
+#' @param cluster See [cholla_connect()].
+#' @param progress Show how the work advances.
+#' @return An object of class `cholla`, with [methods][summary.cholla] and a [predict()][predict.cholla] method. It
+#'   can be saved, and holds no token.
+#' @examplesIf nzchar(Sys.which(Sys.getenv("CHOLLA_BIN", "cholla")))
+#' fit <- cholla(depth ~ mag, quakes[1:200, ], coords = ~ long + lat, fixed = c(smoothness = 1))
+#' summary(fit)
+#' plot(predict(fit, transform(cholla_grid(fit, 20), mag = 4.5)))
+#' @export
+cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE, fixed = NULL, start = NULL,
+                   standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
+                   cluster = NULL, progress = interactive()) {
+  model <- new_model(formula, data, coords, geographic, reml)
+  optimize <- list(
+    mean = model[["mean"]], fixed = some_parameters(fixed), start = some_parameters(start),
+    standard_errors = standard_errors, max_evaluations = max_evaluations, precision = match.arg(precision)
+  )
+  if (is.null(cluster)) cluster <- default_cluster()
+  fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = optimize))
+  fit <- follow(cluster, fit, progress)
+  for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
+  mean <- estimates(fit[["coefficients"]], model$labels)
+  structure(class = "cholla", list(
+    call = match.call(), terms = model$terms, na.action = model$na.action, spatial = model,
+    parameters = unlist(fit$parameters)[PARAMETERS] + 0, coefficients = mean$estimates,
+    vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
+    loglik = fit$loglik, df = fit$degrees_of_freedom, reml = reml, converged = fit$converged,
+    evaluations = fit$evaluations, warnings = as.character(fit$warnings), cluster = remember(cluster)
+  ))
+}
+
+follow <- function(cluster, fit, progress) {
+  path <- paste0("/v1/fits/", fit$id)
+  on.exit({
+    if (fit$state == "running") cancel(cluster, path)
+    if (progress) message()
+  })
+  while (fit$state == "running") {
+    fit <- request(cluster, "GET", sprintf("%s?wait=2&ended=%.0f", path, fit$ended))
+    if (progress) message(sprintf("\r%.0f evaluations, best %.3f ", fit$ended, fit$loglik), appendLF = FALSE)
+  }
+  if (fit$state == "cancelled") refuse("cancelled", paste("fit", fit$id, "was cancelled"))
+  stop_if_failed(fit)
+}
+
+estimates <- function(json, labels = as.character(json$names)) {
+  list(
+    estimates = stats::setNames(as.double(json$estimates), labels),
+    covariance = matrix(as.double(json$covariance), length(labels), length(labels), dimnames = list(labels, labels))
+  )
+}
+
+# A fit names its cluster rather than holding it, so that saveRDS() writes no token.
+remember <- function(cluster) {
+  if (is.null(cluster$name)) cluster$name <- new_key()
+  session$clusters[[cluster$name]] <- cluster
+  cluster$name
+}
+
+recall <- function(name) {
+  cluster <- session$clusters[[name]]
+  if (is.null(cluster) || has_stopped(cluster)) default_cluster() else cluster
+}

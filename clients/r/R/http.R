@@ -1,0 +1,96 @@
+CONNECT_SECONDS <- 3
+# Longer than a node takes to say that it has no quorum.
+ANSWER_SECONDS <- 15
+SLOWEST_UPLOAD_BYTES_A_SECOND <- 250000
+
+refuse <- function(code, message) {
+  stop(errorCondition(message, code = code, class = c(paste0("cholla_", code), "cholla_error")))
+}
+
+invalid <- function(...) refuse("invalid_input", paste0(...))
+
+stop_if_failed <- function(json) {
+  if (!is.null(json[["error"]])) refuse(json$error$code, json$error$message)
+  json
+}
+
+# Repeats a request from node to node under one idempotency key. A raw body is CSV, and any other becomes JSON.
+request <- function(cluster, method, path, body = NULL) {
+  headers <- c(
+    "Content-Type" = if (is.raw(body)) "text/csv" else "application/json",
+    "Idempotency-Key" = new_key()
+  )
+  if (is.list(body)) body <- charToRaw(to_json(body))
+  deadline <- Sys.time() + cluster$patience
+  repeat {
+    if (has_stopped(cluster)) refuse("unavailable", "the cluster has been stopped; start or connect to another")
+    for (server in seq_along(cluster$urls)) {
+      answer <- exchange(cluster, method, path, headers, body)
+      if (is.null(answer$refusal)) return(answer$json)
+      if (!answer$refusal$retryable) refuse(answer$refusal$code, answer$refusal$message)
+      cluster$current <- cluster$current %% length(cluster$urls) + 1
+    }
+    if (Sys.time() > deadline) refuse(answer$refusal$code, answer$refusal$message)
+    Sys.sleep(0.2)
+  }
+}
+
+# Asks once, because the user who has just pressed Ctrl-C should not wait out an outage.
+cancel <- function(cluster, path) {
+  exchange(cluster, "POST", paste0(path, "/cancel"), NULL, raw(), seconds = 1)
+}
+
+exchange <- function(cluster, method, path, headers, body, seconds = ANSWER_SECONDS) {
+  server <- cluster$urls[cluster$current]
+  refusal <- function(code, ...) {
+    list(refusal = list(code = code, message = paste0(...), retryable = code == "unavailable"))
+  }
+  # No connection is kept: the workers of mclapply() would inherit it, and read each other's answers.
+  handle <- curl::new_handle(
+    fresh_connect = TRUE, forbid_reuse = TRUE,
+    customrequest = method, noproxy = "*", followlocation = FALSE, connecttimeout = CONNECT_SECONDS,
+    timeout = ceiling(seconds + length(body) / SLOWEST_UPLOAD_BYTES_A_SECOND)
+  )
+  curl::handle_setheaders(handle, .list = as.list(c(headers, Authorization = paste("Bearer", cluster$token))))
+  if (!is.null(body)) curl::handle_setopt(handle, postfieldsize = length(body), postfields = body)
+  if (nzchar(cluster$ca_file)) curl::handle_setopt(handle, cainfo = cluster$ca_file)
+  response <- tryCatch(curl::curl_fetch_memory(paste0(server, path), handle), error = identity)
+  if (inherits(response, "error")) {
+    # The curl package swallows an interrupt, and reports it in these words.
+    if (grepl("aborted", conditionMessage(response), ignore.case = TRUE)) refuse("cancelled", "interrupted")
+    cause <- conditionMessage(response)
+    return(refusal("unavailable", "no answer from ", server, " (", cause, "); check that the cluster is up"))
+  }
+  json <- tryCatch(from_json(rawToChar(response$content)), error = function(error) NULL)
+  if (is.list(json) && response$status_code < 300) return(list(json = json))
+  if (is.list(json) && is.list(json[["error"]]) && is.logical(json$error$retryable)) {
+    return(list(refusal = json$error))
+  }
+  code <- if (response$status_code >= 500) "unavailable" else "invalid_input"
+  refusal(code, "the answer of ", server, " (status ", response$status_code, ") is not Cholla's; check the URL")
+}
+
+# R's generator will not do: after set.seed(), two sessions would send the same keys and get each other's answers.
+new_key <- function() {
+  session$keys <- sum(session$keys, 1)
+  clock <- sprintf("%.6f", as.numeric(Sys.time()))
+  paste(basename(tempdir()), basename(tempfile("")), Sys.getpid(), clock, session$keys, sep = "-")
+}
+
+exact <- function(numbers) sprintf("%.17g", as.double(numbers))
+
+# jsonlite may keep only 15 digits, so numbers are written here. I() marks an array, whatever its length.
+to_json <- function(body) {
+  write <- function(x) {
+    if (is.list(x)) return(lapply(Filter(Negate(is.null), x), write))
+    if (!is.numeric(x)) return(x)
+    text <- paste(exact(x), collapse = ",")
+    structure(if (inherits(x, "AsIs")) paste0("[", text, "]") else text, class = "json")
+  }
+  enc2utf8(jsonlite::toJSON(write(body), auto_unbox = TRUE, json_verbatim = TRUE))
+}
+
+from_json <- function(text) {
+  Encoding(text) <- "UTF-8"
+  jsonlite::parse_json(text, simplifyVector = TRUE, simplifyDataFrame = FALSE)
+}

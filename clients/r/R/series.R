@@ -1,0 +1,38 @@
+SUBMISSIONS <- 3
+
+open_series <- function(cluster, dataset) {
+  paste0("/v1/fits/", request(cluster, "POST", "/v1/fits", list(dataset = dataset))$id, "/evaluations")
+}
+
+# Keeps up to `window` requests in flight, and returns their final evaluations in the order given.
+run_series <- function(cluster, series, requests, window, progress = FALSE) {
+  evaluations <- vector("list", length(requests))
+  tries <- integer(length(requests))
+  paths <- character(length(requests))
+  waiting <- seq_along(requests)
+  flying <- integer()
+  # Work that nobody waits for would hold up this series' later evaluations.
+  on.exit(for (path in rev(paths[flying])) cancel(cluster, path))
+  if (progress) {
+    bar <- utils::txtProgressBar(max = length(requests), style = 3, file = stderr())
+    on.exit(close(bar), add = TRUE)
+  }
+  while (length(waiting) || length(flying)) {
+    for (index in utils::head(waiting, window - length(flying))) {
+      paths[index] <- sprintf("%s/%.0f", series, request(cluster, "POST", series, requests[[index]])$seq)
+      tries[index] <- tries[index] + 1
+      waiting <- waiting[-1]
+      flying <- c(flying, index)
+    }
+    index <- flying[1]
+    evaluation <- request(cluster, "GET", paste0(paths[index], "?wait=1"))
+    if (evaluation$state %in% c("saved", "failed")) {
+      flying <- flying[-1]
+      evaluations[[index]] <- evaluation
+      if (isTRUE(evaluation[["error"]]$retryable) && tries[index] < SUBMISSIONS) waiting <- c(index, waiting)
+    }
+    done <- length(requests) - length(waiting) - length(flying) + sum(evaluation$progress)
+    if (progress) utils::setTxtProgressBar(bar, done)
+  }
+  evaluations
+}

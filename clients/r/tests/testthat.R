@@ -1,0 +1,4 @@
+library(testthat)
+library(cholla)
+
+test_check("cholla")
