@@ -21,7 +21,7 @@ RESERVED = {*GEOGRAPHIC, *EUCLIDEAN, "value", "intercept"}
 
 def as_frame(table: Table) -> pd.DataFrame:
     if isinstance(table, str | PathLike):
-        return pd.read_csv(table, float_precision="round_trip")
+        return pd.read_csv(table)
     return pd.DataFrame(table)
 
 

@@ -1,0 +1,155 @@
+"""The Python package, on real clusters."""
+
+import json
+import os
+import signal
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import cholla
+import numpy as np
+import pytest
+from cluster import wait_until
+from scipy.optimize import minimize
+
+POINT = cholla.Parameters(1.5, 0.2, 0.5, 0.2)
+
+
+@pytest.fixture(scope="module")
+def model(survey, connection):
+    return cholla.Model(survey, covariates=["height", "slope"], cluster=connection)
+
+
+@pytest.fixture(scope="module")
+def fit(model):
+    return model.fit(fixed={"smoothness": 0.5})
+
+
+def test_frames_arrays_and_files_give_the_same_bits(survey, model, connection, tmp_path):
+    survey.to_csv(tmp_path / "survey.csv.gz", index=False)
+    # Covariates may bear the names that the cluster gives to other things.
+    renamed = survey.set_axis(["east", "north", "z", "value", "ozone"], axis=1)
+    models = [
+        cholla.Model(tmp_path / "survey.csv.gz", covariates=["height", "slope"], cluster=connection),
+        cholla.Model(renamed, "ozone", coordinates=["east", "north"], covariates=["z", "value"], cluster=connection),
+        cholla.Model.from_arrays(
+            survey[["x", "y"]].values, survey.value, survey[["height", "slope"]], cluster=connection
+        ),
+    ]
+    assert [other.loglik(POINT._asdict()) for other in models] == [model.loglik(np.array(POINT))] * 3
+    from_arrays = models[2].predict(POINT, [[0.1, 0.2]], [[1, 2]])
+    assert from_arrays.mean == model.predict(POINT, {"x": [0.1], "y": [0.2], "slope": [2], "height": [1]}).mean
+
+
+def test_batches_and_threads_keep_their_order(model):
+    points = [POINT._replace(range=scale) for scale in np.linspace(-0.02, 0.5, 40)]
+    batch = model.logliks(points)
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(model.loglik, points)) == list(batch)
+    assert np.isneginf(batch[:2]).all() and len(set(batch[2:])) == 38
+
+
+def test_worker_processes_get_their_own_answers(run):
+    session = """if True:
+        import cholla, multiprocessing
+        model = cholla.Model.from_arrays([[0, 0], [0, 1], [1, 0]], [1, 2, 4], intercept=False)
+        points = [[variance, 1, 1, 1] for variance in range(1, 25)]
+        alone = list(model.logliks(points))
+        def inherited(point):
+            return model.loglik(point)
+        with multiprocessing.get_context("fork").Pool(3) as pool:
+            assert pool.map(inherited, points) == pool.map(model.loglik, points) == alone
+    """
+    run(sys.executable, "-c", session, PYTHONPATH="clients/python/src")
+
+
+def test_scipy_finds_the_same_maximum(model, fit):
+    def objective(logs):
+        variance, scale, nugget = np.exp(logs)
+        return model.negative_loglik([variance, scale, 0.5, nugget])
+
+    found = minimize(objective, np.log([1, 0.1, 0.1]), method="L-BFGS-B", options={"eps": 1e-4, "ftol": 1e-7})
+    assert -found.fun == pytest.approx(fit.loglik, abs=0.01)
+
+
+def test_a_fit_is_summarized_and_drawn(model, fit):
+    assert fit.converged and fit.aic == pytest.approx(2 * 6 - 2 * fit.loglik)
+    assert list(fit.uncertainty.covariance) == ["variance", "range", "nugget"]
+    assert (abs(fit.coefficients.estimates - [3, 1, -0.5]) < 4 * fit.coefficients.standard_errors).all()
+    assert all(word in fit.summary() for word in ["600 sites", "nugget", "slope", "AIC"])
+    assert len(fit.history()) == fit.evaluations
+    assert fit.plot_convergence().lines and model.plot().collections
+    assert model.wait(fit.id).parameters == fit.parameters
+
+
+def test_a_large_grid_is_cut_and_joined_in_order(model, fit):
+    grid = model.grid((70, 60)).assign(height=0, slope=1)
+    whole, some = fit.predict(grid), fit.predict(grid.iloc[[0, 4095, 4096, 4199]])
+    error = whole.mean_error_bound + some.mean_error_bound
+    np.testing.assert_allclose(whole.to_frame().loc[some.sites.index, "mean"], some.mean, rtol=0, atol=error)
+    assert whole.plot("sd").collections[0].get_array().shape == (60, 70)
+
+
+def test_errors_are_typed(survey, model, fit, cluster, connection):
+    twice = cholla.Model(survey.iloc[[0, 1, 2, 2]], intercept=False, cluster=connection)
+    assert twice.loglik(POINT._replace(nugget=0)) == -np.inf
+    for kind, words, call in [
+        (cholla.NotPositiveDefinite, "nugget", lambda: twice.evaluate(POINT._replace(nugget=0))),
+        (cholla.InvalidInput, "smoothness", lambda: model.evaluate(POINT._replace(smoothness=11))),
+        (cholla.InvalidInput, "in order", lambda: model.loglik([1, 2])),
+        (cholla.InvalidInput, "index 7", lambda: cholla.Model(survey.assign(value=survey.value.drop(7)))),
+        (cholla.InvalidInput, "'height'", lambda: fit.predict(model.grid(2))),
+        (cholla.InvalidInput, "this model", lambda: twice.wait(fit.id)),
+        (cholla.NotFound, None, lambda: model.wait("99999")),
+        (cholla.Unauthorized, None, lambda: cholla.Cluster(cluster.urls, "wrong")),
+        (cholla.Unavailable, "127.0.0.1:1", lambda: cholla.Cluster("127.0.0.1:1", "token", patience=0)),
+    ]:
+        with pytest.raises(kind, match=words):
+            call()
+
+
+def test_an_interrupt_cancels_the_fit(connection):
+    rng = np.random.default_rng(2)
+    slow = cholla.Model.from_arrays(rng.random((8000, 2)), rng.normal(size=8000), cluster=connection)
+
+    def fits():
+        return [fit for fit in connection.request("GET", "/v1/fits")["fits"] if fit["dataset"] == slow.dataset]
+
+    def interrupt():
+        wait_until(lambda: any(fit["ended"] for fit in fits()), "the first evaluation")
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+
+    previous = signal.signal(signal.SIGINT, signal.default_int_handler)
+    threading.Thread(target=interrupt).start()
+    with pytest.raises(KeyboardInterrupt):
+        slow.fit()
+    signal.signal(signal.SIGINT, previous)
+    wait_until(lambda: fits()[0]["state"] == "cancelled", "the cancellation")
+
+
+def test_the_types_check(run, tmp_path):
+    pytest.importorskip("mypy")
+    run(sys.executable, "-m", "mypy", "--strict", f"--cache-dir={tmp_path}", "clients/python/src")
+
+
+def test_the_wheel_brings_its_program_and_a_killed_session_leaves_nothing(run, tmp_path, monkeypatch):
+    pytest.importorskip("maturin")
+    monkeypatch.delenv("CHOLLA_BIN")
+    prefix, scratch = tmp_path / "prefix", tmp_path / "scratch"
+    scratch.mkdir()
+    flags = ["--no-build-isolation", "--no-deps", "--ignore-installed", f"--prefix={prefix}"]
+    path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    run(sys.executable, "-m", "pip", "install", *flags, "./clients/python", PATH=path)
+    session = """if True:
+        import cholla, json, os
+        model = cholla.Model.from_arrays([[0, 0], [0, 1], [1, 0]], [1, 2, 4], intercept=False)
+        print(json.dumps([cholla.__file__, model.loglik([1, 1, 1, 1]), os.listdir(os.environ["TMPDIR"])]), flush=True)
+        os._exit(0)
+    """
+    [packages] = prefix.glob("lib*/python*/site-packages")
+    source, loglik, files = json.loads(run(sys.executable, "-c", session, PYTHONPATH=packages, TMPDIR=scratch, PATH=""))
+    assert Path(source).is_relative_to(prefix) and np.isfinite(loglik) and files
+    # The folder goes only once every node has.
+    wait_until(lambda: not any(scratch.iterdir()), "the cluster to vanish")

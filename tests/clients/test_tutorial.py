@@ -1,0 +1,54 @@
+"""Runs the code of docs/tutorial.md as it is written, on a small simulated file with the same columns."""
+
+import json
+import os
+import re
+import sys
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+from cluster import BINARY
+
+ROOT = Path(__file__).parents[2]
+
+
+def code(language):
+    return "\n".join(re.findall(rf"^```{language}\n(.*?)^```", (ROOT / "docs/tutorial.md").read_text(), re.MULTILINE | re.DOTALL))
+
+
+@pytest.fixture
+def folder(tmp_path):
+    rng = np.random.default_rng(4)
+    city, offset = np.repeat(np.arange(20), 15), rng.normal(0, 0.12, (300, 2))
+    sites = rng.uniform([2, 48.5], [8.5, 53], (20, 2))[city] + offset
+    km = np.linalg.norm((sites[:, None] - sites) * [70, 111], axis=2)
+    field = np.linalg.cholesky(0.1 * (1 + km / 30) * np.exp(-km / 30) + 0.003 * np.eye(300)) @ rng.normal(size=300)
+    log_pop, log_dist = rng.normal(13, 1, 20)[city], np.log(100 * np.linalg.norm(offset, axis=1))
+    value = np.exp(3 + 0.1 * log_pop - 0.05 * log_dist + field)
+    cells = pd.DataFrame(np.c_[sites, value, log_pop, log_dist], columns=["lon", "lat", "value", "log_pop", "log_dist"])
+    pd.concat([cells, cells[:10]]).round(5).to_csv(tmp_path / "no2.csv", index=False)
+    return tmp_path
+
+
+def test_shell(run, folder):
+    path = f"{Path(BINARY).parent}{os.pathsep}{os.environ['PATH']}"
+    assert "log_dist" in run("bash", "-euo", "pipefail", "-c", code("sh"), cwd=folder, PATH=path)
+    fit, grid = json.loads((folder / "fit.json").read_text()), pd.read_csv(folder / "grid.csv")
+    assert fit["converged"] and fit["n"] == 300
+    assert len(grid) == 160 * 120 and grid["mean"].between(2.5, 6).all() and (grid["variance"] > 0).all()
+    assert (folder / "shell.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_python(run, folder):
+    printed = run(sys.executable, "-c", code("python"), cwd=folder, PYTHONPATH=ROOT / "clients/python/src")
+    assert "300 sites" in printed and "; converged" in printed and "log_dist" in printed
+    assert (folder / "python.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_r(run, r_library, folder):
+    (folder / "tutorial.R").write_text(code("r"))
+    printed = run("Rscript", "tutorial.R", cwd=folder, R_LIBS=r_library)
+    assert "300 sites" in printed and "; converged" in printed and "log_dist" in printed
+    assert (folder / "r.pdf").read_bytes().startswith(b"%PDF")
