@@ -129,11 +129,15 @@ class Cluster:
     def resume(self, node):
         os.kill(self.nodes[node]["pid"], signal.SIGCONT)
 
-    def restart(self, node):
-        """Brings a killed node back, and waits until it takes work."""
+    def start(self, node):
+        """Brings a killed node back."""
         process = self._spawn(self.nodes[node]["command"], f"restarted-{node}.log")
         self.restarted.append(process)
         self.nodes[node]["pid"] = process.pid
+
+    def restart(self, node):
+        """Brings a killed node back, and waits until it takes work."""
+        self.start(node)
 
         def ready():
             with contextlib.suppress(OSError, Refused):

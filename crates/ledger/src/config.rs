@@ -22,10 +22,6 @@ pub struct Config {
     pub call_timeout: Duration,
     /// How long a node that believes itself alone listens for a cluster that it may have forgotten.
     pub founding_wait: Duration,
-    /// How long a restarted voter waits to compare disks with all the others, before it settles for a
-    /// majority that show no sign of being stale. `None` means three failure timeouts; [`Duration::MAX`]
-    /// leaves that step to an operator.
-    pub patience: Option<Duration>,
     /// Evaluations that may be unfinished at once. One owner may have a quarter of them.
     pub queue_limit: usize,
     /// Log entries between snapshots.
@@ -42,7 +38,6 @@ impl Config {
             failure_timeout: Duration::from_secs(4),
             call_timeout: Duration::from_secs(10),
             founding_wait: Duration::from_millis(1500),
-            patience: None,
             queue_limit: 8192,
             snapshot_every: 8192,
         }

@@ -31,6 +31,8 @@ pub struct Context {
     pub voter: watch::Sender<Option<Arc<Voter>>>,
     /// Present while the node leads a quorum.
     pub office: watch::Sender<Option<Arc<Office>>>,
+    /// The voters without whose disks this node cannot pass the gate.
+    pub awaited: Mutex<Vec<SocketAddr>>,
     /// Rung when Raft calls on a node that is not yet running it.
     pub summons: Notify,
     /// When a leader last answered this node's heartbeat.
@@ -49,6 +51,7 @@ impl Context {
             store: Mutex::default(),
             voter: watch::Sender::default(),
             office: watch::Sender::default(),
+            awaited: Mutex::default(),
             summons: Notify::new(),
             last_beat: Mutex::default(),
             stop: CancellationToken::new(),

@@ -1,6 +1,10 @@
 //! Why a call to the ledger was turned down.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
+
+pub(crate) const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
 
 /// Why a call to the ledger was turned down.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -8,6 +12,12 @@ pub enum Error {
     /// No leader answered in time. A write may still take effect, so repeat it with the same key.
     #[error("the cluster has no quorum; try again, with the same idempotency key")]
     Unavailable,
+    /// As [`Self::Unavailable`], and the cause is known: restarted voters wait to compare disks with these.
+    #[error(
+        "the cluster is waiting for the voters at {0:?}, whose disks may hold saved results; an operator \
+         should start them (with an empty folder if the disk is lost) or, if they are gone for good, {RECOVER}"
+    )]
+    VotersAwaited(Vec<SocketAddr>),
     /// Too many evaluations are waiting.
     #[error("the queue is full ({limit} evaluations); try again when some have ended")]
     QueueFull {
@@ -73,13 +83,19 @@ impl Error {
     /// The public error code.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Unavailable | Self::QueueFull { .. } | Self::TooFewCopies => "unavailable",
+            Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
+            Self::QueueFull { .. } | Self::TooFewCopies => "unavailable",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
             Self::DatasetInUse { .. } | Self::DatasetDeleted => "conflict",
             Self::TooLong { .. } => "invalid_input",
         }
+    }
+
+    /// Whether no leader settled the call.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Unavailable | Self::VotersAwaited(_))
     }
 
     /// Whether the same call could succeed later.

@@ -80,6 +80,11 @@ impl Ledger {
         }
     }
 
+    /// What to tell a client while the node is not [`ready`](Self::ready).
+    pub fn outage(&self) -> Error {
+        self.router.outage()
+    }
+
     /// Records a token's hash. A repeated key returns the first token.
     pub async fn issue_token(
         &self,
@@ -266,7 +271,7 @@ impl Ledger {
         let member = self.me();
         loop {
             let outcome = self.write(Command::Report { member, run, verdict: verdict.clone() }).await;
-            if outcome != Err(Error::Unavailable) || self.context.stop.is_cancelled() {
+            if !outcome.as_ref().is_err_and(Error::is_outage) || self.context.stop.is_cancelled() {
                 return outcome.map(drop);
             }
             if !self.presence.assignments.borrow().runs.iter().any(|mine| mine.run == run) {

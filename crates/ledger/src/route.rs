@@ -32,6 +32,8 @@ struct Guess {
     hearsay: bool,
     turn: usize,
     shunned: Option<(SocketAddr, Instant)>,
+    /// The voters that another node said it was waiting for, and when.
+    awaited: Option<(Vec<SocketAddr>, Instant)>,
 }
 
 impl Router {
@@ -70,7 +72,15 @@ impl Router {
             .run_until_cancelled(bounded)
             .await
             .and_then(Result::ok)
-            .unwrap_or(Err(Error::Unavailable))
+            .unwrap_or_else(|| Err(self.outage()))
+    }
+
+    /// Why no leader answers, as far as this node knows.
+    pub fn outage(&self) -> Error {
+        let own = Some(self.context.awaited.lock().clone()).filter(|voters| !voters.is_empty());
+        let heard = self.guess.lock().awaited.clone();
+        let heard = heard.filter(|(_, when)| when.elapsed() < self.context.config.failure_timeout * 2);
+        own.or(heard.map(|(voters, _)| voters)).map_or(Error::Unavailable, Error::VotersAwaited)
     }
 
     async fn try_once(&self, request: &Request, limit: Duration) -> Option<Outcome> {
@@ -95,6 +105,10 @@ impl Router {
                 return Some(*outcome);
             }
             Ok(Answer::Elsewhere(hint)) => self.retarget(target, hint),
+            Ok(Answer::Awaiting(voters)) => {
+                self.guess.lock().awaited = Some((voters, Instant::now()));
+                self.retarget(target, None);
+            }
             Err(error) => self.give_up_on(target, &error),
         }
         None
@@ -116,6 +130,7 @@ impl Router {
         if self.proven.send_if_modified(|proven| proven.replace(target) != Some(target)) {
             guess.target = Some(target).filter(|&target| target != self.context.address);
         }
+        guess.awaited = None;
         guess.hearsay &= guess.target.is_some_and(|aimed| aimed != target);
     }
 
@@ -150,7 +165,10 @@ pub async fn answer_call(context: Arc<Context>, call: Call) -> Option<Answer> {
     // A voter that was replaced is not told of later leaders.
     let voter = voter.filter(|_| context.directory.borrow().voters.contains(&context.address));
     let leader = voter.as_ref().and_then(|voter| voter.leader()).filter(|&leader| leader != context.address);
-    let Some((voter, leader)) = voter.zip(leader) else { return Some(Answer::Elsewhere(None)) };
+    let Some((voter, leader)) = voter.zip(leader) else {
+        let awaited = context.awaited.lock().clone();
+        return Some(if awaited.is_empty() { Answer::Elsewhere(None) } else { Answer::Awaiting(awaited) });
+    };
     if call.relay_to != Some(leader) {
         return Some(Answer::Elsewhere(Some(leader)));
     }

@@ -18,7 +18,12 @@ const READY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Whether this node takes work. Needs no token.
 #[utoipa::path(get, path = "/v1/ready", tag = "cluster", security(()), responses((status = OK, body = Ready)))]
 pub async fn ready(State(app): State<App>) -> Reply<Ready> {
-    let not_ready = || Error::new(Code::Unavailable, "this node is not in a cluster with a quorum yet");
+    let not_ready = || match app.node.ledger.outage() {
+        ledger::Error::Unavailable => {
+            Error::new(Code::Unavailable, "this node is not in a cluster with a quorum yet")
+        }
+        explained => explained.into(),
+    };
     if app.node.ledger.assignments().borrow().me.is_none() {
         return Err(not_ready());
     }

@@ -62,11 +62,6 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "4")]
     pub failure_timeout: std::time::Duration,
 
-    /// After a restart, wait for enough voters to outvote a stale disk, however long that takes. Without
-    /// this, a majority whose disks look sound goes on after three failure timeouts
-    #[arg(long)]
-    pub wait_for_voters: bool,
-
     /// Most evaluations that may wait for a gang; the same on every node
     #[arg(long, value_name = "COUNT")]
     pub queue_limit: Option<usize>,

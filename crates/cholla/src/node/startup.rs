@@ -60,7 +60,6 @@ pub async fn start(
         // A scratch cluster has no earlier life to hear from.
         config.founding_wait = Duration::ZERO;
     }
-    config.patience = options.wait_for_voters.then_some(std::time::Duration::MAX);
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
 
     let ledger = once_free(|| Ledger::start(config.clone(), endpoint.clone())).await;

@@ -116,11 +116,7 @@ impl Office {
 
     async fn propose(&self, command: Command) -> Option<Outcome> {
         let at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-        let committed = self.voter.record.state().index();
-        let matched = self.voter.raft.data_metrics().borrow_watched().replication.clone().unwrap_or_default();
-        let held = matched.into_iter().filter_map(|(voter, log)| Some((voter, log?.index.min(committed))));
-        let proposal = Proposal { at, held: held.collect(), command };
-        self.voter.raft.client_write(proposal).await.ok().map(|written| written.data)
+        self.voter.raft.client_write(Proposal { at, command }).await.ok().map(|written| written.data)
     }
 
     /// Puts the voters and the length of the log in the directory, from where they spread to every node.

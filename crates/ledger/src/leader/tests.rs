@@ -77,8 +77,8 @@ fn chosen(voters: u64, standings: &[Standing]) -> Vec<u16> {
 #[test]
 fn voters_are_replaced_when_they_can_be_and_never_fall_to_one() {
     assert_eq!(chosen(1, &[Sound; 2]), [0, 1]);
-    assert_eq!(chosen(3, &[Sound; 6]), [0, 1, 2]);
-    assert_eq!(chosen(3, &[Sound; 7]), [0, 1, 2, 3, 4]);
+    assert_eq!(chosen(3, &[Sound; 4]), [0, 1, 2]);
+    assert_eq!(chosen(3, &[Sound; 5]), [0, 1, 2, 3, 4]);
     assert_eq!(chosen(5, &[Sound, Sound, Sound, Sound, Lost]), [0, 1, 2]);
     assert_eq!(chosen(3, &[Sound, Lost, Doubtful, Doubtful, Sound]), [0, 2, 4]);
     assert_eq!(chosen(3, &[Sound, Lost, Sound]), [0, 1, 2]);

@@ -1,4 +1,4 @@
-//! Keeping three or five working voters, with no operator.
+//! Keeping five working voters, or three, or two, with no operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -10,8 +10,9 @@ use tokio::time::{sleep, timeout};
 
 use super::Office;
 
-/// From this many nodes on there are five voters. There stay five for as long as there are five nodes.
-const NODES_FOR_FIVE: usize = 7;
+/// Failure timeouts for which a lost voter that no node can replace keeps its seat. While it does, a short
+/// pause or cut costs no change of voters, but a restart of another voter would have to wait for it.
+const SEAT_KEPT_FOR: u32 = 3;
 /// Failure timeouts for which a node that could not catch up is passed over.
 const BENCHED_FOR: u32 = 8;
 
@@ -23,6 +24,7 @@ pub enum Standing {
     Doubtful,
     /// It is gone or its disk has failed, and it may come back.
     Lost,
+    /// It is leaving, or has been lost for too long.
     Leaving,
 }
 
@@ -39,8 +41,7 @@ pub fn choose(
     if able.len() < 2 {
         return present.clone();
     }
-    let five = able.len() >= NODES_FOR_FIVE || (present.len() >= 5 && able.len() >= 5);
-    // With no one to replace it a lost voter keeps its seat, so that it can help again when it returns.
+    let five = able.len() >= 5;
     able.extend(present.iter().filter(|voter| nodes[voter] == Standing::Lost));
     able.into_iter().take(if five { 5 } else { 3 }).collect()
 }
@@ -49,6 +50,7 @@ impl Office {
     pub(super) async fn keep_voters(&self) {
         let config = &self.context.config;
         let mut benched: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
+        let mut lost: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         loop {
             sleep(config.tick()).await;
             benched.retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
@@ -56,7 +58,16 @@ impl Office {
             let membership = membership.membership();
             // In the middle of a change, the last set is the one that it was heading for.
             let Some(present) = membership.get_joint_config().last() else { continue };
-            let mut wanted = choose(present, &self.standings(present, &benched), self.context.address);
+            let mut nodes = self.standings(present, &benched);
+            lost.retain(|node, _| nodes.get(node) == Some(&Standing::Lost));
+            for (&node, standing) in nodes.iter_mut().filter(|(_, standing)| **standing == Standing::Lost) {
+                if lost.entry(node).or_insert_with(Instant::now).elapsed()
+                    > config.failure_timeout * SEAT_KEPT_FOR
+                {
+                    *standing = Standing::Leaving;
+                }
+            }
+            let mut wanted = choose(present, &nodes, self.context.address);
             if membership.get_joint_config().len() > 1 {
                 wanted.clone_from(present);
             } else if wanted == *present {

@@ -45,8 +45,7 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     let voters: Vec<_> = seeds.into_iter().take(FIRST_VOTERS).collect();
     let first = voters_entry(0, 0, &voters);
     let directory = Directory { lineage: Some(Lineage::found()), voters, as_of: 0, witnessed: 0 };
-    let writes =
-        vec![Write::Directory(directory.clone()), Write::Append(vec![first]), Write::Seal(store.seal)];
+    let writes = vec![Write::Directory(directory.clone()), Write::Append(vec![first])];
     store.write(writes).await?;
     tracing::info!(voters = ?directory.voters, "founded a new cluster");
     context.learn(&directory);
@@ -123,7 +122,6 @@ async fn restart_history(store: &Store, address: SocketAddr) -> io::Result<Recov
         Write::Purge(log_id),
         Write::Vote(Vote::new(term, address)),
         Write::Directory(directory),
-        Write::Seal(store.seal),
     ];
     store.write(writes).await?;
     Ok(Recovered { index: last.index, saved, needs_a_second_node })

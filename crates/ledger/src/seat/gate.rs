@@ -20,10 +20,6 @@ pub struct Testimony {
     pub last: Option<LogId>,
     /// The latest voters in its log: two sets during a change.
     pub voters: Vec<BTreeSet<SocketAddr>>,
-    /// How much of the log each voter is known to have had.
-    pub held: Vec<(SocketAddr, u64)>,
-    /// Whether this very file was once caught up.
-    pub sealed: bool,
     /// Whether it leads, and a quorum confirmed that after the question came.
     pub leads: bool,
 }
@@ -38,9 +34,7 @@ pub struct Floor {
 pub enum Finding {
     /// The floor holds whichever one disk is stale.
     Sure(Floor),
-    /// A majority of the voters answered and none of them looks stale, but one could be.
-    Likely(Floor),
-    /// Too few answered.
+    /// Too few answered to outvote a stale disk. A bare majority is too few.
     TooFew,
     /// Some node knows of a commit that none of these disks has.
     Incomplete,
@@ -57,27 +51,21 @@ pub fn weigh(disks: &BTreeMap<SocketAddr, Testimony>, witnessed: u64) -> Finding
     if disks.values().any(|disk| disk.leads) {
         return Finding::Sure(floor);
     }
-    let (mut sure, mut likely) = (true, true);
-    for voters in &newest.voters {
-        let heard = voters.iter().filter(|voter| disks.contains_key(voter)).count();
-        let sound = voters.iter().filter(|&&voter| looks_sound(voter, disks)).count();
-        let majority = voters.len() / 2 + 1;
-        // Every majority then shares two disks with those heard, and one with those that look sound.
-        let outside = voters.len() - majority;
-        sure &= heard == voters.len() || (heard >= outside + 2 && sound > outside);
-        likely &= sound >= majority;
-    }
-    match (sure, likely) {
-        (false, false) => Finding::TooFew,
-        _ if log.index < witnessed => Finding::Incomplete,
-        (true, _) => Finding::Sure(floor),
-        (false, true) => Finding::Likely(floor),
+    if !newest.voters.iter().all(|voters| outvote_a_stale_disk(voters, disks)) {
+        Finding::TooFew
+    } else if log.index < witnessed {
+        Finding::Incomplete
+    } else {
+        Finding::Sure(floor)
     }
 }
 
-fn looks_sound(voter: SocketAddr, disks: &BTreeMap<SocketAddr, Testimony>) -> bool {
-    let Some(Testimony { sealed: true, last: Some(last), .. }) = disks.get(&voter) else { return false };
-    disks.values().flat_map(|disk| &disk.held).all(|&(who, held)| who != voter || held <= last.index)
+/// Whether every majority shares two disks with those heard, and one with those that are not empty.
+fn outvote_a_stale_disk(voters: &BTreeSet<SocketAddr>, disks: &BTreeMap<SocketAddr, Testimony>) -> bool {
+    let heard: Vec<_> = voters.iter().filter_map(|voter| disks.get(voter)).collect();
+    let written = heard.iter().filter(|disk| disk.last.is_some()).count();
+    let minority = voters.len().saturating_sub(1) / 2;
+    heard.len() == voters.len() || (heard.len() >= minority + 2 && written > minority)
 }
 
 #[cfg(test)]
@@ -92,11 +80,12 @@ mod tests {
         let vote = Vote::new_committed(1, address(0));
         let voters = vec![(0..voters).map(address).collect()];
         let last = Some(LogId::new(vote.leader_id, last));
-        Testimony { vote: Some(vote), last, voters, held: Vec::new(), sealed: true, leads: false }
+        Testimony { vote: Some(vote), last, voters, leads: false }
     }
 
     /// Entry 9 was committed on some majority. One disk has since lost it, and some nodes answer.
-    fn every_case(check: impl Fn(bool, Finding)) {
+    #[test]
+    fn a_floor_holds_whichever_disk_is_stale() {
         for n in 2..=5 {
             let majorities = (0u32..1 << n).filter(|set| set.count_ones() as usize > n / 2);
             for (holders, heard) in majorities.flat_map(|set| (1u32..1 << n).map(move |heard| (set, heard))) {
@@ -108,29 +97,19 @@ mod tests {
                     };
                     let answered = (0..n).filter(|node| heard >> node & 1 == 1);
                     let finding = weigh(&answered.map(|node| (address(node), says(node))).collect(), 0);
-                    assert!(heard + 1 != 1 << n || matches!(finding, Finding::Sure(_)));
-                    check(wiped, finding);
+                    match finding {
+                        Finding::Sure(floor) => assert_eq!(floor.log.index, 9),
+                        _ => assert!((heard.count_ones() as usize) < [2, 3, 3, 4][n - 2]),
+                    }
                 }
             }
         }
     }
 
     #[test]
-    fn a_sure_floor_holds_whichever_disk_is_stale() {
-        every_case(|_, finding| assert!(!matches!(finding, Finding::Sure(floor) if floor.log.index < 9)));
-    }
-
-    #[test]
-    fn a_likely_floor_is_wrong_only_for_a_stale_disk_that_looks_sound() {
-        every_case(|wiped, finding| {
-            assert!(!(wiped && matches!(finding, Finding::Likely(floor) if floor.log.index < 9)));
-        });
-    }
-
-    #[test]
     fn any_witness_of_a_later_commit_shuts_the_gate() {
-        let disks = BTreeMap::from([(address(0), disk(3, 5)), (address(1), disk(3, 5))]);
-        assert!(matches!(weigh(&disks, 5), Finding::Likely(_)));
+        let disks = (0..3).map(|node| (address(node), disk(3, 5))).collect();
+        assert!(matches!(weigh(&disks, 5), Finding::Sure(_)));
         assert_eq!(weigh(&disks, 6), Finding::Incomplete);
     }
 }

@@ -137,6 +137,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
 
 async fn stand_up(context: &Context, store: &Store) {
     context.store.lock().take();
+    context.awaited.lock().clear();
     if let Some(voter) = context.voter.send_replace(None) {
         drop(timeout(context.config.failure_timeout, voter.raft.shutdown()).await);
     }
@@ -268,7 +269,9 @@ async fn catch_up(context: &Context, store: &Store, voter: &Voter, survey: &mut 
         reached = reached => reached?,
         () = lowering => {}
     }
-    store.write(if store.is_sealed() { Vec::new() } else { vec![Write::Seal(store.seal)] }).await?;
+    // The log can be read before it is synced.
+    store.write(Vec::new()).await?;
+    context.awaited.lock().clear();
     voter.owed.lock().take();
     Ok(())
 }

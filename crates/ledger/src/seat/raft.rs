@@ -34,8 +34,6 @@ pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Proposal {
     pub at: Stamp,
-    /// How much of the committed log each voter had synced. A disk that later holds less has gone back.
-    pub held: Vec<(SocketAddr, u64)>,
     pub command: Command,
 }
 

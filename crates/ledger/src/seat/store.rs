@@ -4,17 +4,14 @@
 //! that are waiting in one transaction.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
 use std::{fs, io};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::raft::{Entry, LogId, SnapshotMeta, Vote};
@@ -31,24 +28,15 @@ const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
 /// Raise this with any change to a stored type, or to what a logged command does.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 const QUEUED_WRITES: usize = 1024;
 const CACHE_BYTES: usize = 8 << 20;
-
-/// Tells a file from a copy of it, such as a restored backup.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal {
-    inode: u64,
-    born: Option<SystemTime>,
-}
 
 #[derive(Default)]
 pub struct Contents {
     pub disk: Option<DiskId>,
     pub directory: Directory,
-    /// Written when the log has caught up, so a blank, copied or half-filled file lacks its own.
-    seal: Option<Seal>,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
@@ -59,7 +47,6 @@ pub struct Contents {
 pub enum Write {
     Disk(DiskId),
     Directory(Directory),
-    Seal(Seal),
     Vote(Vote),
     Append(Vec<Entry>),
     TruncateFrom(u64),
@@ -78,7 +65,6 @@ enum Job {
 pub struct Store {
     contents: Arc<Mutex<Contents>>,
     jobs: mpsc::Sender<Job>,
-    pub seal: Seal,
     /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
     pub scarred: bool,
 }
@@ -94,7 +80,6 @@ impl Contents {
         match write {
             Write::Disk(disk) => self.disk = Some(disk),
             Write::Directory(directory) => self.directory = directory,
-            Write::Seal(seal) => self.seal = Some(seal),
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Append(entries) => self.log.extend(entries.into_iter().map(|e| (e.log_id.index, e))),
             Write::TruncateFrom(index) => drop(self.log.split_off(&index)),
@@ -126,15 +111,13 @@ impl Store {
             }
             loaded => loaded?,
         };
-        let file = fs::metadata(&path)?;
-        let seal = Seal { inode: file.ino(), born: file.created().ok() };
         // The file's name must survive a power cut too, and so must the folder's.
         fs::File::open(dir)?.sync_all()?;
         drop(fs::File::open(dir.join("..")).and_then(|parent| parent.sync_all()));
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
         std::thread::Builder::new().name("ledger-store".into()).spawn(move || write_all(database, queue))?;
         let scarred = truncated || dir.join(DAMAGED).exists();
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, seal, scarred })
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred })
     }
 
     /// Sets aside a closed file whose history a forced recovery has replaced.
@@ -148,10 +131,6 @@ impl Store {
 
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock()
-    }
-
-    pub fn is_sealed(&self) -> bool {
-        self.contents().seal == Some(self.seal)
     }
 
     /// Queues writes, which take effect together. They can be read at once; `done` hears when they are synced.
@@ -227,7 +206,6 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
         match name.value() {
             "disk" => contents.disk = Some(parse(value.value())?),
             "directory" => contents.directory = parse(value.value())?,
-            "seal" => contents.seal = Some(parse(value.value())?),
             "vote" => contents.vote = Some(parse(value.value())?),
             "purged" => contents.purged = Some(parse(value.value())?),
             "snapshot" => contents.snapshot = Some(parse(value.value())?),
@@ -278,7 +256,6 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
                 ("disk", encode(&disk))
             }
             Write::Directory(directory) => ("directory", encode(&directory)),
-            Write::Seal(seal) => ("seal", encode(&seal)),
             Write::Vote(vote) => ("vote", encode(&vote)),
             Write::Snapshot(meta, bytes) => ("snapshot", encode(&(meta, bytes))),
             Write::Purge(upto) => {

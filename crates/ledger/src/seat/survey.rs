@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::gate::{Finding, Floor, Testimony, weigh};
 use super::store::Store;
 use crate::context::Context;
+use crate::error::{Error, RECOVER};
 use crate::wire::Service;
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +56,6 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
 }
 
 pub fn testify(store: &Store) -> Testimony {
-    let sealed = store.is_sealed();
     let contents = store.contents();
     let snapshot = contents.snapshot.as_ref().map(|(meta, _)| meta);
     let after_snapshot = snapshot.and_then(|meta| meta.last_log_id).map_or(0, |last| last.index + 1);
@@ -64,16 +64,10 @@ pub fn testify(store: &Store) -> Testimony {
         _ => None,
     });
     let voters = voters.or(snapshot.map(|meta| meta.last_membership.get_joint_config()));
-    let held = contents.log.values().rev().find_map(|entry| match &entry.payload {
-        EntryPayload::Normal(proposal) => Some(proposal.held.clone()),
-        _ => None,
-    });
     Testimony {
         vote: contents.vote,
         last: contents.last_log_id(),
         voters: voters.cloned().unwrap_or_default(),
-        held: held.unwrap_or_default(),
-        sealed,
         leads: false,
     }
 }
@@ -82,8 +76,6 @@ pub fn testify(store: &Store) -> Testimony {
 #[derive(Default)]
 pub struct Survey {
     disks: BTreeMap<SocketAddr, Testimony>,
-    /// Since when a majority that looks sound has been all that answers.
-    likely_since: Option<Instant>,
     last_warning: Option<Instant>,
 }
 
@@ -92,22 +84,24 @@ impl Survey {
     pub async fn round(&mut self, context: &Context, store: &Store) -> Option<Floor> {
         self.gather(context, store).await;
         let finding = weigh(&self.disks, context.directory.borrow().witnessed);
-        let patience = context.config.patience.unwrap_or(context.config.failure_timeout * 3);
-        match finding {
-            Finding::Sure(floor) => return Some(floor),
-            Finding::Likely(floor) => {
-                if self.likely_since.get_or_insert_with(Instant::now).elapsed() >= patience {
-                    tracing::warn!(absent = ?self.absent(), "going on with a majority of the voters' disks");
-                    return Some(floor);
-                }
-            }
-            Finding::TooFew | Finding::Incomplete => self.likely_since = None,
+        if let Finding::Sure(floor) = finding {
+            context.awaited.lock().clear();
+            return Some(floor);
         }
+        let absent = self.absent();
+        context.awaited.lock().clone_from(&absent);
         let last_warning = self.last_warning.get_or_insert_with(Instant::now);
         if last_warning.elapsed() > context.config.failure_timeout {
             *last_warning = Instant::now();
-            let lacks_a_commit = finding == Finding::Incomplete;
-            tracing::warn!(absent = ?self.absent(), lacks_a_commit, "waiting to compare disks with other voters");
+            if !absent.is_empty() {
+                tracing::warn!("{}", Error::VotersAwaited(absent));
+            } else if finding == Finding::Incomplete {
+                tracing::error!(
+                    "no voter's disk has all that was saved; put the right disks back, or {RECOVER}"
+                );
+            } else {
+                tracing::warn!(tried = ?context.contacts(), "waiting for a voter that has the log");
+            }
         }
         None
     }
@@ -135,8 +129,9 @@ impl Survey {
         newest.into_iter().flat_map(|disk| disk.voters.iter().flatten().copied())
     }
 
-    fn absent(&self) -> BTreeSet<SocketAddr> {
-        self.newest_voters().filter(|voter| !self.disks.contains_key(voter)).collect()
+    fn absent(&self) -> Vec<SocketAddr> {
+        let voters: BTreeSet<_> = self.newest_voters().collect();
+        voters.into_iter().filter(|voter| !self.disks.contains_key(voter)).collect()
     }
 
     /// The voter that should stand first, so that a cluster does not start by waiting out a timeout.

@@ -1,7 +1,6 @@
 //! Disks that come back empty, old or damaged.
 
 use std::fs;
-use std::time::Duration;
 
 use ledger::*;
 
@@ -18,7 +17,7 @@ fn back_up(cluster: &mut Cluster, node: usize) -> Vec<u8> {
 
 #[test]
 fn a_whole_cluster_restarts_whatever_became_of_one_disk() {
-    for fate in ["kept", "empty", "old", "torn", "gone"] {
+    for fate in ["kept", "empty", "old", "torn"] {
         let mut cluster = Cluster::new(3);
         let fit = cluster.fit(None);
         let old = back_up(&mut cluster, 0);
@@ -31,16 +30,83 @@ fn a_whole_cluster_restarts_whatever_became_of_one_disk() {
             "torn" => cluster.roll_back(0, &old[..old.len() / 3]),
             _ => {}
         }
-        (usize::from(fate == "gone")..3).for_each(|node| cluster.start(node));
+        (0..3).for_each(|node| cluster.start(node));
         cluster.settle();
         cluster.assert_saved(fit, 15);
         assert_eq!(cluster.finish(fit, 15).state, EvaluationState::Saved("unfinished".into()), "{fate}");
     }
 }
 
+#[test]
+fn a_bare_majority_waits_until_the_third_voter_returns_or_an_operator_gives_it_up() {
+    for remedy in ["returns", "returns empty", "recover"] {
+        let mut cluster = Cluster::new(4);
+        let fit = cluster.fit(None);
+        cluster.save(fit, 0..15);
+        cluster.run(fit, "unfinished", 3);
+        let leader = cluster.leader();
+        let absent = (leader + 1) % 3;
+        cluster.kill(&[0, 1, 2, 3]);
+        (0..4).filter(|&node| node != absent).for_each(|node| cluster.start(node));
+        cluster.assert_awaits(absent);
+        match remedy {
+            "returns" => cluster.start(absent),
+            "returns empty" => {
+                cluster.wipe(absent);
+                cluster.start(absent);
+            }
+            _ => {
+                cluster.kill(&[leader]);
+                force_recovery(cluster.dir(leader), cluster.address(leader)).unwrap();
+                cluster.start(leader);
+            }
+        }
+        cluster.settle();
+        cluster.assert_saved(fit, 15);
+        assert_eq!(cluster.finish(fit, 15).state, EvaluationState::Saved("unfinished".into()), "{remedy}");
+    }
+}
+
+#[test]
+fn five_nodes_restart_by_themselves_without_their_leader() {
+    let mut cluster = Cluster::new(5);
+    let fit = cluster.fit(None);
+    cluster.save(fit, 0..15);
+    let leader = cluster.leader();
+    cluster.kill(&[0, 1, 2, 3, 4]);
+    (0..5).filter(|&node| node != leader).for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.assert_saved(fit, 15);
+}
+
+#[test]
+fn a_node_that_was_lost_long_ago_is_not_waited_for() {
+    for nodes in 3..=5 {
+        let mut cluster = Cluster::new(nodes);
+        let fit = cluster.fit(None);
+        let lost = cluster.leader();
+        cluster.kill(&[lost]);
+        let address = cluster.address(lost);
+        eventually("it loses its seat", || (!cluster.settle().voters.contains(&address)).then_some(()));
+        cluster.save(fit, 0..3);
+        let rest = cluster.awake();
+        for restarted in rest.chunks(1).chain([&rest[..]]) {
+            cluster.kill(restarted);
+            restarted.iter().for_each(|&node| cluster.start(node));
+            cluster.settle();
+            cluster.assert_saved(fit, 3);
+        }
+        // Once back it votes again, so the next loss is again a first one.
+        cluster.start(lost);
+        cluster.settle();
+        cluster.kill(&rest[..1]);
+        cluster.assert_saved(fit, 3);
+    }
+}
+
 /// Results reach only nodes 0 and 1. Node 0 forgets them, and meets node 2, which never had them.
-fn amnesia(tune: fn(&mut Config), forget: impl FnOnce(&Cluster, &[u8])) {
-    let mut cluster = Cluster::with(3, 3, tune);
+fn amnesia(forget: impl FnOnce(&Cluster, &[u8])) {
+    let mut cluster = Cluster::new(3);
     let fit = cluster.fit(None);
     let old = back_up(&mut cluster, 0);
     cluster.save(fit, 0..3);
@@ -51,47 +117,33 @@ fn amnesia(tune: fn(&mut Config), forget: impl FnOnce(&Cluster, &[u8])) {
     forget(&cluster, &old);
     cluster.start(0);
     cluster.start(2);
-    cluster.assert_unavailable(TIMEOUT * 3);
+    cluster.assert_awaits(1);
     cluster.start(1);
     cluster.assert_saved(fit, 6);
 }
 
-fn impatient(config: &mut Config) {
-    config.patience = Some(Duration::ZERO);
-}
-
 #[test]
 fn an_empty_disk_makes_no_majority_with_one_that_missed_the_writes() {
-    amnesia(impatient, |cluster, _| cluster.wipe(0));
+    amnesia(|cluster, _| cluster.wipe(0));
 }
 
 #[test]
-fn nor_does_a_disk_that_another_knows_to_have_gone_back() {
-    amnesia(impatient, |cluster, old| cluster.roll_back(0, old));
+fn nor_does_a_disk_that_has_gone_back() {
+    amnesia(|cluster, old| cluster.roll_back(0, old));
 }
 
 #[test]
-fn nor_does_a_restored_copy_that_no_other_disk_contradicts() {
-    let mut cluster = Cluster::with(3, 3, impatient);
-    let fit = cluster.fit(None);
-    cluster.kill(&[0, 1, 2]);
-    let backup = cluster.dir(0).join("backup");
-    fs::copy(cluster.store(0), &backup).unwrap();
-    (0..2).for_each(|node| cluster.start(node));
-    cluster.settle();
-    cluster.save(fit, 0..3);
-    cluster.kill(&[0, 1]);
-    fs::rename(backup, cluster.store(0)).unwrap();
-    cluster.start(0);
-    cluster.start(2);
-    cluster.assert_unavailable(TIMEOUT * 3);
-    cluster.start(1);
-    cluster.assert_saved(fit, 3);
+fn nor_does_a_restored_copy() {
+    amnesia(|cluster, old| {
+        let backup = cluster.dir(0).join("backup");
+        fs::write(&backup, old).unwrap();
+        fs::rename(backup, cluster.store(0)).unwrap();
+    });
 }
 
 #[test]
 fn a_disk_that_nothing_gives_away_waits_for_the_third() {
-    let mut cluster = Cluster::with(3, 3, |config| config.patience = Some(Duration::MAX));
+    let mut cluster = Cluster::new(3);
     let fit = cluster.fit(None);
     cluster.kill(&[0, 1, 2]);
     let old = [0, 2].map(|node| fs::read(cluster.store(node)).unwrap());
@@ -103,7 +155,7 @@ fn a_disk_that_nothing_gives_away_waits_for_the_third() {
         cluster.roll_back(node, &old);
         cluster.start(node);
     }
-    cluster.assert_unavailable(TIMEOUT * 3);
+    cluster.assert_awaits(1);
     cluster.start(1);
     cluster.assert_saved(fit, 3);
 }

@@ -153,7 +153,7 @@ impl Cluster {
     /// Makes a call through some node, again and again while the cluster is unavailable.
     pub fn insist<T>(&self, call: impl AsyncFn(&Ledger) -> Result<T, Error>) -> T {
         eventually("the cluster answers", || match self.on(self.awake()[0], &call) {
-            Err(Error::Unavailable) => None,
+            Err(error) if error.is_outage() => None,
             outcome => Some(outcome.unwrap()),
         })
     }
@@ -177,7 +177,7 @@ impl Cluster {
             let joined =
                 |&node: &usize| status.members.iter().any(|m| Some(m.peer) == self.assignments(node).me);
             let voting = status.voters.iter().filter(|voter| awake.contains(&self.index(**voter))).count();
-            let wanted = if awake.len() >= 7 { 5 } else { awake.len().min(3) };
+            let wanted = if awake.len() >= 5 { 5 } else { awake.len().min(3) };
             (status.members.len() == awake.len() && awake.iter().all(joined) && voting >= wanted)
                 .then_some(status)
         })
@@ -257,7 +257,16 @@ impl Cluster {
     pub fn assert_unavailable(&self, period: Duration) {
         let began = Instant::now();
         for node in self.awake().into_iter().cycle().take_while(|_| began.elapsed() < period) {
-            assert_eq!(self.on(node, async |ledger| ledger.fits(&operator()).await), Err(Error::Unavailable));
+            assert!(self.on(node, async |ledger| ledger.fits(&operator()).await).unwrap_err().is_outage());
+        }
+    }
+
+    /// Checks that every waking node refuses for a good while, and names the voter that it waits for.
+    pub fn assert_awaits(&self, voter: usize) {
+        self.assert_unavailable(TIMEOUT * 5);
+        let expected = Error::VotersAwaited(vec![self.address(voter)]);
+        for node in self.awake() {
+            eventually("it says why", || (self.on(node, async |l| l.outage()) == expected).then_some(()));
         }
     }
 }
