@@ -65,7 +65,8 @@ fn a_cut_inside_a_gang_costs_one_member_and_is_avoided_afterwards() {
         cluster.assignments(0).runs.first()?.lost
     });
     assert_eq!(run.gang[lost], peer(3));
-    assert!(!cluster.run(fit, "next", 4).gang.contains(&peer(3)));
+    // Of another fit, since this one still holds all the nodes that it may have.
+    assert!(!cluster.run(cluster.fit(None), "next", 4).gang.contains(&peer(3)));
 }
 
 #[test]
