@@ -12,16 +12,8 @@ from .load import HANG_SECONDS
 ONE_NODE = ["kill", "restart", "leave", "flap", "pause", "blink", "stutter", "wipe", "old_disk", "torn"]
 MANY_NODES = ["kill_two", "kill_all", "lone_survivor"]
 NEED_NAMESPACES = ["isolate", "deafen", "mute", "split", "split_one_way", "cut_link", "amnesia", "time_warp"]
-NEED_MOUNTS = [
-    "full_disk",
-    "power_loss",
-    "blackout",
-    "blackout_and_wipe",
-    "storm",
-    "roll_back",
-    "time_warp_unseen",
-]
-FINAL = ["destroy", "destroy", "blackout_and_destroy"]
+NEED_MOUNTS = ["full_disk", "power_loss", "blackout", "blackout_and_wipe", "blackout_and_replace", "storm"]
+NEED_MOUNTS += ["roll_back", "time_warp_unseen", "no_witness"]
 # Long enough that a fresh evaluation meets each fault alone, with no excuse from the last.
 CALM_SECONDS = SETTLE_SECONDS + 3
 
@@ -30,7 +22,7 @@ def schedule(seed):
     """Every fault once. Last, three nodes go for good, each well after the other."""
     faults = ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS
     random.Random(seed).shuffle(faults)
-    return faults + FINAL
+    return faults + ["destroy"] * 3
 
 
 class Nemesis:
@@ -44,9 +36,7 @@ class Nemesis:
         for node in self.lab.nodes:
             self.copy_disk(node, Disk.back_up)
         for name in faults:
-            lacks_mounts = name in [*NEED_MOUNTS, "blackout_and_destroy", "no_witness"] and not all(
-                disk.is_mounted for disk in self.lab.disks
-            )
+            lacks_mounts = name in NEED_MOUNTS and not all(disk.is_mounted for disk in self.lab.disks)
             if lacks_mounts or (name in NEED_NAMESPACES and not self.lab.network.is_private):
                 print(f"SKIPPED: {name}", flush=True)
                 continue
@@ -184,13 +174,17 @@ class Nemesis:
         self.lab.kill(node)
         time.sleep(NOTICE_SECONDS - SETTLE_SECONDS)
 
-    def blackout_and_destroy(self):
-        """The power fails everywhere, and the leader never comes back."""
-        node = (self.lab.voters() or self.living)[0]
-        self.log.write(kind="destroy", nodes=[node], start=record.now(), end=None)
-        self.gone.add(node)
-        self.lab.pause(node)
-        self.bounce("power_loss", self.living, lambda: self.lab.kill(node))
+    def blackout_and_replace(self):
+        """The power fails everywhere. The leader is destroyed, and much later replaced by a blank one."""
+        lost = (self.lab.voters() or self.living)[0]
+        with self.fault("blackout", self.living, note=f"replace {lost}"):
+            self.stop(self.living, loses_power=True)
+            self.lab.disks[lost].wipe()
+            for node in set(self.living) - {lost}:
+                self.lab.start(node)
+            time.sleep(HANG_SECONDS)
+            self.lab.start(lost)
+        self.await_return(self.living)
 
     def pause(self):
         node = self.victims()[0]
@@ -301,11 +295,8 @@ class Nemesis:
         self.forget(Disk.snapshot, Disk.roll_back)
 
     def no_witness(self):
-        """A disk rolls back to the very moment of a cut, and all who know better are down.
-
-        Not in the schedule: nodes survive it only with `--wait-for-voters`. See README.md.
-        """
-        voters = self.lab.voters()
+        """A disk rolls back to the very moment of a cut, and all who know better are down."""
+        voters = self.lab.voters() or self.living[:3]
         forgetful, behind = voters[1], voters[len(voters) // 2 + 1 :]
         rest = [node for node in self.living if node not in behind]
         with self.fault("amnesia", self.living, note=f"roll_back {forgetful}, spare {behind}"):
