@@ -67,7 +67,9 @@ def slurm(tmp_path):
         start(*enter, "slurmctld", "-D")
         for machine in MACHINES:
             start(*enter, "slurmd", "-D", "-N", machine)
-        stack.callback(run, "scancel", "--full", "--signal=KILL", "--name=cholla")
+        # A job outlives the daemons, so it must be gone before they are.
+        stack.callback(wait_until, lambda: not run("squeue", "--noheader"), "the job to be cancelled")
+        stack.callback(run, "scancel", "--name=cholla")
         wait_until(lambda: run("sinfo", "--noheader", "--format=%D %t").split() == ["3", "idle"], "idle machines")
         yield run
 

@@ -143,6 +143,21 @@ def test_the_api_over_tls_with_logs_in_json(tmp_path, certificate):
         assert {"timestamp", "level", "fields"} <= json.loads(line).keys()
 
 
+def test_nodes_under_tls_give_the_same_bits_and_take_a_node_back(cluster, tmp_path):
+    def checksum(on):
+        return on.evaluate(on.new_fit(on.upload(sites(3000))), POINT, nodes=3)["report"]["checksum"]
+
+    with Cluster(3, tmp_path, flags=["--", "--tls-between-nodes"]) as encrypted:
+        encrypted.kill(0)
+        encrypted.restart(0)
+        assert checksum(encrypted) == checksum(cluster)
+        command = encrypted.nodes[1]["command"]
+        host, port = command[command.index("--listen") + 1].split(":")
+        with socket.create_connection((host, int(port))) as stranger:
+            stranger.sendall(bytes(100))
+            assert stranger.recv(1) == b"\x15", "a TLS alert, and no greeting"
+
+
 def test_a_node_with_a_bad_key_does_not_start(tmp_path, certificate):
     cert, _ = certificate
     node = cholla("node", "--data", tmp_path / "data", "--tls-cert", cert, "--tls-key", cert, env=KEYS, timeout=60)

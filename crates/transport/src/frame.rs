@@ -88,6 +88,7 @@ pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Fram
             written => IoSlice::advance_slices(&mut rest, written),
         }
     }
+    stream.flush().await?;
     Ok(frames.iter().map(Frame::size).sum())
 }
 

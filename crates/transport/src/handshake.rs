@@ -17,6 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::Error;
+use crate::stream::{Stream, Tls, WriteHalf};
 
 /// Long enough for a node whose only core is busy.
 pub(crate) const DEADLINE: Duration = Duration::from_secs(5);
@@ -31,7 +32,10 @@ const SHORTEST_SECRET: usize = 16;
 
 /// The key that all nodes of a cluster share. It cannot be printed or read back.
 #[derive(Clone)]
-pub struct Secret(Hmac<Sha256>);
+pub struct Secret {
+    key: Hmac<Sha256>,
+    tls: Option<Tls>,
+}
 
 /// A secret was short enough to guess.
 #[derive(Debug, thiserror::Error)]
@@ -45,17 +49,27 @@ impl Secret {
         if key.len() < SHORTEST_SECRET {
             return Err(ShortSecret);
         }
-        Hmac::new_from_slice(key).map(Self).map_err(|_| ShortSecret)
+        Hmac::new_from_slice(key).map(|key| Self { key, tls: None }).map_err(|_| ShortSecret)
     }
 
     /// A secret that only programs of the same `version` share, so that no others can connect.
     #[must_use]
     pub fn for_version(self, version: &str) -> Self {
-        Self(self.0.chain_update(version))
+        Self { key: self.key.chain_update(version), ..self }
+    }
+
+    /// Puts every connection under TLS. All nodes of a cluster must do so, or none.
+    pub fn encrypting(self) -> io::Result<Self> {
+        Ok(Self { tls: Some(Tls::with_new_key().map_err(io::Error::other)?), ..self })
+    }
+
+    /// Its proofs are good on that stream only.
+    fn bound_to(&self, stream: &Stream) -> Self {
+        Self { key: self.key.clone().chain_update(stream.binding()), tls: None }
     }
 
     fn proof(&self, role: &str, greeting: &[u8], answer: &[u8]) -> Hmac<Sha256> {
-        self.0.clone().chain_update(role).chain_update(greeting).chain_update(answer)
+        self.key.clone().chain_update(role).chain_update(greeting).chain_update(answer)
     }
 }
 
@@ -92,9 +106,18 @@ impl From<io::Error> for Error {
 }
 
 /// The dialler's side. Returns the listener's id.
-pub(crate) async fn open(stream: &mut TcpStream, secret: &Secret, me: u64, lane: Lane) -> Result<u64, Error> {
+pub(crate) async fn open(
+    socket: TcpStream,
+    secret: &Secret,
+    me: u64,
+    lane: Lane,
+) -> Result<(Stream, u64), Error> {
+    tune(&socket)?;
+    let mut stream = Stream::dialled(socket, secret.tls.as_ref()).await?;
+    let secret = secret.bound_to(&stream);
+    let (mut reader, mut writer) = stream.split();
     let mut greeting = [0; GREETING];
-    stream.read_exact(&mut greeting).await?;
+    reader.read_exact(&mut greeting).await?;
     let id = greeting.strip_prefix(MAGIC).ok_or(Error::Stranger)?.get_u64_le();
 
     let mut answer = Vec::with_capacity(ANSWER + PROOF);
@@ -103,34 +126,45 @@ pub(crate) async fn open(stream: &mut TcpStream, secret: &Secret, me: u64, lane:
     answer.put_slice(&rand::random::<[u8; NONCE]>());
     let expected = secret.proof("listener", &greeting, &answer);
     answer.extend(secret.proof("dialler", &greeting, &answer).finalize().into_bytes());
-    stream.write_all(&answer).await?;
+    say(&mut writer, &answer).await?;
 
     let mut proof = [0; PROOF];
-    stream.read_exact(&mut proof).await?;
+    reader.read_exact(&mut proof).await?;
     expected.verify_slice(&proof).map_err(|_| Error::Stranger)?;
-    Ok(id)
+    drop((reader, writer));
+    Ok((stream, id))
 }
 
 /// The listener's side. Returns the dialler's id and what it will send.
-pub(crate) async fn admit(stream: &mut TcpStream, secret: &Secret, me: u64) -> Result<(u64, Lane), Error> {
+pub(crate) async fn admit(socket: TcpStream, secret: &Secret, me: u64) -> Result<(Stream, u64, Lane), Error> {
+    tune(&socket)?;
+    let mut stream = Stream::accepted(socket, secret.tls.as_ref()).await?;
+    let secret = secret.bound_to(&stream);
+    let (mut reader, mut writer) = stream.split();
     let greeting = [&MAGIC[..], &me.to_le_bytes(), &rand::random::<[u8; NONCE]>()].concat();
-    stream.write_all(&greeting).await?;
+    say(&mut writer, &greeting).await?;
 
     let mut received = [0; ANSWER + PROOF];
-    stream.read_exact(&mut received).await?;
+    reader.read_exact(&mut received).await?;
     let (mut answer, proof) = received.split_at(ANSWER);
     if secret.proof("dialler", &greeting, answer).verify_slice(proof).is_err() {
         // A blank proof lets a misconfigured node tell a wrong secret from a broken network.
-        stream.write_all(&[0; PROOF]).await?;
+        say(&mut writer, &[0; PROOF]).await?;
         return Err(Error::Stranger);
     }
-    stream.write_all(&secret.proof("listener", &greeting, answer).finalize().into_bytes()).await?;
+    say(&mut writer, &secret.proof("listener", &greeting, answer).finalize().into_bytes()).await?;
     let lane = Lane::decode(answer.get_u16_le());
-    Ok((answer.get_u64_le(), lane))
+    drop((reader, writer));
+    Ok((stream, answer.get_u64_le(), lane))
+}
+
+async fn say(writer: &mut WriteHalf<'_>, message: &[u8]) -> io::Result<()> {
+    writer.write_all(message).await?;
+    writer.flush().await
 }
 
 /// Sets the options of a fresh connection.
-pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
+fn tune(stream: &TcpStream) -> io::Result<()> {
     // What the kernel holds cannot be overtaken, so it gets little beyond what is in flight.
     // This only sharpens priorities: a kernel without the option still works.
     #[cfg(target_os = "linux")]

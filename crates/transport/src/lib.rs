@@ -6,7 +6,8 @@
 //! - **parcels**, which go one way, most urgent first and at most once, for tiles.
 //!
 //! A connection is dialled on first use and closed when long idle. Both ends prove that they know the
-//! cluster's [`Secret`] before a frame is read. Frames are checksummed, but not encrypted.
+//! cluster's [`Secret`] before a frame is read. Frames are checksummed, and encrypted
+//! only if the secret is [`Secret::encrypting`].
 
 mod endpoint;
 mod frame;
@@ -15,6 +16,7 @@ mod link;
 mod listener;
 mod outbox;
 mod pulse;
+mod stream;
 
 use std::net::SocketAddr;
 

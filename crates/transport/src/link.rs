@@ -8,7 +8,6 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +16,7 @@ use crate::frame::{self, Frame, Kind, Reader};
 use crate::handshake::{self, Lane};
 use crate::outbox::Outbox;
 use crate::pulse::{Due, Pulse, TICK};
+use crate::stream::{ReadHalf, Stream, WriteHalf};
 use crate::{Error, Peer};
 
 /// The kernel doubles its wait between lost SYNs; starting afresh notices a healed network sooner.
@@ -151,7 +151,7 @@ impl Link {
                 fresh = self.replacement() => spare = Some(fresh),
             }
             // Reset, so that the kernel does not deliver stale frames once the network heals.
-            let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+            let _ = socket2::SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO));
             self.fail(&Error::Lost);
         }
     }
@@ -162,7 +162,7 @@ impl Link {
         }
     }
 
-    async fn connect(&self) -> TcpStream {
+    async fn connect(&self) -> Stream {
         loop {
             self.await_frames().await;
             match self.dial().await {
@@ -176,16 +176,15 @@ impl Link {
         }
     }
 
-    async fn dial(&self) -> Result<TcpStream, Error> {
+    async fn dial(&self) -> Result<Stream, Error> {
         let (address, lane) = match self.route {
             Route::Calls { address, service } => (address, Lane::Calls { service }),
             Route::Parcels(peer) => (peer.address, Lane::Parcels),
         };
         let late = |_| Error::Unreachable(io::ErrorKind::TimedOut);
-        let mut stream = timeout(CONNECT, TcpStream::connect(address)).await.map_err(late)??;
-        handshake::tune(&stream)?;
-        let proof = handshake::open(&mut stream, &self.shared.secret, self.me, lane);
-        let id = timeout(handshake::DEADLINE, proof).await.map_err(late)??;
+        let socket = timeout(CONNECT, TcpStream::connect(address)).await.map_err(late)??;
+        let proof = handshake::open(socket, &self.shared.secret, self.me, lane);
+        let (stream, id) = timeout(handshake::DEADLINE, proof).await.map_err(late)??;
         match self.route {
             Route::Parcels(peer) if peer.id != id => Err(Error::Restarted),
             _ => Ok(stream),
@@ -194,7 +193,7 @@ impl Link {
 
     /// A connection that works while the present one stays silent. Silence alone drops nothing: a peer
     /// that is merely busy answers on the old connection before it finishes a new handshake.
-    async fn replacement(&self) -> TcpStream {
+    async fn replacement(&self) -> Stream {
         let doubted = || self.state.lock().pulse.silence() >= DOUBT;
         loop {
             sleep(TICK).await;

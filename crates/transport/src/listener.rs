@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, time::Duration};
 
 use bytes::Bytes;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -16,6 +15,7 @@ use crate::frame::{self, Frame, Kind, Reader};
 use crate::handshake::{self, Lane};
 use crate::outbox::BATCH_FRAMES;
 use crate::pulse::TICK;
+use crate::stream::{ReadHalf, WriteHalf};
 
 /// Beyond this many the oldest is dropped, so idle strangers cannot lock members out.
 const MAX_UNPROVEN: usize = 512;
@@ -47,12 +47,9 @@ pub(crate) async fn accept(listener: TcpListener, shared: Arc<Shared>) {
     }
 }
 
-async fn attend(mut stream: TcpStream, shared: Arc<Shared>, me: u64, evicted: oneshot::Receiver<()>) {
-    let proof = async {
-        handshake::tune(&stream)?;
-        handshake::admit(&mut stream, &shared.secret, me).await
-    };
-    let (from, lane) = tokio::select! {
+async fn attend(socket: TcpStream, shared: Arc<Shared>, me: u64, evicted: oneshot::Receiver<()>) {
+    let proof = handshake::admit(socket, &shared.secret, me);
+    let (mut stream, from, lane) = tokio::select! {
         proven = timeout(handshake::DEADLINE, proof) => match proven {
             Ok(Ok(dialler)) => dialler,
             _ => return shared.counters.lock().strangers += 1,

@@ -33,6 +33,10 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
 
+    /// Encrypt the traffic between nodes; on every node or none. Needs no certificate
+    #[arg(long)]
+    pub tls_between_nodes: bool,
+
     /// The nodes that found the cluster: the same few on every node [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Vec<String>,

@@ -19,7 +19,10 @@ impl Secrets {
         let token = read(options.token_file.as_deref(), "--token-file", "CHOLLA_TOKEN")?;
         let token_key = blake3::derive_key("cholla issued tokens", secret.as_bytes());
         // A gang of two versions would hang, each member in its own graph.
-        let secret = transport::Secret::new(secret)?.for_version(env!("CHOLLA_FINGERPRINT"));
+        let mut secret = transport::Secret::new(secret)?.for_version(env!("CHOLLA_FINGERPRINT"));
+        if options.tls_between_nodes {
+            secret = secret.encrypting().map_err(Error::doing("set up TLS"))?;
+        }
         Ok((Self { operator: Self::hash(&token).into(), token_key }, secret))
     }
 

@@ -3,7 +3,7 @@
 import { $, bar, count, element, fillTable, get, mark, percent, whole } from "./common.js";
 
 /** By the API's letters. Each has a colour of that name in the style sheet. */
-const KINDS = { d: "double", s: "single", h: "half", b: "bfloat", 0: "dropped", ".": "unfinished" };
+const KINDS = [["d", "double"], ["s", "single"], ["h", "half"], ["b", "bfloat"], ["0", "dropped"], [".", "unfinished"]];
 /** Only so many runs are asked for their progress. */
 const MOST_ASKED = 6;
 
@@ -51,7 +51,7 @@ function progress(run) {
 function draw(rows) {
   const canvas = $("tiles");
   const style = getComputedStyle(canvas);
-  const colours = Object.fromEntries(Object.entries(KINDS).map(([key, name]) => [key, style.getPropertyValue(`--${name}`)]));
+  const colours = Object.fromEntries(KINDS.map(([key, name]) => [key, style.getPropertyValue(`--${name}`)]));
   canvas.width = canvas.height = Math.round(canvas.clientWidth * devicePixelRatio);
   const context = canvas.getContext("2d");
   const edge = (index) => Math.round((index * canvas.width) / rows.length);
@@ -70,5 +70,5 @@ function draw(rows) {
     const share = cells.filter((cell) => cell === kind).length / cells.length;
     return element("li", {}, swatch, element("span", {}, name), element("span", {}, percent(share)));
   };
-  $("legend").replaceChildren(...Object.entries(KINDS).map(entry));
+  $("legend").replaceChildren(...KINDS.map(entry));
 }
