@@ -2,7 +2,7 @@
 //!
 //! TLS needs no certificates here. Each process draws a key, and nobody asks whose it is: the proof of the cluster's
 //! secret follows inside the session and covers keying material exported from it (as in RFC 9266). Someone in the
-//! middle has two sessions with different material, so a proof that he passes on fails.
+//! middle has two sessions with different material, so a proof that is passed on fails.
 
 use std::io;
 use std::sync::Arc;
