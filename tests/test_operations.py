@@ -81,7 +81,9 @@ def test_a_deleted_dataset_leaves_every_disk_and_its_results_stay(tmp_path):
         assert refusal(cluster.request, "DELETE", f"/v1/datasets/{dataset}", token=ann).code == "not_found"
         cluster.request("POST", f"/v1/fits/{fit}/evaluations/{seq}/cancel")
         saved = cluster.evaluate(fit, POINT, nodes=4)
-        wait_until(lambda: sum(path.name not in kept for path in files(cluster)) == 4, "a copy on every node")
+        # The node that took the upload may have it in memory only.
+        copies = lambda: {path.parents[1].name for path in files(cluster) if path.name not in kept}
+        wait_until(lambda: copies() >= {"node-1", "node-2", "node-3"}, "a copy on the other nodes")
 
         cluster.kill(3)
         for doomed in [twin, dataset]:
