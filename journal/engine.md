@@ -1,0 +1,66 @@
+# The engine: readers ask, and state is kept for tiles
+
+**Problem.** The graph must never be unrolled, must skip most of its tasks on the strength of numbers known only at
+run time, must keep received tiles within a budget without deadlock, and must survive a lost node and any lost or
+repeated message. PaRSEC does the first and none of the rest.
+
+## Who knows an edge
+
+1. *Both ends, as in DPLASMA.* A finished tile is announced to its successors. After a loss, the heirs of the lost
+   tiles need announcements that were made long ago, so recovery needs a second protocol; and two descriptions of
+   each edge must agree. Not built.
+2. **Only the reader.** It watches its inputs, and the owner answers now or when the tile is finished. Chosen. It costs
+   one more small message for each tile and reading node. In return recovery is "forget, and ask the new owner"
+   (`Engine::lose`, 20 lines), a lost message is "ask again", and a message that comes before its graph is harmless.
+
+The design called for numbering each change of placement and refusing older messages. That turned out not to be
+needed: a finished tile has only one possible value, so it is enough not to listen to the lost node.
+
+## Room
+
+The design grants room oldest step first, with a reserve for the oldest. There is a simpler invariant: **give room
+only to a step whose inputs are finished and whose predecessors have room.** Every such step completes, so all room
+comes back, in any order and with no reserve. The one exception is a loss, when a "finished" input stops being so;
+then all planning is taken back. The least budget is one step's inputs, about four tiles in double. My first figure
+was exactly four, and its test failed by the 256 bytes of their headers.
+
+## Relays
+
+A tree computed from indices breaks when readers want different precisions or skip the tile (parsec#624). Here the
+owner hangs each pull under an earlier puller of the same copy, so a relay already has room for it and wants it
+itself. On 16 one-core machines, 51,200 sites on a 4 x 4 grid took 9.99 s with a fan-out of 4 and 9.93 s as a star
+(one run each): with at most six readers there is nothing to relay. See `scale.md` for wider gangs.
+
+## Latency
+
+Announce, pull and send is three legs, twice for each column. So critical readers *await*, and are offered the whole
+tile unasked; they keep it if there is room. At the same time pulls were limited to 8 MiB on their way. Together, on 16
+one-core machines, one run before and two after: 25,600 sites 5.2 s to 4.3 and 3.7 s; 51,200 sites 13.6 s to 10.5 and 10.2 s.
+I expected the limit to be the larger gain. It is not shown to be one: limits of 2, 8 and 64 MiB gave 10.1, 11.4 and 9.0 s.
+
+## The first user's graph, simulated
+
+`cargo test --release -p cholla-likelihood --test scale -- --ignored --nocapture`: real engines, stand-in kernels,
+640 x 640 tiles of 1,250 in double on 512 nodes, 100 Gflop/s and 10 Gbit/s each. All 44,100,800 tasks of the
+factorization ran exactly once in each run. *Pivot delay* is the mean time from a diagonal tile's last input to its factor.
+
+SIMTABLE
+
+Without flow control memory floods, as the brief says. First in, first out starves the pivots, as it says too.
+The budget has a price: 85 tiles cannot hold a window's rows, so tiles are fetched about three times. Most of the
+idle time is imbalance, at 400 tiles a node.
+
+*A wrong guess.* My first "first in, first out" kept the budget, and showed next to nothing (idle 10.9% against 10.1%).
+With a queue of chains and not of tasks, arrival order is close to oldest step first, which is a good order.
+
+## Faults, simulated
+
+`tests/schedules.rs` runs real tiles of up to 450 sites on 2 to 16 nodes, with random budgets, windows and workers. A
+witness between engine and kernel records each step of each tile, and the run must match its fault-free twin in
+every step, every tile's bytes and the answer's bits. In four schedules of five a node is lost, in half of those it goes
+on talking, and survivors hear of it at different times.
+
+SEEDS
+
+A review found that no schedule had enough tiles to be scouted. Adding some showed that the error budget was too
+loose for tiles of under 32 sites; the budget was corrected.
