@@ -92,8 +92,14 @@ impl Evaluation {
 
     fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
         let (n, volume) = (self.graph.layout.n, self.design.log_volume());
-        let checked =
-            Checked::new(sums, n, log_scale(self.exponent), volume, self.attempt.request.restricted);
+        let checked = Checked::new(
+            sums,
+            n,
+            self.data.recurrence,
+            log_scale(self.exponent),
+            volume,
+            self.attempt.request.restricted,
+        );
         if !checked.passes() {
             let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
             return self.retry(AIM * allowed / checked.factor_error, refusal(&checked, n), spent);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use covariance::{Dataset, Design, Mean, MeanError, Sites};
+use itertools::Itertools;
 
 use crate::pilot;
 use crate::sample::Sample;
@@ -18,6 +19,9 @@ pub(crate) struct Ordered {
     pub sites: Sites,
     /// For each tile row, if the order is one of tiles.
     pub samples: Vec<Sample>,
+    /// How often the commonest distance between consecutive sites occurs: once if they are scattered, and
+    /// about as often as there are sites on a lattice.
+    pub recurrence: usize,
 }
 
 /// A dataset that is ready to be evaluated on.
@@ -70,6 +74,14 @@ impl Problem {
     }
 
     fn select(&self, rows: Vec<u32>) -> Ordered {
-        Ordered { sites: self.dataset.sites().select(&rows), rows, samples: Vec::new() }
+        let sites = self.dataset.sites().select(&rows);
+        Ordered { recurrence: recurrence(&sites), sites, rows, samples: Vec::new() }
     }
+}
+
+/// Distances that agree to ten digits count as one. Zero does not count: its covariance is exact.
+fn recurrence(sites: &Sites) -> usize {
+    let distances = (1..sites.len()).map(|site| sites.squared_distance(site - 1, site));
+    let classes = distances.filter(|&distance| distance > 0.0).map(|distance| distance.to_bits() >> 20);
+    classes.sorted_unstable().dedup_with_count().map(|(count, _)| count).max().unwrap_or(1)
 }

@@ -115,13 +115,21 @@ pub(crate) struct Checked {
 }
 
 impl Checked {
-    /// The sums are of `n` sites, for a matrix whose diagonal was brought near 1 by a factor `exp(-log_scale)`,
-    /// and a design with this [`log_volume`](covariance::Design::log_volume).
-    pub fn new(sums: &Sums, n: usize, log_scale: f64, log_volume: f64, restricted: bool) -> Self {
+    /// The sums are of `n` sites among which a distance has this `recurrence`, for a matrix whose diagonal was
+    /// brought near 1 by a factor `exp(-log_scale)`, and a design with this
+    /// [`log_volume`](covariance::Design::log_volume).
+    pub fn new(
+        sums: &Sums,
+        n: usize,
+        recurrence: usize,
+        log_scale: f64,
+        log_volume: f64,
+        restricted: bool,
+    ) -> Self {
         let (grams, probes, sites) = (&sums.grams, PROBES as f64, n as f64);
         let norm = NORM_MARGIN * (sums.defect / probes).sqrt();
-        let defects =
-            Defects { norm, precision: sums.precision / probes, entry_roundings: 8.0 + 4.0 * sites.sqrt() };
+        let entry_roundings = 16.0 + 4.0 * ((recurrence - 1) as f64).sqrt();
+        let defects = Defects { norm, precision: sums.precision / probes, entry_roundings };
         let regression = grams.regress();
         let is_usable = regression.is_some() && norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
@@ -195,7 +203,7 @@ mod tests {
 
     #[test]
     fn what_is_not_a_number_never_passes() {
-        let passes = |sums: &Sums| Checked::new(sums, 100, 0.0, 0.0, false).passes();
+        let passes = |sums: &Sums| Checked::new(sums, 100, 1, 0.0, 0.0, false).passes();
         for quadratic in [vec![100.0], vec![100.0, 1.0, 1.0, 2.0]] {
             let grams = Grams { quadratic: quadratic.clone(), ..Grams::zeros(quadratic.len().isqrt()) };
             let good = Sums { grams: grams.clone(), ..Sums::default() };
