@@ -1,0 +1,56 @@
+# Checking the promises from outside
+
+**Problem.** Whoever writes a protocol tests the failures that they thought of. So `tests/checker/` was written from
+the brief, the design and the interface, without reading the Rust. Its README lists each promise and its rule.
+
+## Choices
+
+- **Record, then judge.** Clients decide nothing. The same judge serves a local nemesis and faults on real machines.
+- **Check every answer, not a sample.** A dense reference for each of 30,000 answers would take hours. But scaling
+  the matrix by c moves the likelihood by a known amount. So each request is one of four shapes with a variance of its
+  own: all answers differ, which exposes a swap or a stale copy, and a few factorizations check them all.
+- **Space the faults.** A refusal is excused if two nodes were in trouble during the evaluation's life. With faults
+  back to back that is always so, and "one loss never refuses" could not fail. So 8 s of calm follow each fault, and
+  overlapping faults get a phase of their own.
+- **Probes that never fail over.** A good client leaves a cut-off node at once, and so never hears it lie.
+- **Real power loss.** `kill -9` keeps unsynced writes. Each disk is ext4 on a loop device, shut down without a flush.
+  By hand: of "synced", fsync, " unsynced" and a second unsynced file, only "synced" was left.
+- **Exactly once** cannot be counted from outside, and the accuracy check would turn a doubled update into a retry.
+  So up to six evaluations that lost a node are run again in calm, and the factors' checksums must match.
+
+A proxy plants six bugs: an early acknowledgement, a result shown before it is recorded, a swapped order, a number off
+by 3e-8, an ignored key and a needless refusal. Each trips its own rule, and an honest proxy trips none.
+
+## What it found
+
+**One way to lose acknowledged results.** My first old-disk test passed, and I took that for safety. It was too kind
+in three ways: it restored a *copy*, which the ledger can recognize; it kept the good voter away for 12 s, just as long
+as the ledger then waited; and it left nodes running that had seen the later commits. `stale-disks.md` named the case
+that remained, and `--seed 11 --nodes 3 --faults no_witness --wide-sites 3000` staged it. Six of 16 rules broke: saved
+results read 404 and one `seq` went to two requests. With the optional endless wait, the same run kept all 16. The wait
+is now the only behaviour, and the run passes.
+
+That change retired one fault, in which the power fails everywhere and the leader never returns: with three voters
+the cluster now waits, by design. In its place the leader stays away for 30 s and returns with an empty disk.
+
+**Small things, still open.** A repeated site without a nugget is always refused, but sometimes as `inaccurate`, which
+does not name the site. An evaluation that starts over after all or nearly all nodes died reports `nodes_lost: 0` and
+`attempts: 1`.
+
+## Runs
+
+One 32-core Xeon, shared with builds (load 30 to 75), one thread a node. No run was repeated to make it pass.
+
+| Seed | Nodes | Faults | Saved | Survived a loss | `nodes_lost` | Rules kept |
+|---|---|---|---|---|---|---|
+| 1 | 5 | the first 20 kinds | 18,115 | 68 | 3 | 16 |
+| 2 | 7 | the same | 17,877 | 52 | 4 | 16 |
+| 3, 4 | 5, 7 | power loss, storms, old disks | 11,255 | 46 | 2 | 16 |
+| 5, 6 | 3, 7 | mixed, with nodes destroyed | 22,332 | 81 | 6 | 16 |
+| 7, 8, 9 | 3, 5, 5 | rollbacks with witnesses | 5,090 | 7 | 0 | 16 |
+| 10 | 7 | all but `no_witness` | 29,752 | 74 | 11 | 16 |
+| 11 | 3 | `no_witness` | 1,495 | 0 | 0 | **10** |
+| 11, after the fix | 3 | `no_witness` | 1,022 | 0 | 0 | 16 |
+| 13, 14, 15, after the fix | 5, 7, 3 | mixed | 23,282 | 80 | 2 | 16 |
+
+In runs 1 and 2, a fault on one node stopped acknowledgements for 3.1 s at most.
