@@ -134,7 +134,7 @@ class Model:
         """Has the cluster maximize the likelihood, with any parameters `fixed` by name. Ctrl-C cancels it."""
         fit = self.submit(fixed=fixed, start=start, standard_errors=standard_errors, max_evaluations=max_evaluations)
         try:
-            return self.wait(fit, progress=progress)
+            return self._follow(fit, progress)
         except KeyboardInterrupt:
             self.cluster.cancel(f"/v1/fits/{fit}")
             raise
@@ -159,6 +159,9 @@ class Model:
 
     def wait(self, fit: str, *, progress: bool | None = None) -> Fit:
         """Follows a fit that `submit` started for this model, perhaps in another session."""
+        return self._follow(fit, progress)
+
+    def _follow(self, fit: str, progress: bool | None) -> Fit:
         json = self.cluster.request("GET", f"/v1/fits/{fit}")
         with progress_bar(progress, desc="fitting", unit=" evaluations") as bar:
             while json["state"] == "running":
@@ -173,7 +176,7 @@ class Model:
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         result = Fit(self, json)
         for warning in result.warnings:
-            warnings.warn(warning, errors.FitWarning, stacklevel=2)
+            warnings.warn(warning, errors.FitWarning, stacklevel=3)
         return result
 
     def predict(

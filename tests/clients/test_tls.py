@@ -1,0 +1,29 @@
+"""Both clients trust an https server only if a certificate vouches for it."""
+
+import contextlib
+
+import cholla
+import pytest
+from cluster import wait_until
+from test_operations import KEYS, certificate, lone_node  # noqa: F401
+
+
+def test_a_certificate_is_needed_and_is_enough(certificate, run, r_library, tmp_path):  # noqa: F811
+    cert, key = certificate
+    token = KEYS["CHOLLA_TOKEN"]
+    with lone_node(tmp_path, "--tls-cert", cert, "--tls-key", key, "--threads", "1") as node:
+
+        def connected():
+            with contextlib.suppress(cholla.Unavailable):
+                return cholla.Cluster(node["url"], token, ca_file=str(cert))
+
+        assert wait_until(connected, "the node").status()["nodes"]
+        with pytest.raises(cholla.Unavailable, match="certificate"):
+            cholla.Cluster(node["url"], token, patience=0)
+        session = """
+            invisible(cholla::cholla_connect())
+            tryCatch(cholla::cholla_connect(ca_file = "", patience = 0), cholla_unavailable = conditionMessage)
+        """
+        variables = {"CHOLLA_SERVER": node["url"], "CHOLLA_TOKEN": token, "R_LIBS": r_library}
+        trusting = f"Sys.setenv(SSL_CERT_FILE = '{cert}')"
+        assert "certificate" in run("Rscript", "-e", trusting + session, **variables)
