@@ -19,7 +19,7 @@
 #' @param cluster See [cholla_connect()].
 #' @param progress Show how the work advances.
 #' @return An object of class `cholla`, with [methods][summary.cholla] and a [predict()][predict.cholla] method. It
-#'   can be saved, and holds no token.
+#'   can be saved, and holds no token unless its formula's environment does.
 #' @examplesIf nzchar(Sys.which(Sys.getenv("CHOLLA_BIN", "cholla")))
 #' fit <- cholla(depth ~ mag, quakes[1:200, ], coords = ~ long + lat, fixed = c(smoothness = 1))
 #' summary(fit)

@@ -45,7 +45,7 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It
-can be saved, and holds no token.
+can be saved, and holds no token unless its formula's environment does.
 }
 \description{
 The response is a linear mean, plus a Gaussian field with a Matern covariance, plus independent noise. At distance
