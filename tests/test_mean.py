@@ -145,6 +145,14 @@ def test_a_fit_has_standard_errors(tmp_path, flags, mean, names):
             assert Dense(table, fit["parameters"] | {name: factor * fit["parameters"][name]}, mean).loglik < dense.loglik
 
 
+def test_repeated_rows_are_pointed_out_before_the_search(tmp_path):
+    table = draw(100)
+    pd.concat([table, table[:7]]).to_csv(tmp_path / "data.csv", index=False)
+    done = cholla("fit", tmp_path / "data.csv", "--threads", 2, "--json")
+    assert "7 of the rows" in done.stderr.splitlines()[0]
+    assert any("7 of the rows" in warning for warning in json.loads(done.stdout)["warnings"])
+
+
 def test_loglik_has_a_zero_mean_unless_asked(tmp_path):
     table = draw(200)
     table.to_csv(tmp_path / "data.csv", index=False)

@@ -60,6 +60,13 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         mean: options.mean.mean(),
         standard_errors: !options.no_standard_errors,
     };
+    // The fit would say this too, but only at its end. What is wrong with a file, the session will say.
+    let dataset = std::fs::metadata(&options.data).ok().filter(|file| file.is_file());
+    let dataset =
+        dataset.and_then(|_| covariance::Dataset::from_csv(&std::fs::read(&options.data).ok()?).ok());
+    if let Some(warning) = dataset.and_then(|dataset| crate::optimizer::unbounded(&dataset, &optimize)) {
+        output::note(format_args!("warning: {warning}"));
+    }
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.place, &options.data)).await?;
     if options.detach && !session.is_remote() {

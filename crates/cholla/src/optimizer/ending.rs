@@ -40,7 +40,7 @@ impl Search {
         warnings.extend(
             wall.map(|error| format!("the peak may lie beyond a refused point beside this one: {error}")),
         );
-        warnings.extend(self.survey.warning());
+        warnings.extend(self.survey.warning().into_iter().chain(self.unbounded.clone()));
         let uncertainty =
             wants_errors.then(|| self.uncertainty(&best.x, peak).map_err(|why| warnings.push(why)));
         let freedom = self.space.free() + Mean::model(self.options.mean.as_ref()).terms();

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{Code, Error, Estimates, Inference, Mean, Optimize, Parameters};
 use space::Space;
 use survey::Survey;
+pub use survey::unbounded;
 
 const DEFAULT_EVALUATIONS: u32 = 150;
 const MOST_EVALUATIONS: u32 = 1000;
@@ -72,6 +73,8 @@ pub enum Step {
 pub struct Search {
     options: Optimize,
     survey: Survey,
+    /// Why the likelihood has no maximum, if the data show that.
+    unbounded: Option<String>,
     space: Space,
     budget: usize,
     told: usize,
@@ -143,8 +146,9 @@ impl Search {
         let survey = Survey::of(dataset, &design.map_err(|error| Error::new(Code::InvalidInput, error))?);
         let space = Space::new(&survey, options)?;
         let (asked, trials, confirmation, stencil) = Default::default();
+        let unbounded = unbounded(dataset, options);
         let (options, budget) = (options.clone(), budget as usize);
-        Ok(Self { options, survey, space, budget, told: 0, asked, trials, confirmation, stencil })
+        Ok(Self { options, survey, unbounded, space, budget, told: 0, asked, trials, confirmation, stencil })
     }
 
     /// The next step. Asking again before telling gives the same one.

@@ -1,6 +1,10 @@
 //! The scales of a dataset, from which a search takes its start and bounds.
 
+use std::collections::HashMap;
+
 use covariance::{Dataset, Design, Sites};
+
+use crate::api::Optimize;
 
 /// How many sites have their nearest neighbour sought.
 const PROBES: usize = 101;
@@ -38,6 +42,20 @@ impl Survey {
             )
         })
     }
+}
+
+/// Rows that agree exactly are ever likelier as the nugget shrinks, unless other rows at one site differ.
+pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
+    let mut first = HashMap::new();
+    let mut rows = dataset.sites().points().zip(dataset.values());
+    let all_agree = rows.all(|(site, value)| *first.entry(site.map(f64::to_bits)).or_insert(value) == value);
+    let repeats = dataset.len() - first.len();
+    (all_agree && repeats > 0 && options.fixed.nugget.is_none()).then(|| {
+        format!(
+            "the site and the value of an earlier row recur in {repeats} of the rows, so the likelihood grows \
+             without limit as the nugget falls, and the search is slow; drop the repeats, or fix the nugget"
+        )
+    })
 }
 
 fn spacing(sites: &Sites) -> Option<f64> {
