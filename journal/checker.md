@@ -33,9 +33,10 @@ is now the only behaviour, and the run passes.
 That change retired one fault, in which the power fails everywhere and the leader never returns: with three voters
 the cluster now waits, by design. In its place the leader stays away for 30 s and returns with an empty disk.
 
-**Small things, still open.** A repeated site without a nugget is always refused, but sometimes as `inaccurate`, which
-does not name the site. An evaluation that starts over after all or nearly all nodes died reports `nodes_lost: 0` and
-`attempts: 1`.
+**Small things.** In the first runs a repeated site without a nugget was sometimes refused as `inaccurate`, which does
+not name the site. A stricter pivot cured that. I later took new `inaccurate` refusals for its return, wrongly: all
+were the optimizer's own trial points, and its fits still converged. Still open: an evaluation that starts over after
+all or nearly all nodes died reports `nodes_lost: 0` and `attempts: 1`.
 
 ## Runs
 
