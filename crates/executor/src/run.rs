@@ -14,8 +14,8 @@ use crate::{Duty, RunStatus, Shared, Survey};
 
 /// Long enough to keep an accumulator in cache through most of its updates.
 const RUN_LENGTH: usize = 64;
-/// Enough to keep a link busy, and little enough that a critical tile does not queue behind it for long.
-const PULL_BYTES: u64 = 8 << 20;
+/// Enough to keep every link busy. Tighter limits were slower.
+const PULL_BYTES: u64 = 64 << 20;
 const FAN_OUT: usize = 4;
 
 /// What a worker needs of a run, without holding the board.

@@ -133,13 +133,11 @@ pub(crate) fn tile_size(n: usize, attempt: &Attempt) -> usize {
     attempt.request.tile.unwrap_or(automatic).clamp(n.div_ceil(MOST_TILES), n)
 }
 
-/// The pattern that gets most done, even if some nodes sit out. Each reader of a tile costs about an eighth of
+/// The grid that gets most done, even if some nodes sit out. Each reader of a tile costs about an eighth of
 /// computing it. A single column of nodes has more readers, but keeps each row of the factor on one node,
 /// which is worth two.
 pub(crate) fn grid(nodes: usize) -> Grid {
-    let cost =
-        |grid: &Grid| (8 + grid.readers() + 2 * usize::from(grid.cols > 1)) as f64 / grid.nodes() as f64;
-    let plain = (1..=nodes.isqrt()).map(|cols| Grid::plain(nodes / cols, cols));
-    let symmetric = (nodes > 1).then(|| Grid::symmetric((nodes / 2).isqrt()));
-    plain.chain(symmetric).min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("a gang has a node")
+    let cost = |grid: &Grid| (8 + grid.readers() + 2 * usize::from(grid.cols > 1)) as f64 / grid.nodes() as f64;
+    let grids = (1..=nodes.isqrt()).map(|cols| Grid { rows: nodes / cols, cols });
+    grids.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("a gang has a node")
 }

@@ -12,54 +12,34 @@ pub struct Home {
     pub strand: usize,
 }
 
-/// A two-dimensional block-cyclic layout: a pattern of nodes that is repeated over the tiles.
+/// A two-dimensional block-cyclic layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grid {
-    /// Rows of the pattern.
+    /// Tile rows are dealt over this many rows of nodes.
     pub rows: usize,
-    /// Columns of the pattern.
+    /// Tile columns are dealt over this many columns of nodes.
     pub cols: usize,
-    symmetric: bool,
 }
 
 impl Grid {
-    /// A node for each cell.
-    pub fn plain(rows: usize, cols: usize) -> Self {
-        Self { rows, cols, symmetric: false }
-    }
-
-    /// A square pattern of `2 * half` cells a side, in which a cell and its mirror image share a node, and
-    /// diagonal cells share one in pairs. Row `i` and column `i` then fall on the same nodes.
-    pub fn symmetric(half: usize) -> Self {
-        Self { rows: 2 * half, cols: 2 * half, symmetric: true }
-    }
-
     /// How many nodes it uses.
     pub fn nodes(self) -> usize {
-        self.rows * self.cols / if self.symmetric { 2 } else { 1 }
+        self.rows * self.cols
     }
 
-    /// How many other nodes have a tile in row `i` or column `i`, besides one that has a tile in the row.
+    /// How many other nodes share a row or a column with a node.
     pub fn readers(self) -> usize {
-        if self.symmetric { self.rows - 1 } else { self.rows + self.cols - 2 }
+        self.rows + self.cols - 2
     }
 
     /// The home of the tile in row `i` and column `j`. A node's part of a tile row is one strand.
     pub fn home(self, i: usize, j: usize) -> Home {
-        let (r, c) = (i % self.rows, j % self.cols);
-        let below = |row: usize| row * (row - 1) / 2;
-        let node = match self.symmetric {
-            false => r * self.cols + c,
-            true if r == c => below(self.rows) + r / 2,
-            true => below(r.max(c)) + r.min(c),
-        };
-        Home { node, strand: i / self.rows }
+        Home { node: i % self.rows * self.cols + j % self.cols, strand: i / self.rows }
     }
 
-    /// The rows and columns of a node's cells.
-    pub fn cells(self, node: Node) -> impl Iterator<Item = (usize, usize)> + Send {
-        let all = (0..self.rows * self.cols).map(move |cell| (cell / self.cols, cell % self.cols));
-        all.filter(move |&(r, c)| self.home(r, c).node == node)
+    /// A node's row and column, unless the grid leaves it out.
+    pub fn position(self, node: Node) -> Option<(usize, usize)> {
+        (node < self.nodes()).then(|| (node / self.cols, node % self.cols))
     }
 }
 

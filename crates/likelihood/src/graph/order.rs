@@ -3,7 +3,6 @@
 //! The factor is made left-looking: a window of columns at a time, and in a window row by row. So a tile
 //! exists in double only while it is open, and the dense trailing matrix never does.
 
-use itertools::Itertools;
 use ptg::ROUTINE;
 
 use super::sweeps::{self, Sweep};
@@ -72,8 +71,7 @@ pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
 }
 
 pub(super) fn tiles(layout: Layout, node: usize) -> impl Iterator<Item = Tile> + Send {
-    let on_grid = layout.grid.cells(node).map(move |(r, c)| tiles_at(layout, r, c));
-    let on_grid = on_grid.kmerge_by(move |&a, &b| rank(&layout, a) < rank(&layout, b));
+    let on_grid = layout.grid.position(node).into_iter().flat_map(move |(r, c)| tiles_at(layout, r, c));
     let if_first = move |tile| (node == 0).then_some(tile);
     on_grid
         .chain(if_first(Tile::Total))
@@ -81,7 +79,7 @@ pub(super) fn tiles(layout: Layout, node: usize) -> impl Iterator<Item = Tile> +
         .chain(if_first(Tile::Ending))
 }
 
-/// The tiles of the cell in row `r` and column `c` of the grid.
+/// The tiles of the node in row `r` and column `c` of the grid.
 fn tiles_at(layout: Layout, r: usize, c: usize) -> impl Iterator<Item = Tile> + Send {
     let (count, grid) = (layout.tiles(), layout.grid);
     let block = move |sweep, t: usize, lane: usize| {
