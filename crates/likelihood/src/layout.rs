@@ -137,7 +137,8 @@ pub(crate) fn tile_size(n: usize, attempt: &Attempt) -> usize {
 /// computing it. A single column of nodes has more readers, but keeps each row of the factor on one node,
 /// which is worth two.
 pub(crate) fn grid(nodes: usize) -> Grid {
-    let cost = |grid: &Grid| (8 + grid.readers() + 2 * usize::from(grid.cols > 1)) as f64 / grid.nodes() as f64;
+    let cost =
+        |grid: &Grid| (8 + grid.readers() + 2 * usize::from(grid.cols > 1)) as f64 / grid.nodes() as f64;
     let grids = (1..=nodes.isqrt()).map(|cols| Grid { rows: nodes / cols, cols });
     grids.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("a gang has a node")
 }
