@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::App;
 use super::errors::{invalid, not_found};
+use super::room::Pass;
 use crate::api::{Code, Error};
 use crate::node::secrets::Secrets;
 
@@ -38,12 +39,15 @@ impl FromRequestParts<App> for Bearer {
             return Err(Error::new(Code::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`"));
         };
         let hash = Secrets::hash(token.trim());
-        if app.node.secrets.is_operator(&hash) {
-            return Ok(Self(Caller { owner: OPERATOR.into(), role: Role::Operator }));
-        }
         let unknown =
             || Error::new(Code::Unauthorized, "the token is unknown or revoked; ask an operator for one");
-        app.node.ledger.authenticate(hash).await?.map(Self).ok_or_else(unknown)
+        let caller = if app.node.secrets.is_operator(&hash) {
+            Caller { owner: OPERATOR.into(), role: Role::Operator }
+        } else {
+            app.node.ledger.authenticate(hash).await?.ok_or_else(unknown)?
+        };
+        parts.extensions.get().inspect(|pass: &&Pass| pass.vouch());
+        Ok(Self(caller))
     }
 }
 

@@ -10,6 +10,7 @@ mod history;
 mod metrics;
 mod openapi;
 mod page;
+mod room;
 mod runs;
 mod server;
 mod tokens;

@@ -1,17 +1,18 @@
 //! Accepts HTTP connections, and bounds what each can hold.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+
+use super::room::{Pass, Room};
 
 const CONNECTIONS: usize = 4096;
 const LONGEST_HEAD: usize = 64 << 10;
@@ -21,15 +22,12 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(2);
 
 pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
-    let room = Arc::new(Semaphore::new(CONNECTIONS));
-    while let Ok(permit) = room.clone().acquire_owned().await {
+    let room = Room::new(CONNECTIONS);
+    loop {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let (tls, router) = (tls.clone(), router.clone());
-                tokio::spawn(async move {
-                    attend(stream, tls, router).await;
-                    drop(permit);
-                });
+                let (place, tls, router) = (room.enter().await, tls.clone(), router.clone());
+                tokio::spawn(async move { place.keep_for(attend(stream, tls, router, place.pass())).await });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
@@ -39,24 +37,29 @@ pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Rou
     }
 }
 
-async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
+async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pass: Pass) {
     drop(stream.set_nodelay(true));
     // A client that stops reading must not keep its place for ever.
     #[cfg(target_os = "linux")]
     drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(HEAD_TIMEOUT)));
-    let Some(tls) = tls else { return converse(stream, router).await };
+    let Some(tls) = tls else { return converse(stream, router, pass).await };
     match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
-        Ok(stream) => converse(stream, router).await,
+        Ok(stream) => converse(stream, router, pass).await,
         Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, pass: Pass) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(pass.clone());
+        router.call(request)
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_TIMEOUT)
         .max_buf_size(LONGEST_HEAD)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(stream), service);
     // Closing over a refused upload's unread bytes would reset the connection, and lose the refusal.
     if let Ok(parts) = connection.without_shutdown().await {
         let mut stream = parts.io.into_inner();
