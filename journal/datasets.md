@@ -37,6 +37,8 @@ The tree was not timed against fetching from the holders alone: loopback would n
 - The ledger kept an evaluation queued while no holder was alive. That is a hang with no end, and the gang may well
   have cached copies. Now the gang looks, and fails it as `unavailable` after 8 failure timeouts.
 - Opening the folder could fail, which on a full disk would have kept a useful node out. It is now made at the first save.
+- A node that was told to fetch a copy counted as that copy, even if it never could make it. Now it says so after four
+  failure timeouts, and another is asked as well. It goes by the clock, since a bad disk may hang rather than fail.
 
 ## Left
 

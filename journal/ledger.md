@@ -61,5 +61,3 @@ as well, was not measured.
 
 - Nothing is ever deleted: every answer stays in the voters' memory and in each snapshot.
 - The nodes of a cluster must run the same release. A file in another format is refused, not converted.
-- A node that is told to fetch a copy of a dataset counts as that copy. If it never can (a full disk), the dataset
-  stays at two copies instead of three.

@@ -26,42 +26,66 @@ remembered, provided that the floor is at least all that it forgot. That is so w
 
 A unit test tries every majority, stale disk and set of answers for two to five voters.
 
-## What cannot be had
+## What cannot be had, and our wrong first choice
 
-Suppose that only B and C answer. Either B is sound and A is gone for good, and they must go on. Or B is old and A is
+Suppose that only B and C answer. Either B is sound and A is gone for good, and they should go on. Or B is old and A is
 late, and they must not. The two disks can be byte for byte the same in both cases, so no protocol is right in both.
 
-So the gate waits three failure timeouts (12 s) for the rest, and then accepts a majority, but only of disks against which
-there is no evidence. There are four kinds, and the last shuts the gate whoever answers:
+At first we chose to go on. After 12 s the gate accepted a majority of disks against which there was no evidence. Each
+file carried its own inode and birth time, to catch a restored copy, and each log entry said how much every voter had
+synced, to catch a rollback. We knew of the case that slipped through, wrote it down here, and judged it remote.
 
-| Evidence | Catches |
-|---|---|
-| The log is empty | a wipe; a damaged file, which is set aside |
-| The file lacks its *seal*: its own inode and birth time, written once it has caught up | a restored copy; a restart half way through catching up |
-| Each log entry says how much every voter had synced, and this one now has less | a rollback to before the lagging voter's last entry |
-| Every node, voter or not, carries the highest committed index that it has seen | any rollback, if one node that saw the commit is still running and in reach |
+The black-box checker turned that paragraph into a fault, `no_witness`: cut C off, snapshot B's disk, let A and B save
+for 2 s, kill both, bring B back rolled back, and keep A away for 30 s.
 
-`cholla node --wait-for-voters` makes the wait endless.
+    cd tests; python -m checker --seed 11 --nodes 3 --faults no_witness --wide-sites 3000
+
+B and C elected a leader. Saved results read 404, seqs were given out twice, and when A came back its good copy was
+overwritten. That took one bad disk, which is what the gate is for, and nobody was told. A wait is seen and can be
+ended; a loss like this is neither.
+
+So the gate now waits without limit, and going on with less is an operator's act, `cholla recover`. The same run keeps
+16 of 16 promises (846 results saved, 132 requests refused as `unavailable`). The timer, its flag and both kinds of
+evidence are deleted. One check stays: every node carries the highest committed index that it has seen, and the gate
+does not open below that.
+
+## Keeping one loss from leading to the wait
+
+Just removing the timer would have been wrong too. On three nodes a lost voter kept its seat for ever, so any later
+restart would have waited for a machine that died a month ago. Now:
+
+- **A lost voter that no node can replace loses its seat** three failure timeouts after its eviction, 16 s in all. The
+  other two then restart freely, and it is made a voter again when it returns. Dropping it at once was the other
+  option. But then a short cut that moves from one node to the next would stop the cluster, since two voters cannot
+  spare one. That price is still paid after a longer absence, for the moment between its return and its promotion.
+- **Five nodes have five voters**; it used to take seven. They come back from a power cut without any one of them.
+- Four nodes keep three voters. Four voters would also come back without one (three of four outvote a stale disk), but
+  a split into two and two would stop both halves. Not tried.
+- Two nodes never could go on without one, since nothing could be saved twice.
 
 ## The fault model
 
 Nothing acknowledged is lost under any crashes, power cuts, pauses and partitions, together with **one** voter's disk
-being empty, old or damaged. That fault is over once the voter has caught up. There are two exceptions.
+being empty, old or damaged. That fault is over once the voter has caught up.
 
-1. A disk is rolled back beneath the file system (so the seal holds), to a moment no earlier than the last entry of
-   the voters that lag; *and* every voter with the later entries is away for 12 s; *and* no node that saw them is running.
-2. With five voters: a voter grants a vote, crashes, loses it from its disk and passes the gate, while that one election
-   is still open and its candidate is not among those who answer. Closing this needs crash counters in every Raft message.
-
-The cluster comes back by itself if all voters return, whatever one disk holds, or if a majority return with sound disks.
-Of three voters, one wiped *and* one gone for good is two losses, and needs an operator.
+One exception is open, with five voters only. It comes from reasoning, and no run has shown it. A voter grants a vote
+*or acknowledges an entry*, crashes, loses that from its disk, and passes the gate without hearing from the candidate or
+leader. That one still counts the promise, and completes its majority with a third voter before any new election. With
+three voters a promise completes a majority at once, so there is no such interval. Asking for votes twice would close
+the first half only; we had not seen the second at first. Both need every Raft answer to say which restarts its sender
+knows of, and the asker to give up its term on news of one. That is too subtle to add without a way to test it.
 
 ## Founding
 
 There is no flag for the first start, because the flag would still be on the command line after a wipe. The lowest seed
-founds a cluster only when every seed answers that it has never been in one. A node that is its own only seed has nobody
-to ask, so it listens for 1.5 s, and a leader calls at its seeds twice a second. That is weaker: if such a node is
-wiped while it is cut off, it founds a second cluster, which the first ignores. So does wiping all the seeds at once.
+founds a cluster only when every seed answers that it has never been in one. That is not enough when *all* the seeds
+are wiped and the record lives on other nodes. So it first listens for 1.5 s, and every voter calls at the seeds twice a
+second. At first only a sole seed listened and only a leader called, which missed three wiped seeds, and any cluster
+that the wipe had left without a leader.
+
+If every other node is down or cut off just then, the seeds cannot tell this from a first start, and found a second
+cluster. Neither ever writes over the other, and both log an error when they meet. Only an explicit act of founding
+would rule it out.
 
 ## When the quorum is gone for good
 
@@ -69,12 +93,13 @@ wiped while it is cut off, it founds a second cluster, which the first ignores. 
 lineage. A node that meets a later one renames its own file and joins, so the old voters can do no harm by returning
 to it. They could still form a majority among themselves while cut off from it, which is why this is an operator's decision.
 All members rejoin under new identities, because run numbers from the lost tail will be given out again.
+`tests/test_recovery.py` does this to real nodes, and then restarts them all.
 
 ## Measured
 
 Five node processes on one machine, all killed and started again, until a write was acknowledged: 0.3, 0.1 and 0.3 s.
-With the leader never coming back: 12.8, 12.6 and 12.7 s. (`tests/cluster/disks.rs` has the cases, without the times.)
+With the leader never coming back, under the first design: 12.8, 12.6 and 12.7 s. (`tests/cluster/disks.rs` has the cases, without the times.)
 
-The black-box checker (`tests/checker`) kept 16 of 16 promises in each of three runs of selected faults, its `amnesia` among them:
+Under the first design, the black-box checker (`tests/checker`) kept 16 of 16 promises in each of three runs of selected faults, its `amnesia` among them:
 seed 31 on 4 nodes (23 faults, 12,902 results), seed 32 on 8 (20, 12,518) and seed 33 on 3 (17, 13,857). It kills
 processes, which keeps unsynced writes, so these runs say nothing of a real loss of power.

@@ -1,13 +1,17 @@
-"""Real nodes after an outage from which a voter does not return."""
+"""Real nodes that lose a voter for good, cannot keep a copy, or are crowded by strangers."""
 
 import contextlib
+import http.client
 import re
+import resource
+import shutil
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from cluster import Cluster, cholla, wait_until
-from test_service import history, point, refusal, sites
+from test_service import copies, history, point, refusal, sites
 
 QUICK = ["--", "--failure-timeout=2"]
 
@@ -69,3 +73,38 @@ def test_two_of_three_refuse_until_the_third_returns_or_is_given_up(tmp_path, re
         with ThreadPoolExecutor(3) as pool:
             list(pool.map(cluster.restart, range(3)))
         assert all(history(cluster, fit, node) == saved for node in range(3))
+
+
+def test_a_copy_that_one_node_cannot_make_is_made_by_another(tmp_path):
+    with Cluster(4, tmp_path, flags=QUICK) as cluster:
+        cluster.upload(sites(100))
+        wait_until(lambda: sum(map(len, copies(cluster))) >= 3, "three copies")
+        broken = next(node for node in range(4) if copies(cluster)[node])
+        cluster.pause(broken)
+        folder = Path(cluster.nodes[broken]["data"], "datasets")
+        shutil.rmtree(folder)
+        folder.write_text("a file where the folder should be")
+        cluster.kill(broken)
+        cluster.restart(broken)
+        wait_until(lambda: sum(map(len, copies(cluster))) == 3, "a third copy elsewhere")
+
+
+def test_idle_strangers_neither_keep_a_client_out_nor_displace_one(tmp_path):
+    strangers, (_, most_files) = 4200, resource.getrlimit(resource.RLIMIT_NOFILE)
+    if most_files < 2 * strangers:
+        pytest.skip("too few files may be open")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with Cluster(1, tmp_path) as cluster, contextlib.ExitStack() as sockets:
+        client = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=30)
+
+        def status():
+            client.request("GET", "/v1/fits", headers={"Authorization": f"Bearer {cluster.token}"})
+            with client.getresponse() as response:
+                response.read()
+                return response.status
+
+        assert status() == 200
+        for _ in range(strangers):
+            sockets.enter_context(socket.create_connection((client.host, client.port), timeout=30))
+        assert cluster.request("GET", "/v1/status", timeout=30)["nodes"]
+        assert status() == 200

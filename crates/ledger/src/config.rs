@@ -20,7 +20,7 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// How long a call looks for a leader before it fails as unavailable.
     pub call_timeout: Duration,
-    /// How long a node that believes itself alone listens for a cluster that it may have forgotten.
+    /// How long a node about to found a cluster, or to lead one alone, listens for one that it has forgotten.
     pub founding_wait: Duration,
     /// Evaluations that may be unfinished at once. One owner may have a quarter of them.
     pub queue_limit: usize,

@@ -19,6 +19,8 @@ use crate::record::DiskId;
 use crate::seat::{Store, Voter};
 use crate::wire::{Service, decode, encode};
 
+const TWIN_WARNING_EVERY: Duration = Duration::from_secs(60);
+
 pub struct Context {
     pub config: Config,
     pub endpoint: Endpoint,
@@ -37,6 +39,7 @@ pub struct Context {
     pub summons: Notify,
     /// When a leader last answered this node's heartbeat.
     pub last_beat: Mutex<Option<Instant>>,
+    warned_of_twin: Mutex<Option<Instant>>,
     pub stop: CancellationToken,
 }
 
@@ -54,12 +57,24 @@ impl Context {
             awaited: Mutex::default(),
             summons: Notify::new(),
             last_beat: Mutex::default(),
+            warned_of_twin: Mutex::default(),
             stop: CancellationToken::new(),
         }
     }
 
     pub fn learn(&self, other: &Directory) {
         self.directory.send_if_modified(|directory| directory.learn(other));
+        if self.directory.borrow().is_foreign(other) {
+            let mut warned = self.warned_of_twin.lock();
+            if warned.is_none_or(|at| at.elapsed() > TWIN_WARNING_EVERY) {
+                *warned = Some(Instant::now());
+                tracing::error!(
+                    its_voters = ?other.voters,
+                    "a second cluster shares this one's secret and addresses; if the seeds were wiped, stop \
+                     the nodes of the newer one, move their folders away and start them again"
+                );
+            }
+        }
     }
 
     /// The voters and then the seeds, without this node.

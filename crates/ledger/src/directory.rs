@@ -35,6 +35,11 @@ pub struct Directory {
 }
 
 impl Directory {
+    /// Whether the two were founded apart, and so will never take in each other's knowledge.
+    pub fn is_foreign(&self, other: &Self) -> bool {
+        self.lineage.zip(other.lineage).is_some_and(|(ours, theirs)| ours.cluster != theirs.cluster)
+    }
+
     /// Takes in another node's knowledge. Returns whether the lineage or the voters changed.
     pub fn learn(&mut self, other: &Self) -> bool {
         let Some(theirs) = other.lineage else { return false };

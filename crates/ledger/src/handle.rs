@@ -159,6 +159,11 @@ impl Ledger {
         self.list(query, |reply| expect!(reply, Datasets), |dataset| dataset.id).await
     }
 
+    /// Says that a copy ordered from this node is not to be counted on, so that another node is asked as well.
+    pub async fn lacks(&self, hash: Digest) -> Result<(), Error> {
+        self.write(Command::Lacks { member: self.me(), hash }).await.map(drop)
+    }
+
     /// Says that a dataset's file is whole and synced on this node's disk.
     pub async fn holds(&self, hash: Digest) -> Result<(), Error> {
         self.write(Command::Holds { member: self.me(), hash }).await.map(drop)

@@ -140,11 +140,28 @@ async fn repair(node: Arc<Node>, hash: Digest) {
     let wanted = || -> Option<Dataset> {
         node.ledger.assignments().borrow().fetches.iter().find(|dataset| dataset.hash == hash).cloned()
     };
-    while let Some(dataset) = wanted() {
-        if let Err(error) = node.datasets.hold(&dataset).await {
-            tracing::warn!(dataset = dataset.id, %error, "cannot make a copy yet");
+    let copying = async {
+        while let Some(dataset) = wanted() {
+            if let Err(error) = node.datasets.hold(&dataset).await {
+                tracing::warn!(dataset = dataset.id, %error, "cannot make a copy yet");
+            }
+            sleep(REPAIR_PAUSE).await;
         }
-        sleep(REPAIR_PAUSE).await;
+    };
+    // By the clock, because a disk or a transfer may hang rather than fail. Once for each incarnation.
+    let owning_up = async {
+        let mut told = None;
+        loop {
+            sleep(node.dataset_patience / 2).await;
+            let me = Some(node.endpoint.me());
+            if told != me && node.ledger.lacks(hash).await.is_ok() {
+                told = me;
+            }
+        }
+    };
+    tokio::select! {
+        () = copying => {}
+        () = owning_up => {}
     }
 }
 

@@ -217,15 +217,12 @@ impl Office {
         admit(nodes, queues, resting, &cuts)
     }
 
-    /// Calls at the seeds, lest one was wiped and is about to found a cluster, and at some lost members.
+    /// Calls at lost members, a few at a time, lest one is back and knows none of the present voters.
     async fn keep_knocking(&self) {
         for round in 0.. {
             let missing = Vec::from_iter(self.voter.record.state().missing().iter().copied());
             let some = missing.chunks(KNOCKS).nth(round % missing.len().div_ceil(KNOCKS).max(1));
-            let doors = self.context.config.seeds.iter().chain(some.unwrap_or_default());
-            let knocks = doors.filter(|&&at| at != self.context.address).map(|&at| knock(&self.context, at));
-            let pause = self.context.config.tick() * 2;
-            drop(tokio::join!(timeout(pause, join_all(knocks)), sleep(pause)));
+            knock(&self.context, some.unwrap_or_default()).await;
         }
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Duration, sleep};
 use super::machine::Applied;
 use super::raft::{Entry, LogId, Vote};
 use super::store::{Store, Write};
-use super::survey::{Question, Statement, ask};
+use super::survey::{Question, Statement, ask, knock};
 use crate::context::Context;
 use crate::directory::{Directory, Lineage};
 
@@ -32,9 +32,8 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     if seeds.first() != Some(&context.address) || store.scarred {
         return std::future::pending().await;
     }
-    if seeds.len() == 1 {
-        sleep(context.config.founding_wait).await;
-    }
+    // Every seed may have been wiped. The voters of an earlier cluster would then call meanwhile.
+    sleep(context.config.founding_wait).await;
     loop {
         let answers = join_all(seeds.iter().skip(1).map(|&seed| ask(context, seed, Question::Blank))).await;
         if answers.iter().all(|answer| matches!(answer, Some(Statement::Blank(true)))) {
@@ -50,6 +49,13 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     tracing::info!(voters = ?directory.voters, "founded a new cluster");
     context.learn(&directory);
     Ok(())
+}
+
+/// Calls at the seeds for ever, lest they were wiped and are about to found a second cluster.
+pub async fn remind_seeds(context: &Context) {
+    loop {
+        knock(context, &context.config.seeds).await;
+    }
 }
 
 fn voters_entry(term: u64, index: u64, voters: &[SocketAddr]) -> Entry {

@@ -34,6 +34,7 @@ pub use self::raft::{Proposal, Raft};
 pub use self::store::Store;
 use self::store::Write;
 use self::survey::Survey;
+pub use self::survey::knock;
 use crate::context::Context;
 use crate::directory::Lineage;
 use crate::leader;
@@ -96,11 +97,6 @@ pub fn start(context: &Arc<Context>, store: Option<Store>) -> JoinHandle<()> {
     context.serve(Service::Snapshots, network::answer);
     context.serve(Service::Surveys, survey::answer);
     tokio::spawn(keep(context.clone(), store))
-}
-
-/// Reminds a node that this cluster exists.
-pub async fn knock(context: &Context, at: SocketAddr) {
-    survey::ask(context, at, survey::Question::Knock).await;
 }
 
 fn publish(context: &Context, store: &Store) {
@@ -194,7 +190,10 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     if survey.favourite() == Some(context.address) && voter.leader().is_none() {
         voter.raft.trigger().elect(true).await.map_err(io::Error::other)?;
     }
-    leader::lead_when_elected(context, &voter).await;
+    tokio::select! {
+        () = leader::lead_when_elected(context, &voter) => {}
+        () = founding::remind_seeds(context) => {}
+    }
     Err(io::Error::other("Raft has stopped"))
 }
 

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::gate::{Finding, Floor, Testimony, weigh};
 use super::store::Store;
@@ -35,6 +36,14 @@ pub enum Statement {
 
 pub async fn ask(context: &Context, to: SocketAddr, question: Question) -> Option<Statement> {
     context.call(to, Service::Surveys, &question, context.config.beat()).await.ok()
+}
+
+/// Reminds nodes that this cluster exists. Takes two ticks, whoever answers.
+pub async fn knock(context: &Context, doors: &[SocketAddr]) {
+    let others = doors.iter().filter(|&&door| door != context.address);
+    let knocks = join_all(others.map(|&door| ask(context, door, Question::Knock)));
+    let pause = context.config.tick() * 2;
+    drop(tokio::join!(timeout(pause, knocks), sleep(pause)));
 }
 
 pub async fn answer(context: Arc<Context>, question: Question) -> Option<Statement> {

@@ -39,6 +39,8 @@ pub enum Command {
 
     /// From a member: copies of this file are about to be made for an upload.
     ExpectUpload(Digest),
+    /// From a member: it has tried for long to get this file onto its disk, and goes on trying.
+    Lacks { member: MemberId, hash: Digest },
 }
 
 /// What a client can ask for.

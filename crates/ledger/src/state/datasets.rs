@@ -15,6 +15,8 @@ use crate::{Error, Kind};
 const COPIES: usize = 3;
 /// Members offered to an upload, so that it can pass over some that fail.
 const TARGETS: usize = 8;
+/// Stalled fetches of one file that are made up for. Or a file with no source would be asked of every member.
+const MOST_STALLED: usize = 16;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Recorded {
@@ -33,6 +35,8 @@ pub struct File {
     pub holders: BTreeSet<DiskId>,
     /// The members that were told to fetch or recheck it, and have not yet answered.
     pub fetching: BTreeSet<MemberId>,
+    /// Those of them that are not expected to succeed, and so count as no copy.
+    pub stalled: BTreeSet<MemberId>,
     /// Nodes may erase it.
     pub condemned: bool,
     /// How often it has been condemned.
@@ -84,9 +88,18 @@ impl State {
         };
         enrolled.fetches.remove(&hash);
         file.fetching.remove(&id);
+        file.stalled.remove(&id);
         file.holders.insert(enrolled.member.disk);
         self.touch(id);
         self.announce_sources(hash);
+    }
+
+    pub(super) fn discount_copy(&mut self, id: MemberId, hash: Digest) {
+        let Some(file) = self.files.get_mut(&hash) else { return };
+        if file.fetching.contains(&id) && file.stalled.len() < MOST_STALLED {
+            file.stalled.insert(id);
+            self.replenish(hash);
+        }
     }
 
     /// A disk that comes back may be an old one, so its new incarnation looks for each file again.
@@ -101,6 +114,7 @@ impl State {
         for hash in &gone.fetches {
             if let Some(file) = self.files.get_mut(hash) {
                 file.fetching.remove(&gone.member.peer.id);
+                file.stalled.remove(&gone.member.peer.id);
             }
         }
         self.held_by(gone.member.disk).into_iter().for_each(|hash| self.announce_sources(hash));
@@ -124,12 +138,13 @@ impl State {
     fn replenish(&mut self, hash: Digest) {
         let file = &self.files[&hash];
         let fetching = file.fetching.iter().filter_map(|&id| self.member(id));
+        let eligible = |member: &&Member| !member.leaving && !file.stalled.contains(&member.peer.id);
         let covered: BTreeSet<DiskId> =
-            self.sources(file).chain(fetching).filter(|member| !member.leaving).map(|m| m.disk).collect();
+            self.sources(file).chain(fetching).filter(eligible).map(|m| m.disk).collect();
         if covered.len() >= COPIES || file.datasets.is_empty() {
             return;
         }
-        let spare = self.ranked_for(hash).filter(|member| !member.leaving && !covered.contains(&member.disk));
+        let spare = self.ranked_for(hash).filter(eligible).filter(|member| !covered.contains(&member.disk));
         let chosen: Vec<_> = spare.take(COPIES - covered.len()).map(|member| member.peer.id).collect();
         chosen.into_iter().for_each(|id| self.order_fetch(id, hash));
     }

@@ -40,6 +40,7 @@ impl State {
         let file = self.files.entry(hash).or_default();
         file.holders.clear();
         file.fetching.clear();
+        file.stalled.clear();
         file.condemned = true;
         file.era += 1;
         self.condemnations += 1;

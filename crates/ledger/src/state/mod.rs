@@ -93,6 +93,7 @@ impl State {
             Command::Leave(member) => self.begin_leaving(member),
             Command::Depart(member) => self.depart(member),
             Command::Holds { member, hash } => self.confirm_copy(member, hash),
+            Command::Lacks { member, hash } => self.discount_copy(member, hash),
             Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
             Command::Evict(members) => self.evict(&members),
             Command::Exclude { run, member } => self.lose_from(run, member),

@@ -203,6 +203,21 @@ fn a_lost_copy_is_made_again_and_a_returning_disk_is_a_source() {
 }
 
 #[test]
+fn a_fetch_that_stalls_counts_as_no_copy() {
+    let mut state = State::sample(5);
+    let asked = |state: &State| state.files[&HASH].fetching.clone();
+    let stuck = *asked(&state).first().unwrap();
+    for _ in 0..2 {
+        state.take(Command::Lacks { member: stuck, hash: HASH }).unwrap();
+        assert_eq!(asked(&state).len(), 2);
+    }
+    // A holder that comes back without its file, and cannot make it again.
+    state.take(Command::Join(member(11))).unwrap();
+    state.take(Command::Lacks { member: 11, hash: HASH }).unwrap();
+    assert_eq!(Vec::from_iter(asked(&state)), [3, 4, 5, 11]);
+}
+
+#[test]
 fn an_analyst_neither_sees_nor_crowds_out_another() {
     let mut state = State::sample(3);
     (0..20).for_each(|_| drop(state.send(1).unwrap()));
@@ -234,6 +249,7 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
         12 => state.take(Command::Exclude { run, member: some_member }),
         13 => state.take(if b % 2 == 0 { Command::Leave(some_member) } else { Command::Depart(some_member) }),
         14 => state.order(Order::CancelEvaluation((a % 4, b % 8))),
+        15 if b % 2 == 0 => state.take(Command::Lacks { member: some_member, hash: HASH }),
         15 => state.take(Command::Holds { member: some_member, hash: HASH }),
         16 => state.order(Order::CreateFit { dataset: b % 3, spec: Some("s".into()) }),
         17 => state.take(Command::Finish { member: some_member, fit: b % 6, result: "r".into() }),

@@ -192,6 +192,22 @@ fn a_wiped_first_node_with_no_other_seed_founds_no_second_cluster() {
 }
 
 #[test]
+fn nor_do_all_the_seeds_while_other_nodes_have_the_record() {
+    let mut cluster = Cluster::with(5, 3, |config| config.founding_wait = TIMEOUT * 2);
+    let fit = cluster.fit(None);
+    cluster.save(fit, 0..3);
+    for seed in 0..3 {
+        cluster.kill(&[seed]);
+        let address = cluster.address(seed);
+        eventually("it loses its seat", || (!cluster.settle().voters.contains(&address)).then_some(()));
+        cluster.wipe(seed);
+    }
+    (0..3).for_each(|seed| cluster.start(seed));
+    cluster.settle();
+    cluster.assert_saved(fit, 3);
+}
+
+#[test]
 fn an_operator_recovers_from_the_one_disk_that_is_left() {
     let mut cluster = Cluster::new(4);
     let fit = cluster.fit(None);
