@@ -46,3 +46,8 @@ plain and an encrypted cluster took turns. CPU time is the four processes', from
 That is about one core-second for each gigabyte, or 12% more CPU here. Wall time hides it, because the sockets had
 other cores to run on; a one-core node would pay it in full. It was not measured on separate machines. The factor's
 checksum was the same in all twelve runs.
+
+## Under faults
+
+`python -m checker --nodes 7 -- --tls-between-nodes` (seed 1): 59 faults, 37,463 saved evaluations, 16 of 16 promises
+kept. An earlier run on five nodes has no verdict: a time limit that we had put round it stopped its nodes half way.
