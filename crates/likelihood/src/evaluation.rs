@@ -17,6 +17,8 @@ use crate::{Answer, Attempt, Layout, Problem, Refusal, Report, Rule, Tally, Verd
 const MIXED_ATTEMPTS: u32 = 3;
 /// The share of the tolerance that a retry aims to use. Time grows slowly with care, and failing doubles it.
 const AIM: f64 = 0.4;
+/// The predicted budget is stretched by this, to where the bound is about a third of the tolerance and seldom all.
+const BOLDNESS: f64 = 1.4;
 /// How far the pilot's log-likelihood may be off, for each site.
 const PILOT_DOUBT: f64 = 0.05;
 /// The log-likelihood for each site that is assumed when the pilot cannot tell it from zero.
@@ -191,7 +193,7 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     let tolerated = check::tolerated_norm(per_site * layout.n as f64).min(for_variances);
     // The rule counts on rounding errors averaging out over a strip of columns, which a tiny tile lacks.
     let strip = (layout.tile.min(tile::STRIP) as f64 / tile::STRIP as f64).sqrt();
-    let budget = strip * tolerated / (pilot.precision * layout.tiles() as f64);
+    let budget = strip * BOLDNESS * tolerated / (pilot.precision * layout.tiles() as f64);
     if budget > f64::EPSILON { budget } else { 0.0 }
 }
 

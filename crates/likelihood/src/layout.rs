@@ -129,7 +129,12 @@ impl Layout {
 
 /// Does not depend on the gang, so that neither do the factor's bits.
 pub(crate) fn tile_size(n: usize, attempt: &Attempt) -> usize {
-    let automatic = if n < 300_000 { 256 } else { 512 };
+    // Smaller tiles need fewer flops, and more bookkeeping and messages.
+    let automatic = match n {
+        ..32_000 => 192,
+        32_000..300_000 => 256,
+        _ => 512,
+    };
     attempt.request.tile.unwrap_or(automatic).clamp(n.div_ceil(MOST_TILES), n)
 }
 

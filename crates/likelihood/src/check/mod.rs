@@ -15,12 +15,13 @@ pub(crate) use self::grams::Grams;
 use self::grams::{Direction, form};
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 
-/// The probes go through the sweeps in one block with the data.
-pub(crate) const PROBES: usize = 63;
-/// Each of the three tails that the bound ignores has a chance below `exp(-CONFIDENCE)`, 7e-13.
-const CONFIDENCE: f64 = 28.0;
-/// `|F|` exceeds this many times the root mean square of `|Fg|` with no more than that chance.
-pub(crate) const NORM_MARGIN: f64 = 2.36;
+/// With the values and an intercept, the probes make a block of 32 vectors.
+pub(crate) const PROBES: usize = 30;
+/// `|F|` is at most this many times the root mean square of `|Fg|`.
+pub(crate) const NORM_MARGIN: f64 = 4.13;
+/// The mean of `g'Fg` is within this many times that root mean square of the trace. The two margins fail
+/// with a chance of 2e-12 in all, whatever `F` is; a test below does the sums.
+const TRACE_MARGIN: f64 = 4.62;
 /// Half of the promised 1e-8. The other half is left to the reference's own rounding.
 pub(crate) const TOLERANCE: f64 = 5e-9;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
@@ -127,7 +128,8 @@ impl Checked {
         restricted: bool,
     ) -> Self {
         let (grams, probes, sites) = (&sums.grams, PROBES as f64, n as f64);
-        let norm = NORM_MARGIN * (sums.defect / probes).sqrt();
+        let defect = (sums.defect / probes).sqrt();
+        let norm = NORM_MARGIN * defect;
         let entry_roundings = 16.0 + 4.0 * ((recurrence - 1) as f64).sqrt();
         let defects = Defects { norm, precision: sums.precision / probes, entry_roundings };
         let regression = grams.regress();
@@ -140,7 +142,7 @@ impl Checked {
         let logdet = sums.log_pivots + sums.trace / probes + rescaling;
         let mut deviance = constant + logdet + residual.quadratic;
         let (mut factor, mut rounding) = defects.error(grams, &residual, &residual);
-        factor += trace_margin() * norm + norm * norm / 2.0 / (1.0 - norm);
+        factor += TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm);
         factor += coupling * coupling / (1.0 - basis_error);
         rounding +=
             ROUNDOFF * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + sums.log_pivots.abs()));
@@ -181,13 +183,7 @@ impl Checked {
 
 /// The largest `|F|` that is expected to pass, for a log-likelihood of this size.
 pub(crate) fn tolerated_norm(loglik: f64) -> f64 {
-    2.0 * TOLERANCE * loglik.abs() / (trace_margin() * NORM_MARGIN)
-}
-
-/// The mean of `g'Fg` is within this many times `|F|` of the trace.
-fn trace_margin() -> f64 {
-    let share = CONFIDENCE / PROBES as f64;
-    2.0 * share.sqrt() + 2.0 * share
+    2.0 * TOLERANCE * loglik.abs() / TRACE_MARGIN
 }
 
 #[cfg(test)]
@@ -195,10 +191,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_norm_margin_has_the_stated_confidence() {
-        // Chernoff's bound on the lower tail of a chi-squared mean; rank one is the worst case.
-        let x = NORM_MARGIN.powi(-2);
-        assert!(PROBES as f64 / 2.0 * (x.ln() + 1.0 - x) <= -CONFIDENCE);
+    fn the_margins_have_the_stated_confidence() {
+        // Four tails of exp(-t) each. The names are those of `journal/check.md`.
+        let (t, k, u) = (28.3, PROBES as f64 / 2.0, 1.89_f64);
+        assert!(4.0 * f64::exp(-t) < 2.1e-12);
+        for r in [1.0 / NORM_MARGIN, 2.09] {
+            assert!(k * (r * r - 1.0 - 2.0 * r.ln()) >= t);
+            assert!(t / (k * u * r) + r * (u.exp() - 1.0 - u) / u <= TRACE_MARGIN);
+        }
     }
 
     #[test]
