@@ -1,36 +1,48 @@
 # Which evaluations start, and where
 
-**Problem.** Twelve analysts share the nodes. Bytes are scarce, so many narrow gangs beat one wide one; yet a lone
-evaluation should use all the nodes that help it. Runs cannot be taken back, and no node may be killed for lack of
-memory. The policy is one pure function, `admission::admit`. **It is reasoned, not yet tuned: the tests show its
-decisions, and no figure here compares it with another.**
+**Problem.** Twelve analysts share the nodes. A lone evaluation should use all the nodes that help it. Runs cannot be taken
+back, and no node may be killed for lack of memory. The policy is one pure function, `admission::admit`.
 
-**Gangs overlap.** With a node in one gang at a time, a small fit waits for a huge evaluation to end, or the huge
-one must be thrown away. A node shares its workers between runs instead, which also fills the time that one spends
-waiting for tiles.
+## Few wide gangs or many narrow
 
-**Two slots a node, divided between fits and then between a fit's evaluations.** What a small fit cannot use goes to the
-others. On 24 nodes, twelve fits get gangs of 4. On 4 nodes a batch of 40 runs as eight gangs of one. A fit below its
-share starts at once on the least loaded nodes, up to eight runs deep; one above it waits for a free slot. The fit
-that holds least goes first, and then the one served longest ago.
+1. *Two runs on every node* (the `baseline` tag). One computes while the other waits for tiles, so nothing idles and shares are even.
+   Twelve fits on 16 nodes get gangs of three.
+2. **A node to each run.** The nodes are divided between the fits, and a fit's share between its evaluations. Twelve fits on 16
+   nodes get gangs of one, and the four spare nodes go to whoever asks first. Chosen.
 
-**Shares are of slots, not of work.** A fit with a matrix ten times the size gets the same nodes, and takes longer.
-`Demand::core_seconds` is not used yet.
+Twelve analysts on 16 one-core machines, same seed, 60 s, one run each. Both had scouts.
 
-**Memory is admitted for the gang less one.** A member must have room for its part of a lost node's tiles, or a first
-loss would kill a second node. So a gang of two saves no memory over a gang of one. Where it can, a gang is wide
-enough to take at most half of a node's memory.
+| | Evaluations an hour | Weighted by n^2 | Moved | Idle | Slowest |
+|---|---|---|---|---|---|
+| Two runs a node | 8,455 | 4,768 | 68 GB | 29% | 86 s |
+| A node to each run | 26,622 | 12,318 | 21 GB | 15% | 53 s |
 
-**A large evaluation reserves memory, not the cluster.** Stopping all starts until it fits would starve the small fits
-for as long as the previous large one runs. Instead, runs that start after it began to wait must leave its footprint
-free. When the older runs have ended it fits.
+I had thought of overlap as free. But on these machines a byte costs more core time than the arithmetic that it feeds: 25,600
+sites took 4.5 s on one node and about 6 s on two. On one machine over loopback the gain is smaller (`bench/results/one-machine.md`).
+So how wide is *useful* comes from the forecast, which knows the network's rate.
 
-**`too_large` waits for the cluster to settle:** 2 s after a join and 16 s after a loss. Otherwise the first three
-nodes of a thousand would refuse the work of all.
+## The rest
+
+**Runs still overlap when they must.** A fit with nothing running starts at once on the least loaded nodes, up to 16 deep, and
+a node shares its workers equally between fits. Otherwise a small fit would wait for a huge evaluation to end.
+
+**A node is kept for a fit for half a second after its last answer.** Otherwise another fit takes it as a spare in the few
+milliseconds that an optimizer thinks, and two fits end up sharing one.
+
+**Shares are of nodes, not of evaluations.** Serving the smallest first would multiply the count of evaluations an hour, and starve
+the large fits. The benchmark also prints the count weighted by `n^2`, so that this would show.
+
+**Memory is admitted with room for a lost member's tiles,** or for a quarter more in gangs under five. A factor that outgrows its
+node is stopped, and asks for twice as much.
+
+**A large evaluation reserves memory, not the cluster.** Stopping all starts until it fits would starve the small fits. Instead,
+runs that start after it began to wait must leave its footprint free.
+
+**`too_large` waits for the cluster to settle:** 2 s after a join and 16 s after a loss. Otherwise the first three nodes of a
+thousand would refuse the work of all.
 
 ## Limits
 
-- An evaluation that takes more than half of every node's memory can keep a second one waiting for its whole run.
 - A gang is sized when it starts. The first of twelve fits to submit gets a wide one.
-- A node with many threads gets two runs like any other, which small matrices may not fill.
+- A batch runs one evaluation after another on its fit's share, so the last of a first simplex of five waits for four.
 - The leader computes like any other node.

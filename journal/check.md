@@ -10,20 +10,41 @@ For any invertible `L`, let `F = inv(L) Sigma inv(L)' - I`, which is symmetric; 
 **Log-determinant.** `logdet Sigma = 2 sum log L_ii + sum log(1 + f)` over the eigenvalues `f` of `F`, and
 `|log(1 + f) - f| <= f^2 / (2 (1 - |f|))`. So it is `2 sum log L_ii + tr F`, to within `|F|^2 / (2 (1 - |F|))`.
 
-**The trace.** For `s` Gaussian probes, `mean(g'Fg) - tr F = sum f (chi2_s / s - 1)`. By Laurent and Massart's tail, which holds
-for weights of either sign, that exceeds `2 |F| sqrt(t/s) + 2 max|f| t/s` in either direction with a chance below `exp(-t)`.
-With `s = 63`, `t = 28` and `max|f| <= |F|`, that is `2.22 |F|`.
+**The norm.** For `s` Gaussian probes, `mean |Fg|^2 = sum f^2 c`, where each `c` is a chi-squared over its `s` degrees of
+freedom. Let `R = rms|Fg| / |F|` and `k = s/2`. By convexity its tails are worst for a single eigenvalue, where each has a
+chance of at most `exp(-k (R^2 - 1 - 2 ln R))`. With `s = 30` and `t = 28.3`, `R` lies in `[1/4.13, 2.09]` but for `2 exp(-t)`.
 
-**The norm.** `mean |Fg|^2 = sum f^2 chi2_s / s`. Its lower tail is worst for a single eigenvalue, where it falls below
-`x |F|^2` with a chance of at most `(x exp(1 - x))^(s/2)`. For `x = 1 / 2.36^2` that is below `exp(-28)`.
+**The trace.** Its error is `S = mean(g'Fg) - tr F = sum f (c - 1)`. The design bounds `S` by `|F|`, and `|F|` by `rms|Fg|`,
+and multiplies the two worst cases. But both are made of the same `c`, so bound `S` by `rms|Fg|` directly. For `|v| <= u`,
+`exp(-v) <= 1 - v + h v^2` with `h = (exp(u) - 1 - u) / u^2`. So for `|a| <= k u`,
 
-So the log-determinant is good to `5.25 rms|Fg|`, but for a chance of 2e-12. Probes are seeded by the parameters and the attempt.
+    E exp(a (c - 1) - (h/k) a^2 c) = exp(-a) (1 - a/k + h (a/k)^2)^(-k) <= 1
+
+Take `a = +-k u f / |F|`, multiply over the eigenvalues, and apply Markov's inequality. But for `2 exp(-t)`,
+
+    |S| <= rms|Fg| (t / (k u R) + h u R)
+
+That is convex in `R`, so it is largest at an end of the range above. With `u = 1.89` it is below `4.62 rms|Fg|`.
+
+All four tails come to 2e-12, as in the design. Probes are seeded by the parameters and the attempt.
+
+The design's argument needs 63 probes for a margin of 5.25. This one gives 2.15 with 63, or 4.62 with 30. Both ways to
+spend that were built; ns of CPU for each entry, best of several, side by side on a busy machine:
+
+| Probes, margin | medium 8,000 | cities 16,000 | strong 24,000 |
+|---|---|---|---|
+| 63, 5.25 | 22.9 | 19.2 | 32.7 |
+| 63, 2.15: a looser factor | 21.9 | 22.0 | 26.7 |
+| **30, 4.62: a cheaper check** | 19.6 | 16.2 | 29.9 |
+
+The noise is about 15%. Thirty won because the check's share grows with size, and because in all double it keeps the slack
+that the reference's own rounding needs.
 
 **Quadratic form.** The design's `w'w - w'Fw` trusts that `L w = v`. Instead, for *any* `x`, with `z = inv(L) (Sigma x - v)`:
 
     v' inv(Sigma) v = v'x - (L'x)'z + z' inv(I + F) z,    and the last term is at most |z|^2 / (1 - |F|)
 
-A fault in the first sweep then only makes `z` large. The data and 63 probes fill a block of 64 vectors.
+A fault in the first sweep then only makes `z` large. The data ride in one block with the probes.
 
 ## Two holes, found by review after my own tests had passed
 
@@ -55,5 +76,8 @@ double cast is stopped for being narrow, not for being double; the types are wha
 
 ## Its cost
 
-It is now the largest single item: about 30% of the CPU at 25,600 sites and more above, most of it `Sigma X` at the peak
-rate of double. `real-mix.md` has an idea for halving it, whose margin is unproved.
+About 30% of the CPU at 16,000 sites and more above, half of it generating `Sigma` twice over. `real-mix.md` has an idea for
+using only the lower half.
+
+One gap remains: damage to `z` that happens to cancel the true correction would hide from the smaller of the two measures.
+It takes a fault, and the error is then the size of that correction, which is typically a third of the trace's margin.

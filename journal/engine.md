@@ -29,14 +29,16 @@ was exactly four, and its test failed by the 256 bytes of their headers.
 A tree computed from indices breaks when readers want different precisions or skip the tile (parsec#624). Here the
 owner hangs each pull under an earlier puller of the same copy, so a relay already has room for it and wants it
 itself. On 16 one-core machines, 51,200 sites on a 4 x 4 grid took 9.99 s with a fan-out of 4 and 9.93 s as a star
-(one run each): with at most six readers there is nothing to relay. See `scale.md` for wider gangs.
+(one run each): with at most six readers there is nothing to relay. On 72 machines fan-outs of 2, 4 and all gave 8.6, 8.7 and 8.2 s.
+Relays stay for the 45 readers of a wide gang, where a star was not tried.
 
 ## Latency
 
 Announce, pull and send is three legs, twice for each column. So critical readers *await*, and are offered the whole
 tile unasked; they keep it if there is room. At the same time pulls were limited to 8 MiB on their way. Together, on 16
 one-core machines, one run before and two after: 25,600 sites 5.2 s to 4.3 and 3.7 s; 51,200 sites 13.6 s to 10.5 and 10.2 s.
-I expected the limit to be the larger gain. It is not shown to be one: limits of 2, 8 and 64 MiB gave 10.1, 11.4 and 9.0 s.
+I expected the limit to be the larger gain. It is not shown to be one: limits of 2, 8 and 64 MiB gave 10.1, 11.4 and 9.0 s,
+and on 72 machines 1, 8 and 64 MiB gave 9.5, 8.7 and 7.9 s. The limit is now 64 MiB.
 
 ## The first user's graph, simulated
 
@@ -44,9 +46,16 @@ I expected the limit to be the larger gain. It is not shown to be one: limits of
 640 x 640 tiles of 1,250 in double on 512 nodes, 100 Gflop/s and 10 Gbit/s each. All 44,100,800 tasks of the
 factorization ran exactly once in each run. *Pivot delay* is the mean time from a diagonal tile's last input to its factor.
 
-SIMTABLE
+| | Time | Idle | Pivot delay | Moved | Peak receive |
+|---|---|---|---|---|---|
+| As built, 1 GiB budget | 3,714 s | 10.1% | 0.34 s | 347 TB | **1.00 GiB** |
+| No flow control | 3,714 s | 10.1% | 2.42 s | 119 TB | 142 GiB |
+| No flow control, first in first out | 3,765 s | 11.3% | 4.00 s | 119 TB | 136 GiB |
 
-Without flow control memory floods, as the brief says. First in, first out starves the pivots, as it says too.
+(At commit db2fd69, on a 32 x 16 grid.)
+
+Without flow control memory floods, as the brief says. First in, first out makes pivots wait twelve times as long,
+though that costs only a point of idle time: the nodes have a backlog of updates to get on with.
 The budget has a price: 85 tiles cannot hold a window's rows, so tiles are fetched about three times. Most of the
 idle time is imbalance, at 400 tiles a node.
 

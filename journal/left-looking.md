@@ -18,9 +18,12 @@ same copies at the same time. With every tile open and served in turn, it is rig
 | The same tiles open, but not in step | 1,272 s | 37.4 TB | 36 |
 | Right-looking: all tiles open, served in turn | 1,274 s | 4.8 TB | all 400 |
 
-Right-looking moves least, and cannot be afforded where it would matter. Where the budget holds a node's rows, as at
-51,200 sites on 16 nodes, nothing is fetched twice anyway. Right-looking was run only in the simulator, by opening all tiles
-(`tests/scale.rs` at commit a30b3dc); it was not timed on real machines.
+Right-looking moves least. In mixed precision it cannot be afforded where it would matter, and where the budget holds a
+node's rows, as at 51,200 sites on 16 nodes, nothing is fetched twice anyway.
+
+**In all double it is free, and I missed that.** An open tile is no larger than a finished one. Left-looking, 100,000 sites in
+double on 64 one-core machines had not finished after 360 s, and was stopped. All double on a two-dimensional grid is now
+right-looking, with a look-ahead of three columns: one patch that covers the matrix. Its times are in `scale.md`.
 
 ## The shape of the grid
 
@@ -35,5 +38,14 @@ On 16 one-core machines, medium case, 51,200 sites, one run each, with the shape
 | 4 x 4, four times the open tiles | 12.0 s | 10.2 GB |
 
 A node's core was 14-21% in user code, 30-45% in the kernel's network path and the rest idle: these runs are bound by
-bytes. A single column is kept for up to about six nodes, where it has no more readers and keeps rows local. The symmetric
-pattern is measured in `scale.md`.
+bytes. A single column is kept for up to about six nodes, where it has no more readers and keeps rows local. 
+
+**Symmetric block-cyclic lost** (commit be30785, since removed). 50,000 sites, one run each:
+
+| Nodes | Plain | Symmetric |
+|---|---|---|
+| 72 | 8.45 s, 19.3 GB | 8.73 s, 18.8 GB |
+| 32 | 10.02 s, 13.9 GB | 10.10 s, 13.4 GB |
+
+It has 11 readers for 15, so I expected a quarter fewer bytes, and got 3%. A node on a plain grid skips most tiles or takes them
+narrow; one that reads a tile for both a row and a column more often wants it, and in more than one precision. That is the likely cause, not a measured one.

@@ -6,7 +6,7 @@ has to keep the 1e-8 promise, although the quadratic form is then a small differ
 
 ## Design
 
-The covariates are more right-hand sides in the three sweeps, beside the values and the same 63 probes. Each scalar
+The covariates are more right-hand sides in the three sweeps, beside the values and the same probes. Each scalar
 of the [check](check.md) becomes a Gram matrix. Not tried: one evaluation for each column, which factors `p + 1`
 times, and estimating `b` first and checking afterwards, which needs two more sweeps.
 

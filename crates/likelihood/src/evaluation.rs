@@ -11,7 +11,7 @@ use crate::graph::{Ending, Failure, LikelihoodGraph};
 use crate::pilot::Pilot;
 use crate::problem::Ordered;
 use crate::statistics::Targets;
-use crate::{Answer, Attempt, Layout, Problem, Refusal, Report, Rule, Tally, Verdict, demand};
+use crate::{Answer, Attempt, Layout, Problem, Refusal, Report, Rule, Tally, Verdict};
 
 /// Attempts in mixed precision before all double is tried.
 const MIXED_ATTEMPTS: u32 = 3;
@@ -165,8 +165,7 @@ impl Evaluation {
 
     fn with_more_room(&self, spent: Tally) -> Verdict {
         if self.attempt.roominess > MOST_ROOMINESS {
-            let admitted = demand(self.graph.layout.n, &self.attempt).bytes;
-            return Verdict::Refused(Refusal::OutOfMemory { admitted });
+            return Verdict::Refused(Refusal::OutOfMemory);
         }
         Verdict::Again(Attempt {
             roominess: 2.0 * self.attempt.roominess,

@@ -52,9 +52,14 @@ impl Layout {
     pub fn choose(n: usize, attempt: &Attempt, nodes: usize) -> Self {
         let (tile, grid) = (tile_size(n, attempt), grid(nodes));
         let side = (PATCH_BYTES / (12 * tile * tile)).isqrt().clamp(4, 8);
-        let (patch_rows, patch_cols) = if grid.cols == 1 { (2 * side, 1) } else { (side, side) };
-        let stride = (STRIDE_BYTES / ((patch_rows + patch_cols) * 8 * tile * tile)).max(1);
         let tiles = n.div_ceil(tile);
+        let (patch_rows, patch_cols) = match attempt.care {
+            _ if grid.cols == 1 => (2 * side, 1),
+            // In double an open tile is no larger than a finished one, so all may be open: right-looking.
+            Care::Double => (tiles.div_ceil(grid.rows), tiles.div_ceil(grid.cols)),
+            Care::Predicted | Care::Budget(_) => (side, side),
+        };
+        let stride = (STRIDE_BYTES / ((patch_rows + patch_cols) * 8 * tile * tile)).max(1);
         let scouted_from =
             (attempt.care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
         Self {

@@ -5,8 +5,8 @@
 
 mod attempt;
 mod check;
-mod demand;
 mod evaluation;
+mod forecast;
 pub mod graph;
 mod kernels;
 mod layout;
@@ -20,8 +20,8 @@ mod statistics;
 mod verdict;
 
 pub use attempt::{Attempt, Mode, Request};
-pub use demand::{Demand, demand};
 pub use evaluation::{Evaluation, Gang};
+pub use forecast::{Demand, Forecast, Machine};
 pub use kernels::{Held, Kernels, Work};
 pub use layout::Layout;
 pub use memory::{Allowance, Pool};

@@ -97,12 +97,9 @@ pub enum Refusal {
     },
     /// The factor outgrew the memory that was set aside for it, again and again.
     #[error(
-        "the factor needs more than the {admitted} bytes that the nodes could give it; add nodes or memory"
+        "the factor outgrew the nodes' memory even with 16 bytes set aside for each entry; add nodes or memory"
     )]
-    OutOfMemory {
-        /// What the last attempt was given.
-        admitted: u64,
-    },
+    OutOfMemory,
     /// A kernel panicked. The evaluation ends, so that it cannot take down one node after another.
     #[error("a fault in Cholla stopped the evaluation ({0}); please report it")]
     Bug(String),
@@ -117,7 +114,7 @@ impl Refusal {
             Self::IllConditioned { .. } | Self::NearZero { .. } | Self::Overflow | Self::Unpredictable => {
                 "inaccurate"
             }
-            Self::ReceiveBudget { .. } | Self::OutOfMemory { .. } => "too_large",
+            Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
             Self::Bug(_) => "internal",
         }
     }

@@ -40,6 +40,14 @@ fn and_so_does_one_that_is_scouted() {
     has_the_same_bits(5_000, 64);
 }
 
+#[test]
+fn and_so_does_one_in_double() {
+    let problem = problem(Case::Medium, 1_000);
+    let attempt = attempt(Case::Medium.parameters(), Mode::Double, 32);
+    let checksums = [1, 7, 16, 45].map(|nodes| Trial::on(nodes).answer(&problem, attempt.clone()).checksum);
+    assert_eq!(checksums, [checksums[0]; 4]);
+}
+
 fn has_the_same_bits(sites: usize, tile: usize) {
     let problem = problem(Case::Cities, sites);
     let attempt = attempt(Case::Cities.parameters(), Mode::Mixed, tile);
@@ -79,7 +87,7 @@ fn a_factor_that_outgrows_memory_asks_for_more_and_at_last_is_refused() {
     let trial = Trial { memory: 100_000, ..Trial::on(2) };
     let verdict =
         trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.parameters(), Mode::Mixed, 32));
-    assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory { .. })), "{verdict:?}");
+    assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory)), "{verdict:?}");
 }
 
 /// The roundings of the matrix's entries recur on a lattice, and stripes line them up. In extended precision

@@ -148,7 +148,9 @@ enum Design {
 /// Also returns the mean seconds from the last input of a diagonal tile to its factor.
 fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measures, f64) {
     let layout =
-        Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), Mode::Double, TILE), nodes);
+        Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), Mode::Mixed, TILE), nodes);
+    // Laid out as in mixed precision, but with no tile scouted or narrowed: the worst case.
+    let layout = Layout { scouted_from: None, ..layout };
     let built = Limits {
         receive_bytes: budget,
         pull_bytes: 128 << 20,

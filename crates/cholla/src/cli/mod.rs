@@ -7,6 +7,7 @@ mod local;
 mod loglik;
 mod model;
 mod output;
+mod plan;
 mod predict;
 mod session;
 mod simulate;
@@ -50,6 +51,8 @@ enum Command {
     Loglik(loglik::Options),
     /// Krige at new sites or on a grid, to CSV and as a map
     Predict(predict::Options),
+    /// Forecast the time, traffic and memory of one evaluation
+    Plan(plan::Options),
     /// Write a dataset drawn from the model
     Simulate(simulate::Options),
     /// Run a whole cluster on this machine until interrupted
@@ -112,6 +115,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Fit(options) => block_on(fit::run(options, output)),
         Command::Loglik(options) => block_on(loglik::run(options, output)),
         Command::Predict(options) => block_on(predict::run(options, output)),
+        Command::Plan(options) => Ok(plan::run(&options, output)?),
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),
         Command::Up(options) => block_on(local::up::run(options, output)),
         Command::Node(options) => {

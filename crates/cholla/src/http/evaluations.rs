@@ -29,7 +29,7 @@ pub async fn submit(
     Document(request): Document<NewEvaluation, LONGEST_REQUEST>,
 ) -> Reply<Evaluation> {
     let fit = app.node.ledger.fit(&caller, id, Duration::ZERO).await?;
-    let submission = records::submission(&request, fit.n)?;
+    let submission = records::submission(&request, fit.n, app.node.machine)?;
     show(&app.node.ledger.submit(&caller, key, id, submission).await?).map(Json)
 }
 

@@ -114,7 +114,7 @@ impl Driver<'_> {
     async fn submit(&mut self, parameters: Parameters) -> Result<ledger::Evaluation, Halt> {
         let Optimize { precision, tile, mean, .. } = self.spec.clone();
         let request = NewEvaluation { tile, ..NewEvaluation::new(parameters, mean, precision) };
-        let mut submission = records::submission(&request, self.drive.dataset.n)?;
+        let mut submission = records::submission(&request, self.drive.dataset.n, self.node.machine)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;
         Ok(persist(|| self.node.ledger.submit(&self.drive.caller, None, self.drive.fit, submission.clone()))

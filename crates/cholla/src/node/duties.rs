@@ -181,7 +181,7 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: likelihood::Verdict) {
     {
         location = Some(node.traces.keep(run, spans).await);
     }
-    if let Err(error) = node.ledger.report(run, records::verdict(verdict, n, location)).await {
+    if let Err(error) = node.ledger.report(run, records::verdict(verdict, n, node.machine, location)).await {
         tracing::debug!(run, %error, "a verdict was not recorded");
     }
 }

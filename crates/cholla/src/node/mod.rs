@@ -26,7 +26,7 @@ use tracing_subscriber::EnvFilter;
 use transport::Endpoint;
 
 pub use host::usable_memory;
-pub use options::{Options, parse_size};
+pub use options::{Options, USUAL_NETWORK_RATE, parse_size};
 pub use tls::TlsError;
 
 /// How long a node drains its runs after SIGTERM. Service managers kill at 30 s or later.
@@ -75,6 +75,8 @@ impl Error {
 
 /// The parts of a running node.
 pub(crate) struct Node {
+    /// What this node takes all nodes to be like, when it prices an evaluation.
+    pub machine: likelihood::Machine,
     pub ledger: Ledger,
     pub datasets: datasets::Datasets,
     pub traces: traces::Traces,

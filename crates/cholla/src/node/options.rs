@@ -2,6 +2,10 @@
 
 use std::path::PathBuf;
 
+/// Measured between small virtual machines, whose one core does the sending too.
+pub const USUAL_NETWORK_RATE: &str = "75MiB";
+pub(super) const LOOPBACK_RATE: &str = "1GiB";
+
 /// How to run one node. Secrets come from files or the environment, never from the command line.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -61,6 +65,11 @@ pub struct Options {
     /// Most memory held by tiles received from other nodes
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "512MiB")]
     pub receive_budget: u64,
+
+    /// What a node can send in a second while it receives as much; slower networks get narrower gangs
+    /// [default: 75MiB, or 1GiB on loopback]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub network_rate: Option<u64>,
 
     /// How long a node may be silent before it counts as lost
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "4")]

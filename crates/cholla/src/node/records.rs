@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use covariance::Columns;
 use ledger::{Demand, Submission};
-use likelihood::{Attempt, MAX_NEW_SITES, Mode, Request, Verdict};
+use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Mode, Request, Verdict};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
 }
 
 /// Checks a request on `n` sites, and prices its first attempt.
-pub fn submission(request: &NewEvaluation, n: usize) -> Result<Submission, api::Error> {
+pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result<Submission, api::Error> {
     let &NewEvaluation { parameters, precision, tile, nodes, trace, ref mean, ref predict } = request;
     let api::Parameters { variance, range, smoothness, nugget } = parameters;
     let parameters = covariance::Parameters { variance, range, smoothness, nugget };
@@ -92,7 +92,7 @@ pub fn submission(request: &NewEvaluation, n: usize) -> Result<Submission, api::
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
     let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
     let first = Attempt::first(Request { parameters, precision, tile, trace, mean, restricted, predict });
-    let (attempt, demand) = price(&first, n);
+    let (attempt, demand) = price(&first, n, machine);
     let asked = Asked { request: NewEvaluation { predict: None, ..request.clone() }, new_sites };
     Ok(Submission { request: encode(&asked), attempt, demand, nodes, seq: None })
 }
@@ -112,18 +112,18 @@ fn check_new_sites(columns: &api::NewSites, mean: &covariance::Mean) -> Result<A
     Err(api::Error::new(Code::InvalidInput, message))
 }
 
-fn price(attempt: &Attempt, n: usize) -> (Bytes, Demand) {
+fn price(attempt: &Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     let likelihood::Demand { core_seconds, bytes, bytes_per_node, useful_nodes } =
-        likelihood::demand(n, attempt);
+        Forecast::new(n, attempt, machine).demand();
     let attempt = postcard::to_stdvec(attempt).expect("attempts are plain data");
     (attempt.into(), Demand { core_seconds, bytes, bytes_per_node, useful_nodes })
 }
 
-pub fn verdict(verdict: Verdict, n: usize, trace: Option<Location>) -> ledger::Verdict {
+pub fn verdict(verdict: Verdict, n: usize, machine: Machine, trace: Option<Location>) -> ledger::Verdict {
     match verdict {
         Verdict::Answer(answer) => ledger::Verdict::Answer(encode(&saved(answer, trace))),
         Verdict::Again(attempt) => {
-            let (attempt, demand) = price(&attempt, n);
+            let (attempt, demand) = price(&attempt, n, machine);
             ledger::Verdict::Again { attempt, demand }
         }
         Verdict::Refused(why) => {

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use executor::{Event, Executor};
 use ledger::{Ledger, Profile};
+use likelihood::Machine;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 use transport::Endpoint;
 
 use super::datasets::Datasets;
+use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
 use super::secrets::Secrets;
 use super::traces::Traces;
 use super::{Error, Node, Options, host};
@@ -69,7 +71,10 @@ pub async fn start(
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
     let dataset_patience = 8 * failure_timeout;
+    let usual = if endpoint.me().address.ip().is_loopback() { LOOPBACK_RATE } else { USUAL_NETWORK_RATE };
+    let network = options.network_rate.unwrap_or_else(|| parse_size(usual).expect("a size")) as f64;
     let node = Node {
+        machine: Machine { threads, flops: Machine::USUAL_FLOPS, network },
         ledger,
         datasets,
         traces,

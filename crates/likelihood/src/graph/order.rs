@@ -11,6 +11,8 @@ use crate::Layout;
 
 /// Tiles this near the diagonal are on the critical path.
 const CRITICAL_BAND: Index = 1;
+/// A column is finished this many steps ahead of the updates of later ones.
+const LOOK_AHEAD: Index = 3;
 /// Sorts after every tile column.
 const AFTER_ROW: usize = 1 << 20;
 
@@ -44,12 +46,13 @@ pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
 /// What the next column or block waits for overtakes all else. Otherwise the oldest patch goes first, and in
 /// a patch the oldest step, so that its tiles want the same copies at the same time.
 pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
-    let (patch, stride) = (layout.patch_rows * layout.grid.rows, step as usize / layout.stride);
+    let patch = layout.patch_rows * layout.grid.rows;
+    let turn = |j: Index| (step as usize).min(j.saturating_sub(LOOK_AHEAD).into()) / layout.stride;
     let in_patch = |i: Index, j: Index, turn| {
         ROUTINE + key(0, usize::from(j) / layout.window, usize::from(i) / patch * patch, turn)
     };
     match tile {
-        Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_patch(i, j, 1 + stride),
+        Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_patch(i, j, 1 + turn(j)),
         Tile::Scout { i, j } | Tile::Sample { i, j } => in_patch(i, j, 0),
         Tile::Partial { .. } if !sweeps::is_critical(layout, tile, step) => ROUTINE + rank(layout, tile),
         Tile::Kriged { .. } => ROUTINE + rank(layout, tile),

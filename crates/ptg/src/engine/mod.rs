@@ -361,7 +361,7 @@ impl<K: Kernel> Engine<K> {
                 Plan::Run(task, reads) => (task, reads, index + 1),
                 Plan::Conclude(task) => (task, Reads::<K::Graph>::new(), chain.steps),
             };
-            let Some((reads, pins)) = self.reserve(tile, reads, priority) else { return false };
+            let Some([reads, pins]) = self.reserve(tile, reads, priority) else { return false };
             let chain = self.chains.get_mut(&tile).expect("looked up above");
             chain.planned.push_back(Planned { index, task, reads, pins });
             chain.next = next;
@@ -376,7 +376,7 @@ impl<K: Kernel> Engine<K> {
         tile: Tile<K>,
         mut reads: Reads<K::Graph>,
         priority: u64,
-    ) -> Option<(Reads<K::Graph>, Reads<K::Graph>)> {
+    ) -> Option<[Reads<K::Graph>; 2]> {
         let mut pins = Reads::<K::Graph>::new();
         for read in &mut reads {
             if self.owner(read.0) != self.me {
@@ -402,7 +402,7 @@ impl<K: Kernel> Engine<K> {
             let order = Order { tile: input, form, reader: self.me, priority };
             self.copies.reserve(order, room, self.graph.last_reader(input), tile);
         }
-        Some((reads, pins))
+        Some([reads, pins])
     }
 
     fn queue_to_plan(&mut self, tile: Tile<K>) {

@@ -1,0 +1,127 @@
+//! What an attempt is expected to cost: the one model behind admission, gang sizes and `cholla plan`.
+//!
+//! The constants are fitted to the benchmark cases (`journal/scale.md`). A denser factor costs more than this
+//! says; a node then stops it before it runs out of memory, and the next attempt asks for more.
+
+use serde::{Deserialize, Serialize};
+
+use crate::attempt::Care;
+use crate::{Attempt, Layout};
+
+/// A tile in double with a copy in every narrower format.
+const MOST_BYTES_PER_ENTRY: f64 = 16.0;
+/// The size at which the power laws below are anchored.
+const ANCHOR: f64 = 50_000.0;
+/// What each transfer on the critical path takes besides its bytes.
+const LEG_SECONDS: f64 = 1e-3;
+/// Twice the nodes must be this much faster to be worth having.
+const WORTHWHILE: f64 = 1.06;
+const WIDEST_GANG: usize = 4_096;
+
+/// What one node can do.
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    /// Worker threads.
+    pub threads: usize,
+    /// Of one worker, in double.
+    pub flops: f64,
+    /// Bytes a second that it can send and receive at once.
+    pub network: f64,
+}
+
+impl Machine {
+    /// Between what a core of a Xeon and of an EPYC reach.
+    pub const USUAL_FLOPS: f64 = 90e9;
+}
+
+/// An attempt's expected needs, on any gang.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Demand {
+    /// Worker time.
+    pub core_seconds: f64,
+    /// Memory, spread over the gang.
+    pub bytes: u64,
+    /// Memory on each node of the gang, on top of that.
+    pub bytes_per_node: u64,
+    /// More nodes than this would not be worth having.
+    pub useful_nodes: usize,
+}
+
+/// The expected cost of one attempt on `n` sites.
+#[derive(Clone, Copy, Debug)]
+pub struct Forecast<'a> {
+    n: usize,
+    attempt: &'a Attempt,
+    machine: Machine,
+}
+
+impl<'a> Forecast<'a> {
+    /// For a gang of such machines.
+    pub fn new(n: usize, attempt: &'a Attempt, machine: Machine) -> Self {
+        Self { n, attempt, machine }
+    }
+
+    /// What to ask admission for.
+    pub fn demand(&self) -> Demand {
+        let layout = self.layout(1);
+        let (entries, vectors) = (entries(&layout), (self.n * layout.vectors() * 8) as f64);
+        let kriging = (3 * self.n * layout.new_sites * 8) as f64 * self.attempt.roominess;
+        let kept = (self.by_care(8.0, 5.0, 0.6) * self.attempt.roominess).min(MOST_BYTES_PER_ENTRY);
+        let open_tiles = (64 * 12 * layout.tile * layout.tile) as f64;
+        let widths = std::iter::successors(Some(1), |&nodes| Some(nodes + 1 + nodes / 8));
+        let price = |&nodes: &usize| self.seconds(nodes) * WORTHWHILE.powf((nodes as f64).log2());
+        let useful =
+            widths.take_while(|&nodes| nodes <= WIDEST_GANG).min_by(|a, b| price(a).total_cmp(&price(b)));
+        Demand {
+            core_seconds: self.core_seconds(&layout),
+            bytes: (entries * kept + 4.0 * vectors + kriging) as u64,
+            bytes_per_node: (vectors + open_tiles.min(12.0 * entries)) as u64,
+            useful_nodes: useful.map_or(1, |nodes| self.layout(nodes).grid.nodes()),
+        }
+    }
+
+    /// Bytes sent in a gang of `nodes`. In mixed precision a tile's readers want less of it the more they are.
+    pub fn bytes_moved(&self, nodes: usize) -> f64 {
+        let layout = self.layout(nodes);
+        let readers = layout.grid.readers() as f64;
+        entries(&layout) * self.by_care(8.0 * readers, 2.0 * readers.powf(0.75), 0.45)
+    }
+
+    /// From start to verdict, on a gang of `nodes`: its share of the arithmetic and of the traffic, and then
+    /// the chain of columns, which no number of nodes shortens.
+    pub fn seconds(&self, nodes: usize) -> f64 {
+        let (layout, Machine { threads, flops, network }) = (self.layout(nodes), self.machine);
+        let (tile, working) = (layout.tile as f64, layout.grid.nodes() as f64);
+        let legs = 0.46 * (layout.grid.readers() as f64).powf(0.8);
+        let arithmetic = if nodes * threads > 1 { 2.0 * tile.powi(3) / flops } else { 0.0 };
+        let column = arithmetic + legs * (LEG_SECONDS + 8.0 * tile * tile / network);
+        (self.core_seconds(&layout) / threads as f64 + self.bytes_moved(nodes) / network) / working
+            + layout.tiles() as f64 * column
+    }
+
+    fn core_seconds(&self, layout: &Layout) -> f64 {
+        let factor = self.by_care(0.72 * self.n as f64, 670.0, 0.35);
+        let check = 200.0 + 8.0 * layout.vectors() as f64;
+        entries(layout) * (factor + check + 2.0 * layout.new_sites as f64) / self.machine.flops
+    }
+
+    /// A cost for each entry. In mixed precision it falls with size, as more of the factor vanishes.
+    fn by_care(&self, double: f64, mixed: f64, power: f64) -> f64 {
+        match self.attempt.care {
+            Care::Double => double,
+            Care::Predicted | Care::Budget(_) => {
+                (mixed * (ANCHOR / self.n as f64).powf(power)).min(2.0 * double)
+            }
+        }
+    }
+
+    fn layout(&self, nodes: usize) -> Layout {
+        Layout::choose(self.n, self.attempt, nodes)
+    }
+}
+
+/// In the lower half, with the tiles' padding.
+fn entries(layout: &Layout) -> f64 {
+    let tiles = layout.tiles() as f64;
+    tiles * (tiles + 1.0) / 2.0 * (layout.tile.next_multiple_of(tile::STRIP) as f64).powi(2)
+}
