@@ -52,6 +52,7 @@ impl<S: Spy> Kernel for Watched<S> {
     type Data = Held;
 
     fn run(&self, Run { tile, state, steps }: Run<Self>) -> Outcome<Self> {
+        #[expect(clippy::map_identity, reason = "the steps change from one kernel's type to another's")]
         let steps = steps.into_iter().map(|Step { index, task, operands }| Step { index, task, operands });
         let mut run = Run { tile, state, steps: steps.collect() };
         self.spy.before(self.node, &mut run);
