@@ -13,22 +13,22 @@
 mod catalog;
 mod chain;
 mod copies;
+mod planning;
 mod store;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
-use arrayvec::ArrayVec;
 use rustc_hash::FxHashMap;
 
 use self::catalog::Catalog;
-use self::chain::{Chain, Lane, Planned};
+use self::chain::{Chain, Lane};
 use self::copies::Copies;
 use self::store::Store;
 use crate::placement::Placement;
 use crate::protocol::{NoteOf, OrderOf};
-use crate::{Action, Form, Graph, Kernel, Node, Note, Order, Outcome, Plan, ROUTINE, Read, Reads, Run, Step};
+use crate::{Action, Form, Graph, Kernel, Node, Note, Outcome, ROUTINE, Read, Run, Step};
 
 type Tile<K> = <<K as Kernel>::Graph as Graph>::Tile;
 type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
@@ -273,153 +273,6 @@ impl<K: Kernel> Engine<K> {
     fn tell(&mut self, to: Node, note: NoteOf<K::Graph>) {
         if to != self.me && self.placement.is_member(to) {
             self.actions.push(Action::Tell(to, note));
-        }
-    }
-
-    /// Opens tiles and plans steps, most urgent first, until something has to be waited for.
-    fn advance(&mut self) {
-        for lane in 0..self.lanes.len() {
-            while let Some(tile) = self.lanes[lane].next(self.limits.open_tiles) {
-                if self.owner(tile) == self.me {
-                    self.open(tile, lane);
-                }
-            }
-        }
-        self.copies.expire(self.open_ranks.first().copied().unwrap_or(u64::MAX));
-        while let Some(Reverse((priority, tile))) = self.to_plan.pop() {
-            let had_room = self.plan(tile, priority);
-            self.queue_to_run(tile);
-            if !had_room {
-                // Nothing less urgent may take the room that this tile waits for.
-                self.to_plan.push(Reverse((priority, tile)));
-                break;
-            }
-        }
-        while let Some(order) = self.copies.next_pull(self.limits.pull_bytes) {
-            self.tell(self.owner(order.tile), Note::Pull(order));
-        }
-    }
-
-    fn open(&mut self, tile: Tile<K>, lane: usize) {
-        self.lanes[lane].open += 1;
-        self.open_ranks.insert(self.graph.rank(tile));
-        self.chains.insert(tile, Chain::new(lane, self.graph.steps(tile)));
-        self.watch_inputs(tile);
-        self.queue_to_plan(tile);
-    }
-
-    /// Asks about all of a chain's inputs at once, so that planning does not pay a round trip a step.
-    fn watch_inputs(&mut self, tile: Tile<K>) {
-        if self.placement.nodes == 1 {
-            return;
-        }
-        let chain = &self.chains[&tile];
-        for step in chain.next..chain.steps {
-            let is_critical = self.graph.priority(tile, step) < ROUTINE;
-            for input in self.graph.inputs(tile, step) {
-                if self.catalog.expect(input, is_critical) {
-                    self.tell(
-                        self.owner(input),
-                        if is_critical { Note::Await(input) } else { Note::Watch(input) },
-                    );
-                }
-            }
-        }
-    }
-
-    /// Plans a chain as far as it goes at this priority. False if it stopped for want of room.
-    fn plan(&mut self, tile: Tile<K>, priority: u64) -> bool {
-        let mut has_had_turn = false;
-        loop {
-            let Some(chain) = self.chains.get_mut(&tile) else { return true };
-            let index = chain.next;
-            if index == chain.steps || chain.planned.len() >= self.limits.run_length {
-                chain.planning = false;
-                return true;
-            }
-            if has_had_turn && self.graph.priority(tile, index) > priority {
-                chain.planning = false;
-                self.queue_to_plan(tile);
-                return true;
-            }
-            let inputs = self.graph.inputs(tile, index);
-            let summaries: ArrayVec<_, 2> =
-                inputs.iter().map_while(|&input| self.catalog.get(input)).collect();
-            if let Some(&unfinished) = inputs.get(summaries.len()) {
-                drop(summaries);
-                self.catalog.wait(unfinished, tile);
-                chain.planning = false;
-                return true;
-            }
-            let plan = self.graph.plan(tile, index, &summaries);
-            drop(summaries);
-            let (task, reads, next) = match plan {
-                Plan::Skip => {
-                    chain.next += 1;
-                    continue;
-                }
-                Plan::Run(task, reads) => (task, reads, index + 1),
-                Plan::Conclude(task) => (task, Reads::<K::Graph>::new(), chain.steps),
-            };
-            let Some([reads, pins]) = self.reserve(tile, reads, priority) else { return false };
-            let chain = self.chains.get_mut(&tile).expect("looked up above");
-            chain.planned.push_back(Planned { index, task, reads, pins });
-            chain.next = next;
-            has_had_turn = true;
-        }
-    }
-
-    /// Pins a copy for each read of another node's tile, all or none, and pulls those that are new.
-    /// Returns the reads as they will be served, and the pins.
-    fn reserve(
-        &mut self,
-        tile: Tile<K>,
-        mut reads: Reads<K::Graph>,
-        priority: u64,
-    ) -> Option<[Reads<K::Graph>; 2]> {
-        let mut pins = Reads::<K::Graph>::new();
-        for read in &mut reads {
-            if self.owner(read.0) != self.me {
-                if !self.copies.contains(*read) && self.copies.contains((read.0, Form::Whole)) {
-                    read.1 = Form::Whole;
-                }
-                if !pins.contains(read) {
-                    pins.push(*read);
-                }
-            }
-        }
-        let room = |read: Read<K::Graph>| {
-            self.graph.room(read, self.catalog.get(read.0).expect("a step reads only its inputs"))
-        };
-        if !self.copies.admits(&pins, room, self.limits.receive_bytes) {
-            return None;
-        }
-        let new: Reads<K::Graph> =
-            pins.iter().copied().filter(|&read| !self.copies.pin(read, tile, priority)).collect();
-        let rooms: ArrayVec<u64, { crate::graph::MAX_READS }> = new.iter().map(|&read| room(read)).collect();
-        self.copies.make_room(rooms.iter().sum(), self.limits.receive_bytes);
-        for ((input, form), room) in new.into_iter().zip(rooms) {
-            let order = Order { tile: input, form, reader: self.me, priority };
-            self.copies.reserve(order, room, self.graph.last_reader(input), tile);
-        }
-        Some([reads, pins])
-    }
-
-    fn queue_to_plan(&mut self, tile: Tile<K>) {
-        if let Some(chain) = self.chains.get_mut(&tile).filter(|chain| !chain.planning) {
-            chain.planning = true;
-            self.to_plan.push(Reverse((self.graph.priority(tile, chain.next), tile)));
-        }
-    }
-
-    fn queue_to_run(&mut self, tile: Tile<K>) {
-        let Some(chain) = self.chains.get_mut(&tile) else { return };
-        if let Some(first) = chain.planned.front()
-            && !chain.busy
-            && self.copies.have_come(&first.pins)
-        {
-            chain.busy = true;
-            self.to_run.push(Reverse((self.graph.priority(tile, first.index), tile)));
         }
     }
 

@@ -1,0 +1,37 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, and the wrong guesses. Figures are true of the
+commit at which they were taken. Most come from shared machines, so trust ratios within a table and little else.
+
+| Numerics | |
+|---|---|
+| [check](check.md) | the bound on every answer, its proof, and two holes that review found |
+| [accuracy](accuracy.md) | thousands of cases against SciPy |
+| [precision-rule](precision-rule.md) | from the tolerance to the precision of each strip |
+| [scouting](scouting.md) | not computing the tiles that will vanish |
+| [ordering](ordering.md) | coarse to fine |
+| [matern](matern.md) | a Bessel function in a nanosecond |
+| [half-precision](half-precision.md) | rounding once |
+| [kernels](kernels.md), [real-mix](real-mix.md) | the products, alone and in an evaluation |
+
+| Runtime | |
+|---|---|
+| [engine](engine.md) | who knows an edge, room without deadlock, and the 512-node simulation |
+| [left-looking](left-looking.md) | against right-looking; plain against symmetric grids |
+| [admission](admission.md) | narrow gangs against wide |
+| [transport](transport.md), [tls](tls.md) | the wire |
+| [baseline](baseline.md) | what speed is measured against |
+| [scale](scale.md) | up to 1,000 machines, and the forecast |
+
+| Service | |
+|---|---|
+| [ledger](ledger.md), [failure-detection](failure-detection.md) | the record, and who is alive |
+| [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
+| [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
+| [checker](checker.md) | checking the promises from outside |
+
+| Statistics | |
+|---|---|
+| [optimizer](optimizer.md) | finding the maximum in few evaluations |
+| [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |
+| [clients](clients.md) | Python and R |
