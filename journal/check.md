@@ -26,7 +26,8 @@ Take `a = +-k u f / |F|`, multiply over the eigenvalues, and apply Markov's ineq
 
 That is convex in `R`, so it is largest at an end of the range above. With `u = 1.89` it is below `4.62 rms|Fg|`.
 
-All four tails come to 2e-12, as in the design. Probes are seeded by the parameters and the attempt.
+All four tails come to 2e-12, as in the design; the measure of damage below has one more, of 5e-14. An independent review
+checked the proof, and tried 30 adversarial spectra with a million draws each at `t` = 3, 6 and 9: failures reached 5% of the bound. Probes are seeded by the parameters and the attempt.
 
 The design's argument needs 63 probes for a margin of 5.25. This one gives 2.15 with 63, or 4.62 with 30. Both ways to
 spend that were built; ns of CPU for each entry, best of several, side by side on a busy machine:

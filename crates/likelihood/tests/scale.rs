@@ -139,6 +139,8 @@ impl Costs for StandIn {
 #[derive(Clone, Copy, Debug)]
 enum Design {
     AsBuilt,
+    /// As built for all double: right-looking.
+    AsBuiltForDouble,
     /// Every tile is open, and every copy is pulled as soon as it is announced.
     NoFlowControl,
     /// The same, and tasks run one by one in the order that they became ready.
@@ -147,9 +149,9 @@ enum Design {
 
 /// Also returns the mean seconds from the last input of a diagonal tile to its factor.
 fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measures, f64) {
-    let layout =
-        Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), Mode::Mixed, TILE), nodes);
-    // Laid out as in mixed precision, but with no tile scouted or narrowed: the worst case.
+    let mode = if matches!(design, Design::AsBuiltForDouble) { Mode::Double } else { Mode::Mixed };
+    let layout = Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), mode, TILE), nodes);
+    // No tile is scouted or narrowed: the worst case.
     let layout = Layout { scouted_from: None, ..layout };
     let built = Limits {
         receive_bytes: budget,
@@ -161,7 +163,7 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
     let unbounded =
         Limits { receive_bytes: u64::MAX / 2, pull_bytes: u64::MAX, open_tiles: usize::MAX, ..built };
     let limits = match design {
-        Design::AsBuilt => built,
+        Design::AsBuilt | Design::AsBuiltForDouble => built,
         Design::NoFlowControl => Limits { run_length: usize::MAX, ..unbounded },
         Design::FirstInFirstOut => Limits { run_length: 1, ..unbounded },
     };
@@ -195,14 +197,16 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
 
 fn compare(tiles: usize, nodes: usize) {
     let budget = 1 << 30;
-    let [built, flooded, starved] = std::thread::scope(|scope| {
-        let designs = [Design::AsBuilt, Design::NoFlowControl, Design::FirstInFirstOut];
+    let [built, double, flooded, starved] = std::thread::scope(|scope| {
+        let designs =
+            [Design::AsBuilt, Design::AsBuiltForDouble, Design::NoFlowControl, Design::FirstInFirstOut];
         designs
             .map(|design| scope.spawn(move || simulate(tiles, nodes, budget, design)))
             .map(|run| run.join().unwrap())
     });
     assert!(built.0.peak_receive_bytes <= budget && flooded.0.peak_receive_bytes > 4 * budget);
     assert!(starved.0.idle_fraction > built.0.idle_fraction && starved.1 > 2.0 * built.1);
+    assert!(starved.1 > flooded.1 && double.0.peak_receive_bytes <= budget);
 }
 
 #[test]
