@@ -103,3 +103,7 @@ With the leader never coming back, under the first design: 12.8, 12.6 and 12.7 s
 Under the first design, the black-box checker (`tests/checker`) kept 16 of 16 promises in each of three runs of selected faults, its `amnesia` among them:
 seed 31 on 4 nodes (23 faults, 12,902 results), seed 32 on 8 (20, 12,518) and seed 33 on 3 (17, 13,857). It kills
 processes, which keeps unsynced writes, so these runs say nothing of a real loss of power.
+
+With the wait, the checker's whole schedule (`--wide-sites 3000`) kept 16 of 16 on 5 nodes (seed 42, 55,517 results), and
+14 of 16 on 3 (seed 41, 22,002). That schedule ends by destroying three nodes, which there was all of them, so the last work
+never ended. An earlier try at both was cut short by our own time limit, without a verdict.
