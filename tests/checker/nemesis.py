@@ -22,7 +22,7 @@ def schedule(seed):
     """Every fault once. Last, three nodes go for good, each well after the other."""
     faults = ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS
     random.Random(seed).shuffle(faults)
-    return faults + ["destroy"] * 3
+    return faults + ["destroy", "destroy", "blackout_and_destroy"]
 
 
 class Nemesis:
@@ -173,6 +173,19 @@ class Nemesis:
         self.gone.add(node)
         self.lab.kill(node)
         time.sleep(NOTICE_SECONDS - SETTLE_SECONDS)
+
+    def blackout_and_destroy(self):
+        """The power fails everywhere, and the leader never comes back."""
+        # Fewer than five voters may wait for the missing one, which `blackout_and_replace` covers.
+        if len(self.living) < 5 or not all(disk.is_mounted for disk in self.lab.disks):
+            print("SKIPPED: the blackout of blackout_and_destroy", flush=True)
+            self.destroy()
+            return
+        node = (self.lab.voters() or self.living)[0]
+        self.log.write(kind="destroy", nodes=[node], start=record.now(), end=None)
+        self.gone.add(node)
+        self.lab.pause(node)
+        self.bounce("power_loss", self.living, lambda: self.lab.kill(node))
 
     def blackout_and_replace(self):
         """The power fails everywhere. The leader is destroyed, and much later replaced by a blank one."""
