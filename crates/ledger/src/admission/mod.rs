@@ -144,6 +144,8 @@ impl Cluster<'_> {
             (due / (queue.jobs.len() + 1)).max(1) + usize::from(queue.unfinished == 1 && self.spare > 0);
         let width = forced.unwrap_or(even.min(demand.useful_nodes).max(roomy));
         let width = width.min(self.nodes.len()).clamp(narrowest, widest);
+        // Where memories differ, a width between two that fit may not fit.
+        let width = (narrowest..=width).rfind(|&width| fits(width)).unwrap_or(narrowest);
 
         let entitled = queue.held == 0 || width <= due;
         let spare = self.spare >= width.saturating_sub(due);

@@ -76,6 +76,15 @@ fn only_what_no_gang_could_hold_is_too_large() {
     assert!(matches!(refused[..], [Decision::TooLarge { needed, available, .. }] if needed > available));
 }
 
+#[test]
+fn a_gang_that_would_need_nodes_too_small_for_it_is_narrowed() {
+    let mut cluster = nodes(8);
+    cluster.iter_mut().for_each(|node| node.memory = if node.peer.id < 3 { 2 * GIB } else { 8 * GIB });
+    let mut queue = queue(1, 1, 12_878_610_438, 0);
+    queue.jobs[0].forced = Some(6);
+    assert_eq!(starts(cluster, vec![queue]), [(1, 5)]);
+}
+
 proptest! {
     #[test]
     fn no_node_is_given_more_than_its_memory_and_an_idle_cluster_starts_something(
