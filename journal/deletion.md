@@ -23,4 +23,14 @@ What was built has no clock in its safety:
 So a save for an upload either begins after the node's question, and stops that erasure, or before it, and then the
 answer is "not condemned" or the era has ended. The price is one more ledger write for each upload.
 
-Left over: an upload that fails after step 3 begins leaves its copies on disk, as failed uploads always have.
+Review found three holes in the first version:
+
+- Repairs had no era. One could save, be erased, and have its late report counted for a new upload. They carry it now.
+- A disk that rolled back between an upload's save and its record escaped the recheck on joining. Each new holder now
+  looks for its copy again, which the upload does not wait for.
+- An upload repeated under its key after a deletion was given the dead id, and lifted the sentence for good. It is now
+  a `conflict`, and the file is condemned again.
+
+Left over: an upload that fails after step 3 begins leaves its copies on disk, as failed uploads always have. If those
+bytes had been deleted, their sentence stays lifted, so older copies that were not yet erased stay too. Without a clock
+the ledger cannot tell such an upload from a slow one. Uploading the file and deleting it again erases them all.

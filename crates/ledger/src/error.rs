@@ -60,6 +60,9 @@ pub enum Error {
     /// The fit has no data any more.
     #[error("this fit's dataset was deleted; upload it again, and create a new fit")]
     DatasetDeleted,
+    /// An upload was repeated after its dataset was deleted.
+    #[error("the dataset uploaded with this idempotency key was deleted; upload it with a new key")]
+    UploadDeleted,
 }
 
 /// What was not found.
@@ -88,7 +91,7 @@ impl Error {
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
-            Self::DatasetInUse { .. } | Self::DatasetDeleted => "conflict",
+            Self::DatasetInUse { .. } | Self::DatasetDeleted | Self::UploadDeleted => "conflict",
             Self::TooLong { .. } => "invalid_input",
         }
     }

@@ -164,9 +164,10 @@ impl Ledger {
         self.write(Command::Lacks { member: self.me(), hash }).await.map(drop)
     }
 
-    /// Says that a dataset's file is whole and synced on this node's disk.
-    pub async fn holds(&self, hash: Digest) -> Result<(), Error> {
-        self.write(Command::Holds { member: self.me(), hash }).await.map(drop)
+    /// Says that a dataset's file is whole and synced on this node's disk. `era` is the [`Dataset::era`]
+    /// that was known before the file was saved.
+    pub async fn holds(&self, hash: Digest, era: u64) -> Result<(), Error> {
+        self.write(Command::Holds { member: self.me(), hash, era }).await.map(drop)
     }
 
     /// Creates a fit. With a `spec`, a member is appointed to run its optimizer.

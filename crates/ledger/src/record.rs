@@ -121,6 +121,8 @@ pub struct Dataset {
     pub n: usize,
     /// Bytes in the file.
     pub size: u64,
+    /// How often the file has been condemned. A copy counts only in the era in which it was made.
+    pub era: u64,
     /// The living members whose disks have held it. An old disk may have lost it: try the next.
     pub sources: Vec<Peer>,
 }

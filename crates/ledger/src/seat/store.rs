@@ -28,7 +28,7 @@ const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
 /// Raise this with any change to a stored type, or to what a logged command does.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 const QUEUED_WRITES: usize = 1024;
 const CACHE_BYTES: usize = 8 << 20;

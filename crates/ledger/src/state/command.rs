@@ -20,8 +20,8 @@ pub enum Command {
     Leave(MemberId),
     /// From a member: it has gone, and that is no loss.
     Depart(MemberId),
-    /// From a member: a dataset's file is on its disk.
-    Holds { member: MemberId, hash: Digest },
+    /// From a member: a dataset's file is on its disk, saved in this era.
+    Holds { member: MemberId, hash: Digest, era: u64 },
     /// From a member: a run has ended.
     Report { member: MemberId, run: RunId, verdict: Verdict },
     /// From a member: an optimizer has ended.

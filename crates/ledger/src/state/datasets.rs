@@ -52,11 +52,17 @@ impl State {
             return Err(Error::TooFewCopies);
         }
         let file = self.files.entry(hash).or_insert_with(|| File { n, size, ..File::default() });
-        file.holders.extend(holders);
+        let new_holders: Vec<_> = holders.into_iter().filter(|&disk| file.holders.insert(disk)).collect();
         let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
             self.datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });
             self.datasets.len() as u64
         });
+        // A disk that came back old since it saved its copy was not yet a holder, so it had no recheck.
+        for disk in new_holders {
+            if let Some(&member) = self.by_disk.get(&disk) {
+                self.order_fetch(member, hash);
+            }
+        }
         self.announce_sources(hash);
         self.replenish(hash);
         Ok(Subject::Dataset(id))
@@ -81,8 +87,8 @@ impl State {
         file.holders.iter().filter_map(|disk| self.member(*self.by_disk.get(disk)?))
     }
 
-    pub(super) fn confirm_copy(&mut self, id: MemberId, hash: Digest) {
-        let wanted = self.files.get_mut(&hash).filter(|file| !file.datasets.is_empty());
+    pub(super) fn confirm_copy(&mut self, id: MemberId, hash: Digest, era: u64) {
+        let wanted = self.files.get_mut(&hash).filter(|file| file.era == era && !file.datasets.is_empty());
         let (Some(file), Some(enrolled)) = (wanted, self.members.get_mut(&id)) else {
             return;
         };
@@ -184,7 +190,7 @@ impl State {
         let Recorded { owner, hash, .. } = self.datasets[id as usize - 1].clone();
         let file = &self.files[&hash];
         let sources = self.sources(file).map(|member| member.peer).collect();
-        Dataset { id, owner, hash, n: file.n, size: file.size, sources }
+        Dataset { id, owner, hash, n: file.n, size: file.size, era: file.era, sources }
     }
 
     pub(super) fn show_file(&self, hash: &Digest) -> Dataset {

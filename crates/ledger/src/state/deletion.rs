@@ -57,6 +57,13 @@ impl State {
         file.era
     }
 
+    /// Restores the sentence that was lifted for an upload that will not be recorded.
+    pub(super) fn drop_upload(&mut self, hash: Digest) {
+        if self.files.get(&hash).is_some_and(|file| file.datasets.is_empty() && !file.condemned) {
+            self.condemn(hash);
+        }
+    }
+
     /// Never a file that the record does not know: its upload may be under way.
     pub(super) fn condemned(&self, among: &[Digest]) -> Vec<Digest> {
         let is_condemned = |hash: &Digest| self.files.get(hash).is_some_and(|file| file.condemned);

@@ -92,7 +92,7 @@ impl State {
             Command::Join(member) => self.join(member),
             Command::Leave(member) => self.begin_leaving(member),
             Command::Depart(member) => self.depart(member),
-            Command::Holds { member, hash } => self.confirm_copy(member, hash),
+            Command::Holds { member, hash, era } => self.confirm_copy(member, hash, era),
             Command::Lacks { member, hash } => self.discount_copy(member, hash),
             Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
             Command::Evict(members) => self.evict(&members),
@@ -104,8 +104,15 @@ impl State {
 
     fn obey(&mut self, caller: &Caller, key: Key, order: Order) -> Outcome {
         let fingerprint = keys::fingerprint(&order);
-        if let Some(subject) = self.keys.recall(&caller.owner, &key, fingerprint)? {
-            return self.show(subject);
+        if let Some(earlier) = self.keys.recall(&caller.owner, &key, fingerprint).transpose() {
+            if let Order::RecordDataset(upload) = &order {
+                self.drop_upload(upload.hash);
+                if matches!(earlier, Ok(keys::Subject::Dataset(id)) if self.check_dataset(caller, id).is_err())
+                {
+                    return Err(Error::UploadDeleted);
+                }
+            }
+            return self.show(earlier?);
         }
         let subject = match order {
             Order::IssueToken { hash, grantee } => self.tokens.issue(caller, hash, grantee, self.now),

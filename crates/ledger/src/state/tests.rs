@@ -30,6 +30,7 @@ impl State {
         state
             .order(Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era: 0 }))
             .unwrap();
+        (1..=2).for_each(|member| drop(state.take(Command::Holds { member, hash: HASH, era: 0 })));
         state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
         state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
         state
@@ -109,7 +110,7 @@ fn no_repair_or_late_copy_brings_a_deleted_file_back() {
     let mut state = State::sample(3);
     assert_eq!(state.assignments(3).unwrap().fetches.len(), 1);
     state.order(Order::DeleteDataset(1)).unwrap();
-    state.take(Command::Holds { member: 3, hash: HASH }).unwrap();
+    state.take(Command::Holds { member: 3, hash: HASH, era: 0 }).unwrap();
     state.take(Command::Evict(vec![2])).unwrap();
     [13, 4].into_iter().for_each(|id| drop(state.take(Command::Join(member(id)))));
     assert!([1, 13, 4].iter().all(|&id| state.assignments(id).unwrap().fetches.is_empty()));
@@ -128,6 +129,48 @@ fn copies_made_before_a_deletion_are_not_recorded_after_it() {
     assert!(matches!(state.order(upload(late)), Ok(Reply::Dataset(Dataset { id: 2, .. }))));
     // A repeat of the first deletion must not touch the new dataset.
     state.order(Order::DeleteDataset(1)).unwrap();
+    assert!(state.condemned(&[HASH]).is_empty());
+}
+
+#[test]
+fn a_repair_from_before_a_deletion_is_no_copy_after_it() {
+    let mut state = State::sample(3);
+    let early = state.assignments(3).unwrap().fetches[0].era;
+    state.order(Order::DeleteDataset(1)).unwrap();
+    let era = state.expect_upload(HASH);
+    state
+        .order(Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era }))
+        .unwrap();
+    state.take(Command::Holds { member: 3, hash: HASH, era: early }).unwrap();
+    assert_eq!(state.show_dataset(2).sources.len(), 2);
+    let era = state.assignments(3).unwrap().fetches[0].era;
+    state.take(Command::Holds { member: 3, hash: HASH, era }).unwrap();
+    assert_eq!(state.show_dataset(2).sources.len(), 3);
+}
+
+#[test]
+fn a_disk_that_comes_back_during_an_upload_looks_for_its_copy() {
+    let mut state = State::sample(3);
+    let upload = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 2, 3], era: 0 };
+    state.take(Command::Join(member(11))).unwrap();
+    state.order(Order::RecordDataset(upload)).unwrap();
+    assert!(state.assignments(11).unwrap().fetches.iter().any(|dataset| dataset.id == 2));
+}
+
+#[test]
+fn an_upload_repeated_after_its_deletion_is_refused_and_erased() {
+    let mut state = State::sample(3);
+    let upload = |state: &mut State, key: &str| {
+        let era = state.expect_upload(HASH);
+        let order = Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era });
+        state.take(Command::Client { caller: analyst("ann"), key: Key::Given(key.into()), order })
+    };
+    assert_eq!(upload(&mut state, "old").unwrap(), upload(&mut state, "old").unwrap());
+    state.order(Order::DeleteDataset(1)).unwrap();
+    assert_eq!(upload(&mut state, "old"), Err(Error::UploadDeleted));
+    assert_eq!(state.condemned(&[HASH]), [HASH]);
+    assert!(matches!(upload(&mut state, "new"), Ok(Reply::Dataset(Dataset { id: 2, .. }))));
+    assert_eq!(upload(&mut state, "old"), Err(Error::UploadDeleted));
     assert!(state.condemned(&[HASH]).is_empty());
 }
 
@@ -250,7 +293,7 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
         13 => state.take(if b % 2 == 0 { Command::Leave(some_member) } else { Command::Depart(some_member) }),
         14 => state.order(Order::CancelEvaluation((a % 4, b % 8))),
         15 if b % 2 == 0 => state.take(Command::Lacks { member: some_member, hash: HASH }),
-        15 => state.take(Command::Holds { member: some_member, hash: HASH }),
+        15 => state.take(Command::Holds { member: some_member, hash: HASH, era: 0 }),
         16 => state.order(Order::CreateFit { dataset: b % 3, spec: Some("s".into()) }),
         17 => state.take(Command::Finish { member: some_member, fit: b % 6, result: "r".into() }),
         18 if b < 10 => state.order(Order::CancelFit(a % 5)),

@@ -72,7 +72,7 @@ fn a_cluster_grows_to_five_voters_and_shrinks_without_a_loss() {
     for _ in 0..5 {
         for node in cluster.awake() {
             // Stands in for the node's copying of the file.
-            cluster.on(node, async |ledger| ledger.holds([7; 32]).await).ok();
+            cluster.on(node, async |ledger| ledger.holds([7; 32], 0).await).ok();
         }
         let leader = cluster.leader();
         eventually("it leaves", || cluster.on(leader, async |ledger| ledger.leave().await).ok());

@@ -76,7 +76,7 @@ impl Datasets {
     pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
         let file = self.obtain(dataset, &[]).await?;
         self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
-        Ok(self.ledger.holds(dataset.hash).await?)
+        Ok(self.ledger.holds(dataset.hash, dataset.era).await?)
     }
 
     async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<File, api::Error> {
