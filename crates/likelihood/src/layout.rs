@@ -137,7 +137,8 @@ pub(crate) fn tile_size(n: usize, attempt: &Attempt) -> usize {
     // Smaller tiles need fewer flops, and more bookkeeping and messages.
     let automatic = match n {
         ..32_000 => 192,
-        32_000..300_000 => 256,
+        32_000..120_000 => 256,
+        120_000..200_000 => 384,
         _ => 512,
     };
     attempt.request.tile.unwrap_or(automatic).clamp(n.div_ceil(MOST_TILES), n)

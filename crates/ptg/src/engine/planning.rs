@@ -43,12 +43,14 @@ impl<K: Kernel> Engine<K> {
     }
 
     /// Asks about all of a chain's inputs at once, so that planning does not pay a round trip a step.
+    /// A first step with inputs may conclude the chain, so until it is planned only they are asked about.
     pub(super) fn watch_inputs(&mut self, tile: Tile<K>) {
         if self.placement.nodes == 1 {
             return;
         }
         let chain = &self.chains[&tile];
-        for step in chain.next..chain.steps {
+        let is_gated = chain.next == 0 && !self.graph.inputs(tile, 0).is_empty();
+        for step in chain.next..if is_gated { 1 } else { chain.steps } {
             let is_critical = self.graph.priority(tile, step) < ROUTINE;
             for input in self.graph.inputs(tile, step) {
                 if self.catalog.expect(input, is_critical) {
@@ -87,19 +89,23 @@ impl<K: Kernel> Engine<K> {
             }
             let plan = self.graph.plan(tile, index, &summaries);
             drop(summaries);
-            let (task, reads, next) = match plan {
-                Plan::Skip => {
-                    chain.next += 1;
-                    continue;
-                }
-                Plan::Run(task, reads) => (task, reads, index + 1),
-                Plan::Conclude(task) => (task, Reads::<K::Graph>::new(), chain.steps),
+            let (task, next) = match plan {
+                Plan::Skip => (None, index + 1),
+                Plan::Run(task, reads) => (Some((task, reads)), index + 1),
+                Plan::Conclude(task) => (Some((task, Reads::<K::Graph>::new())), chain.steps),
             };
-            let Some([reads, pins]) = self.reserve(tile, reads, priority) else { return false };
-            let chain = self.chains.get_mut(&tile).expect("looked up above");
-            chain.planned.push_back(Planned { index, task, reads, pins });
-            chain.next = next;
-            has_had_turn = true;
+            if let Some((task, reads)) = task {
+                let Some([reads, pins]) = self.reserve(tile, reads, priority) else { return false };
+                let chain = self.chains.get_mut(&tile).expect("looked up above");
+                chain.planned.push_back(Planned { index, task, reads, pins });
+                chain.next = next;
+                has_had_turn = true;
+            } else {
+                chain.next = next;
+            }
+            if index == 0 && !inputs.is_empty() {
+                self.watch_inputs(tile);
+            }
         }
     }
 
