@@ -1,0 +1,19 @@
+# The baseline
+
+Speed is measured against commit ab7a414, tagged `baseline`. It is no plain dense Cholesky: it already had the
+coarse-to-fine order, skipped updates and the AMX kernels. So the largest gain was in it before it was tagged, and
+"three times the baseline" asks for three times more on top of that.
+
+`bench/analysts.py --seconds 45`, 16 one-thread nodes on a 32-core AMD EPYC (Zen 3, AVX2, so AMX plays no part),
+alternating with the later commit:
+
+| Warm-up | Baseline, evaluations an hour | Later commit | Ratio of medians |
+|---|---|---|---|
+| 10 s | 6,395, 7,272, 6,798 | be0c3b8: 10,315, 9,519, 10,638 | 1.52 |
+| 25 s | 7,677, 8,316, 7,199 | 14f27a7: 14,156, 13,118, 12,638 | 1.71 |
+
+The target is missed. Weighted by n² the last ratio is 1.97. The baseline's workers idled only 2 to 3%, so there was
+no idle time to win back. It used wider gangs and moved 26 to 34 GB in a window, against 2 to 5 GB.
+The warm-up alone moves the baseline by 13%: compare only runs with the same flags.
+
+Every run is in [bench/results/one-machine.md](../bench/results/one-machine.md).
