@@ -109,7 +109,7 @@ impl Trial {
             }
         };
         let simulation = Simulation::new(evaluation.graph(), self.cluster, self.faults.clone(), kernel);
-        match simulation.run(Tile::Ending, 100_000_000_000)? {
+        match simulation.run(Tile::Ending, 20_000_000_000)? {
             (Summary::Ending(ending), measures) => Ok((evaluation.verdict(&ending), measures)),
             (other, _) => Err(format!("the graph ended in {other:?}")),
         }

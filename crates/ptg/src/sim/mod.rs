@@ -129,8 +129,10 @@ impl<K: Costs> Simulation<K> {
     /// Runs until a node that has not been lost finishes `goal`.
     ///
     /// # Errors
-    /// What each node was waiting for, if `deadline` passes first.
-    pub fn run(mut self, goal: Tile<K>, deadline: Time) -> Result<(Summary<K>, Measures), String> {
+    /// What each node was waiting for, if no task ends anywhere for `patience`. Tasks are finite, so a run
+    /// that never ends must come to that.
+    pub fn run(mut self, goal: Tile<K>, patience: Time) -> Result<(Summary<K>, Measures), String> {
+        let mut deadline = patience;
         while let Some(Reverse((at, _, place))) = self.agenda.pop().filter(|next| next.0.0 <= deadline) {
             self.now = at;
             let (node, event) = self.events[place].take().expect("each event is on the agenda once");
@@ -142,6 +144,9 @@ impl<K: Costs> Simulation<K> {
                 self.schedule(wakes, node, event);
                 continue;
             }
+            if matches!(event, Event::Ran(..)) {
+                deadline = at.saturating_add(patience);
+            }
             let finished = matches!(event, Event::Ran(tile, Outcome::Finished(..)) if tile == goal);
             self.handle(node, event);
             if finished && !self.faults.is_lost(node, at) {
@@ -152,7 +157,7 @@ impl<K: Costs> Simulation<K> {
             }
         }
         let stalls: Vec<_> = self.machines.iter().map(|machine| machine.engine.stall()).collect();
-        Err(format!("no result by {deadline} ns; the nodes wait for {stalls:?}"))
+        Err(format!("no task ended in the {patience} ns before {deadline}; the nodes wait for {stalls:?}"))
     }
 
     fn handle(&mut self, node: Node, event: Event<K>) {
