@@ -23,13 +23,14 @@ disagreement is; it never changes a verdict.
    | 24 | 0 | 147 | 1 | 304 | 10 |
    | 32 | 0 | 154 | 1 | 306 | 10 |
 
-   The check now uses `8 + 4 sqrt(n)`, which is larger still, because patterned data can line the roundings up.
+   The check then used `8 + 4 sqrt(n)`, because patterned data can line the roundings up. That refused a case of the default
+   run without cause, so it now uses `16 + 4 sqrt(m - 1)`, where a distance recurs `m` times (`check.md`).
 3. **A repeated site with no nugget** got `inaccurate` and no row in three of four cases, because the pivot rounded to
    a positive number. A pivot below 1e-14 now fails.
 4. In the reference, one threaded LAPACK `dpotrf` of 30,000 rows reported a failed pivot at a nugget of 5%. The same
    matrix factors in panels of 2,048 and then agrees with Cholla. I did not find the cause.
 
-## Results after those fixes
+## Results with `8 + 4 sqrt(n)` and 63 probes
 
 `pytest tests/test_accuracy.py -s --cases 1100 --case-seed 2`, and `--hostile 1000 --case-seed 587853776`, on the Xeon:
 
@@ -48,6 +49,16 @@ The first 30,000 rows of the real sets (`--data FOLDER`; mean removed, smoothnes
 Errors: Argo 1.8e-11, CO2 4.7e-11, NO2 5.0e-11, with 96 to 98% of updates skipped. The factor's checksum is the same on
 1, 4 and 7 nodes, in mixed and in double.
 
-**Open: the default run fails on varied 1/113** (clustered sites, no lattice). With a multiple of 8 it was answered to
-1.2e-10; with `8 + 4 sqrt(n)` its bound is 2.0e-8 and it is refused, while the two orderings agree to 9.4e-13. With BLAS on 32
-threads the reference rounds differently and the run passes. Untried: charge `sqrt(n)` only where distances repeat.
+## Results at commit ef4fe11
+
+The default run (200 varied and 40 hostile cases) passes. Fresh seeds, `--cases 1000 --case-seed 2874627139` and
+`--hostile 1000 --case-seed 4234755921`:
+
+| | wrong | worst error | true error / bound | refused | without cause | more than one attempt |
+|---|---|---|---|---|---|---|
+| 1,000 varied | 0 | 3.2e-9 | 0.37 | 54 | **1** | 99 |
+| 1,000 hostile | 0 | 1.4e-9 | 1.0 | 189 | **8** | 70 |
+
+These long runs still fail, on refusals alone: three log-likelihoods within 0.2 of zero, and six ill-conditioned matrices with
+repeated or nearly repeated sites. A tighter allowance gave a wrong answer, so refusing is the side that we err on. The real sets took
+one attempt each, with errors of 2.0e-11 (Argo), 1.9e-11 (CO2; both at 35ea12a) and 4.3e-11 (NO2).

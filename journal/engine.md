@@ -69,7 +69,10 @@ witness between engine and kernel records each step of each tile, and the run mu
 every step, every tile's bytes and the answer's bits. In four schedules of five a node is lost, in half of those it goes
 on talking, and survivors hear of it at different times.
 
-SEEDS
+`CHOLLA_SEEDS=0..10000` passed at commit 14f27a7, and 6,528 of those schedules rebuilt a lost node's tiles. Of the next 10,000, seeds
+13500 and 14200 ran into the test's deadline of 100 simulated seconds. Neither had hung: with one or two tiles open and every message
+delayed by milliseconds they finish, bit for bit, after 128 and 176 s. A limit on the whole run was a test of speed, so it was replaced:
+a run now fails if no task ends for 20 s. SEEDS2
 
 A review found that no schedule had enough tiles to be scouted. Adding some showed that the error budget was too
 loose for tiles of under 32 sites; the budget was corrected.

@@ -1,0 +1,86 @@
+# Separate machines, up to 473
+
+One-core, 4 GiB virtual machines (AMD EPYC with AVX-512). Their traffic goes through tunnels that use that one core, and
+machines differ by up to a factor of two. Each figure is one run. Raw: `bench/results/separate-machines*`.
+
+**1,000 machines could not be had:** 473 started. They formed a cluster within a few seconds of their processes starting.
+
+## 800,000 sites
+
+Cities case, commit 35ea12a, two evaluations at once on 225 machines each. The dense limit there is about 110 minutes.
+
+| Tile | Time | Log-likelihood | Bound | Moved | Idle | Peak receive | Peak memory |
+|---|---|---|---|---|---|---|---|
+| 512 | 223 s | -245719.012131 | 2.0e-9 | 1.67 TB | 84% | 512 MiB | 2.3 GiB |
+| 384 | 227 s | -245719.012150 | 2.0e-9 | 1.62 TB | 84% | 512 MiB | 2.1 GiB |
+
+The tile size changes the order of the sites too. The two agree to 8e-11. Time in the network's code counts as idle.
+
+## One evaluation, medium case
+
+| Sites | 16 machines | 64 machines | 256 machines |
+|---|---|---|---|
+| 50,000 | 11.6 s | 10.2 s; all double 46.6 s, agreeing to 5e-11 | refused |
+| 100,000 | 33.1 s | 22.5 s | refused |
+| 150,000 | not run | 40.2 s | refused |
+
+Left to itself, a cluster of 72 gave 50,000 sites 49 nodes and took 9.0 s.
+
+## Twelve fits at 50,000 sites
+
+| Machines | In flight a fit | Evaluations an hour | Median, slowest | Refused | Survived a loss |
+|---|---|---|---|---|---|
+| 72 | 1 | 2,151 | 62 s, 117 s | 0 | 0 |
+| 473 | 1 | 4,609 | 9.4 s, 42 s | 0 | 3 |
+| 473, one destroyed | 1 | 4,383 | 10.3 s, 48 s | 1 | 5 |
+| 471 | 6 | 17,364 | 50 s, 128 s | 7 | 11 |
+
+The dense limit of 473 machines is about 4,700 an hour. With one point in flight a fit is bound by latency, and more machines
+would not help.
+
+## What failed: silent links
+
+Only the two destroyed machines were ever evicted. But in twelve minutes the leader took a member out of a gang 49 times, because
+another member could not reach it for over four seconds. Two of those in one evaluation refuse it. So **every gang forced to 256 or 472
+machines was refused within eight seconds,** among them the 150,000-site run that was to lose a machine on purpose, and so were 2% of
+narrow ones under load. No answer was wrong.
+
+The machines' host reported dozens of silent pairs at the time, and warns of delays of seconds above 256 machines; the
+two gangs of 225 that ran first lost nothing. So the links were probably dead. That is not proved, and it does not excuse the
+design: both ends were alive, and a cut link should cost time. The cure is to pass notes and copies through a third member when a link is
+silent, and not to count a cut as a lost node. It is not built.
+
+## The forecast
+
+`forecast.rs` adds a node's share of the arithmetic, its share of the bytes, and a chain of columns. It was fitted to runs of up
+to 400,000 sites on up to 72 machines. On runs that it was not fitted to:
+
+| Run | Forecast | Measured |
+|---|---|---|
+| 100,000 on 16 | 31.7 s, 28 GB | 33.1 s, 26 GB |
+| 50,000 on 49 | 9.7 s, 16 GB | 9.0 s, 15 GB |
+| 50,000 on 64, all double | 42 s, 142 GB | 47 s, 136 GB |
+| 800,000 on 225 | **428 s**, 2.2 TB | 223 s, 1.7 TB |
+
+So it is within 11% near its data and nearly twice too slow at full size, where more of the chain vanishes than it assumes. It
+knows nothing of the parameters: the strong case keeps twice the bytes of the medium. And where memory forces a wider gang than
+it would choose, it takes the narrowest that fits, which can be far from the fastest.
+
+## What stands between this and twelve fits in twelve hours
+
+That takes one evaluation every 24 s from 512 machines. Two at once in 225 s is one every 112 s, so 1,800 evaluations would
+take about 56 hours (a forecast, from the one run). Fits of 45 to 80 evaluations, as our optimizer needed at 5,000 sites, would take 17 to 30.
+
+The arithmetic is not in the way: it is about 2,500 core-seconds by the model, or 5 s of the cluster. Each evaluation moves
+1.7 TB, which is 44 s of the whole cluster's network. So bytes must fall by half or more, and gangs of about 130 must be kept busy:
+
+1. *Send only the strips that a reader uses,* and far tiles in low rank.
+2. *Deal consecutive columns to one node.* Every row now crosses the network at every column: 30 ms a column on 72 machines.
+3. *Order each level so that consecutive tiles are far apart,* and let a chain pass over columns known to be empty.
+
+## Bookkeeping at size
+
+A fit of the 209,631 CO2 sites on 3 nodes of 8 threads was 85% idle, at 56 to 96 s an evaluation. Of 91 million updates 99.8% were
+skipped, but each was still looked up three times under the node's one lock. Tiles now grow with the matrix (384 from 120,000 sites, 512 from
+200,000), and a scouted tile asks about its inputs only once its scout has reported. The engine still visits every skipped
+update once for its scout, and that will limit nodes with many cores.
