@@ -1,6 +1,8 @@
 //! Runs evaluations with real tiles under the simulator.
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use covariance::simulate::{Case, Simulation as Draw};
@@ -44,6 +46,7 @@ struct Watched<S> {
     node: Node,
     kernels: Kernels,
     spy: S,
+    runs: Rc<Cell<u64>>,
 }
 
 impl<S: Spy> Kernel for Watched<S> {
@@ -55,6 +58,7 @@ impl<S: Spy> Kernel for Watched<S> {
         #[expect(clippy::map_identity, reason = "the steps change from one kernel's type to another's")]
         let steps = steps.into_iter().map(|Step { index, task, operands }| Step { index, task, operands });
         let mut run = Run { tile, state, steps: steps.collect() };
+        self.runs.set(self.runs.get() + 1);
         self.spy.before(self.node, &mut run);
         let mut outcome = self.kernels.run(run);
         self.spy.after(self.node, tile, &mut outcome);
@@ -100,18 +104,26 @@ impl Trial {
     ) -> Result<(Verdict, Measures), String> {
         let evaluation =
             Arc::new(Evaluation::new(problem, attempt, self.gang).map_err(|why| why.to_string())?);
+        let runs = Rc::new(Cell::new(0));
         let kernel = |node| {
             let memory = Allowance::new(Pool::new(self.memory), 0);
             Watched {
                 node,
                 kernels: Kernels::new(evaluation.clone(), memory, Tally::default),
                 spy: spy.clone(),
+                runs: runs.clone(),
             }
         };
         let simulation = Simulation::new(evaluation.graph(), self.cluster, self.faults.clone(), kernel);
-        match simulation.run(Tile::Ending, 20_000_000_000)? {
-            (Summary::Ending(ending), measures) => Ok((evaluation.verdict(&ending), measures)),
-            (other, _) => Err(format!("the graph ended in {other:?}")),
+        let (summary, measures) = simulation.run(Tile::Ending, 20_000_000_000)?;
+        // With little look-ahead, about a ninth of all runs wait out a message's jitter one after another.
+        let deadline = 100_000_000_000 + runs.get() * self.faults.jitter / 4;
+        if measures.elapsed > deadline {
+            return Err(format!("it took {} ns, and {deadline} were allowed", measures.elapsed));
+        }
+        match summary {
+            Summary::Ending(ending) => Ok((evaluation.verdict(&ending), measures)),
+            other => Err(format!("the graph ended in {other:?}")),
         }
     }
 
