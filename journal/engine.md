@@ -76,3 +76,8 @@ and a review rejected it as weaker. As that review proposed, the test now has bo
 
 A review found that no schedule had enough tiles to be scouted. Adding some showed that the error budget was too
 loose for tiles of under 32 sites; the budget was corrected.
+
+## One evaluation on 16 local nodes
+
+Medium case, 51,200 sites, commit ef4fe11, `bench/single.py` on a 32-core EPYC: 5.23, 5.39 and 5.03 s, with 8.5 GB moved and 24 to
+27% idle. All double took 109 s and moved 62 GB. The rest is in `bench/results/one-machine.md`.
