@@ -72,7 +72,8 @@ on talking, and survivors hear of it at different times.
 `CHOLLA_SEEDS=0..10000` passed at commit 14f27a7, and 6,528 of those schedules rebuilt a lost node's tiles. Of the next 10,000, seeds
 13500 and 14200 ran into the test's deadline of 100 simulated seconds. Neither had hung: with one or two tiles open and every message
 delayed by milliseconds they finish, bit for bit, after 128 and 176 s. My first replacement only asked that some task end every 20 s,
-and a review rejected it as weaker. As that review proposed, the test now has both: that, and the 100 s plus an allowance for the drawn jitter. SEEDS2
+and a review rejected it as weaker. As that review proposed, the test now has both: that, and the 100 s plus an allowance for the drawn jitter.
+With that, seeds 10000..20000 pass on the final engine; 6423 of them rebuilt tiles.
 
 A review found that no schedule had enough tiles to be scouted. Adding some showed that the error budget was too
 loose for tiles of under 32 sites; the budget was corrected.

@@ -84,3 +84,7 @@ A fit of the 209,631 CO2 sites on 3 nodes of 8 threads was 85% idle, at 56 to 96
 skipped, but each was still looked up three times under the node's one lock. Tiles now grow with the matrix (384 from 120,000 sites, 512 from
 200,000), and a scouted tile asks about its inputs only once its scout has reported. The engine still visits every skipped
 update once for its scout, and that will limit nodes with many cores.
+
+On 4 nodes of 4 threads the same points then took 20 to 26 s, at 21 to 37% idle. **The fit did not finish:** it was stopped after 24
+evaluations and 25 minutes on a shared machine. It had started from a poor guess (variance 1,590), and was reaching points where the nugget is
+most of the variance. There the factor is nearly dense, and an evaluation took 44 to 293 s; two needed a second attempt.
