@@ -5,6 +5,7 @@ import pandas as pd
 import reference
 from scipy.linalg import solve_triangular
 
+BOTH = {"covariates": ["height", "year"]}
 PARAMETERS = {"variance": 16.0, "range": 0.1, "smoothness": 1.5, "nugget": 0.8}
 
 
@@ -64,3 +65,7 @@ class Dense:
         doubt = np.linalg.solve(self.r.T, terms.T - self.terms.T @ white)
         variance = self.parameters["variance"] - (white**2).sum(axis=0) + (doubt**2).sum(axis=0)
         return terms @ self.estimates + white.T @ self.residual, variance
+
+
+def open_fit(cluster, table):
+    return cluster.new_fit(cluster.upload(table.to_csv(index=False)))

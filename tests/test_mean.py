@@ -7,18 +7,12 @@ import numpy as np
 import pandas as pd
 import pytest
 from cluster import Refused, cholla
-from regression import PARAMETERS, Dense, draw
-
-BOTH = {"covariates": ["height", "year"]}
+from regression import BOTH, PARAMETERS, Dense, draw, open_fit
 
 
 @pytest.fixture(scope="module")
 def table():
     return draw(1500)
-
-
-def open_fit(cluster, table):
-    return cluster.new_fit(cluster.upload(table.to_csv(index=False)))
 
 
 def agree(found, dense):

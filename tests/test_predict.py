@@ -7,19 +7,13 @@ import pandas as pd
 import pytest
 from cluster import Cluster, Refused, cholla, wait_until
 from PIL import Image
-from regression import PARAMETERS, Dense, draw, sites
+from regression import BOTH, PARAMETERS, Dense, draw, open_fit, sites
 from sklearn.gaussian_process import GaussianProcessRegressor, kernels
-
-BOTH = {"covariates": ["height", "year"]}
 
 
 @pytest.fixture(scope="module")
 def table():
     return draw(1500)
-
-
-def open_fit(cluster, table):
-    return cluster.new_fit(cluster.upload(table.to_csv(index=False)))
 
 
 def krige(cluster, table, new, parameters=PARAMETERS, **options):
