@@ -18,6 +18,7 @@ commit at which they were taken. Most come from shared machines, so trust ratios
 |---|---|
 | [engine](engine.md) | who knows an edge, room without deadlock, and the 512-node simulation |
 | [left-looking](left-looking.md) | against right-looking; plain against symmetric grids |
+| [tile-size](tile-size.md) | 192 to 512, by the size of the matrix |
 | [admission](admission.md) | narrow gangs against wide |
 | [transport](transport.md), [tls](tls.md) | the wire |
 | [baseline](baseline.md) | what speed is measured against |

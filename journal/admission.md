@@ -10,7 +10,7 @@ back, and no node may be killed for lack of memory. The policy is one pure funct
 2. **A node to each run.** The nodes are divided between the fits, and a fit's share between its evaluations. Twelve fits on 16
    nodes get gangs of one, and the four spare nodes go to whoever asks first. Chosen.
 
-Twelve analysts on 16 one-core machines, same seed, 60 s, one run each. Both had scouts.
+Twelve analysts on 16 one-core machines, `bench/analysts.py --server ... --seconds 60 --seed 1`, one run each. Both had scouts.
 
 | | Evaluations an hour | Weighted by n^2 | Moved | Idle | Slowest |
 |---|---|---|---|---|---|
@@ -18,7 +18,7 @@ Twelve analysts on 16 one-core machines, same seed, 60 s, one run each. Both had
 | A node to each run | 26,622 | 12,318 | 21 GB | 15% | 53 s |
 
 I had thought of overlap as free. But on these machines a byte costs more core time than the arithmetic that it feeds: 25,600
-sites took 4.5 s on one node and about 6 s on two. On one machine over loopback the gain is smaller (`bench/results/one-machine.md`).
+sites took 7.1 and 8.3 s on one node and 6.4 and 6.2 s on two, all on fresh memory. (One node took 4.5 s once warm; two were not timed warm.) On one machine over loopback the gain is smaller (`bench/results/one-machine.md`).
 So how wide is *useful* comes from the forecast, which knows the network's rate.
 
 ## The rest

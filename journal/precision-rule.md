@@ -6,16 +6,19 @@ log-likelihood, and a miss doubles the time.
 ## From the tolerance to a tile
 
 With `E = Sigma - L L'` made of unrelated errors, `E |F|^2 = sum E_ij^2 d_i d_j`, where `d` is the diagonal of
-`inv(Sigma)`. The check passes if `2.6 |F| <= 5e-9 |loglik|`. So each of the `T^2` tiles may be off by
+`inv(Sigma)`. The check passes if `2.31 |F| <= 5e-9 |loglik|`. So each of the `T^2` tiles may be off by
 
-    budget = 1.9e-9 |loglik| / (mean(d) T)
+    budget = 1.4 * 2.2e-9 |loglik| / (mean(d) T)
+
+The 1.4 is fitted, not derived: without it the bound was seldom half of the tolerance. The tables below were taken before it,
+and with the earlier check of 63 probes.
 
 Both unknowns come from a *pilot*: up to 48 blocks of 64 neighbouring sites, factored on their own. At 25,600 sites it
 guessed a log-likelihood per site of -0.41, -0.20 and -0.46 for true values of -0.38, -0.17 and -0.44. It is shaded
 towards zero, and no lower than 0.02 a site. A retry scales the budget by what the check measured.
 
 **Not learning from a fit's earlier evaluations** is deliberate. It would make the factor's bits depend on history, and
-there is little to gain: under the twelve-analyst load 0 to 0.7% of evaluations needed a second attempt, and
+there is little to gain: under the twelve-analyst load most runs had no second attempt (the worst had 5.2%), and
 tripling the budget saves only a fifth of the costly updates.
 
 ## Strips, not tiles

@@ -1,7 +1,8 @@
 # Separate machines, up to 473
 
 One-core, 4 GiB virtual machines (AMD EPYC with AVX-512). Their traffic goes through tunnels that use that one core, and
-machines differ by up to a factor of two. Each figure is one run. Raw: `bench/results/separate-machines*`.
+machines differ by up to a factor of two. Each figure is one run, some on fresh memory. The twelve fits are `bench/analysts.py
+--server ... --sites 50000,50000,50000`; single evaluations were posted to the API by hand with `nodes` and `tile`, on `cholla simulate --seed 1`. Raw: `bench/results/separate-machines*`.
 
 **1,000 machines could not be had:** 473 started. They formed a cluster within a few seconds of their processes starting.
 
@@ -40,7 +41,7 @@ would not help.
 
 ## What failed: silent links
 
-Only the two destroyed machines were ever evicted. But in twelve minutes the leader took a member out of a gang 49 times, because
+Only the two destroyed machines were ever evicted. But in thirteen minutes the leader took a member out of a gang 49 times, because
 another member could not reach it for over four seconds. Two of those in one evaluation refuse it. So **every gang forced to 256 or 472
 machines was refused within eight seconds,** among them the 150,000-site run that was to lose a machine on purpose, and so were 2% of
 narrow ones under load. No answer was wrong.
@@ -69,10 +70,10 @@ it would choose, it takes the narrowest that fits, which can be far from the fas
 ## What stands between this and twelve fits in twelve hours
 
 That takes one evaluation every 24 s from 512 machines. Two at once in 225 s is one every 112 s, so 1,800 evaluations would
-take about 56 hours (a forecast, from the one run). Fits of 45 to 80 evaluations, as our optimizer needed at 5,000 sites, would take 17 to 30.
+take about 56 hours (a forecast, from the one run). Fits of 42 to 81 evaluations, as our optimizer needed at 5,000 sites, would take 16 to 30.
 
 The arithmetic is not in the way: it is about 2,500 core-seconds by the model, or 5 s of the cluster. Each evaluation moves
-1.7 TB, which is 44 s of the whole cluster's network. So bytes must fall by half or more, and gangs of about 130 must be kept busy:
+1.7 TB, which is about 42 s of the whole cluster's network. So bytes must fall by half or more, and gangs of about 130 must be kept busy:
 
 1. *Send only the strips that a reader uses,* and far tiles in low rank.
 2. *Deal consecutive columns to one node.* Every row now crosses the network at every column: 30 ms a column on 72 machines.
