@@ -68,12 +68,23 @@ restart would have waited for a machine that died a month ago. Now:
 Nothing acknowledged is lost under any crashes, power cuts, pauses and partitions, together with **one** voter's disk
 being empty, old or damaged. That fault is over once the voter has caught up.
 
-One exception is open, with five voters only. It comes from reasoning, and no run has shown it. A voter grants a vote
-*or acknowledges an entry*, crashes, loses that from its disk, and passes the gate without hearing from the candidate or
-leader. That one still counts the promise, and completes its majority with a third voter before any new election. With
-three voters a promise completes a majority at once, so there is no such interval. Asking for votes twice would close
-the first half only; we had not seen the second at first. Both need every Raft answer to say which restarts its sender
-knows of, and the asker to give up its term on news of one. That is too subtle to add without a way to test it.
+## A promise that is forgotten but still counted
+
+With five voters, one promise does not complete a majority. A voter grants a vote *or acknowledges an entry*, crashes, loses
+that from its disk, and passes the gate without hearing from the candidate or leader. That one still counts the promise, and
+completes its majority with a third voter. We found this by reasoning, and left it open for a while, as too subtle to mend.
+
+1. *Quorums of four in five.* Safe, and no better than three voters at surviving losses.
+2. *Let promises expire,* and wait that long at the gate. It rests on clocks, which a suspended machine stops.
+3. *A second round for every commit.* A round trip on every write, for a case that needs a lost disk.
+4. *Every answer names the restarts that its sender knows of.* The asker must then track which promises are still open.
+5. **Pay only at the gate** (`seat/fence.rs`). Chosen.
+
+If a leader answers, it now commits a fresh entry where it used to confirm its term. Every majority without the restarted voter
+then meets a node that has that entry, and so no older campaign can succeed. If none does, the voter has the others *fence*
+the voters that it cannot hear, on disk, and asks again. A fenced node gets no promise until it has been seen out of its
+campaign. So a third voter either promised before it testified, and the floor has it, or never will. The price is at most one
+more election, for a leader that was cut off during another voter's restart.
 
 ## Founding
 

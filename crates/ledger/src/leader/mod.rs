@@ -114,6 +114,11 @@ impl Office {
         self.voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok().map(drop)
     }
 
+    /// Commits an entry that does nothing. Whoever lacks it can no longer win an election or commit.
+    pub async fn commit_afresh(&self) -> Option<()> {
+        self.propose(Command::Admit(Vec::new())).await.map(drop)
+    }
+
     async fn propose(&self, command: Command) -> Option<Outcome> {
         let at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
         self.voter.raft.client_write(Proposal { at, command }).await.ok().map(|written| written.data)

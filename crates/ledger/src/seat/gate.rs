@@ -20,7 +20,7 @@ pub struct Testimony {
     pub last: Option<LogId>,
     /// The latest voters in its log: two sets during a change.
     pub voters: Vec<BTreeSet<SocketAddr>>,
-    /// Whether it leads, and a quorum confirmed that after the question came.
+    /// Whether it leads, and has committed an entry that it wrote after the question came.
     pub leads: bool,
 }
 

@@ -3,6 +3,7 @@
 //! Every node has a store, for its identity. Raft starts only on one that is called to vote, and only after
 //! the gate. When the disk fails the node gives up its seat, goes on computing, and tries again later.
 
+mod fence;
 mod founding;
 mod gate;
 mod log;
@@ -46,6 +47,7 @@ pub struct Voter {
     pub raft: Raft,
     pub record: Arc<Record>,
     pub lineage: Lineage,
+    store: Store,
     /// The log that this node may once have had, until it has it again.
     owed: Mutex<Option<LogId>>,
     incoming: Mutex<network::Incoming>,
@@ -115,6 +117,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = store.closed() => {}
                 Err(error) = sit(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
                 () = remember(&context, &store) => {}
+                () = fence::keep_lifting(&context, &store) => {}
             }
             stand_up(&context, &store).await;
             if is_superseded(&context, &store) {
@@ -179,7 +182,7 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     }
     let mut survey = Survey::default();
     let floor = loop {
-        match survey.round(context, store).await {
+        match survey.fenced_floor(context, store).await? {
             Some(floor) => break floor,
             None => sleep(context.config.tick()).await,
         }
@@ -235,9 +238,8 @@ async fn start_raft(
     let network = network::Network { context: context.clone(), lineage };
     let raft = Raft::new(context.address, Arc::new(settings), network, store.clone(), machine).await;
     let owed = Mutex::new(Some(floor.log));
-    let voter =
-        Voter { raft: raft.map_err(io::Error::other)?, record, lineage, owed, incoming: Mutex::default() };
-    let voter = Arc::new(voter);
+    let (raft, store) = (raft.map_err(io::Error::other)?, store.clone());
+    let voter = Arc::new(Voter { raft, record, lineage, store, owed, incoming: Mutex::default() });
     context.voter.send_replace(Some(voter.clone()));
     Ok(voter)
 }

@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::Voter;
 use super::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
+use super::{Voter, fence};
 use crate::context::Context;
 use crate::directory::Lineage;
 use crate::wire::{Service, decode, encode};
@@ -32,6 +32,18 @@ pub enum Message {
         offset: usize,
         bytes: Bytes,
     },
+}
+
+impl Message {
+    /// The vote of the campaign that would count the answer.
+    fn seeks_promise(&self) -> Option<Vote> {
+        match self {
+            Self::Append(AppendEntriesRequest { vote, .. })
+            | Self::Vote(VoteRequest { vote, .. })
+            | Self::Chunk { vote, .. } => Some(*vote),
+            Self::PreVote(_) | Self::Transfer(_) => None,
+        }
+    }
 }
 
 /// openraft's `AppendError`, which has no encoding of its own.
@@ -142,6 +154,15 @@ impl RaftNetworkV2<Types> for Link {
 /// Answers a Raft message, or declines it if this node has not passed the gate.
 pub async fn answer(context: Arc<Context>, (lineage, message): (Lineage, Message)) -> Option<Bytes> {
     let voter = seated(&context).await.filter(|voter| voter.lineage == lineage)?;
+    let (vote, is_append) = (message.seeks_promise(), matches!(message, Message::Append(_)));
+    let answer = consult(&voter, message).await?;
+    let Some(vote) = vote.filter(|vote| fence::bars(&voter.store, vote)) else { return Some(answer) };
+    // A candidate stands again by itself, but a leader has to be told that its term is over.
+    let later = Vote::new(vote.leader_id.term + 1, context.address);
+    is_append.then(|| encode(&Err::<(), _>(Rejection::HigherVote(later))))
+}
+
+async fn consult(voter: &Voter, message: Message) -> Option<Bytes> {
     let raft = &voter.raft;
     Some(match message {
         Message::Append(rpc) => encode(&raft.append_entries(rpc).await.ok()?.map_err(|error| match error {

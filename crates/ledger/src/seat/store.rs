@@ -4,6 +4,7 @@
 //! that are waiting in one transaction.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -14,6 +15,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
+use super::fence::{Fences, Raising};
 use super::raft::{Entry, LogId, SnapshotMeta, Vote};
 use crate::directory::Directory;
 use crate::record::DiskId;
@@ -25,10 +27,11 @@ const DAMAGED: &str = "ledger.damaged";
 const SUPERSEDED: &str = "ledger.superseded";
 
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+const FENCES: TableDefinition<&[u8], Raising> = TableDefinition::new("fences");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
 /// Raise this with any change to a stored type, or to what a logged command does.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 const QUEUED_WRITES: usize = 1024;
 const CACHE_BYTES: usize = 8 << 20;
@@ -38,6 +41,7 @@ pub struct Contents {
     pub disk: Option<DiskId>,
     pub directory: Directory,
     pub vote: Option<Vote>,
+    pub fences: Fences,
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
@@ -48,6 +52,9 @@ pub enum Write {
     Disk(DiskId),
     Directory(Directory),
     Vote(Vote),
+    Fence(SocketAddr, Raising),
+    /// Does nothing if the fence has been raised again since.
+    Lift(SocketAddr, Raising),
     Append(Vec<Entry>),
     TruncateFrom(u64),
     Purge(LogId),
@@ -75,12 +82,16 @@ impl Contents {
         self.log.values().next_back().map(|entry| entry.log_id).max(self.purged).max(snapshot)
     }
 
-    /// Mirrors a write. Returns false if it is overtaken: a snapshot built while a later one was installed.
+    /// Mirrors a write. Returns false if it is overtaken: by a later snapshot, or a later fence.
     fn take_in(&mut self, write: Write) -> bool {
         match write {
             Write::Disk(disk) => self.disk = Some(disk),
             Write::Directory(directory) => self.directory = directory,
             Write::Vote(vote) => self.vote = Some(vote),
+            Write::Fence(voter, raising) => drop(self.fences.insert(voter, raising)),
+            Write::Lift(voter, raising) => {
+                return self.fences.get(&voter) == Some(&raising) && self.fences.remove(&voter).is_some();
+            }
             Write::Append(entries) => self.log.extend(entries.into_iter().map(|e| (e.log_id.index, e))),
             Write::TruncateFrom(index) => drop(self.log.split_off(&index)),
             Write::Purge(upto) => {
@@ -212,6 +223,10 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             _ => {}
         }
     }
+    for row in transaction.open_table(FENCES)?.iter()? {
+        let (voter, raising) = row?;
+        contents.fences.insert(parse(voter.value())?, raising.value());
+    }
     for row in transaction.open_table(LOG)?.iter()? {
         let (index, entry) = row?;
         contents.log.insert(index.value(), parse(entry.value())?);
@@ -249,6 +264,7 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
     }
     let transaction = database.begin_write()?;
     let (mut values, mut log) = (transaction.open_table(VALUES)?, transaction.open_table(LOG)?);
+    let mut fences = transaction.open_table(FENCES)?;
     for write in writes {
         let (name, value) = match write {
             Write::Disk(disk) => {
@@ -261,6 +277,14 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
             Write::Purge(upto) => {
                 log.retain_in(..=upto.index, |_, _| false)?;
                 ("purged", encode(&upto))
+            }
+            Write::Fence(voter, raising) => {
+                fences.insert(&*encode(&voter), raising)?;
+                continue;
+            }
+            Write::Lift(voter, _) => {
+                fences.remove(&*encode(&voter))?;
+                continue;
             }
             Write::TruncateFrom(index) => {
                 log.retain_in(index.., |_, _| false)?;
@@ -275,6 +299,6 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
         };
         values.insert(name, &*value)?;
     }
-    drop((values, log));
+    drop((values, log, fences));
     Ok(transaction.commit()?)
 }

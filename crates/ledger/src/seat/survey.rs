@@ -1,6 +1,7 @@
 //! Asking the other nodes what their disks say, for the gate and before founding a cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,7 +13,9 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::fence;
 use super::gate::{Finding, Floor, Testimony, weigh};
+use super::raft::Vote;
 use super::store::Store;
 use crate::context::Context;
 use crate::error::{Error, RECOVER};
@@ -24,7 +27,10 @@ pub enum Question {
     Knock,
     /// Has this node never been in a cluster?
     Blank,
-    Disk,
+    /// What does its disk say, once it has fenced these voters?
+    Disk(BTreeSet<SocketAddr>),
+    /// Under which vote is it gathering promises, if any?
+    Campaign,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -32,6 +38,7 @@ pub enum Statement {
     Heard,
     Blank(bool),
     Disk(Testimony),
+    Campaign(Option<Vote>),
 }
 
 pub async fn ask(context: &Context, to: SocketAddr, question: Question) -> Option<Statement> {
@@ -51,9 +58,13 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
     Some(match question {
         Question::Knock => Statement::Heard,
         Question::Blank => Statement::Blank(context.directory.borrow().lineage.is_none() && !store.scarred),
-        Question::Disk => {
+        Question::Campaign => Statement::Campaign(fence::campaign(&context, &store)),
+        Question::Disk(unheard) => {
+            if !unheard.is_empty() {
+                fence::raise(&store, context.address, &unheard).await.ok()?;
+            }
             let office = context.office.borrow().clone();
-            let confirmed = async { office?.confirm().await };
+            let confirmed = async { office?.commit_afresh().await };
             let leads = timeout(context.config.tick() * 2, confirmed).await.ok().flatten().is_some();
             let lineage = store.contents().directory.lineage;
             if lineage.is_some() && lineage != context.directory.borrow().lineage {
@@ -89,9 +100,35 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// A floor to open the gate on: no promise that it lacks can still be counted.
+    pub async fn fenced_floor(&mut self, context: &Context, store: &Store) -> io::Result<Option<Floor>> {
+        let floor = self.round(context, store).await;
+        let unheard = self.unheard();
+        if floor.is_none() || unheard.is_empty() {
+            return Ok(floor);
+        }
+        tracing::info!(?unheard, "fencing the voters that do not answer");
+        fence::raise(store, context.address, &unheard).await?;
+        self.gather(context, store, &unheard).await;
+        Ok(self.weigh(context).filter(|_| self.unheard().is_subset(&unheard)))
+    }
+
     /// Asks once round, and returns a floor if one can be relied on.
     pub async fn round(&mut self, context: &Context, store: &Store) -> Option<Floor> {
-        self.gather(context, store).await;
+        self.gather(context, store, &BTreeSet::new()).await;
+        self.weigh(context)
+    }
+
+    /// The voters that may still count a promise of this node's. A leader's fresh entry has ended all others' hopes.
+    fn unheard(&self) -> BTreeSet<SocketAddr> {
+        if self.disks.values().any(|disk| disk.leads) {
+            BTreeSet::new()
+        } else {
+            self.absent().into_iter().collect()
+        }
+    }
+
+    fn weigh(&mut self, context: &Context) -> Option<Floor> {
         let finding = weigh(&self.disks, context.directory.borrow().witnessed);
         if let Finding::Sure(floor) = finding {
             context.awaited.lock().clear();
@@ -116,14 +153,14 @@ impl Survey {
     }
 
     /// Follows the voters named in each answer, because this node's own idea of them may be old.
-    async fn gather(&mut self, context: &Context, store: &Store) {
+    async fn gather(&mut self, context: &Context, store: &Store, fenced: &BTreeSet<SocketAddr>) {
         self.disks = BTreeMap::from([(context.address, testify(store))]);
         let mut asked = BTreeSet::from([context.address]);
         let mut answers = FuturesUnordered::new();
         while !self.disks.values().any(|disk| disk.leads) {
             let named = self.newest_voters().chain(context.contacts());
             for node in named.filter(|&node| asked.insert(node)) {
-                answers.push(async move { (node, ask(context, node, Question::Disk).await) });
+                answers.push(async move { (node, ask(context, node, Question::Disk(fenced.clone())).await) });
             }
             match answers.next().await {
                 Some((node, Some(Statement::Disk(disk)))) => drop(self.disks.insert(node, disk)),
