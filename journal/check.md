@@ -52,7 +52,9 @@ A fault in the first sweep then only makes `z` large. The data ride in one block
 **Damage to `z` moved the answer at first order, and the bound at second.** A flipped bit in one partial sum of the last
 sweep was accepted with an error of 1.6e-6. My tampering test had hit finished blocks only. Since `F` is symmetric,
 `g'z - w'Fg` is `g'` times the error in `z`, so the probes measure that error for nothing. The bound now includes it, or the
-whole correction if that is smaller. The test now damages partial sums too.
+whole correction if that is smaller. The test now damages partial sums too. Damage that happened to cancel the
+true correction could still hide, so the correction now counts for no less than the measured error in `z` times the typical
+entry of `w`. Only damage that lines up with the data *and* cancels the correction could pass.
 
 **The matrix is itself rounded, and on a lattice the roundings recur.** I charged `8 u |x|^2`, as for independent errors. With
 stripes on a 72 x 72 lattice the answer was 3.6e-8 from an extended-precision one, under a bound of 3.5e-9. If a distance
@@ -80,5 +82,3 @@ double cast is stopped for being narrow, not for being double; the types are wha
 About 30% of the CPU at 16,000 sites and more above, half of it generating `Sigma` twice over. `real-mix.md` has an idea for
 using only the lower half.
 
-One gap remains: damage to `z` that happens to cancel the true correction would hide from the smaller of the two measures.
-It takes a fault, and the error is then the size of that correction, which is typically a third of the trace's margin.

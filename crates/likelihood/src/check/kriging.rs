@@ -32,7 +32,7 @@ pub(crate) struct Predicted {
 impl Checked {
     /// At a site where the field has variance `sill`, and the data's vectors would be `trend` for a value of 0.
     pub fn predict(&self, site: &Kriged, trend: &[f64], sill: f64) -> Predicted {
-        let Defects { norm, precision, entry_roundings } = self.defects;
+        let Defects { norm, precision, entry_roundings, .. } = self.defects;
         let length = site.explained.sqrt() + site.slip;
         // The kriging weights are no longer than this; they magnify the roundings of the matrix's entries.
         let weights = 1.0 + length * precision.sqrt();

@@ -68,6 +68,7 @@ struct Defects {
     /// An entry of Sigma is itself only good to a few roundings, which no factor can mend or see. On a
     /// lattice the same rounding recurs n times, and data with a pattern can line those up.
     entry_roundings: f64,
+    sites: f64,
 }
 
 impl Defects {
@@ -76,9 +77,11 @@ impl Defects {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
         // The correction is first order in z, so damage to z must show. Either measure of it will do, and
         // each is small when the other is not: one for a good factor, and one for a well-conditioned matrix.
-        // Damage can hide in the first by cancelling it, and only the quadratic form has the slack for that.
+        // Damage could hide in the first by cancelling it, so it counts for no less than damage of the measured
+        // size would do without lining up with the data. Only the quadratic form has the slack for that.
         let by_asymmetry = both_ways(|a, b| a.z_error * b.quadratic.abs().sqrt());
         let correction = form(&grams.correction, &a.weights, &b.weights).abs();
+        let correction = correction.max(by_asymmetry / self.sites.sqrt());
         let damage =
             if a.has_values() && b.has_values() { correction.min(by_asymmetry) } else { by_asymmetry };
         let roundings = self.entry_roundings * both_ways(|a, b| a.solution * b.reach.solution)
@@ -131,7 +134,7 @@ impl Checked {
         let defect = (sums.defect / probes).sqrt();
         let norm = NORM_MARGIN * defect;
         let entry_roundings = 16.0 + 4.0 * ((recurrence - 1) as f64).sqrt();
-        let defects = Defects { norm, precision: sums.precision / probes, entry_roundings };
+        let defects = Defects { norm, precision: sums.precision / probes, entry_roundings, sites };
         let regression = grams.regress();
         let is_usable = regression.is_some() && norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
@@ -199,6 +202,17 @@ mod tests {
             assert!(k * (r * r - 1.0 - 2.0 * r.ln()) >= t);
             assert!(t / (k * u * r) + r * (u.exp() - 1.0 - u) / u <= TRACE_MARGIN);
         }
+    }
+
+    #[test]
+    fn damage_cannot_hide_by_cancelling_the_correction() {
+        let passes = |z_error: f64| {
+            let asymmetry = vec![z_error; PROBES];
+            let grams = Grams { quadratic: vec![100.0], asymmetry, ..Grams::zeros(1) };
+            Checked::new(&Sums { grams, ..Sums::default() }, 100, 1, 0.0, 0.0, false).passes()
+        };
+        assert!(passes(1e-9));
+        assert!(!passes(1e-6));
     }
 
     #[test]
