@@ -86,6 +86,21 @@ the voters that it cannot hear, on disk, and asks again. A fenced node gets no p
 campaign. So a third voter either promised before it testified, and the floor has it, or never will. The price is at most one
 more election, for a leader that was cut off during another voter's restart.
 
+**The loss is real, and the first fences had a hole.** `tests/cluster/fences.rs` puts a relay before each port, which lets
+heartbeats through and keeps one verdict from all but one follower. That follower is rolled back and restarted, the verdict is
+let through to a third voter and read as saved, and the three that lack it go on alone. At 9ccfef4 both its tests
+lost that result in each of three runs. Review of the fences found three faults:
+
+- A voter that is catching up lowers its floor when the node that had the last entry falls silent. It did so without fencing
+  that node. The second test lost a saved result that way, with the fences in place.
+- Only the newest *voters* were fenced. A leader that is removing itself, or a learner that alone has the entry that promotes
+  it, counts promises too, with three voters as well. Now every node is fenced that the last two memberships or a vote name.
+- A node asked only the voters in its own log whether a fence could be lifted. A seed with no log kept its fences for ever, and
+  would have deposed that leader each time that it was called to vote. It now asks the others too, less often.
+
+The last two come from reasoning, and so does the half about votes: no cluster test reaches them. A fence lives on disks, so the
+fault of one old disk is over only when that voter has caught up *and* a leader has committed since.
+
 ## Founding
 
 There is no flag for the first start, because the flag would still be on the command line after a wipe. The lowest seed

@@ -17,6 +17,10 @@ use super::store::{Store, Write};
 use super::survey::{Question, Statement, ask, testify};
 use crate::context::Context;
 
+/// Rounds between questions to a fenced node that is no voter by this log. It is probably gone, but this log may
+/// be behind or empty.
+const OTHERS_ASKED_EVERY: u64 = 16;
+
 /// Tells one raising of a fence from the next.
 pub type Raising = u64;
 /// The voters that this node promises nothing.
@@ -43,12 +47,14 @@ pub fn campaign(context: &Context, store: &Store) -> Option<Vote> {
 /// Lifts each fence when its voter is seen to campaign no more, or under another vote. Returns if the disk fails.
 pub async fn keep_lifting(context: &Context, store: &Store) {
     let mut first_seen = BTreeMap::new();
-    loop {
+    for round in 0u64.. {
         sleep(context.config.tick()).await;
         let mut fences = store.contents().fences.clone();
         first_seen.retain(|(voter, raising), _| fences.get(voter) == Some(raising));
-        let voters = testify(store).voters;
-        fences.retain(|node, _| voters.iter().any(|voters| voters.contains(node)));
+        if !fences.is_empty() && !round.is_multiple_of(OTHERS_ASKED_EVERY) {
+            let voters = testify(store).voters;
+            fences.retain(|node, _| voters.iter().any(|voters| voters.contains(node)));
+        }
         let answers = join_all(fences.keys().map(|&voter| ask(context, voter, Question::Campaign))).await;
         let mut lifts = Vec::new();
         for ((voter, raising), answer) in fences.into_iter().zip(answers) {

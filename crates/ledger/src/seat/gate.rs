@@ -20,6 +20,9 @@ pub struct Testimony {
     pub last: Option<LogId>,
     /// The latest voters in its log: two sets during a change.
     pub voters: Vec<BTreeSet<SocketAddr>>,
+    /// Every node that its last two memberships or its vote name. One that is just joining or leaving the voters
+    /// may be gathering promises too.
+    pub contenders: BTreeSet<SocketAddr>,
     /// Whether it leads, and has committed an entry that it wrote after the question came.
     pub leads: bool,
 }
@@ -60,6 +63,16 @@ pub fn weigh(disks: &BTreeMap<SocketAddr, Testimony>, witnessed: u64) -> Finding
     }
 }
 
+/// The nodes that have not answered, and may still count a promise that was forgotten. A leader's fresh entry has
+/// ended all others' hopes.
+pub fn unheard(disks: &BTreeMap<SocketAddr, Testimony>) -> BTreeSet<SocketAddr> {
+    if disks.values().any(|disk| disk.leads) {
+        return BTreeSet::new();
+    }
+    let contenders = disks.values().flat_map(|disk| &disk.contenders);
+    contenders.filter(|node| !disks.contains_key(node)).copied().collect()
+}
+
 /// Whether every majority shares two disks with those heard, and one with those that are not empty.
 fn outvote_a_stale_disk(voters: &BTreeSet<SocketAddr>, disks: &BTreeMap<SocketAddr, Testimony>) -> bool {
     let heard: Vec<_> = voters.iter().filter_map(|voter| disks.get(voter)).collect();
@@ -80,7 +93,7 @@ mod tests {
         let vote = Vote::new_committed(1, address(0));
         let voters = vec![(0..voters).map(address).collect()];
         let last = Some(LogId::new(vote.leader_id, last));
-        Testimony { vote: Some(vote), last, voters, leads: false }
+        Testimony { vote: Some(vote), last, voters, ..Testimony::default() }
     }
 
     /// Entry 9 was committed on some majority. One disk has since lost it, and some nodes answer.

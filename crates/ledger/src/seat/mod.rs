@@ -256,11 +256,14 @@ async fn catch_up(context: &Context, store: &Store, voter: &Voter, survey: &mut 
         }
         io::Result::Ok(())
     };
-    // The floor may be an uncommitted entry on a node that has since died. Any later floor is as good.
+    // The floor may be an uncommitted entry on a node that has since died. Any later floor is as good,
+    // but that node may only be cut off, so it has to be fenced first.
     let lowering = async {
         loop {
             sleep(context.config.beat() * 2).await;
-            if let Some(floor) = survey.round(context, store).await {
+            if survey.round(context, store).await.is_some_and(|floor| Some(floor.log) < *voter.owed.lock())
+                && let Some(floor) = survey.fenced_floor(context, store).await?
+            {
                 let mut owed = voter.owed.lock();
                 *owed = (*owed).min(Some(floor.log));
             }
@@ -268,7 +271,7 @@ async fn catch_up(context: &Context, store: &Store, voter: &Voter, survey: &mut 
     };
     tokio::select! {
         reached = reached => reached?,
-        () = lowering => {}
+        failed = lowering => return failed,
     }
     // The log can be read before it is synced.
     store.write(Vec::new()).await?;

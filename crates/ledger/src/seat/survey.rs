@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::fence;
-use super::gate::{Finding, Floor, Testimony, weigh};
+use super::gate::{self, Finding, Floor, Testimony, weigh};
 use super::raft::Vote;
-use super::store::Store;
+use super::store::{Contents, Store};
 use crate::context::Context;
 use crate::error::{Error, RECOVER};
 use crate::wire::Service;
@@ -76,18 +76,23 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
 }
 
 pub fn testify(store: &Store) -> Testimony {
-    let contents = store.contents();
+    testimony(&store.contents())
+}
+
+fn testimony(contents: &Contents) -> Testimony {
     let snapshot = contents.snapshot.as_ref().map(|(meta, _)| meta);
     let after_snapshot = snapshot.and_then(|meta| meta.last_log_id).map_or(0, |last| last.index + 1);
-    let voters = contents.log.range(after_snapshot..).rev().find_map(|(_, entry)| match &entry.payload {
-        EntryPayload::Membership(membership) => Some(membership.get_joint_config()),
+    let logged = contents.log.range(after_snapshot..).rev().filter_map(|(_, entry)| match &entry.payload {
+        EntryPayload::Membership(membership) => Some(membership),
         _ => None,
     });
-    let voters = voters.or(snapshot.map(|meta| meta.last_membership.get_joint_config()));
+    let latest = Vec::from_iter(logged.chain(snapshot.map(|meta| meta.last_membership.membership())).take(2));
+    let named = latest.iter().flat_map(|membership| membership.nodes()).map(|(&node, ())| node);
     Testimony {
         vote: contents.vote,
         last: contents.last_log_id(),
-        voters: voters.cloned().unwrap_or_default(),
+        voters: latest.first().map(|membership| membership.get_joint_config().clone()).unwrap_or_default(),
+        contenders: named.chain(contents.vote.map(|vote| vote.leader_id.node_id)).collect(),
         leads: false,
     }
 }
@@ -103,29 +108,20 @@ impl Survey {
     /// A floor to open the gate on: no promise that it lacks can still be counted.
     pub async fn fenced_floor(&mut self, context: &Context, store: &Store) -> io::Result<Option<Floor>> {
         let floor = self.round(context, store).await;
-        let unheard = self.unheard();
+        let unheard = gate::unheard(&self.disks);
         if floor.is_none() || unheard.is_empty() {
             return Ok(floor);
         }
-        tracing::info!(?unheard, "fencing the voters that do not answer");
+        tracing::info!(?unheard, "fencing the nodes that have not answered");
         fence::raise(store, context.address, &unheard).await?;
         self.gather(context, store, &unheard).await;
-        Ok(self.weigh(context).filter(|_| self.unheard().is_subset(&unheard)))
+        Ok(self.weigh(context).filter(|_| gate::unheard(&self.disks).is_subset(&unheard)))
     }
 
     /// Asks once round, and returns a floor if one can be relied on.
     pub async fn round(&mut self, context: &Context, store: &Store) -> Option<Floor> {
         self.gather(context, store, &BTreeSet::new()).await;
         self.weigh(context)
-    }
-
-    /// The voters that may still count a promise of this node's. A leader's fresh entry has ended all others' hopes.
-    fn unheard(&self) -> BTreeSet<SocketAddr> {
-        if self.disks.values().any(|disk| disk.leads) {
-            BTreeSet::new()
-        } else {
-            self.absent().into_iter().collect()
-        }
     }
 
     fn weigh(&mut self, context: &Context) -> Option<Floor> {
@@ -185,5 +181,36 @@ impl Survey {
         let leaderless = !self.disks.values().any(|disk| disk.leads);
         let present = self.newest_voters().filter_map(|voter| Some((self.disks.get(&voter)?.last, voter)));
         present.max().map(|(_, voter)| voter).filter(|_| leaderless)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::seat::raft::{Entry, LogId};
+
+    fn address(node: u16) -> SocketAddr {
+        ([127, 0, 0, 1], node).into()
+    }
+
+    /// Whom nodes 1 to 3 fence, if their logs hold these memberships: the sets of voters, and the learners.
+    fn fenced(memberships: &[(&[&[u16]], &[u16])]) -> BTreeSet<SocketAddr> {
+        let set = |nodes: &[u16]| BTreeSet::from_iter(nodes.iter().copied().map(address));
+        let entry = |(index, &(voters, learners)): (u64, &(&[&[u16]], &[u16]))| {
+            let voters = voters.iter().copied().map(set).collect();
+            let payload =
+                EntryPayload::Membership(openraft::Membership::new_with_defaults(voters, set(learners)));
+            (index, Entry { log_id: LogId::new(Vote::new(1, address(1)).leader_id, index), payload })
+        };
+        let contents = Contents { log: (0..).zip(memberships).map(entry).collect(), ..Contents::default() };
+        gate::unheard(&(1..=3).map(|node| (address(node), testimony(&contents))).collect())
+    }
+
+    #[test]
+    fn a_node_on_its_way_into_or_out_of_the_voters_is_fenced_too() {
+        let (before, after): (&[u16], &[u16]) = (&[1, 2, 4], &[1, 2, 3]);
+        assert_eq!(fenced(&[(&[after], &[])]), [].into());
+        assert_eq!(fenced(&[(&[after], &[5])]), [address(5)].into());
+        assert_eq!(fenced(&[(&[before, after], &[]), (&[after], &[])]), [address(4)].into());
     }
 }

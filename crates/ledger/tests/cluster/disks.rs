@@ -6,21 +6,12 @@ use ledger::*;
 
 use crate::harness::*;
 
-/// A stopped node's file as it is now. The node is started again.
-fn back_up(cluster: &mut Cluster, node: usize) -> Vec<u8> {
-    cluster.kill(&[node]);
-    let old = fs::read(cluster.store(node)).unwrap();
-    cluster.start(node);
-    cluster.settle();
-    old
-}
-
 #[test]
 fn a_whole_cluster_restarts_whatever_became_of_one_disk() {
     for fate in ["kept", "empty", "old", "torn"] {
         let mut cluster = Cluster::new(3);
         let fit = cluster.fit(None);
-        let old = back_up(&mut cluster, 0);
+        let old = cluster.back_up(0);
         cluster.save(fit, 0..15);
         cluster.run(fit, "unfinished", 3);
         cluster.kill(&[0, 1, 2]);
@@ -108,7 +99,7 @@ fn a_node_that_was_lost_long_ago_is_not_waited_for() {
 fn amnesia(forget: impl FnOnce(&Cluster, &[u8])) {
     let mut cluster = Cluster::new(3);
     let fit = cluster.fit(None);
-    let old = back_up(&mut cluster, 0);
+    let old = cluster.back_up(0);
     cluster.save(fit, 0..3);
     cluster.kill(&[2]);
     cluster.settle();

@@ -11,6 +11,8 @@ use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use transport::{Endpoint, Secret};
 
+use crate::switchboard::Switchboard;
+
 pub const TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long anything that should happen may take, on the slowest machine.
 const DEADLINE: Duration = Duration::from_secs(90);
@@ -28,6 +30,7 @@ pub struct Cluster {
     network: [u8; 2],
     seeds: usize,
     processes: Vec<Option<Process>>,
+    switchboard: Option<Switchboard>,
     pub tune: fn(&mut Config),
 }
 
@@ -58,11 +61,30 @@ impl Cluster {
     }
 
     pub fn with(nodes: usize, seeds: usize, tune: fn(&mut Config)) -> Self {
+        Self::launch(nodes, seeds, tune, None)
+    }
+
+    /// A cluster whose [`lines`](Self::lines) can be cut.
+    pub fn switched(nodes: usize, seeds: usize) -> Self {
+        Self::launch(nodes, seeds, |_| {}, Some(Switchboard::new()))
+    }
+
+    pub fn lines(&self) -> &Switchboard {
+        self.switchboard.as_ref().unwrap()
+    }
+
+    fn launch(nodes: usize, seeds: usize, tune: fn(&mut Config), switchboard: Option<Switchboard>) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         drop(tracing_subscriber::fmt().with_env_filter(filter).with_thread_names(true).try_init());
         let network = [rand::random_range(1..255), rand::random()];
-        let mut cluster =
-            Self { folder: TempDir::new().unwrap(), network, seeds, processes: Vec::new(), tune };
+        let mut cluster = Self {
+            folder: TempDir::new().unwrap(),
+            network,
+            seeds,
+            processes: Vec::new(),
+            switchboard,
+            tune,
+        };
         (0..nodes).for_each(|node| cluster.start(node));
         cluster.settle();
         cluster
@@ -96,8 +118,12 @@ impl Cluster {
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build().unwrap();
         let secret = || Secret::new(b"a secret for the tests only").unwrap();
-        let bind = || runtime.block_on(Endpoint::bind(self.address(node), None, secret())).ok();
+        let public = self.address(node);
+        let hidden = SocketAddr::new(public.ip(), public.port() + 1000);
+        let listen = if self.switchboard.is_some() { hidden } else { public };
+        let bind = || runtime.block_on(Endpoint::bind(listen, Some(public), secret())).ok();
         let endpoint = eventually("the port is free", bind);
+        self.switchboard.iter().for_each(|switchboard| switchboard.plug_in(node, &endpoint, hidden));
         let ledger = runtime.block_on(Ledger::start(config, endpoint.clone())).unwrap();
         self.processes.resize_with(self.processes.len().max(node + 1), || None);
         self.processes[node] = Some(Process { ledger, endpoint, runtime, pause: None });
@@ -132,6 +158,15 @@ impl Cluster {
 
     pub fn store(&self, node: usize) -> PathBuf {
         self.dir(node).join("ledger.redb")
+    }
+
+    /// A stopped node's file as it is now. The node is started again.
+    pub fn back_up(&mut self, node: usize) -> Vec<u8> {
+        self.kill(&[node]);
+        let old = std::fs::read(self.store(node)).unwrap();
+        self.start(node);
+        self.settle();
+        old
     }
 
     /// Puts old bytes back into the very same file, which no node can detect by itself.

@@ -1,6 +1,8 @@
 //! Whole clusters of ledgers in one process.
 
 mod disks;
+mod fences;
 mod harness;
 mod losses;
 mod service;
+mod switchboard;
