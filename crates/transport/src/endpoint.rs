@@ -10,12 +10,14 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::detour::Searches;
 use crate::frame::{Frame, Kind};
 use crate::link::{Link, Route};
-use crate::{Counters, Error, Parcel, Peer, Secret, listener, pulse};
+use crate::{Counters, Error, Parcel, Peer, Secret, listener, pulse, relay};
 
 /// Room for a whole cluster that starts at once.
 const BACKLOG: u32 = 4096;
@@ -36,6 +38,9 @@ pub(crate) struct Shared {
     pub parcels: RwLock<Option<ParcelHandler>>,
     pub counters: Mutex<Counters>,
     pub open: CancellationToken,
+    pub searches: Searches,
+    /// Places for the connections that this node relays.
+    pub carried: Semaphore,
     address: SocketAddr,
     runtime: Handle,
     incarnation: Mutex<Incarnation>,
@@ -71,6 +76,8 @@ impl Endpoint {
             runtime: Handle::current(),
             incarnation: Mutex::new(Incarnation::new(&open)),
             open: open.clone(),
+            searches: Searches::default(),
+            carried: Semaphore::new(relay::MOST_CARRIED),
         });
         tokio::spawn(shared.clone().run(listener));
         Ok(Self { shared, _open: Arc::new(open.drop_guard()) })
@@ -134,8 +141,8 @@ impl Endpoint {
         }
     }
 
-    /// How long parcels and pings to `peer` have gone unacknowledged. Asking keeps the pings going, but
-    /// opens no link: a peer that nothing was posted to has no silence.
+    /// How long parcels and pings to `peer` have gone unacknowledged, by any path. Asking keeps the pings
+    /// going, but opens no link: a peer that nothing was posted to has no silence.
     pub fn silence(&self, peer: &Peer) -> Duration {
         let incarnation = self.shared.incarnation.lock();
         incarnation.links.get(&Route::Parcels(*peer)).map_or(Duration::ZERO, |(link, _)| link.silence())
@@ -195,6 +202,12 @@ impl Shared {
     pub fn incarnation(&self) -> (u64, CancellationToken) {
         let incarnation = self.incarnation.lock();
         (incarnation.id, incarnation.life.clone())
+    }
+
+    /// The links that have lately been answered without a relay.
+    pub fn answering(&self) -> Vec<Route> {
+        let links = &self.incarnation.lock().links;
+        links.iter().filter(|(_, (link, _))| link.answers_directly()).map(|(route, _)| *route).collect()
     }
 
     /// Notes why a connection ended.

@@ -8,6 +8,7 @@
 //!
 //! The dialler proves first, so a stranger who connects gets nothing to guess the secret against.
 
+use std::net::SocketAddr;
 use std::{fmt, io, time::Duration};
 
 use bytes::{Buf, BufMut};
@@ -15,10 +16,14 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::Error;
+use crate::link::Route;
 use crate::stream::{Stream, Tls, WriteHalf};
 
+/// The kernel doubles its wait between lost SYNs; starting afresh notices a healed network sooner.
+const CONNECT: Duration = Duration::from_millis(1500);
 /// Long enough for a node whose only core is busy.
 pub(crate) const DEADLINE: Duration = Duration::from_secs(5);
 
@@ -84,24 +89,55 @@ impl fmt::Debug for Secret {
 pub(crate) enum Lane {
     Calls { service: u8 },
     Parcels,
+    /// Another connection, to be passed on.
+    Relay,
 }
 
 impl Lane {
+    const RELAY: u16 = u16::MAX - 1;
+
     fn encode(self) -> u16 {
         match self {
             Self::Calls { service } => service.into(),
             Self::Parcels => u16::MAX,
+            Self::Relay => Self::RELAY,
         }
     }
 
     fn decode(code: u16) -> Self {
-        u8::try_from(code).map_or(Self::Parcels, |service| Self::Calls { service })
+        match u8::try_from(code) {
+            Ok(service) => Self::Calls { service },
+            Err(_) if code == Self::RELAY => Self::Relay,
+            Err(_) => Self::Parcels,
+        }
     }
 }
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         Self::Unreachable(error.kind())
+    }
+}
+
+pub(crate) async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    timeout(CONNECT, TcpStream::connect(address)).await?
+}
+
+/// Opens a connection for `route`, and makes sure that parcels go to the incarnation that they are meant for.
+pub(crate) async fn open_route(
+    socket: TcpStream,
+    secret: &Secret,
+    me: u64,
+    route: Route,
+) -> Result<Stream, Error> {
+    let lane = match route {
+        Route::Calls { service, .. } => Lane::Calls { service },
+        Route::Parcels(_) => Lane::Parcels,
+    };
+    let (stream, id) = timeout(DEADLINE, open(socket, secret, me, lane)).await.map_err(io::Error::from)??;
+    match route {
+        Route::Parcels(peer) if peer.id != id => Err(Error::Restarted),
+        _ => Ok(stream),
     }
 }
 
@@ -158,13 +194,13 @@ pub(crate) async fn admit(socket: TcpStream, secret: &Secret, me: u64) -> Result
     Ok((stream, answer.get_u64_le(), lane))
 }
 
-async fn say(writer: &mut WriteHalf<'_>, message: &[u8]) -> io::Result<()> {
+pub(crate) async fn say(writer: &mut WriteHalf<'_>, message: &[u8]) -> io::Result<()> {
     writer.write_all(message).await?;
     writer.flush().await
 }
 
 /// Sets the options of a fresh connection.
-fn tune(stream: &TcpStream) -> io::Result<()> {
+pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
     // What the kernel holds cannot be overtaken, so it gets little beyond what is in flight.
     // This only sharpens priorities: a kernel without the option still works.
     #[cfg(target_os = "linux")]

@@ -8,7 +8,11 @@
 //! A connection is dialled on first use and closed when long idle. Both ends prove that they know the
 //! cluster's [`Secret`] before a frame is read. Frames are checksummed, and encrypted
 //! only if the secret is [`Secret::encrypting`].
+//!
+//! When a peer is silent, parcels for it take a detour through a third node until it answers directly again.
+//! Calls never do: their callers have other nodes to ask.
 
+mod detour;
 mod endpoint;
 mod frame;
 mod handshake;
@@ -16,6 +20,7 @@ mod link;
 mod listener;
 mod outbox;
 mod pulse;
+mod relay;
 mod stream;
 
 use std::net::SocketAddr;
@@ -45,7 +50,7 @@ impl std::fmt::Display for Peer {
 /// A one-way message.
 #[derive(Clone, Debug)]
 pub struct Parcel {
-    /// Smaller goes first; equal priorities keep their order.
+    /// Smaller goes first; equal priorities keep their order, unless the link changes its path between them.
     pub priority: u64,
     /// What the parcel is about, in at most [`MAX_HEAD`] bytes.
     pub head: Bytes,
@@ -98,4 +103,10 @@ pub struct Counters {
     pub corrupt_frames: u64,
     /// Incoming connections that did not prove the secret.
     pub strangers: u64,
+    /// Connections made through a third node, because the peer was silent.
+    pub detours: u64,
+    /// Detours given up because the peer answered directly again.
+    pub detours_ended: u64,
+    /// Bytes passed on between two other nodes.
+    pub bytes_relayed: u64,
 }

@@ -1,29 +1,33 @@
 //! The dialling side: a queue for one destination, and the task that keeps a connection under it.
 
 use std::collections::HashMap;
+use std::future::pending;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::{io, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::Shared;
 use crate::frame::{self, Frame, Kind, Reader};
-use crate::handshake::{self, Lane};
 use crate::outbox::Outbox;
 use crate::pulse::{Due, Pulse, TICK};
 use crate::stream::{ReadHalf, Stream, WriteHalf};
-use crate::{Error, Peer};
+use crate::{Error, Peer, detour, handshake};
 
-/// The kernel doubles its wait between lost SYNs; starting afresh notices a healed network sooner.
-const CONNECT: Duration = Duration::from_millis(1500);
 const REDIAL: Duration = Duration::from_millis(100);
 /// After this much silence a second connection is tried beside the first.
 const DOUBT: Duration = Duration::from_millis(1250);
+/// After this much a relay is tried too. Nothing is in flight on a link with no connection, so it waits less.
+const DETOUR: Duration = Duration::from_millis(1500);
+const DETOUR_UNCONNECTED: Duration = Duration::from_millis(500);
+/// A link on a detour tries the direct way after the first of these, and then at up to the second.
+const RETURN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
 const MAX_CALLS: usize = 4096;
 
 /// Calls go to whoever is at an address; parcels only to one incarnation.
@@ -34,6 +38,18 @@ pub(crate) enum Route {
 }
 
 type Answer = Result<Bytes, Error>;
+
+/// A proven connection.
+struct Path {
+    stream: Stream,
+    is_direct: bool,
+}
+
+impl Path {
+    fn direct(stream: Stream) -> Self {
+        Self { stream, is_direct: true }
+    }
+}
 
 pub(crate) struct Link {
     shared: Arc<Shared>,
@@ -50,6 +66,8 @@ struct State {
     pulse: Pulse,
     calls: HashMap<u64, oneshot::Sender<Answer>>,
     last_call: u64,
+    /// Whether there is a connection, and it has no relay.
+    is_direct: bool,
 }
 
 impl State {
@@ -96,6 +114,11 @@ impl Link {
         state.pulse.silence()
     }
 
+    pub fn answers_directly(&self) -> bool {
+        let state = self.state.lock();
+        state.is_direct && state.pulse.is_lively()
+    }
+
     /// Moves the link's time on by one tick, and returns whether it is still needed.
     pub fn tick(&self) -> bool {
         let mut state = self.state.lock();
@@ -136,24 +159,49 @@ impl Link {
 
     /// Keeps a connection up whenever there is something to send. Never returns.
     pub async fn run(&self) {
-        let mut spare = None;
+        let mut next = None;
         loop {
-            let mut stream = match spare.take() {
-                Some(stream) => stream,
-                None => self.connect().await,
+            let path = match next {
+                Some(path) => path,
+                None => tokio::select! {
+                    stream = self.connect() => Path::direct(stream),
+                    path = self.detour(DETOUR_UNCONNECTED) => path,
+                },
             };
-            self.state.lock().pulse.heard();
-            let (reader, writer) = stream.split();
-            tokio::select! {
-                biased;
-                Err(error) = self.read(reader) => self.shared.broken(&error),
-                Err(error) = self.write(writer) => self.shared.broken(&error),
-                fresh = self.replacement() => spare = Some(fresh),
+            next = self.follow(path).await;
+        }
+    }
+
+    /// Uses a connection until it breaks or there is a better one.
+    async fn follow(&self, Path { mut stream, is_direct }: Path) -> Option<Path> {
+        self.state.lock().pulse.heard();
+        self.state.lock().is_direct = is_direct;
+        let (reader, writer) = stream.split();
+        let handover = CancellationToken::new();
+        let revival = async {
+            let _handover = handover.drop_guard_ref();
+            Ok(if is_direct { pending().await } else { self.revival().await })
+        };
+        let outcome = tokio::select! {
+            biased;
+            Err(error) = self.read(reader) => Err(error),
+            written = async { tokio::try_join!(self.write(writer, &handover), revival) } => {
+                written.map(|((), direct)| (Path::direct(direct), true))
             }
+            path = self.replacement() => Ok((path, false)),
+        };
+        self.state.lock().is_direct = false;
+        let outcome = outcome.inspect_err(|error| self.shared.broken(error)).ok();
+        if let Some((_, true)) = outcome {
+            tracing::info!(route = ?self.route, "a silent link has revived");
+            self.shared.counters.lock().detours_ended += 1;
+            tokio::spawn(timeout(handshake::DEADLINE, retire(stream)));
+        } else {
             // Reset, so that the kernel does not deliver stale frames once the network heals.
             let _ = socket2::SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO));
             self.fail(&Error::Lost);
         }
+        outcome.map(|(path, _)| path)
     }
 
     async fn await_frames(&self) {
@@ -177,40 +225,74 @@ impl Link {
     }
 
     async fn dial(&self) -> Result<Stream, Error> {
-        let (address, lane) = match self.route {
-            Route::Calls { address, service } => (address, Lane::Calls { service }),
-            Route::Parcels(peer) => (peer.address, Lane::Parcels),
-        };
-        let late = |_| Error::Unreachable(io::ErrorKind::TimedOut);
-        let socket = timeout(CONNECT, TcpStream::connect(address)).await.map_err(late)??;
-        let proof = handshake::open(socket, &self.shared.secret, self.me, lane);
-        let (stream, id) = timeout(handshake::DEADLINE, proof).await.map_err(late)??;
-        match self.route {
-            Route::Parcels(peer) if peer.id != id => Err(Error::Restarted),
-            _ => Ok(stream),
+        let (Route::Calls { address, .. } | Route::Parcels(Peer { address, .. })) = self.route;
+        handshake::open_route(handshake::connect(address).await?, &self.shared.secret, self.me, self.route).await
+    }
+
+    fn is_silent_for(&self, time: Duration) -> bool {
+        self.state.lock().pulse.silence() >= time
+    }
+
+    /// A connection through a relay, sought while the link has been silent for `patience`.
+    async fn detour(&self, patience: Duration) -> Path {
+        let Route::Parcels(peer) = self.route else { return pending().await };
+        while !self.is_silent_for(patience) {
+            sleep(TICK).await;
         }
+        let (stream, relay) = detour::search(&self.shared, self.me, peer, || self.is_silent_for(patience)).await;
+        tracing::info!(%peer, %relay, "a link is silent; found a way round it");
+        self.shared.counters.lock().detours += 1;
+        Path { stream, is_direct: false }
     }
 
     /// A connection that works while the present one stays silent. Silence alone drops nothing: a peer
     /// that is merely busy answers on the old connection before it finishes a new handshake.
-    async fn replacement(&self) -> Stream {
-        let doubted = || self.state.lock().pulse.silence() >= DOUBT;
+    async fn replacement(&self) -> Path {
+        let redial = async || loop {
+            if let Ok(stream) = self.dial().await {
+                return Path::direct(stream);
+            }
+            sleep(TICK).await;
+        };
+        let answered = async || {
+            while self.is_silent_for(DOUBT) {
+                sleep(TICK).await;
+            }
+        };
         loop {
             sleep(TICK).await;
-            if doubted()
-                && let Ok(stream) = self.dial().await
-            {
-                sleep(TICK).await;
-                if doubted() {
-                    return stream;
-                }
+            if !self.is_silent_for(DOUBT) {
+                continue;
+            }
+            let path = tokio::select! {
+                path = redial() => path,
+                path = self.detour(DETOUR) => path,
+                () = answered() => continue,
+            };
+            sleep(TICK).await;
+            if self.is_silent_for(DOUBT) {
+                return path;
             }
         }
     }
 
-    async fn write(&self, mut stream: WriteHalf<'_>) -> io::Result<()> {
+    /// A direct connection, for a link that is on a detour.
+    async fn revival(&self) -> Stream {
+        let (mut pause, longest) = RETURN;
         loop {
-            self.await_frames().await;
+            sleep(pause).await;
+            pause = longest.min(pause * 2);
+            if self.state.lock().pulse.is_in_use()
+                && let Ok(stream) = self.dial().await
+            {
+                return stream;
+            }
+        }
+    }
+
+    /// Writes until the `handover`, and then stops between two frames.
+    async fn write(&self, mut stream: WriteHalf<'_>, handover: &CancellationToken) -> io::Result<()> {
+        while handover.run_until_cancelled(self.await_frames()).await.is_some() {
             let batch = {
                 let mut state = self.state.lock();
                 state.pulse.sent();
@@ -222,6 +304,7 @@ impl Link {
             let written = frame::write(&mut stream, &batch).await?;
             self.shared.counters.lock().bytes_sent += written as u64;
         }
+        Ok(())
     }
 
     async fn read(&self, stream: ReadHalf<'_>) -> io::Result<()> {
@@ -240,4 +323,11 @@ impl Link {
             }
         }
     }
+}
+
+/// Closes a sound connection so that all that was written to it still arrives.
+async fn retire(mut stream: Stream) -> io::Result<u64> {
+    let (mut reader, mut writer) = stream.split();
+    writer.shutdown().await?;
+    tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
 }

@@ -15,6 +15,7 @@ use crate::frame::{self, Frame, Kind, Reader};
 use crate::handshake::{self, Lane};
 use crate::outbox::BATCH_FRAMES;
 use crate::pulse::TICK;
+use crate::relay;
 use crate::stream::{ReadHalf, WriteHalf};
 
 /// Beyond this many the oldest is dropped, so idle strangers cannot lock members out.
@@ -22,7 +23,7 @@ const MAX_UNPROVEN: usize = 512;
 /// Calls in hand on one connection, from the request until the reply is taken for writing.
 const MAX_CALLS: usize = 4096;
 /// Diallers close their idle connections; this clears up after those that vanished.
-const FORSAKEN: Duration = Duration::from_secs(300);
+pub(crate) const FORSAKEN: Duration = Duration::from_secs(300);
 
 pub(crate) async fn accept(listener: TcpListener, shared: Arc<Shared>) {
     let mut unproven: VecDeque<oneshot::Sender<()>> = VecDeque::new();
@@ -56,6 +57,9 @@ async fn attend(socket: TcpStream, shared: Arc<Shared>, me: u64, evicted: onesho
         },
         _ = evicted => return shared.counters.lock().strangers += 1,
     };
+    if lane == Lane::Relay {
+        return relay::carry(&shared, stream).await.unwrap_or_else(|error| shared.broken(&error));
+    }
     let (replies, outgoing) = mpsc::channel(MAX_CALLS);
     let connection = Connection { shared, from, lane, replies, unacknowledged: AtomicBool::new(false) };
     let (reader, writer) = stream.split();

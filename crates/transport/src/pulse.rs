@@ -9,6 +9,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(250);
 const PING: u32 = 4;
 /// A link is in use for ten seconds after it was last wanted.
 const IN_USE: u32 = 40;
+/// Its last answer vouches for its path for half a minute.
+const LATELY: u32 = 120;
 /// It is closed after two minutes.
 const IDLE: u32 = 480;
 
@@ -46,11 +48,20 @@ impl Pulse {
         TICK * self.unanswered.unwrap_or(0)
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.since_wanted < IN_USE
+    }
+
+    /// Whether the far end answered not long ago, and owes no answer for long.
+    pub fn is_lively(&self) -> bool {
+        self.since_heard < LATELY && self.unanswered.is_none_or(|ticks| ticks < PING)
+    }
+
     pub fn tick(&mut self) -> Due {
         self.since_wanted = self.since_wanted.saturating_add(1);
         self.since_heard = self.since_heard.saturating_add(1);
         self.unanswered = self.unanswered.map(|ticks| ticks.saturating_add(1));
-        if self.since_wanted < IN_USE {
+        if self.is_in_use() {
             if self.since_heard.is_multiple_of(PING) { Due::Ping } else { Due::Nothing }
         } else if self.since_heard < IN_USE {
             Due::Nothing

@@ -60,6 +60,17 @@ impl Stream {
         }
     }
 
+    /// Ends the TLS session, if any, and keeps the socket. Nothing may be on its way in.
+    pub fn into_socket(self) -> TcpStream {
+        match self {
+            Self::Plain(socket) => socket,
+            Self::Encrypted { tls, .. } => match *tls {
+                TlsStream::Client(tls) => tls.into_inner().0.into_inner(),
+                TlsStream::Server(tls) => tls.into_inner().0.into_inner(),
+            },
+        }
+    }
+
     /// What is written must be flushed.
     pub fn split(&mut self) -> (ReadHalf<'_>, WriteHalf<'_>) {
         match self {

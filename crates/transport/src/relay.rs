@@ -1,0 +1,89 @@
+//! Carrying a connection between two nodes that cannot reach each other.
+//!
+//! ```text
+//! dialler: the handshake, on the relay lane; then an address
+//! relay:   one byte, once it has connected there
+//! ```
+//!
+//! From then on the relay copies bytes both ways and reads none of them. The two ends make their own handshake
+//! through it, so identity, encryption, checksums and signs of life are end to end, and the queue stays with the
+//! sender. A relay dials only directly, so there are no loops.
+
+use std::net::SocketAddr;
+use std::{io, time::Duration};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::time::timeout;
+
+use crate::Error;
+use crate::endpoint::Shared;
+use crate::frame::corrupt;
+use crate::handshake::{self, DEADLINE, Lane};
+use crate::listener::FORSAKEN;
+use crate::stream::Stream;
+
+/// Connections that one node carries for others. Further diallers are turned away, and ask elsewhere.
+pub(crate) const MOST_CARRIED: usize = 64;
+/// All that a relay holds of one direction of one connection.
+const BUFFER: usize = 64 << 10;
+/// An end that takes nothing for this long has been given up by the other.
+const STUCK: Duration = Duration::from_secs(10);
+
+/// A socket to `relay` that leads on to `target`.
+pub(crate) async fn tunnel(
+    shared: &Shared,
+    me: u64,
+    relay: SocketAddr,
+    target: SocketAddr,
+) -> Result<TcpStream, Error> {
+    let socket = handshake::connect(relay).await?;
+    let asking = async {
+        let (mut stream, _) = handshake::open(socket, &shared.secret, me, Lane::Relay).await?;
+        let (mut reader, mut writer) = stream.split();
+        let target = target.to_string();
+        handshake::say(&mut writer, &[&[target.len() as u8], target.as_bytes()].concat()).await?;
+        reader.read_u8().await?;
+        drop((reader, writer));
+        Ok(stream.into_socket())
+    };
+    timeout(DEADLINE, asking).await.map_err(io::Error::from)?
+}
+
+/// The relay's side, for a dialler that has proven the secret. Returns when either end has gone.
+pub(crate) async fn carry(shared: &Shared, mut stream: Stream) -> io::Result<()> {
+    let _place = shared.carried.try_acquire().map_err(|_| io::ErrorKind::QuotaExceeded)?;
+    let mut far = timeout(DEADLINE, connect_onward(&mut stream)).await??;
+    let mut near = stream.into_socket();
+    let ((near_in, near_out), (far_in, far_out)) = (near.split(), far.split());
+    let back = pump(shared, far_in, near_out);
+    tokio::pin!(back);
+    tokio::select! {
+        ended = pump(shared, near_in, far_out) => ended?,
+        ended = &mut back => return ended,
+    }
+    // Closing on unread acknowledgements would reset the connection under the dialler's last parcels.
+    timeout(STUCK, back).await?
+}
+
+async fn connect_onward(stream: &mut Stream) -> io::Result<TcpStream> {
+    let (mut reader, mut writer) = stream.split();
+    let mut target = vec![0; reader.read_u8().await?.into()];
+    reader.read_exact(&mut target).await?;
+    let target = str::from_utf8(&target).ok().and_then(|target| target.parse().ok());
+    let far = handshake::connect(target.ok_or_else(|| corrupt("a relay was given no address"))?).await?;
+    handshake::tune(&far)?;
+    handshake::say(&mut writer, &[1]).await?;
+    Ok(far)
+}
+
+async fn pump(shared: &Shared, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
+    let mut buffer = Vec::with_capacity(BUFFER);
+    while timeout(FORSAKEN, from.read_buf(&mut buffer)).await?? > 0 {
+        timeout(STUCK, to.write_all(&buffer)).await??;
+        shared.counters.lock().bytes_relayed += buffer.len() as u64;
+        buffer.clear();
+    }
+    to.shutdown().await
+}
