@@ -39,8 +39,8 @@ pub struct Config {
     pub receive_budget: u64,
     /// Bytes of this node's own tiles, over all runs.
     pub memory: u64,
-    /// How long a peer that a run waits for may be silent before it is reported.
-    pub failure_timeout: Duration,
+    /// How long a peer that a run waits for may be silent, directly and through relays, before it is reported.
+    pub link_patience: Duration,
 }
 
 /// This node's part in one run.
@@ -131,7 +131,7 @@ impl Shared {
         let awaited = board.tick();
         self.release(board);
         for (run, peer) in awaited {
-            if self.endpoint.silence(&peer) > self.config.failure_timeout {
+            if self.endpoint.silence(&peer) > self.config.link_patience {
                 // If the queue is full, the next tick says it again.
                 _ = self.events.try_send(Event::Unreachable { run, peer });
             }

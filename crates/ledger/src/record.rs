@@ -271,6 +271,11 @@ pub enum Failure {
     /// A second node was lost from it.
     #[error("more than one of its nodes was lost; submit it again")]
     NodesLost,
+    /// Its gangs were split by the network too many times.
+    #[error(
+        "its nodes could not reach each other, on one gang after another; check the network, and submit it again"
+    )]
+    CutOff,
 }
 
 impl Failure {
@@ -281,6 +286,7 @@ impl Failure {
             Self::TooLarge { .. } => "too_large",
             Self::Cancelled => "cancelled",
             Self::NodesLost => "nodes_lost",
+            Self::CutOff => "unavailable",
         }
     }
 

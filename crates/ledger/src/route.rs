@@ -1,10 +1,13 @@
 //! Getting a request to the leader, wherever that is.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +34,8 @@ struct Guess {
     /// Whether the target is only another node's word. Its own hint is then not followed: hints can form a ring.
     hearsay: bool,
     turn: usize,
-    shunned: Option<(SocketAddr, Instant)>,
+    /// Nodes that did not answer, and until when that is held against them.
+    shunned: BTreeMap<SocketAddr, Instant>,
     /// The voters that another node said it was waiting for, and when.
     awaited: Option<(Vec<SocketAddr>, Instant)>,
 }
@@ -109,20 +113,47 @@ impl Router {
                 self.guess.lock().awaited = Some((voters, Instant::now()));
                 self.retarget(target, None);
             }
-            Err(error) => self.give_up_on(target, &error),
+            Err(error) if is_silence(&error) => {
+                let until = Instant::now() + self.context.config.failure_timeout * SHUNNED_FOR;
+                self.guess.lock().shunned.insert(target, until);
+                self.retarget(target, None);
+                if matches!(request, Request::Beat(_)) {
+                    self.canvass(request, target).await;
+                }
+            }
+            Err(_) => self.retarget(target, None),
         }
         None
     }
 
-    fn aim(&self) -> Option<(SocketAddr, Option<SocketAddr>)> {
+    fn aim(&self) -> Option<(SocketAddr, Vec<SocketAddr>)> {
         let mut guess = self.guess.lock();
         if guess.target.is_none() {
             let contacts = self.context.contacts();
             guess.target = contacts.get(guess.turn.checked_rem(contacts.len())?).copied();
             guess.turn += 1;
         }
-        let shunned = guess.shunned.filter(|(_, until)| Instant::now() < *until);
-        Some((guess.target?, shunned.map(|(address, _)| address)))
+        guess.shunned.retain(|_, until| Instant::now() < *until);
+        Some((guess.target?, guess.shunned.keys().copied().collect()))
+    }
+
+    /// Asks all the other voters at once, and aims at the first that knows a leader. After one silent link a
+    /// heartbeat has no time to wait on a second. None of them passes this call on, so a slow leader is spared.
+    async fn canvass(&self, request: &Request, silent: SocketAddr) {
+        let call = &Call { request: request.clone(), relay_to: Vec::new() };
+        let mut voters = self.context.directory.borrow().voters.clone();
+        voters.retain(|&voter| voter != silent && voter != self.context.address);
+        let ask = async |voter| {
+            (voter, self.context.call(voter, request.service(), call, self.context.config.beat()).await)
+        };
+        let mut answers: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
+        while let Some((voter, answer)) = answers.next().await {
+            if let Ok(Answer::Settled(_) | Answer::Elsewhere(Some(_))) = answer {
+                let mut guess = self.guess.lock();
+                (guess.target, guess.hearsay) = (Some(voter), false);
+                return;
+            }
+        }
     }
 
     fn prove(&self, target: SocketAddr) {
@@ -131,6 +162,7 @@ impl Router {
             guess.target = Some(target).filter(|&target| target != self.context.address);
         }
         guess.awaited = None;
+        guess.shunned.remove(&target);
         guess.hearsay &= guess.target.is_some_and(|aimed| aimed != target);
     }
 
@@ -142,16 +174,12 @@ impl Router {
             guess.hearsay = guess.target.is_some();
         }
     }
+}
 
-    fn give_up_on(&self, tried: SocketAddr, error: &transport::Error) {
-        use transport::Error::{TimedOut, Unreachable};
-        // A refusal means that nothing listens there, which a relay would not cure.
-        if matches!(error, TimedOut | Unreachable(_)) && *error != Unreachable(ErrorKind::ConnectionRefused) {
-            let until = Instant::now() + self.context.config.failure_timeout * SHUNNED_FOR;
-            self.guess.lock().shunned = Some((tried, until));
-        }
-        self.retarget(tried, None);
-    }
+/// A refusal is not silence: it means that nothing listens there, which a relay would not cure.
+fn is_silence(error: &transport::Error) -> bool {
+    use transport::Error::{TimedOut, Unreachable};
+    matches!(error, TimedOut | Unreachable(_)) && *error != Unreachable(ErrorKind::ConnectionRefused)
 }
 
 /// Answers another node's call: as the leader, as a relay, or with the leader's address.
@@ -169,11 +197,11 @@ pub async fn answer_call(context: Arc<Context>, call: Call) -> Option<Answer> {
         let awaited = context.awaited.lock().clone();
         return Some(if awaited.is_empty() { Answer::Elsewhere(None) } else { Answer::Awaiting(awaited) });
     };
-    if call.relay_to != Some(leader) {
+    if !call.relay_to.contains(&leader) {
         return Some(Answer::Elsewhere(Some(leader)));
     }
     let (service, limit) = (call.request.service(), context.config.failure_timeout);
-    let relayed = Call { relay_to: None, ..call };
+    let relayed = Call { relay_to: Vec::new(), ..call };
     tokio::select! {
         answer = context.call(leader, service, &relayed, limit) => answer.ok(),
         () = voter.until_deposed(leader) => Some(Answer::Elsewhere(voter.leader())),

@@ -53,8 +53,8 @@ pub struct Beat {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Call {
     pub request: Request,
-    /// A node that the caller cannot reach. If that one leads, pass the call on instead of naming it.
-    pub relay_to: Option<SocketAddr>,
+    /// Nodes that the caller cannot reach. If one of them leads, pass the call on instead of naming it.
+    pub relay_to: Vec<SocketAddr>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ type ParcelHandler = Arc<dyn Fn(u64, Bytes, Bytes) + Send + Sync>;
 /// A listening port and the links that lead out. Clones share them; dropping the last one closes them.
 #[derive(Clone)]
 pub struct Endpoint {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     _open: Arc<DropGuard>,
 }
 

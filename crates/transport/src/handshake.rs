@@ -87,7 +87,9 @@ impl fmt::Debug for Secret {
 /// What a connection carries. Each service has its own, so a dataset never delays a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Lane {
-    Calls { service: u8 },
+    Calls {
+        service: u8,
+    },
     Parcels,
     /// Another connection, to be passed on.
     Relay,

@@ -51,6 +51,15 @@ impl Path {
     }
 }
 
+/// Why a link stops using a connection.
+enum End {
+    Broken(io::Error),
+    /// It is silent, and this one works.
+    Replaced(Path),
+    /// It is a sound detour, and this one is direct.
+    Revived(Stream),
+}
+
 pub(crate) struct Link {
     shared: Arc<Shared>,
     route: Route,
@@ -182,26 +191,32 @@ impl Link {
             let _handover = handover.drop_guard_ref();
             Ok(if is_direct { pending().await } else { self.revival().await })
         };
-        let outcome = tokio::select! {
+        let end = tokio::select! {
             biased;
-            Err(error) = self.read(reader) => Err(error),
+            Err(error) = self.read(reader) => End::Broken(error),
             written = async { tokio::try_join!(self.write(writer, &handover), revival) } => {
-                written.map(|((), direct)| (Path::direct(direct), true))
+                written.map_or_else(End::Broken, |((), direct)| End::Revived(direct))
             }
-            path = self.replacement() => Ok((path, false)),
+            path = self.replacement() => End::Replaced(path),
         };
         self.state.lock().is_direct = false;
-        let outcome = outcome.inspect_err(|error| self.shared.broken(error)).ok();
-        if let Some((_, true)) = outcome {
-            tracing::info!(route = ?self.route, "a silent link has revived");
-            self.shared.counters.lock().detours_ended += 1;
-            tokio::spawn(timeout(handshake::DEADLINE, retire(stream)));
-        } else {
-            // Reset, so that the kernel does not deliver stale frames once the network heals.
-            let _ = socket2::SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO));
-            self.fail(&Error::Lost);
-        }
-        outcome.map(|(path, _)| path)
+        let next = match end {
+            End::Revived(direct) => {
+                tracing::info!(route = ?self.route, "a silent link has revived");
+                self.shared.counters.lock().detours_ended += 1;
+                tokio::spawn(timeout(handshake::DEADLINE, retire(stream)));
+                return Some(Path::direct(direct));
+            }
+            End::Replaced(path) => Some(path),
+            End::Broken(error) => {
+                self.shared.broken(&error);
+                None
+            }
+        };
+        // Reset, so that the kernel does not deliver stale frames once the network heals.
+        let _ = socket2::SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO));
+        self.fail(&Error::Lost);
+        next
     }
 
     async fn await_frames(&self) {
@@ -226,7 +241,8 @@ impl Link {
 
     async fn dial(&self) -> Result<Stream, Error> {
         let (Route::Calls { address, .. } | Route::Parcels(Peer { address, .. })) = self.route;
-        handshake::open_route(handshake::connect(address).await?, &self.shared.secret, self.me, self.route).await
+        handshake::open_route(handshake::connect(address).await?, &self.shared.secret, self.me, self.route)
+            .await
     }
 
     fn is_silent_for(&self, time: Duration) -> bool {
@@ -239,7 +255,8 @@ impl Link {
         while !self.is_silent_for(patience) {
             sleep(TICK).await;
         }
-        let (stream, relay) = detour::search(&self.shared, self.me, peer, || self.is_silent_for(patience)).await;
+        let (stream, relay) =
+            detour::search(&self.shared, self.me, peer, || self.is_silent_for(patience)).await;
         tracing::info!(%peer, %relay, "a link is silent; found a way round it");
         self.shared.counters.lock().detours += 1;
         Path { stream, is_direct: false }

@@ -87,3 +87,55 @@ async fn pump(shared: &Shared, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) ->
     }
     to.shutdown().await
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::frame::{self, Frame, Kind};
+    use crate::link::Route;
+    use crate::{Endpoint, Peer, Secret};
+
+    async fn endpoints(secret: &Secret) -> [Endpoint; 3] {
+        let bind = async || Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret.clone()).await.unwrap();
+        [bind().await, bind().await, bind().await]
+    }
+
+    fn secret() -> Secret {
+        Secret::new("the secret of all three").unwrap()
+    }
+
+    async fn dial(from: &Endpoint, relay: &Endpoint, to: Peer) -> Result<Stream, Error> {
+        let socket = tunnel(&from.shared, from.me().id, relay.me().address, to.address).await?;
+        handshake::open_route(socket, &from.shared.secret, from.me().id, Route::Parcels(to)).await
+    }
+
+    #[tokio::test]
+    async fn a_relayed_parcel_comes_whole_from_its_sender_and_only_to_its_incarnation() {
+        for secret in [secret(), secret().encrypting().unwrap()] {
+            let [a, relay, b] = endpoints(&secret).await;
+            let (arrived, mut inbox) = mpsc::channel(1);
+            b.on_parcel(move |from, _, body| arrived.try_send((from, body)).unwrap());
+            let (old, parcel) = (b.me(), [Frame::new(Kind::Parcel, 0, vec![7; 3 << 20].into())]);
+            let mut stream = dial(&a, &relay, old).await.unwrap();
+            frame::write(&mut stream.split().1, &parcel).await.unwrap();
+            assert!(inbox.recv().await.unwrap() == (a.me().id, parcel[0].body.clone()));
+            b.renew_identity();
+            assert_eq!(dial(&a, &relay, old).await.err(), Some(Error::Restarted));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_full_relay_refuses_until_a_connection_ends() {
+        let [a, relay, b] = endpoints(&secret()).await;
+        let mut streams = Vec::new();
+        for _ in 0..MOST_CARRIED {
+            streams.push(dial(&a, &relay, b.me()).await.unwrap());
+        }
+        assert!(dial(&a, &relay, b.me()).await.is_err());
+        streams.pop();
+        drop(timeout(Duration::from_secs(30), relay.shared.carried.acquire()).await.unwrap());
+        assert!(dial(&a, &relay, b.me()).await.is_ok());
+    }
+}

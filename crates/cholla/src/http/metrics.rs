@@ -61,6 +61,9 @@ pub async fn node_metrics(State(app): State<App>, _: Bearer) -> Result<Response,
         ("dropped_parcels", "Parcels given up unsent, to be asked for again", traffic.parcels_dropped),
         ("corrupt_frames", "Connections dropped for a bad checksum or length", traffic.corrupt_frames),
         ("strangers", "Connections that did not prove the cluster's secret", traffic.strangers),
+        ("detours", "Connections made through a third node, because a peer was silent", traffic.detours),
+        ("ended_detours", "Detours given up because the peer answered again", traffic.detours_ended),
+        ("relayed_bytes", "Bytes passed on between two other nodes", traffic.bytes_relayed),
     ];
     let gauges = [
         ("member", "1 while this node is a member of the cluster", u64::from(assigned.me.is_some())),

@@ -67,7 +67,9 @@ pub async fn start(
     let ledger = once_free(|| Ledger::start(config.clone(), endpoint.clone())).await;
     let ledger = ledger.map_err(Error::doing(format!("use {}", options.data.display())))?;
     let datasets = Datasets::open(options.data.join("datasets"), ledger.clone(), endpoint.clone());
-    let config = executor::Config { threads, receive_budget, memory, failure_timeout };
+    // The leader notices a dead peer long before this. It is for a living one that no relay can reach.
+    let link_patience = 4 * failure_timeout;
+    let config = executor::Config { threads, receive_budget, memory, link_patience };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
     let dataset_patience = 8 * failure_timeout;

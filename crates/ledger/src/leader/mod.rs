@@ -178,7 +178,8 @@ impl Office {
             tracing::warn!(run, %peer, "taking a member out of a gang that it is cut off from");
             Command::Exclude { run, member: peer.id }
         };
-        culprits.into_iter().map(exclude).collect()
+        // One that the leader cannot hear either is left to the detector, so that its loss is counted.
+        culprits.into_iter().filter(|(_, peer)| detector.is_answering(peer.id, now)).map(exclude).collect()
     }
 
     /// Runs after every commit. The timeout is for what changes without one, such as who is answering.

@@ -31,7 +31,7 @@ const FENCES: TableDefinition<&[u8], Raising> = TableDefinition::new("fences");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
 /// Raise this with any change to a stored type, or to what a logged command does.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 const QUEUED_WRITES: usize = 1024;
 const CACHE_BYTES: usize = 8 << 20;

@@ -133,7 +133,7 @@ impl State {
             outcome: None,
         };
         self.series_mut(fit).steps.push(step);
-        self.enqueue((fit, next), Task { attempt, demand, nodes });
+        self.enqueue((fit, next), Task { attempt, demand, nodes, splits: 0 });
         Ok(Subject::Evaluation((fit, next)))
     }
 

@@ -96,7 +96,7 @@ impl State {
             Command::Lacks { member, hash } => self.discount_copy(member, hash),
             Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
             Command::Evict(members) => self.evict(&members),
-            Command::Exclude { run, member } => self.lose_from(run, member),
+            Command::Exclude { run, member } => self.exclude(run, member),
             Command::Pardon => self.pardon(),
         }
         Ok(Reply::Done)

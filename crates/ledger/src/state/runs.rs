@@ -19,12 +19,17 @@ const LOOK_AHEAD: usize = 64;
 /// How long an optimizer is expected to think between an answer and its next point, in milliseconds.
 const REST_MS: u64 = 500;
 
+/// Times that an attempt starts again because of cuts, before it is refused.
+const MOST_SPLITS: u8 = 8;
+
 /// An attempt to be run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Task {
     pub attempt: Bytes,
     pub demand: Demand,
     pub nodes: Option<usize>,
+    /// Gangs that it has had to leave because of cuts.
+    pub splits: u8,
 }
 
 impl Task {
@@ -170,7 +175,7 @@ impl State {
             Verdict::Again { attempt, demand } => {
                 let nodes = self.withdraw(place).and_then(|task| task.nodes);
                 self.step_mut(place).attempts += 1;
-                self.enqueue(place, Task { attempt, demand, nodes });
+                self.enqueue(place, Task { attempt, demand, nodes, splits: 0 });
             }
         }
         Ok(())
@@ -192,6 +197,21 @@ impl State {
             self.repair(run, id);
         } else {
             self.requeue(run);
+        }
+    }
+
+    /// Goes on without a member that is alive but cut off. That costs time, and is not counted as a loss.
+    pub(super) fn exclude(&mut self, run: RunId, id: MemberId) {
+        let takes_part = self.takes_part(id, run);
+        let Some(underway) = self.runs.get_mut(&run).filter(|_| takes_part) else { return };
+        if underway.repairable && underway.lost.is_none() {
+            self.repair(run, id);
+        } else if underway.task.splits < MOST_SPLITS {
+            underway.task.splits += 1;
+            self.requeue(run);
+        } else {
+            let place = underway.place;
+            self.end(place, Err(Failure::CutOff));
         }
     }
 

@@ -201,6 +201,33 @@ fn one_node_that_drops_out_twice_is_one_loss_and_another_is_a_refusal() {
 }
 
 #[test]
+fn cuts_are_not_losses_and_restart_an_evaluation_only_so_often() {
+    let mut state = State::sample(4);
+    let mut run = state.launch(&[1, 2, 3, 4]);
+    for _ in 0..8 {
+        state.take(Command::Exclude { run, member: 1 }).unwrap();
+        assert_eq!(state.show_run(run).lost, Some(0));
+        state.take(Command::Exclude { run, member: 2 }).unwrap();
+        assert_eq!((state.run_of((1, 0)), state.shown(0).1), (None, 0));
+        run = state.place(0, &[1, 2, 3, 4]);
+    }
+    [1, 2].into_iter().for_each(|member| drop(state.take(Command::Exclude { run, member })));
+    assert_eq!(state.shown(0), (EvaluationState::Failed(Failure::CutOff), 0));
+}
+
+#[test]
+fn after_a_cut_one_loss_is_still_survived_and_two_are_refused() {
+    let mut state = State::sample(4);
+    let run = state.launch(&[1, 2, 3, 4]);
+    state.take(Command::Exclude { run, member: 1 }).unwrap();
+    state.take(Command::Evict(vec![2])).unwrap();
+    assert_eq!((state.run_of((1, 0)), state.shown(0).1), (None, 1));
+    state.place(0, &[3, 4]);
+    state.take(Command::Evict(vec![3])).unwrap();
+    assert_eq!(state.shown(0), (EvaluationState::Failed(Failure::NodesLost), 2));
+}
+
+#[test]
 fn a_gang_of_mixed_arithmetic_starts_again() {
     let mut state = State::sample(2);
     let mut odd = member(3);
