@@ -16,7 +16,7 @@ from cluster import Cluster, wait_until
 
 POINT = {"variance": 20.0, "range": 0.1, "smoothness": 0.5, "nugget": 1.0}
 TILE = 128
-# A member that goes round the leader tries the direct way again after 20 s, and must outlive that too.
+# A member that goes round the leader tries the direct way again from time to time, and must outlive that too.
 LEADER_CUT_SECONDS = 27
 
 
@@ -107,12 +107,12 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--out", default=None, help="folder for the logs and the disks")
     parser.add_argument("scenes", nargs="*", default=list(SCENES), help=", ".join(SCENES))
-    parser.add_argument("--encrypt", action="store_true")
+    parser.add_argument("--tls", action="store_true", help="between the nodes")
     options = parser.parse_args()
     wiring = network.isolate(options.nodes)
     if not wiring.is_private:
         return
-    flags = ["--encrypt"] if options.encrypt else []
+    flags = ["--tls-between-nodes"] if options.tls else []
     with Lab(default_binary(), options.out or tempfile.mkdtemp(prefix="cholla-links-"), wiring, flags) as lab:
         scene = Scene(lab, options)
         for name in options.scenes:

@@ -37,7 +37,7 @@ cholla_connect <- function(server = Sys.getenv("CHOLLA_SERVER"), token = Sys.get
   # Servers that have never answered are more likely a mistyped address than an outage.
   cluster$patience <- min(patience, 3)
   # Knowing a few more nodes lets a session outlive the only one that it named.
-  members <- request(cluster, "GET", "/v1/status")$nodes
+  members <- request(cluster, "GET", "/v1/status?usage=false")$nodes
   known <- union(cluster$urls, vapply(members, `[[`, "", "url"))
   cluster$urls <- utils::head(known, max(5, length(urls)))
   cluster$patience <- patience

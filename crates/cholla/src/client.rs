@@ -67,7 +67,7 @@ impl Client {
     /// Learns of a few more nodes, so that losing the only one named does not end a long wait.
     pub async fn discover(&mut self) -> Result<(), Error> {
         if self.servers.len() < SERVERS {
-            let nodes = self.status().await?.nodes;
+            let api::Status { nodes, .. } = self.get("/v1/status?usage=false").await?;
             for url in nodes.iter().filter_map(|node| parse_url(&node.url).ok()) {
                 // A token that was meant to travel under TLS must not go to a node without it.
                 let alike = self.servers.iter().any(|server| server.scheme() == url.scheme());

@@ -34,7 +34,12 @@ impl Presence {
     }
 
     pub async fn keep(self: Arc<Self>, context: Arc<Context>, router: Arc<Router>) {
-        self.gone.run_until_cancelled(self.beat(&context, &router)).await;
+        tokio::select! {
+            biased;
+            () = self.gone.cancelled() => {}
+            () = self.beat(&context, &router) => {}
+            () = router.keep_retrying_the_silent() => {}
+        }
         self.assignments.send_replace(Assignments::default());
     }
 

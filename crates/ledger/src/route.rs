@@ -1,11 +1,12 @@
 //! Getting a request to the leader, wherever that is.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -15,11 +16,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Error;
 use crate::context::Context;
 use crate::state::Outcome;
-use crate::wire::{Answer, Call, Request};
+use crate::wire::{Answer, Call, Request, Service};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
-/// For this many failure timeouts, a leader that could not be reached is called through another voter.
-const SHUNNED_FOR: u32 = 5;
 
 pub struct Router {
     context: Arc<Context>,
@@ -34,8 +33,8 @@ struct Guess {
     /// Whether the target is only another node's word. Its own hint is then not followed: hints can form a ring.
     hearsay: bool,
     turn: usize,
-    /// Nodes that did not answer, and until when that is held against them.
-    shunned: BTreeMap<SocketAddr, Instant>,
+    /// Nodes that did not answer. A leader among them is called through another voter.
+    shunned: BTreeSet<SocketAddr>,
     /// The voters that another node said it was waiting for, and when.
     awaited: Option<(Vec<SocketAddr>, Instant)>,
 }
@@ -79,6 +78,21 @@ impl Router {
             .unwrap_or_else(|| Err(self.outage()))
     }
 
+    /// Tries the silent nodes again, on the side, so that no heartbeat is staked on a link that is still cut.
+    pub async fn keep_retrying_the_silent(&self) {
+        let Context { config, endpoint, .. } = &*self.context;
+        loop {
+            sleep(config.failure_timeout).await;
+            let (shunned, contacts) = (self.guess.lock().shunned.clone(), self.context.contacts());
+            for node in shunned {
+                let knock = endpoint.call(node, Service::Beats as u8, Bytes::new(), config.beat());
+                if !contacts.contains(&node) || !knock.await.is_err_and(|error| is_silence(&error)) {
+                    self.guess.lock().shunned.remove(&node);
+                }
+            }
+        }
+    }
+
     /// Why no leader answers, as far as this node knows.
     pub fn outage(&self) -> Error {
         let own = Some(self.context.awaited.lock().clone()).filter(|voters| !voters.is_empty());
@@ -114,8 +128,7 @@ impl Router {
                 self.retarget(target, None);
             }
             Err(error) if is_silence(&error) => {
-                let until = Instant::now() + self.context.config.failure_timeout * SHUNNED_FOR;
-                self.guess.lock().shunned.insert(target, until);
+                self.guess.lock().shunned.insert(target);
                 self.retarget(target, None);
                 if matches!(request, Request::Beat(_)) {
                     self.canvass(request, target).await;
@@ -133,8 +146,7 @@ impl Router {
             guess.target = contacts.get(guess.turn.checked_rem(contacts.len())?).copied();
             guess.turn += 1;
         }
-        guess.shunned.retain(|_, until| Instant::now() < *until);
-        Some((guess.target?, guess.shunned.keys().copied().collect()))
+        Some((guess.target?, guess.shunned.iter().copied().collect()))
     }
 
     /// Asks all the other voters at once, and aims at the first that knows a leader. After one silent link a

@@ -67,7 +67,8 @@ class Cluster:
         self._current = 0
         self._patience = min(patience, FIRST_PATIENCE_SECONDS)
         # Knowing a few more nodes lets a session outlive the only one that it named.
-        others = [node["url"] for node in self.status()["nodes"] if node["url"] not in self.urls]
+        nodes = self.request("GET", "/v1/status?usage=false")["nodes"]
+        others = [node["url"] for node in nodes if node["url"] not in self.urls]
         self.urls += others[: max(0, KNOWN_SERVERS - len(self.urls))]
         self._patience = patience
 

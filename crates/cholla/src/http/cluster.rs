@@ -6,9 +6,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use ledger::{Caller, FitState, Member, Role};
+use serde::Deserialize;
 
 use super::errors::{Reply, not_found};
-use super::extract::{Bearer, OPERATOR, Path};
+use super::extract::{Bearer, OPERATOR, Path, Query};
 use super::{App, fits};
 use crate::api::{self, Code, Error, NodeRole, Ready, Status};
 use crate::node::probes::Usage;
@@ -36,13 +37,27 @@ pub async fn ready(State(app): State<App>) -> Reply<Ready> {
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Detail {
+    /// If false, the nodes are not asked how busy they are: their counters are zero, and none is `silent`.
+    usage: Option<bool>,
+}
+
 /// The nodes, the queue, and the fits with work in hand.
-#[utoipa::path(get, path = "/v1/status", tag = "cluster", responses((status = OK, body = Status)))]
-pub async fn status(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Status> {
+#[utoipa::path(get, path = "/v1/status", tag = "cluster", params(Detail), responses((status = OK, body = Status)))]
+pub async fn status(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Query(detail): Query<Detail>,
+) -> Reply<Status> {
     let (status, mut fits) =
         tokio::try_join!(app.node.ledger.status(&caller), app.node.ledger.fits(&caller))?;
     fits.retain(|fit| fit.state == FitState::Open && (fit.spec.is_some() || fit.settled < fit.submitted));
-    let usage = app.node.usage(&status.members).await;
+    let usage = match detail.usage {
+        Some(false) => status.members.iter().map(|_| Some(Usage::default())).collect(),
+        _ => app.node.usage(&status.members).await,
+    };
     let gangs = gangs(&status);
     let nodes: Vec<_> = status
         .members
