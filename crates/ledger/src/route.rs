@@ -131,7 +131,11 @@ impl Router {
                 self.guess.lock().shunned.insert(target);
                 self.retarget(target, None);
                 if matches!(request, Request::Beat(_)) {
-                    self.canvass(request, target).await;
+                    tokio::select! {
+                        () = self.canvass(request, target, limit) => {}
+                        _ = proven.changed() => {}
+                        _ = office.wait_for(Option::is_some) => {}
+                    }
                 }
             }
             Err(_) => self.retarget(target, None),
@@ -151,12 +155,15 @@ impl Router {
 
     /// Asks all the other voters at once, and aims at the first that knows a leader. After one silent link a
     /// heartbeat has no time to wait on a second. None of them passes this call on, so a slow leader is spared.
-    async fn canvass(&self, request: &Request, silent: SocketAddr) {
+    async fn canvass(&self, request: &Request, silent: SocketAddr, limit: Duration) {
         let call = &Call { request: request.clone(), relay_to: Vec::new() };
         let mut voters = self.context.directory.borrow().voters.clone();
         voters.retain(|&voter| voter != silent && voter != self.context.address);
-        let ask = async |voter| {
-            (voter, self.context.call(voter, request.service(), call, self.context.config.beat()).await)
+        let once = |voter| self.context.call(voter, request.service(), call, limit);
+        let ask = async |voter| match once(voter).await {
+            // A link that has just healed loses its old connection, and what was sent on it.
+            Err(transport::Error::Lost) => (voter, once(voter).await),
+            answer => (voter, answer),
         };
         let mut answers: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
         while let Some((voter, answer)) = answers.next().await {
