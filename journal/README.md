@@ -20,7 +20,7 @@ commit at which they were taken. Most come from shared machines, so trust ratios
 | [left-looking](left-looking.md) | against right-looking; plain against symmetric grids |
 | [tile-size](tile-size.md) | 192 to 512, by the size of the matrix |
 | [admission](admission.md) | narrow gangs against wide |
-| [transport](transport.md), [tls](tls.md) | the wire |
+| [transport](transport.md), [silent-links](silent-links.md), [tls](tls.md) | the wire |
 | [baseline](baseline.md) | what speed is measured against |
 | [scale](scale.md) | up to 1,000 machines, and the forecast |
 

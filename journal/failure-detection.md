@@ -24,6 +24,7 @@ many sound nodes, and one fault would refuse evaluations.
 address. An evicted node is told so on its next heartbeat, drops its runs, and joins as another.
 
 **A cut inside a gang costs that run one member, and evicts nobody.** Members complain of peers that they cannot reach.
+(Since [silent-links](silent-links.md), only when no relay works, and it is no longer counted as a loss.)
 When a complaint has been repeated for 1.5 s, the member that is in most of that run's complaints is taken out of it.
 Ties go against one that is silent, then one already lost, then one with other cuts. The first plan was to evict the
 culprit. But with a single cut link the choice is a guess, and evicting the innocent end would put a loss on its other

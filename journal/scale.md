@@ -49,7 +49,7 @@ narrow ones under load. No answer was wrong.
 The machines' host reported dozens of silent pairs at the time, and warns of delays of seconds above 256 machines; the
 two gangs of 225 that ran first lost nothing. So the links were probably dead. That is not proved, and it does not excuse the
 design: both ends were alive, and a cut link should cost time. The cure is to pass notes and copies through a third member when a link is
-silent, and not to count a cut as a lost node. It is not built.
+silent, and not to count a cut as a lost node. [That was built afterwards](silent-links.md).
 
 ## The forecast
 

@@ -18,6 +18,7 @@ POINT = {"variance": 20.0, "range": 0.1, "smoothness": 0.5, "nugget": 1.0}
 TILE = 128
 # A member that goes round the leader tries the direct way again from time to time, and must outlive that too.
 LEADER_CUT_SECONDS = 27
+SLOW_START_SECONDS = 8
 
 
 class Scene:
@@ -80,6 +81,18 @@ def relays(scene):
     assert scene.total("detours") > before
 
 
+def slow_start(scene):
+    """As on a network that holds up the first packets of every pair: only the voters can be reached at first."""
+
+    def heal_later():
+        time.sleep(SLOW_START_SECONDS)
+        scene.lab.network.heal()
+
+    scene.lab.network.cut(scene.workers, scene.workers)
+    scene.evaluate("all workers silent at first", meanwhile=heal_later)
+    scene.evaluate("afterwards")
+
+
 def leader(scene):
     scene.cut(scene.leader, scene.workers[:2])
     until = time.monotonic() + LEADER_CUT_SECONDS
@@ -96,7 +109,7 @@ def no_relay(scene):
     assert scene.exclusions() >= 2
 
 
-SCENES = {scene.__name__: scene for scene in (relays, leader, no_relay)}
+SCENES = {scene.__name__: scene for scene in (relays, slow_start, leader, no_relay)}
 
 
 def main():
