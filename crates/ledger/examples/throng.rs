@@ -1,16 +1,22 @@
 //! Times the ledger alone: `throng [NODES] [FITS] [GANG] [SECONDS]`.
 //!
 //! Starts every node at once in this process, on loopback and real disks. Each fit then submits one
-//! evaluation after another, and the first member of each gang answers at once.
+//! evaluation after another, and the first member of each gang answers at once. Requests, answers and keys
+//! are like a real client's, so that a long run shows what a long history costs.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use ledger::*;
 use transport::{Endpoint, Secret};
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+const OWNERS: usize = 12;
+const EVALUATIONS_A_FIT: usize = 150;
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
@@ -35,7 +41,7 @@ async fn main() -> Result<()> {
     let dataset = ledgers[0].record_dataset(&caller, None, upload).await?.id;
     let until = Instant::now() + Duration::from_secs(seconds as u64);
     let analysts =
-        (0..fits).map(|fit| analyst(&ledgers[nodes - 1 - fit % nodes], &caller, dataset, gang, until));
+        (0..fits).map(|fit| analyst(&ledgers[nodes - 1 - fit % nodes], fit % OWNERS, dataset, gang, until));
     let mut times = try_join_all(analysts).await?.concat();
     times.sort();
     let at = |share: f64| times[((times.len() - 1) as f64 * share) as usize];
@@ -47,8 +53,20 @@ async fn main() -> Result<()> {
         at(1.0),
         ledgers[0].status(&caller).await?.losses,
     );
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
+    let file = std::fs::metadata(folder.path().join("0/ledger.redb"))?.blocks() / 2048;
+    println!("{} saved; the process peaked at {peak}; one voter's file takes {file} MiB", times.len());
     join_all(ledgers.iter().map(Ledger::shutdown)).await;
     Ok(())
+}
+
+/// As long as JSON with this many fields, and no easier to compress.
+fn record(fields: usize) -> Bytes {
+    (0..fields)
+        .map(|field| format!("\"field_{field}\":{},", rand::random::<f64>()))
+        .collect::<String>()
+        .into()
 }
 
 async fn start(nodes: usize, folder: &std::path::Path) -> Result<Vec<Ledger>> {
@@ -72,25 +90,28 @@ async fn answer_at_once(ledger: Ledger) {
     while assignments.changed().await.is_ok() {
         let Assignments { me, runs, .. } = assignments.borrow_and_update().clone();
         let mine = runs.iter().filter(|run| Some(run.gang[0]) == me);
-        join_all(mine.map(|run| ledger.report(run.run, Verdict::Answer(vec![0; 500].into())))).await;
+        join_all(mine.map(|run| ledger.report(run.run, Verdict::Answer(record(15))))).await;
     }
 }
 
 async fn analyst(
     ledger: &Ledger,
-    caller: &Caller,
+    owner: usize,
     dataset: DatasetId,
     gang: usize,
     until: Instant,
 ) -> Result<Vec<Duration>> {
-    let fit = ledger.create_fit(caller, None, dataset, None).await?.id;
+    let caller = &Caller { owner: owner.to_string(), role: Role::Operator };
     let demand = Demand { core_seconds: 0.0, bytes: 0, bytes_per_node: 0, useful_nodes: gang };
-    let submission =
-        Submission { request: "".into(), attempt: "".into(), demand, nodes: Some(gang), seq: None };
-    let mut times = Vec::new();
+    let (mut times, mut fit) = (Vec::new(), 0);
     while Instant::now() < until {
-        let began = Instant::now();
-        let seq = ledger.submit(caller, None, fit, submission.clone()).await?.seq;
+        if times.len().is_multiple_of(EVALUATIONS_A_FIT) {
+            fit = ledger.create_fit(caller, None, dataset, None).await?.id;
+        }
+        let submission =
+            Submission { request: record(5), attempt: "".into(), demand, nodes: Some(gang), seq: None };
+        let (began, key) = (Instant::now(), format!("{:032x}", rand::random::<u128>()));
+        let seq = ledger.submit(caller, Some(key), fit, submission).await?.seq;
         ledger.evaluation(caller, fit, seq, Duration::MAX).await?;
         times.push(began.elapsed());
     }
