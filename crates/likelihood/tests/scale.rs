@@ -176,8 +176,9 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
         Cluster { workers: 1, latency: 50_000, bytes_per_second: 1.25e9, tick: 60_000_000_000, limits };
     let (tasks, ended) = (Rc::new(Cell::new(0)), Rc::<RefCell<HashMap<_, _>>>::default());
     let kernel = |_| StandIn { graph: graph.clone(), tasks: tasks.clone(), ended: ended.clone() };
-    let (_, measures) =
-        Simulation::new(&graph, cluster, Faults::default(), kernel).run(Tile::Ending, Time::MAX).unwrap();
+    let (_, measures) = Simulation::new(&graph, cluster, Faults::default(), kernel)
+        .run(Tile::Ending, Time::MAX, || Time::MAX)
+        .unwrap();
     assert_eq!(tasks.get(), layout.updates() + (tiles * (tiles + 1)) as u64);
     let ended = ended.take();
     let waits = (1..tiles as u16).map(|j| ended[&(j, j)] - ended[&(j, j - 1)]);

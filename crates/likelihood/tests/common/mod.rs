@@ -115,13 +115,9 @@ impl Trial {
             }
         };
         let simulation = Simulation::new(evaluation.graph(), self.cluster, self.faults.clone(), kernel);
-        let (summary, measures) = simulation.run(Tile::Ending, 20_000_000_000)?;
         // With little look-ahead, about a ninth of all runs wait out a message's jitter one after another.
-        // A quarter is allowed.
-        let deadline = 100_000_000_000 + runs.get() * self.faults.jitter / 4;
-        if measures.elapsed > deadline {
-            return Err(format!("it took {} ns, and {deadline} were allowed", measures.elapsed));
-        }
+        let allowed = || 100_000_000_000 + runs.get() * self.faults.jitter / 4;
+        let (summary, measures) = simulation.run(Tile::Ending, 20_000_000_000, allowed)?;
         match summary {
             Summary::Ending(ending) => Ok((evaluation.verdict(&ending), measures)),
             other => Err(format!("the graph ended in {other:?}")),

@@ -129,11 +129,18 @@ impl<K: Costs> Simulation<K> {
     /// Runs until a node that has not been lost finishes `goal`.
     ///
     /// # Errors
-    /// What each node was waiting for, if no task ends anywhere for `patience`. Tasks are finite, so a run
-    /// that never ends must come to that.
-    pub fn run(mut self, goal: Tile<K>, patience: Time) -> Result<(Summary<K>, Measures), String> {
-        let mut deadline = patience;
-        while let Some(Reverse((at, _, place))) = self.agenda.pop().filter(|next| next.0.0 <= deadline) {
+    /// What each node was waiting for, if no task ends anywhere for `patience`, or as soon as the whole has
+    /// taken longer than is `allowed` by then.
+    pub fn run(
+        mut self,
+        goal: Tile<K>,
+        patience: Time,
+        allowed: impl Fn() -> Time,
+    ) -> Result<(Summary<K>, Measures), String> {
+        let mut due = patience;
+        while let Some(Reverse((at, _, place))) =
+            self.agenda.pop().filter(|next| next.0.0 <= due.min(allowed()))
+        {
             self.now = at;
             let (node, event) = self.events[place].take().expect("each event is on the agenda once");
             self.free_places.push(place);
@@ -145,7 +152,7 @@ impl<K: Costs> Simulation<K> {
                 continue;
             }
             if matches!(event, Event::Ran(..)) {
-                deadline = at.saturating_add(patience);
+                due = at.saturating_add(patience);
             }
             let finished = matches!(event, Event::Ran(tile, Outcome::Finished(..)) if tile == goal);
             self.handle(node, event);
@@ -157,7 +164,8 @@ impl<K: Costs> Simulation<K> {
             }
         }
         let stalls: Vec<_> = self.machines.iter().map(|machine| machine.engine.stall()).collect();
-        Err(format!("no task ended in the {patience} ns before {deadline}; the nodes wait for {stalls:?}"))
+        let allowed = allowed();
+        Err(format!("a task was due by {due} ns, and the end by {allowed}; the nodes wait for {stalls:?}"))
     }
 
     fn handle(&mut self, node: Node, event: Event<K>) {
