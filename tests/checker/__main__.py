@@ -30,7 +30,7 @@ def main():
     options = parse_arguments()
     wiring = network.isolate(options.nodes)
     folder = options.out or Path(tempfile.mkdtemp(prefix="cholla-checker-"))
-    faults = options.faults.split(",") if options.faults else nemesis.schedule(options.seed)
+    faults = options.faults.split(",") if options.faults else nemesis.schedule(options.seed, options.nodes)
     print(f"seed {options.seed}, record in {folder}", flush=True)
     with Lab(options.binary, folder, wiring, options.flags) as lab, ThreadPoolExecutor(1) as pool:
         run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites)

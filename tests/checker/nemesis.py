@@ -18,11 +18,14 @@ NEED_MOUNTS += ["roll_back", "time_warp_unseen", "no_witness"]
 CALM_SECONDS = SETTLE_SECONDS + 3
 
 
-def schedule(seed):
+def schedule(seed, nodes=7):
     """Every fault once. Last, three nodes go for good, each well after the other."""
     faults = ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS
     random.Random(seed).shuffle(faults)
-    return faults + ["destroy", "destroy", "blackout_and_destroy"]
+    ending = ["destroy", "destroy"]
+    # As late as it can come with five voters left.
+    ending.insert(nodes - 5 if nodes >= 5 else 2, "blackout_and_destroy")
+    return faults + ending
 
 
 class Nemesis:
