@@ -1,7 +1,47 @@
-//! The flags that describe a mean, and tables of estimates.
+//! The flags that describe a model, and tables of estimates.
+
+use covariance::Parameters;
 
 use super::output::{self, figure};
 use crate::api::{Estimates, Mean};
+
+#[derive(clap::Args)]
+pub struct ParameterOptions {
+    /// The variance of the field
+    #[arg(long)]
+    variance: Option<f64>,
+
+    /// The distance that scales the correlation; in km for lon,lat
+    #[arg(long)]
+    range: Option<f64>,
+
+    /// In (0, 10]; 0.5 is the exponential covariance
+    #[arg(long)]
+    smoothness: Option<f64>,
+
+    /// The variance of the measurement error
+    #[arg(long)]
+    nugget: Option<f64>,
+}
+
+impl ParameterOptions {
+    pub const FLAGS: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
+
+    /// Nothing unless all were given.
+    pub fn all(&self) -> Option<Parameters> {
+        let Self { variance, range, smoothness, nugget } = *self;
+        Some(Parameters { variance: variance?, range: range?, smoothness: smoothness?, nugget: nugget? })
+    }
+
+    pub fn or(&self, defaults: Parameters) -> Parameters {
+        Parameters {
+            variance: self.variance.unwrap_or(defaults.variance),
+            range: self.range.unwrap_or(defaults.range),
+            smoothness: self.smoothness.unwrap_or(defaults.smoothness),
+            nugget: self.nugget.unwrap_or(defaults.nugget),
+        }
+    }
+}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The mean")]

@@ -7,6 +7,7 @@ use covariance::Parameters;
 use covariance::simulate::{Case, Layout, Simulation};
 use serde_json::json;
 
+use super::model::ParameterOptions;
 use super::output::{self, Output, count};
 use super::{cannot, invalid};
 use crate::api::Error;
@@ -34,34 +35,15 @@ pub struct Options {
     #[arg(long)]
     layout: Option<Layout>,
 
-    /// Instead of the case's variance
-    #[arg(long)]
-    variance: Option<f64>,
-
-    /// Instead of the case's range; in km on the sphere
-    #[arg(long)]
-    range: Option<f64>,
-
-    /// Instead of the case's smoothness
-    #[arg(long)]
-    smoothness: Option<f64>,
-
-    /// Instead of the case's nugget
-    #[arg(long)]
-    nugget: Option<f64>,
+    #[command(flatten, next_help_heading = "Instead of the case's parameters")]
+    parameters: ParameterOptions,
 }
 
 pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     if let (None, Output::Json) = (&options.output, output) {
         return Err(invalid("--json takes standard output; give the CSV a place with --output FILE"));
     }
-    let case = options.case.parameters();
-    let parameters = Parameters {
-        variance: options.variance.unwrap_or(case.variance),
-        range: options.range.unwrap_or(case.range),
-        smoothness: options.smoothness.unwrap_or(case.smoothness),
-        nugget: options.nugget.unwrap_or(case.nugget),
-    };
+    let parameters = options.parameters.or(options.case.parameters());
     let layout = options.layout.unwrap_or(options.case.layout());
     let (sites, seed) = (options.sites, options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let spinner = output::spinner("drawing the field");

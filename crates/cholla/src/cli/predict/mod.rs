@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use self::places::Places;
 use super::loglik::{FAREWELL, RESUBMISSIONS};
-use super::model::MeanOptions;
+use super::model::{MeanOptions, ParameterOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::session::{Interrupts, Place, Session};
 use super::{cannot, invalid};
@@ -23,7 +23,6 @@ use crate::client::Client;
 
 /// Evaluations that are submitted and not yet collected.
 const IN_FLIGHT: usize = 8;
-const PARAMETERS: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -33,24 +32,12 @@ pub struct Options {
     data: PathBuf,
 
     /// Take the parameters and the mean from what `cholla fit --json` printed
-    #[arg(long, value_name = "FILE", conflicts_with_all = PARAMETERS, required_unless_present_all = PARAMETERS)]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ParameterOptions::FLAGS)]
+    #[arg(required_unless_present_all = ParameterOptions::FLAGS)]
     fit: Option<PathBuf>,
 
-    /// The variance of the field
-    #[arg(long)]
-    variance: Option<f64>,
-
-    /// The distance that scales the correlation; in km for lon,lat
-    #[arg(long)]
-    range: Option<f64>,
-
-    /// In (0, 10]; 0.5 is the exponential covariance
-    #[arg(long)]
-    smoothness: Option<f64>,
-
-    /// The variance of the measurement error
-    #[arg(long)]
-    nugget: Option<f64>,
+    #[command(flatten)]
+    parameters: ParameterOptions,
 
     #[command(flatten)]
     places: places::Options,
@@ -114,9 +101,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 impl Options {
     fn model(&self) -> Result<(Parameters, Option<Mean>), Error> {
         let Some(path) = &self.fit else {
-            let [variance, range, smoothness, nugget] =
-                [self.variance, self.range, self.smoothness, self.nugget].map(|it| it.unwrap_or(f64::NAN));
-            covariance::Parameters { variance, range, smoothness, nugget }.validate().map_err(invalid)?;
+            let given = self.parameters.all().ok_or_else(|| invalid("give all four parameters, or --fit"))?;
+            given.validate().map_err(invalid)?;
+            let covariance::Parameters { variance, range, smoothness, nugget } = given;
             return Ok((Parameters { variance, range, smoothness, nugget }, self.mean.mean()));
         };
         if self.mean.any() {
