@@ -27,6 +27,7 @@ commit at which they were taken. Most come from shared machines, so trust ratios
 | Service | |
 |---|---|
 | [ledger](ledger.md), [failure-detection](failure-detection.md) | the record, and who is alive |
+| [history](history.md) | keeping old results out of memory and snapshots |
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
 | [checker](checker.md) | checking the promises from outside |

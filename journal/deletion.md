@@ -31,6 +31,7 @@ Review found three holes in the first version:
 - An upload repeated under its key after a deletion was given the dead id, and lifted the sentence for good. It is now
   a `conflict`, and the file is condemned again.
 
-Left over: an upload that fails after step 3 begins leaves its copies on disk, as failed uploads always have. If those
-bytes had been deleted, their sentence stays lifted, so older copies that were not yet erased stay too. Without a clock
-the ledger cannot tell such an upload from a slow one. Uploading the file and deleting it again erases them all.
+An upload that failed after step 3 began used to leave its copies on disk, and the sentence lifted for good, since without a
+clock the ledger cannot tell it from a slow one. But it need not tell: condemning the file ends the era, so a slow upload is
+refused and retried, never recorded without copies. The leader now gives up on an upload after 15 minutes, whether or not the
+file was known before. Having the uploader report its failure would be quicker, but misses a crash or a dropped connection.

@@ -22,7 +22,7 @@ the leader knows: who is answering, and which links are cut. So an evaluation is
 
 **The record lives in memory; redb holds the log and one snapshot.** The log is mirrored in memory too, so the file is
 read only at start, with its checksums verified. One thread writes, and syncs all that is waiting in one transaction.
-A snapshot is taken every 8,192 entries, and is the only step whose cost grows with the history.
+A snapshot is taken every 8,192 entries. Settled evaluations are in neither, but [on pages](history.md).
 
 **Every write has a key.** If the client sent none the node draws one, so it can repeat a call across a change of
 leader without asking whether it went through. A key is compared on what the client chose, not on what the node added
@@ -59,5 +59,4 @@ as well, was not measured.
 
 ## Limits
 
-- Nothing is ever deleted: every answer stays in the voters' memory and in each snapshot.
 - The nodes of a cluster must run the same release. A file in another format is refused, not converted.

@@ -68,6 +68,37 @@ def test_an_exported_history_has_every_bit(cluster):
         assert (row["nodes"] and int(row["nodes"])) == evaluation.get("report", {"nodes": ""})["nodes"]
 
 
+def test_a_node_with_the_wrong_secret_says_so(cluster, tmp_path):
+    seed = cluster.request("GET", "/v1/status")["nodes"][0]["address"]
+    with lone_node(tmp_path, "--seeds", seed):
+        wait_until(lambda: "another cluster secret" in (tmp_path / "node.log").read_text(), "the reason")
+
+
+def test_a_long_history_stays_through_a_restart_until_its_owner_deletes_it(tmp_path):
+    with Cluster(3, tmp_path) as cluster:
+        ann = cluster.request("POST", "/v1/tokens", {"name": "ann"})["token"]
+        fit = cluster.new_fit(cluster.upload(sites(20)))
+        # Predictions make long answers, so that most of these are shelved.
+        places = {"x": [i / 1000 for i in range(1000)], "y": [0.5] * 1000}
+        saved = [cluster.result(fit, cluster.submit(fit, point(i), key=str(i), predict=places)) for i in range(70)]
+        for step in cluster.kill, cluster.start:
+            for node in range(3):
+                step(node)
+
+        def ready():
+            with contextlib.suppress(OSError, Refused):
+                return all(cluster.request("GET", "/v1/ready", node=node) for node in range(3))
+
+        wait_until(ready, "the cluster")
+        assert [cluster.result(fit, seq) for seq in range(70)] == saved
+        assert [it["loglik"] for it in history(cluster, fit)] == [it["loglik"] for it in saved]
+        assert cluster.submit(fit, point(3), key="3", predict=places) == 3
+        assert refusal(cluster.request, "DELETE", f"/v1/fits/{fit}", token=ann).code == "not_found"
+        deleted = cholla("fits", "delete", fit, "--server", cluster.urls[1], env={"CHOLLA_TOKEN": cluster.token})
+        assert deleted.returncode == 0, deleted.stderr
+        assert refusal(history, cluster, fit).code == "not_found"
+
+
 def test_a_deleted_dataset_leaves_every_disk_and_its_results_stay(tmp_path):
     with Cluster(4, tmp_path) as cluster:
         ann = cluster.request("POST", "/v1/tokens", {"name": "ann"})["token"]

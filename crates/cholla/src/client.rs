@@ -136,6 +136,11 @@ impl Client {
         self.send(Request::new(Method::POST, &format!("/v1/fits/{fit}/cancel"), Bytes::new())).await
     }
 
+    /// Erases a fit and its results.
+    pub async fn delete_fit(&mut self, fit: &str) -> Result<api::DeletedFit, Error> {
+        self.send(Request::new(Method::DELETE, &format!("/v1/fits/{fit}"), Bytes::new())).await
+    }
+
     /// Queues an evaluation.
     pub async fn submit(&mut self, fit: &str, new: &api::NewEvaluation) -> Result<api::Evaluation, Error> {
         self.post(&format!("/v1/fits/{fit}/evaluations"), new).await

@@ -19,7 +19,19 @@ use crate::record::DiskId;
 use crate::seat::{Store, Voter};
 use crate::wire::{Service, decode, encode};
 
-const TWIN_WARNING_EVERY: Duration = Duration::from_secs(60);
+const WARNING_EVERY: Duration = Duration::from_secs(60);
+
+/// Keeps a lasting trouble from flooding the log.
+#[derive(Default)]
+struct Warning(Mutex<Option<Instant>>);
+
+impl Warning {
+    fn is_due(&self) -> bool {
+        let mut given = self.0.lock();
+        given.take_if(|at| at.elapsed() > WARNING_EVERY);
+        given.is_none() && given.replace(Instant::now()).is_none()
+    }
+}
 
 pub struct Context {
     pub config: Config,
@@ -39,7 +51,8 @@ pub struct Context {
     pub summons: Notify,
     /// When a leader last answered this node's heartbeat.
     pub last_beat: Mutex<Option<Instant>>,
-    warned_of_twin: Mutex<Option<Instant>>,
+    twin: Warning,
+    stranger: Warning,
     pub stop: CancellationToken,
 }
 
@@ -57,23 +70,20 @@ impl Context {
             awaited: Mutex::default(),
             summons: Notify::new(),
             last_beat: Mutex::default(),
-            warned_of_twin: Mutex::default(),
+            twin: Warning::default(),
+            stranger: Warning::default(),
             stop: CancellationToken::new(),
         }
     }
 
     pub fn learn(&self, other: &Directory) {
         self.directory.send_if_modified(|directory| directory.learn(other));
-        if self.directory.borrow().is_foreign(other) {
-            let mut warned = self.warned_of_twin.lock();
-            if warned.is_none_or(|at| at.elapsed() > TWIN_WARNING_EVERY) {
-                *warned = Some(Instant::now());
-                tracing::error!(
-                    its_voters = ?other.voters,
-                    "a second cluster shares this one's secret and addresses; if the seeds were wiped, stop \
-                     the nodes of the newer one, move their folders away and start them again"
-                );
-            }
+        if self.directory.borrow().is_foreign(other) && self.twin.is_due() {
+            tracing::error!(
+                its_voters = ?other.voters,
+                "a second cluster shares this one's secret and addresses; if the seeds were wiped, stop \
+                 the nodes of the newer one, move their folders away and start them again"
+            );
         }
     }
 
@@ -94,7 +104,11 @@ impl Context {
         timeout: Duration,
     ) -> Result<A, transport::Error> {
         let request = encode(&(self.directory.borrow().clone(), message));
-        let reply = self.endpoint.call(to, service as u8, request, timeout).await?;
+        let reply = self.endpoint.call(to, service as u8, request, timeout).await.inspect_err(|error| {
+            if *error == transport::Error::Stranger && self.stranger.is_due() {
+                tracing::error!(node = %to, "cannot join or work with a node: {error}");
+            }
+        })?;
         let (theirs, answer): (Directory, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
         self.learn(&theirs);

@@ -57,6 +57,9 @@ pub enum Error {
         /// One of the fits that use it.
         fit: crate::FitId,
     },
+    /// The fit cannot be deleted yet.
+    #[error("this fit is still at work; wait for it, or cancel it")]
+    FitAtWork,
     /// The fit has no data any more.
     #[error("this fit's dataset was deleted; upload it again, and create a new fit")]
     DatasetDeleted,
@@ -92,6 +95,7 @@ impl Error {
             Self::Forbidden => "forbidden",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
             Self::DatasetInUse { .. } | Self::DatasetDeleted | Self::UploadDeleted => "conflict",
+            Self::FitAtWork => "conflict",
             Self::TooLong { .. } => "invalid_input",
         }
     }

@@ -208,6 +208,11 @@ impl Ledger {
         expect!(self.order(caller, None, Order::CancelFit(fit)).await, Fit)
     }
 
+    /// Erases a fit that is not at work, with all its results.
+    pub async fn delete_fit(&self, caller: &Caller, key: Option<String>, fit: FitId) -> Result<(), Error> {
+        self.order(caller, key, Order::DeleteFit(fit)).await.map(drop)
+    }
+
     /// Closes a fit with its optimizer's result. Only its driver may.
     pub async fn finish_fit(&self, fit: FitId, result: Bytes) -> Result<Fit, Error> {
         expect!(self.write(Command::Finish { member: self.me(), fit, result }).await, Fit)

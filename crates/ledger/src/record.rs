@@ -168,8 +168,6 @@ pub enum FitState {
 /// What an attempt is expected to need.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Demand {
-    /// Work, over the gang.
-    pub core_seconds: f64,
     /// Memory, over the gang.
     pub bytes: u64,
     /// Memory on each node, on top of its share of `bytes`.

@@ -37,8 +37,6 @@ impl Machine {
 /// An attempt's expected needs, on any gang.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Demand {
-    /// Worker time.
-    pub core_seconds: f64,
     /// Memory, spread over the gang.
     pub bytes: u64,
     /// Memory on each node of the gang, on top of that.
@@ -73,7 +71,6 @@ impl<'a> Forecast<'a> {
         let useful =
             widths.take_while(|&nodes| nodes <= WIDEST_GANG).min_by(|a, b| price(a).total_cmp(&price(b)));
         Demand {
-            core_seconds: self.core_seconds(&layout),
             bytes: (entries * kept + 4.0 * vectors + kriging) as u64,
             bytes_per_node: (vectors + open_tiles.min(12.0 * entries)) as u64,
             useful_nodes: useful.map_or(1, |nodes| self.layout(nodes).grid.nodes()),

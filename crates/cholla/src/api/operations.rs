@@ -18,6 +18,13 @@ pub struct StoredDataset {
     pub copies: u64,
 }
 
+/// A fit that no longer exists.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeletedFit {
+    /// The name that it had, which is not given out again.
+    pub id: String,
+}
+
 /// The datasets that the caller may see.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Datasets {

@@ -33,6 +33,11 @@ enum FitsAction {
         /// As `cholla fits` lists it
         id: String,
     },
+    /// Erase a fit that is not at work, with all its results
+    Delete {
+        /// As `cholla fits` lists it
+        id: String,
+    },
     /// Stop a fit; what it has saved stays
     Cancel {
         /// As `cholla fits` lists it
@@ -117,6 +122,9 @@ pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
         FitsAction::Export { id } => {
             let csv = client.history(&id).await?;
             output.result(&json!({ "csv": csv }), |_| csv.trim_end().into());
+        }
+        FitsAction::Delete { id } => {
+            output.result(&client.delete_fit(&id).await?, |_| format!("Deleted fit {id}"))
         }
         FitsAction::Cancel { id } => {
             output.result(&client.cancel_fit(&id).await?, |fit| format!("Fit {id} is {}", state(fit)));

@@ -61,7 +61,7 @@ enum Command {
     Node(node::Options),
     /// Show a cluster's nodes, queue and fits
     Status(session::Server),
-    /// List, follow, export or cancel a cluster's fits
+    /// List, follow, export, cancel or delete a cluster's fits
     Fits(admin::FitsOptions),
     /// List or delete a cluster's datasets
     Datasets(datasets::Options),

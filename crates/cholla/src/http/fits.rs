@@ -8,7 +8,7 @@ use serde::Deserialize;
 use super::errors::{Reply, not_found};
 use super::extract::{Bearer, Document, Key, Path, Query};
 use super::{App, evaluations};
-use crate::api::{Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
+use crate::api::{DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
 use crate::node::{blocking, records};
 use crate::optimizer::{Estimate, Peak, Search, Value};
 
@@ -95,6 +95,20 @@ pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Peak> 
     responses((status = OK, body = Fit)))]
 pub async fn cancel_fit(State(app): State<App>, Bearer(caller): Bearer, Path(id): Path<FitId>) -> Reply<Fit> {
     show(&app.node.ledger.cancel_fit(&caller, id).await?).map(Json)
+}
+
+/// Erase a fit that is not at work, with all its results.
+#[utoipa::path(delete, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path)),
+    responses((status = OK, body = DeletedFit)))]
+pub async fn delete_fit(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<FitId>,
+    Key(key): Key,
+) -> Reply<DeletedFit> {
+    app.node.ledger.delete_fit(&caller, key, id).await?;
+    tracing::info!(fit = id, by = caller.owner, "deleted a fit");
+    Ok(Json(DeletedFit { id: id.to_string() }))
 }
 
 pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {

@@ -69,7 +69,7 @@ fn router() -> Router<App> {
         .routes(routes!(datasets::upload, datasets::list_datasets))
         .routes(routes!(datasets::delete_dataset))
         .routes(routes!(fits::open_fit, fits::list_fits))
-        .routes(routes!(fits::follow_fit))
+        .routes(routes!(fits::follow_fit, fits::delete_fit))
         .routes(routes!(fits::cancel_fit))
         .routes(routes!(evaluations::submit, evaluations::list_evaluations))
         .routes(routes!(evaluations::follow_evaluation))

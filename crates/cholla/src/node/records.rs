@@ -113,10 +113,10 @@ fn check_new_sites(columns: &api::NewSites, mean: &covariance::Mean) -> Result<A
 }
 
 fn price(attempt: &Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
-    let likelihood::Demand { core_seconds, bytes, bytes_per_node, useful_nodes } =
+    let likelihood::Demand { bytes, bytes_per_node, useful_nodes } =
         Forecast::new(n, attempt, machine).demand();
     let attempt = postcard::to_stdvec(attempt).expect("attempts are plain data");
-    (attempt.into(), Demand { core_seconds, bytes, bytes_per_node, useful_nodes })
+    (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes })
 }
 
 pub fn verdict(verdict: Verdict, n: usize, machine: Machine, trace: Option<Location>) -> ledger::Verdict {

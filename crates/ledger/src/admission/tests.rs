@@ -13,7 +13,7 @@ fn nodes(count: u64) -> Vec<Node> {
 }
 
 fn queue(fit: u64, jobs: u64, bytes: u64, useful_nodes: usize) -> Queue {
-    let demand = Demand { core_seconds: 1.0, bytes, bytes_per_node: 1 << 20, useful_nodes };
+    let demand = Demand { bytes, bytes_per_node: 1 << 20, useful_nodes };
     let jobs: VecDeque<_> =
         (0..jobs).map(|seq| Job { place: (fit, seq), attempts: 1, demand, forced: None }).collect();
     Queue { unfinished: jobs.len(), wanted: jobs.len() * useful_nodes.max(1), jobs, held: 0, since: 0 }

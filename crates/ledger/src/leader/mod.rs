@@ -8,6 +8,7 @@ mod detector;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod upkeep;
 mod voters;
 
 use std::sync::Arc;
@@ -104,6 +105,7 @@ impl Office {
             () = self.watch_members() => {}
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
+            () = self.keep_tidy() => {}
             () = self.keep_knocking() => {}
         }
         tracing::info!("no longer leading the cluster");

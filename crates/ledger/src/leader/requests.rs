@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
 use super::Office;
+use crate::Error;
 use crate::record::MemberId;
 use crate::state::{Command, Outcome, Query, Reply, Topic};
 use crate::wire::{Beat, Request};
@@ -13,13 +14,16 @@ impl Office {
     /// Settles a request, or returns `None` if this node turns out not to lead.
     pub async fn answer(&self, request: Request) -> Option<Outcome> {
         let answering = async {
-            match request {
+            let outcome = match request {
                 Request::Write(command) => self.propose(command).await,
                 Request::Read { query, hold } => {
                     self.read(&query, hold.min(self.context.config.beat())).await
                 }
                 Request::Beat(beat) => self.beat(beat).await.map(Ok),
-            }
+            };
+            let Some(Ok(Reply::Shelved(reference))) = outcome else { return outcome };
+            let pages = self.voter.pages(&reference.pages).await.ok();
+            Some(pages.and_then(|pages| reference.resolve(&pages)).ok_or(Error::Unavailable))
         };
         let outcome = self.ended.run_until_cancelled(answering).await??;
         self.bear_witness();

@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use openraft::EntryPayload;
 use tokio::time::{Duration, sleep};
 
+use super::archive;
 use super::machine::Applied;
 use super::raft::{Entry, LogId, Vote};
 use super::store::{Store, Write};
@@ -116,6 +117,7 @@ async fn restart_history(store: &Store, address: SocketAddr) -> io::Result<Recov
     applied.apply(entry).map_err(io::Error::other)?;
     applied.state.restart_with(address);
     let (saved, needs_a_second_node) = (applied.state.saved(), !applied.state.takes_writes());
+    let mut writes = archive::pack(applied.state.take_pages()).await?;
     let (meta, snapshot) = applied.into_snapshot();
     let directory = Directory {
         lineage: Some(lineage.recovered()),
@@ -123,12 +125,8 @@ async fn restart_history(store: &Store, address: SocketAddr) -> io::Result<Recov
         as_of: log_id.index,
         witnessed: 0,
     };
-    let writes = vec![
-        Write::Snapshot(meta, snapshot),
-        Write::Purge(log_id),
-        Write::Vote(Vote::new(term, address)),
-        Write::Directory(directory),
-    ];
+    writes.extend(archive::with_snapshot(store, meta, snapshot)?);
+    writes.extend([Write::Purge(log_id), Write::Vote(Vote::new(term, address)), Write::Directory(directory)]);
     store.write(writes).await?;
     Ok(Recovered { index: last.index, saved, needs_a_second_node })
 }

@@ -12,9 +12,10 @@ use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::task::spawn_blocking;
 
+use super::archive;
 use super::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
-use super::store::{Store, Write};
-use crate::state::{Outcome, Reply, State, Topic};
+use super::store::Store;
+use crate::state::{Manifest, Outcome, Reply, State, Topic};
 use crate::wire::{decode, encode};
 
 /// Long polls wait on one of this many bells, so that a commit wakes few that it does not concern.
@@ -30,12 +31,13 @@ pub struct Applied {
 
 impl Applied {
     pub fn from_snapshot(meta: &SnapshotMeta, bytes: &[u8]) -> io::Result<Self> {
-        let state = decode(bytes).map_err(io::Error::other)?;
+        let (_, state): (Manifest, _) = decode(bytes).map_err(io::Error::other)?;
         Ok(Self { state, last: meta.last_log_id, membership: meta.last_membership.clone() })
     }
 
     pub fn into_snapshot(self) -> (SnapshotMeta, Bytes) {
-        (SnapshotMeta { last_log_id: self.last, last_membership: self.membership }, encode(&self.state))
+        let meta = SnapshotMeta { last_log_id: self.last, last_membership: self.membership };
+        (meta, encode(&(self.state.manifest(), self.state)))
     }
 
     pub fn apply(&mut self, entry: Entry) -> Outcome {
@@ -85,7 +87,6 @@ impl Record {
     }
 }
 
-#[derive(Clone)]
 pub struct Machine {
     pub record: Arc<Record>,
     store: Store,
@@ -104,7 +105,7 @@ impl Machine {
 
 impl RaftStateMachine<Types> for Machine {
     type SnapshotData = Bytes;
-    type SnapshotBuilder = Self;
+    type SnapshotBuilder = Builder;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
         let applied = self.record.applied.read();
@@ -116,10 +117,14 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let (outcome, topics) = {
+            let (outcome, topics, pages) = {
                 let mut applied = self.record.applied.write();
-                (applied.apply(entry), applied.state.take_changes())
+                (applied.apply(entry), applied.state.take_changes(), applied.state.take_pages())
             };
+            if !pages.is_empty() {
+                // The log can make them again until a snapshot is synced, and that is written after them.
+                self.store.submit(archive::pack(pages).await?, Box::new(drop)).await?;
+            }
             topics.into_iter().for_each(|topic| self.record.bell(topic).notify_waiters());
             if let Some(responder) = responder {
                 responder.send(outcome);
@@ -129,14 +134,15 @@ impl RaftStateMachine<Types> for Machine {
         Ok(())
     }
 
-    async fn get_snapshot_builder(&mut self) -> Self {
-        self.clone()
+    /// The copy is made between commands, so that all its pages are already on their way to the disk.
+    async fn get_snapshot_builder(&mut self) -> Builder {
+        Builder { copy: self.record.applied.read().clone(), store: self.store.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
         let (theirs, encoded) = (meta.clone(), bytes.clone());
         let applied = spawn_blocking(move || Applied::from_snapshot(&theirs, &encoded)).await??;
-        self.store.write(vec![Write::Snapshot(meta.clone(), bytes)]).await?;
+        self.store.write(archive::with_snapshot(&self.store, meta.clone(), bytes)?).await?;
         *self.record.applied.write() = applied;
         Ok(())
     }
@@ -146,18 +152,19 @@ impl RaftStateMachine<Types> for Machine {
     }
 }
 
-impl RaftSnapshotBuilder<Types> for Machine {
+/// A copy of the record, which shares most of it.
+pub struct Builder {
+    copy: Applied,
+    store: Store,
+}
+
+impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let record = self.record.clone();
-        // The copy shares the answers' bytes, so commands wait only for it, and not for the encoding.
-        let (meta, snapshot) = spawn_blocking(move || {
-            let copy = record.applied.read().clone();
-            copy.into_snapshot()
-        })
-        .await?;
-        self.store.write(vec![Write::Snapshot(meta.clone(), snapshot.clone())]).await?;
+        let copy = self.copy.clone();
+        let (meta, snapshot) = spawn_blocking(move || copy.into_snapshot()).await?;
+        self.store.write(archive::with_snapshot(&self.store, meta.clone(), snapshot.clone())?).await?;
         Ok(Snapshot { meta, snapshot })
     }
 }

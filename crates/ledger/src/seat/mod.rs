@@ -3,6 +3,7 @@
 //! Every node has a store, for its identity. Raft starts only on one that is called to vote, and only after
 //! the gate. When the disk fails the node gives up its seat, goes on computing, and tries again later.
 
+mod archive;
 mod fence;
 mod founding;
 mod gate;
@@ -40,6 +41,7 @@ use crate::context::Context;
 use crate::directory::Lineage;
 use crate::leader;
 use crate::record::DiskId;
+use crate::state::{Page, PageId};
 use crate::wire::Service;
 
 /// A node that has passed the gate and runs Raft.
@@ -61,6 +63,10 @@ impl Voter {
     pub async fn until_deposed(&self, leader: SocketAddr) {
         let mut metrics = self.raft.server_metrics();
         while self.leader() == Some(leader) && metrics.changed().await.is_ok() {}
+    }
+
+    pub async fn pages(&self, ids: &[PageId]) -> io::Result<Vec<Page>> {
+        archive::read(&self.store, ids).await
     }
 
     fn is_caught_up(&self) -> bool {
@@ -235,7 +241,7 @@ async fn start_raft(
     let machine = spawn_blocking(move || Machine::restore(restoring)).await??;
     let record = machine.record.clone();
     let settings = raft::settings(&context.config).validate().map_err(io::Error::other)?;
-    let network = network::Network { context: context.clone(), lineage };
+    let network = network::Network { context: context.clone(), lineage, store: store.clone() };
     let raft = Raft::new(context.address, Arc::new(settings), network, store.clone(), machine).await;
     let owed = Mutex::new(Some(floor.log));
     let (raft, store) = (raft.map_err(io::Error::other)?, store.clone());

@@ -12,12 +12,15 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
-use super::{Voter, fence};
+use super::{Store, Voter, archive, fence};
 use crate::context::Context;
 use crate::directory::Lineage;
+use crate::state::{Page, PageId};
 use crate::wire::{Service, decode, encode};
 
 const CHUNK_BYTES: usize = 4 << 20;
+const PAGES_OFFERED: usize = 4096;
+const PAGES_SENT: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -25,6 +28,10 @@ pub enum Message {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
+    /// Before a snapshot: which of its pages are missing there?
+    Offer(Vec<PageId>),
+    /// Those. They are committed, so it does not matter who sends them.
+    Pages(Vec<Page>),
     /// Part of a snapshot. The last part is empty, and is answered when the whole is installed.
     Chunk {
         vote: Vote,
@@ -41,7 +48,7 @@ impl Message {
             Self::Append(AppendEntriesRequest { vote, .. })
             | Self::Vote(VoteRequest { vote, .. })
             | Self::Chunk { vote, .. } => Some(*vote),
-            Self::PreVote(_) | Self::Transfer(_) => None,
+            Self::PreVote(_) | Self::Transfer(_) | Self::Offer(_) | Self::Pages(_) => None,
         }
     }
 }
@@ -64,6 +71,7 @@ pub struct Incoming {
 pub struct Network {
     pub context: Arc<Context>,
     pub lineage: Lineage,
+    pub store: Store,
 }
 
 pub struct Link {
@@ -82,9 +90,11 @@ impl RaftNetworkFactory<Types> for Network {
 impl Link {
     /// Raft's own deadline is one heartbeat, too short for a sync on a busy disk, so it is not used.
     async fn send<A: DeserializeOwned>(&self, message: Message) -> Result<A, Unreachable<Types>> {
-        let Network { context, lineage } = &self.network;
+        let Network { context, lineage, .. } = &self.network;
         let (service, limit) = match message {
-            Message::Chunk { .. } => (Service::Snapshots, context.config.failure_timeout * 8),
+            Message::Offer(_) | Message::Pages(_) | Message::Chunk { .. } => {
+                (Service::Snapshots, context.config.failure_timeout * 8)
+            }
             _ => (Service::Raft, context.config.beat() * 2),
         };
         let answer: Bytes = context
@@ -92,6 +102,19 @@ impl Link {
             .await
             .map_err(|e| Unreachable::new(&e))?;
         decode(&answer).map_err(|error| Unreachable::new(&error))
+    }
+
+    /// Sends only what is missing, so that a transfer that is broken off is not wasted.
+    async fn send_pages(&self, snapshot: &[u8]) -> Result<(), Unreachable<Types>> {
+        let unreadable = |error: std::io::Error| Unreachable::new(&error);
+        for offered in archive::manifest(snapshot).map_err(unreadable)?.pages.chunks(PAGES_OFFERED) {
+            let lacking: Vec<PageId> = self.send(Message::Offer(offered.to_vec())).await?;
+            for some in lacking.chunks(PAGES_SENT) {
+                let pages = archive::read(&self.network.store, some).await.map_err(unreadable)?;
+                self.send::<()>(Message::Pages(pages)).await?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -139,6 +162,7 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let chunk = |offset, bytes| Message::Chunk { vote, meta: meta.clone(), offset, bytes };
         let sending = async {
+            self.send_pages(&snapshot).await?;
             for (i, part) in snapshot.chunks(CHUNK_BYTES).enumerate() {
                 self.send::<()>(chunk(i * CHUNK_BYTES, snapshot.slice_ref(part))).await?;
             }
@@ -177,9 +201,18 @@ async fn consult(voter: &Voter, message: Message) -> Option<Bytes> {
             encode(&raft.handle_transfer_leader(rpc).await.ok()?)
         }
         Message::PreVote(_) | Message::Vote(_) | Message::Transfer(_) => return None,
+        Message::Offer(ids) => encode(&archive::lacking(&voter.store, ids)),
+        Message::Pages(pages) => {
+            let pages = pages.iter().all(Page::is_intact).then_some(pages)?;
+            encode(&voter.store.write(archive::pack(pages).await.ok()?).await.ok()?)
+        }
         Message::Chunk { vote, meta, offset, bytes } => {
             let whole = voter.incoming.lock().add(vote, &meta, offset, &bytes)?;
             let Some(snapshot) = whole else { return Some(encode(&())) };
+            // The disk may have gone back since the offer.
+            archive::lacking(&voter.store, archive::manifest(&snapshot).ok()?.pages)
+                .is_empty()
+                .then_some(())?;
             encode(&raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?)
         }
     })

@@ -1,9 +1,9 @@
-//! The ledger's file: this node's identity, and on a voter the Raft vote, log and snapshot.
+//! The ledger's file: this node's identity, and on a voter the Raft vote, log and snapshot, and the pages.
 //!
-//! The file is read once, checked, and mirrored in memory. Writes go in order to one thread, which syncs all
-//! that are waiting in one transaction.
+//! The file is read once, checked, and mirrored in memory but for the pages. Writes go in order to one thread,
+//! which syncs all that are waiting in one transaction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use super::fence::{Fences, Raising};
 use super::raft::{Entry, LogId, SnapshotMeta, Vote};
 use crate::directory::Directory;
 use crate::record::DiskId;
+use crate::state::PageId;
 use crate::wire::{decode, encode};
 
 const FILE: &str = "ledger.redb";
@@ -28,10 +29,11 @@ const SUPERSEDED: &str = "ledger.superseded";
 
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const FENCES: TableDefinition<&[u8], Raising> = TableDefinition::new("fences");
+const PAGES: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("pages");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
 /// Raise this with any change to a stored type, or to what a logged command does.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 const QUEUED_WRITES: usize = 1024;
 const CACHE_BYTES: usize = 8 << 20;
@@ -45,6 +47,7 @@ pub struct Contents {
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
+    pub pages: BTreeSet<PageId>,
 }
 
 #[derive(Clone)]
@@ -59,12 +62,15 @@ pub enum Write {
     TruncateFrom(u64),
     Purge(LogId),
     Snapshot(SnapshotMeta, Bytes),
+    Page(PageId, Bytes),
+    DropPages(Vec<PageId>),
 }
 
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 enum Job {
     Write(Vec<Write>, Done),
+    Read(Vec<PageId>, oneshot::Sender<io::Result<Vec<Vec<u8>>>>),
     Close,
 }
 
@@ -93,6 +99,8 @@ impl Contents {
                 return self.fences.get(&voter) == Some(&raising) && self.fences.remove(&voter).is_some();
             }
             Write::Append(entries) => self.log.extend(entries.into_iter().map(|e| (e.log_id.index, e))),
+            Write::Page(id, _) => drop(self.pages.insert(id)),
+            Write::DropPages(ids) => ids.iter().for_each(|id| _ = self.pages.remove(id)),
             Write::TruncateFrom(index) => drop(self.log.split_off(&index)),
             Write::Purge(upto) => {
                 (self.log, self.purged) = (self.log.split_off(&(upto.index + 1)), Some(upto))
@@ -158,6 +166,13 @@ impl Store {
         let (done, synced) = oneshot::channel();
         self.submit(writes, Box::new(|result| drop(done.send(result)))).await?;
         synced.await.map_err(|_| closed())?
+    }
+
+    /// The pages as they were written, once all earlier writes are made.
+    pub async fn read_pages(&self, ids: Vec<PageId>) -> io::Result<Vec<Vec<u8>>> {
+        let (done, read) = oneshot::channel();
+        self.jobs.send(Job::Read(ids, done)).await.map_err(|_| closed())?;
+        read.await.map_err(|_| closed())?
     }
 
     /// Waits until the file is closed, which it is after any failed write.
@@ -231,19 +246,29 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
         let (index, entry) = row?;
         contents.log.insert(index.value(), parse(entry.value())?);
     }
+    for row in transaction.open_table(PAGES)?.iter()? {
+        let (number, checksum) = row?.0.value();
+        contents.pages.insert(PageId { number, checksum });
+    }
     Ok(contents)
+}
+
+fn read_pages(database: &Database, ids: &[PageId]) -> Result<Option<Vec<Vec<u8>>>, redb::Error> {
+    let pages = database.begin_read()?.open_table(PAGES)?;
+    ids.iter().map(|id| Ok(pages.get((id.number, id.checksum))?.map(|page| page.value().to_vec()))).collect()
 }
 
 fn write_all(database: Database, mut queue: mpsc::Receiver<Job>) {
     let (mut jobs, mut open) = (Vec::new(), true);
     while open && queue.blocking_recv_many(&mut jobs, QUEUED_WRITES) > 0 {
-        let (mut writes, mut waiting) = (Vec::new(), Vec::new());
+        let (mut writes, mut waiting, mut reads) = (Vec::new(), Vec::new(), Vec::new());
         for job in jobs.drain(..) {
             match job {
                 Job::Write(more, done) => {
                     writes.extend(more);
                     waiting.push(done);
                 }
+                Job::Read(ids, done) => reads.push((ids, done)),
                 Job::Close => open = false,
             }
         }
@@ -253,6 +278,14 @@ fn write_all(database: Database, mut queue: mpsc::Receiver<Job>) {
             open = false;
         }
         waiting.into_iter().for_each(|done| done(result.clone().map_err(io::Error::other)));
+        for (ids, done) in reads {
+            let pages = read_pages(&database, &ids).map_err(|error| {
+                tracing::error!(%error, "cannot read the ledger's file");
+                open = false;
+                io::Error::other(error.to_string())
+            });
+            drop(done.send(pages.and_then(|pages| pages.ok_or(io::ErrorKind::NotFound.into()))));
+        }
     }
     // The lock on the file must be gone before anyone hears that the store is closed.
     drop(database);
@@ -264,7 +297,7 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
     }
     let transaction = database.begin_write()?;
     let (mut values, mut log) = (transaction.open_table(VALUES)?, transaction.open_table(LOG)?);
-    let mut fences = transaction.open_table(FENCES)?;
+    let (mut fences, mut pages) = (transaction.open_table(FENCES)?, transaction.open_table(PAGES)?);
     for write in writes {
         let (name, value) = match write {
             Write::Disk(disk) => {
@@ -286,6 +319,14 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
                 fences.remove(&*encode(&voter))?;
                 continue;
             }
+            Write::Page(id, bytes) => {
+                pages.insert((id.number, id.checksum), &*bytes)?;
+                continue;
+            }
+            Write::DropPages(ids) => {
+                ids.iter().try_for_each(|id| pages.remove((id.number, id.checksum)).map(drop))?;
+                continue;
+            }
             Write::TruncateFrom(index) => {
                 log.retain_in(index.., |_, _| false)?;
                 continue;
@@ -299,6 +340,6 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
         };
         values.insert(name, &*value)?;
     }
-    drop((values, log, fences));
+    drop((values, log, fences, pages));
     Ok(transaction.commit()?)
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::shelf::Reference;
 use crate::record::*;
 
 /// Names an evaluation: its fit and its `seq`.
@@ -36,6 +37,10 @@ pub enum Command {
     Exclude { run: RunId, member: MemberId },
     /// From the leader: the quorum was away, so the runs under way are not to blame for their losses.
     Pardon,
+    /// From the leader: move the settled evaluations to pages.
+    Shelve,
+    /// From the leader: the upload that was announced at this index has taken too long.
+    AbandonUpload { hash: Digest, since: u64 },
 
     /// From a member: copies of this file are about to be made for an upload.
     ExpectUpload(Digest),
@@ -54,6 +59,7 @@ pub enum Order {
     Submit { fit: FitId, submission: Submission, queue_limit: usize },
     CancelEvaluation(Place),
     DeleteDataset(DatasetId),
+    DeleteFit(FitId),
 }
 
 /// Makes an order take effect once.
@@ -88,6 +94,8 @@ pub enum Reply {
     Evaluation(Evaluation),
     /// A page, and whether more follow.
     Evaluations((Vec<Evaluation>, bool)),
+    /// Either of those two, once the leader has read it from its disk.
+    Shelved(Reference),
     Status(Status),
     /// A member's assignments, and the log index of their last change.
     Assignments(u64, Assignments),

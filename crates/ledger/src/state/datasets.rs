@@ -51,7 +51,9 @@ impl State {
         if holders.len() < self.copies_required() || may_be_erased {
             return Err(Error::TooFewCopies);
         }
-        let file = self.files.entry(hash).or_insert_with(|| File { n, size, ..File::default() });
+        self.expected_uploads.remove(&hash);
+        let file = self.files.entry(hash).or_default();
+        (file.n, file.size) = (n, size);
         let new_holders: Vec<_> = holders.into_iter().filter(|&disk| file.holders.insert(disk)).collect();
         let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
             self.datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });

@@ -3,7 +3,9 @@
 //! A file is *condemned* when its last dataset is deleted. Nodes ask which of their files are, and erase those.
 //! The same bytes may be uploaded again at any moment, so an upload first lifts the sentence and notes the
 //! file's *era*, which every condemnation ends. Copies that were made in an earlier era may have been erased,
-//! and are not recorded.
+//! and are not recorded. So it is always safe to condemn the file of an upload that seems to have failed.
+
+use std::collections::BTreeMap;
 
 use super::keys::Subject;
 use super::{State, numbered};
@@ -43,6 +45,7 @@ impl State {
         file.stalled.clear();
         file.condemned = true;
         file.era += 1;
+        self.expected_uploads.remove(&hash);
         self.condemnations += 1;
         // Any member may have kept a copy after computing on it.
         for id in Vec::from_iter(self.members.keys().copied()) {
@@ -52,9 +55,22 @@ impl State {
 
     /// Returns the file's era.
     pub(super) fn expect_upload(&mut self, hash: Digest) -> u64 {
-        let Some(file) = self.files.get_mut(&hash) else { return 0 };
+        let file = self.files.entry(hash).or_default();
         file.condemned = false;
+        if file.datasets.is_empty() {
+            self.expected_uploads.insert(hash, self.index);
+        }
         file.era
+    }
+
+    pub fn expected_uploads(&self) -> &BTreeMap<Digest, u64> {
+        &self.expected_uploads
+    }
+
+    pub(super) fn abandon_upload(&mut self, hash: Digest, since: u64) {
+        if self.expected_uploads.get(&hash) == Some(&since) {
+            self.drop_upload(hash);
+        }
     }
 
     /// Restores the sentence that was lifted for an upload that will not be recorded.
@@ -64,7 +80,7 @@ impl State {
         }
     }
 
-    /// Never a file that the record does not know: its upload may be under way.
+    /// Never a file that the record does not know: after a forced recovery it may be the last copy.
     pub(super) fn condemned(&self, among: &[Digest]) -> Vec<Digest> {
         let is_condemned = |hash: &Digest| self.files.get(hash).is_some_and(|file| file.condemned);
         among.iter().copied().filter(is_condemned).collect()

@@ -1,16 +1,20 @@
 //! Fits and their evaluations: submission, cancellation, and the order in which outcomes show.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::keys::Subject;
 use super::runs::{Loss, Task};
-use super::{Outcome, Place, Reply, State, Topic, numbered};
+use super::{Outcome, PageId, Place, Reply, State, Topic};
 use crate::record::*;
 use crate::{Error, Kind};
 
 /// One owner may fill this fraction of the queue, so that the others can still submit.
 const OWNERS_TO_FILL_QUEUE: usize = 4;
+/// Roughly what an evaluation takes in memory, beside its request and its answer.
+const STEP_BYTES: usize = 160;
 
 /// A fit, as it is stored.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -21,11 +25,25 @@ pub struct Series {
     /// The member last appointed, which may since have gone.
     driver: Option<MemberId>,
     state: FitState,
+    /// The pages that hold the first `shelved` evaluations, each with its first `seq`.
+    pub pages: Vec<(u64, PageId)>,
+    pub shelved: u64,
+    /// The evaluations after those.
     pub steps: Vec<Step>,
-    /// The length of the prefix of `steps` that has ended. Only these show their outcomes.
-    settled: u64,
+    /// The length of the prefix of all evaluations that has ended. Only these show their outcomes.
+    pub settled: u64,
     created: Stamp,
     ended: Option<Stamp>,
+}
+
+impl Series {
+    pub fn submitted(&self) -> u64 {
+        self.shelved + self.steps.len() as u64
+    }
+
+    fn index(&self, seq: u64) -> usize {
+        (seq - self.shelved) as usize
+    }
 }
 
 /// An evaluation, as it is stored.
@@ -42,29 +60,37 @@ pub struct Step {
 
 impl State {
     pub(super) fn series(&self, fit: FitId) -> &Series {
-        &self.fits[fit as usize - 1]
+        &self.fits[&fit]
     }
 
-    fn series_mut(&mut self, fit: FitId) -> &mut Series {
+    pub(super) fn series_mut(&mut self, fit: FitId) -> &mut Series {
+        Arc::make_mut(self.fits.get_mut(&fit).expect("a fit at work is not deleted"))
+    }
+
+    /// The same, for a change that a long poll may be waiting for.
+    fn advance(&mut self, fit: FitId) -> &mut Series {
         self.changed.push(Topic::Fit(fit));
-        &mut self.fits[fit as usize - 1]
+        self.series_mut(fit)
     }
 
     pub(super) fn step(&self, (fit, seq): Place) -> &Step {
-        &self.series(fit).steps[seq as usize]
+        let series = self.series(fit);
+        &series.steps[series.index(seq)]
     }
 
     pub(super) fn step_mut(&mut self, (fit, seq): Place) -> &mut Step {
-        &mut self.fits[fit as usize - 1].steps[seq as usize]
+        let series = self.series_mut(fit);
+        let index = series.index(seq);
+        &mut series.steps[index]
     }
 
     pub(super) fn check_fit(&self, caller: &Caller, fit: FitId) -> Result<&Series, Error> {
-        let series = numbered(&self.fits, fit).filter(|series| caller.may_see(&series.owner));
+        let series = self.fits.get(&fit).map(Arc::as_ref).filter(|series| caller.may_see(&series.owner));
         series.ok_or(Error::NotFound(Kind::Fit))
     }
 
     pub(super) fn check_evaluation(&self, caller: &Caller, (fit, seq): Place) -> Result<(), Error> {
-        let exists = seq < self.check_fit(caller, fit)?.steps.len() as u64;
+        let exists = seq < self.check_fit(caller, fit)?.submitted();
         if exists { Ok(()) } else { Err(Error::NotFound(Kind::Evaluation)) }
     }
 
@@ -75,21 +101,25 @@ impl State {
         spec: Option<Bytes>,
     ) -> Result<Subject, Error> {
         self.check_dataset(caller, dataset)?;
-        let id = self.fits.len() as u64 + 1;
+        self.last_fit += 1;
+        let id = self.last_fit;
         if spec.is_some() {
             self.undriven.insert(id);
         }
-        self.fits.push(Series {
+        let series = Series {
             owner: caller.owner.clone(),
             dataset,
             spec,
             driver: None,
             state: FitState::Open,
+            pages: Vec::new(),
+            shelved: 0,
             steps: Vec::new(),
             settled: 0,
             created: self.now,
             ended: None,
-        });
+        };
+        self.fits.insert(id, Arc::new(series));
         self.appoint_drivers();
         Ok(Subject::Fit(id))
     }
@@ -99,7 +129,7 @@ impl State {
             let staying = self.members.iter().filter(|(_, enrolled)| !enrolled.member.leaving);
             let Some((&id, _)) = staying.min_by_key(|(_, enrolled)| enrolled.drives.len()) else { return };
             self.undriven.remove(&fit);
-            self.series_mut(fit).driver = Some(id);
+            self.advance(fit).driver = Some(id);
             self.touch(id).map(|enrolled| enrolled.drives.insert(fit));
         }
     }
@@ -113,7 +143,7 @@ impl State {
     ) -> Result<Subject, Error> {
         let Submission { request, attempt, demand, nodes, seq } = submission;
         let series = self.check_fit(caller, fit)?;
-        let next = series.steps.len() as u64;
+        let next = series.submitted();
         match seq {
             Some(taken) if taken < next => return Ok(Subject::Evaluation((fit, taken))),
             _ if series.state != FitState::Open => return Err(Error::FitClosed),
@@ -132,7 +162,7 @@ impl State {
             started: None,
             outcome: None,
         };
-        self.series_mut(fit).steps.push(step);
+        self.advance(fit).steps.push(step);
         self.enqueue((fit, next), Task { attempt, demand, nodes, splits: 0 });
         Ok(Subject::Evaluation((fit, next)))
     }
@@ -153,14 +183,17 @@ impl State {
 
     /// Gives an evaluation its outcome, unless it has one, and shows every outcome whose turn has come.
     pub(super) fn end(&mut self, place: Place, outcome: Result<Bytes, Failure>) {
-        if self.step(place).outcome.is_some() {
+        if place.1 < self.series(place.0).settled || self.step(place).outcome.is_some() {
             return;
         }
         self.withdraw(place);
         *if outcome.is_ok() { &mut self.saved } else { &mut self.failed } += 1;
+        self.unshelved.insert(place.0);
+        self.unshelved_bytes +=
+            STEP_BYTES + self.step(place).request.len() + outcome.as_ref().map_or(0, Bytes::len);
         self.step_mut(place).outcome = Some((self.now, outcome));
-        let series = self.series_mut(place.0);
-        while series.steps.get(series.settled as usize).is_some_and(|step| step.outcome.is_some()) {
+        let series = self.advance(place.0);
+        while series.steps.get(series.index(series.settled)).is_some_and(|step| step.outcome.is_some()) {
             series.settled += 1;
         }
     }
@@ -178,8 +211,19 @@ impl State {
         Ok(Subject::Fit(fit))
     }
 
+    pub(super) fn delete_fit(&mut self, caller: &Caller, fit: FitId) -> Result<Subject, Error> {
+        let series = self.check_fit(caller, fit)?;
+        if self.active.contains_key(&fit) || (series.spec.is_some() && series.state == FitState::Open) {
+            return Err(Error::FitAtWork);
+        }
+        self.fits.remove(&fit);
+        self.unshelved.remove(&fit);
+        self.changed.push(Topic::Fit(fit));
+        Ok(Subject::Nothing)
+    }
+
     pub(super) fn finish_fit(&mut self, member: MemberId, fit: FitId, result: Bytes) -> Outcome {
-        if numbered(&self.fits, fit).ok_or(Error::NotFound(Kind::Fit))?.state == FitState::Open {
+        if self.fits.get(&fit).ok_or(Error::NotFound(Kind::Fit))?.state == FitState::Open {
             self.driver(fit).filter(|driver| driver.peer.id == member).ok_or(Error::Superseded)?;
             self.close(fit, FitState::Finished(result));
         }
@@ -188,9 +232,9 @@ impl State {
 
     fn close(&mut self, fit: FitId, state: FitState) {
         let now = self.now;
-        let series = self.series_mut(fit);
+        let series = self.advance(fit);
         (series.state, series.ended) = (state, Some(now));
-        let (driver, unsettled) = (series.driver.take(), series.settled..series.steps.len() as u64);
+        let (driver, unsettled) = (series.driver.take(), series.settled..series.submitted());
         unsettled.for_each(|seq| self.end((fit, seq), Err(Failure::Cancelled)));
         self.undriven.remove(&fit);
         driver.and_then(|id| self.touch(id)).map(|enrolled| enrolled.drives.remove(&fit));
@@ -217,7 +261,7 @@ impl State {
             spec: series.spec.clone(),
             driver: self.driver(id).map(|member| member.peer),
             state: series.state.clone(),
-            submitted: series.steps.len() as u64,
+            submitted: series.submitted(),
             settled: series.settled,
             created: series.created,
             ended: series.ended,

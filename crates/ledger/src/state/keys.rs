@@ -1,9 +1,10 @@
 //! Idempotency keys: what each recent order came to.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{Key, Order, Place};
 use crate::Error;
@@ -14,6 +15,8 @@ use crate::wire::encode;
 const GIVEN_KEPT: usize = 100_000;
 /// A node's own keys only have to outlive its retries.
 const DRAWN_KEPT: usize = 10_000;
+/// Keys are forgotten this many at a time.
+const GENERATION: usize = 5_000;
 
 /// What an order made or changed.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -22,40 +25,45 @@ pub enum Subject {
     Dataset(DatasetId),
     Fit(FitId),
     Evaluation(Place),
+    Nothing,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Keys(BTreeMap<String, Ring>);
-
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Ring {
-    known: BTreeMap<Key, (u64, Subject)>,
-    given: VecDeque<Key>,
-    drawn: VecDeque<Key>,
+pub struct Keys {
+    given: BTreeMap<String, Generations>,
+    drawn: BTreeMap<String, Generations>,
 }
+
+/// Newest first. Only the newest changes, so a snapshot shares the rest.
+type Generations = VecDeque<Arc<BTreeMap<[u8; 16], (u64, Subject)>>>;
 
 impl Keys {
     pub fn recall(&self, owner: &str, key: &Key, fingerprint: u64) -> Result<Option<Subject>, Error> {
-        match self.0.get(owner).and_then(|ring| ring.known.get(key)) {
+        let (owners, digest) =
+            (if matches!(key, Key::Given(_)) { &self.given } else { &self.drawn }, digest(key));
+        match owners.get(owner).into_iter().flatten().find_map(|generation| generation.get(&digest)) {
             Some(&(first, _)) if first != fingerprint => Err(Error::KeyReused),
             known => Ok(known.map(|&(_, subject)| subject)),
         }
     }
 
-    pub fn remember(&mut self, owner: &str, key: Key, fingerprint: u64, subject: Subject) {
-        let ring = self.0.entry(owner.to_owned()).or_default();
-        let (order, bound) = match key {
-            Key::Given(_) => (&mut ring.given, GIVEN_KEPT),
-            Key::Drawn(_) => (&mut ring.drawn, DRAWN_KEPT),
+    pub fn remember(&mut self, owner: &str, key: &Key, fingerprint: u64, subject: Subject) {
+        let (owners, kept) = match key {
+            Key::Given(_) => (&mut self.given, GIVEN_KEPT),
+            Key::Drawn(_) => (&mut self.drawn, DRAWN_KEPT),
         };
-        order.push_back(key.clone());
-        ring.known.insert(key, (fingerprint, subject));
-        if order.len() > bound
-            && let Some(oldest) = order.pop_front()
-        {
-            ring.known.remove(&oldest);
+        let generations = owners.entry(owner.to_owned()).or_default();
+        if generations.front().is_none_or(|newest| newest.len() >= GENERATION) {
+            generations.truncate(kept / GENERATION);
+            generations.push_front(Arc::default());
         }
+        Arc::make_mut(&mut generations[0]).insert(digest(key), (fingerprint, subject));
     }
+}
+
+/// An owner who contrives a collision confuses only their own requests.
+fn digest(key: &Key) -> [u8; 16] {
+    xxh3_128(&encode(key)).to_le_bytes()
 }
 
 /// Hashes what the client chose, and not what the node added, which may differ from one try to the next.

@@ -11,17 +11,20 @@ mod keys;
 mod members;
 mod query;
 mod runs;
+mod shelf;
 #[cfg(test)]
 mod tests;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::command::{Command, Decision, Key, Order, Place, Reply};
 pub use self::query::Query;
+pub use self::shelf::{Manifest, Page, PageId};
 use crate::Error;
 use crate::record::*;
 
@@ -56,7 +59,15 @@ pub struct State {
     datasets: Vec<datasets::Recorded>,
     files: BTreeMap<Digest, datasets::File>,
     condemnations: u64,
-    fits: Vec<fits::Series>,
+    /// Files of no dataset whose copies are being made, and the index at which that was last announced.
+    expected_uploads: BTreeMap<Digest, u64>,
+    /// Shared with a snapshot that is being built.
+    fits: BTreeMap<FitId, Arc<fits::Series>>,
+    last_fit: FitId,
+    /// The fits with evaluations that have ended and are on no page.
+    unshelved: BTreeSet<FitId>,
+    unshelved_bytes: usize,
+    pages_made: u64,
     /// The fits with evaluations that have not ended.
     active: BTreeMap<FitId, runs::Backlog>,
     /// Fits whose last evaluation has just ended, and when.
@@ -72,6 +83,8 @@ pub struct State {
 
     #[serde(skip)]
     changed: Vec<Topic>,
+    #[serde(skip)]
+    new_pages: Vec<Page>,
 }
 
 impl State {
@@ -98,6 +111,8 @@ impl State {
             Command::Evict(members) => self.evict(&members),
             Command::Exclude { run, member } => self.exclude(run, member),
             Command::Pardon => self.pardon(),
+            Command::Shelve => self.shelve(),
+            Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
         }
         Ok(Reply::Done)
     }
@@ -121,12 +136,13 @@ impl State {
             Order::DeleteDataset(id) => self.delete_dataset(caller, id),
             Order::CreateFit { dataset, spec } => self.create_fit(caller, dataset, spec),
             Order::CancelFit(fit) => self.cancel_fit(caller, fit),
+            Order::DeleteFit(fit) => self.delete_fit(caller, fit),
             Order::Submit { fit, submission, queue_limit } => {
                 self.submit(caller, fit, submission, queue_limit)
             }
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
         }?;
-        self.keys.remember(&caller.owner, key, fingerprint, subject);
+        self.keys.remember(&caller.owner, &key, fingerprint, subject);
         self.show(subject)
     }
 

@@ -1,17 +1,19 @@
 //! Reading the record.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::keys::Subject;
 use super::{Outcome, Place, Reply, State, Topic};
 use crate::record::*;
+use crate::{Error, Kind};
 
 /// Roughly the most that one reply lists, in bytes. The caller asks again for the rest.
-const PAGE_BYTES: usize = 1 << 20;
+const LISTED_BYTES: usize = 1 << 20;
 /// Fits or datasets in one reply.
-const PAGE_ITEMS: usize = 512;
+const LISTED_ITEMS: usize = 512;
 
 /// A question about the record. Lists come in pages.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -78,42 +80,54 @@ impl State {
             Query::Datasets { caller, from } => {
                 let ids =
                     (*from..=self.datasets.len() as u64).filter(|&id| self.check_dataset(caller, id).is_ok());
-                Reply::Datasets(ids.take(PAGE_ITEMS).map(|id| self.show_dataset(id)).collect())
+                Reply::Datasets(ids.take(LISTED_ITEMS).map(|id| self.show_dataset(id)).collect())
             }
             Query::Fit { caller, fit, .. } => {
                 self.check_fit(caller, *fit)?;
                 Reply::Fit(self.show_fit(*fit))
             }
             Query::Fits { caller, from } => {
-                let ids = (*from..=self.fits.len() as u64).filter(|&id| self.check_fit(caller, id).is_ok());
-                Reply::Fits(ids.take(PAGE_ITEMS).map(|id| self.show_fit(id)).collect())
+                let ids = self
+                    .fits
+                    .range(from..)
+                    .map(|(&id, _)| id)
+                    .filter(|&id| self.check_fit(caller, id).is_ok());
+                Reply::Fits(ids.take(LISTED_ITEMS).map(|id| self.show_fit(id)).collect())
             }
             Query::Evaluation(caller, place) => {
                 self.check_evaluation(caller, *place)?;
-                Reply::Evaluation(Evaluation { gang: self.at_work(*place), ..self.show_evaluation(*place) })
+                self.reference(*place, false).unwrap_or_else(|| {
+                    Reply::Evaluation(Evaluation {
+                        gang: self.at_work(*place),
+                        ..self.show_evaluation(*place)
+                    })
+                })
             }
             Query::Evaluations { caller, from } => {
-                let end = self.check_fit(caller, from.0)?.steps.len() as u64;
-                let page = self.page_of_evaluations(*from, end);
-                let more = page.last().is_some_and(|last| last.seq + 1 < end);
-                Reply::Evaluations((page, more))
+                let end = self.check_fit(caller, from.0)?.submitted();
+                self.reference(*from, true).unwrap_or_else(|| {
+                    let listed = self.list_up_to(LISTED_BYTES, from.0, from.1..end);
+                    let more = listed.last().is_some_and(|last| last.seq + 1 < end);
+                    Reply::Evaluations((listed, more))
+                })
             }
             Query::Condemned(among) => Reply::Condemned(self.condemned(among)),
             Query::Status(caller) => Reply::Status(self.status(caller, leader)),
         })
     }
 
-    fn page_of_evaluations(&self, (fit, from): Place, end: u64) -> Vec<Evaluation> {
+    /// The first of these evaluations, and more until they fill `limit` bytes.
+    pub(super) fn list_up_to(&self, limit: usize, fit: FitId, seqs: Range<u64>) -> Vec<Evaluation> {
         let mut bytes = 0;
-        let fits_page = |evaluation: &Evaluation| {
-            let room = bytes < PAGE_BYTES;
+        let has_room = |evaluation: &Evaluation| {
+            let room = bytes < limit;
             bytes += size_of::<Evaluation>() + evaluation.request.len();
             if let EvaluationState::Saved(answer) = &evaluation.state {
                 bytes += answer.len();
             }
             room
         };
-        (from..end).map(|seq| self.show_evaluation((fit, seq))).take_while(fits_page).collect()
+        seqs.map(|seq| self.show_evaluation((fit, seq))).take_while(has_room).collect()
     }
 
     fn status(&self, caller: &Caller, leader: SocketAddr) -> Status {
@@ -135,8 +149,14 @@ impl State {
         Ok(match subject {
             Subject::Token(id) => Reply::Token(self.tokens.get(id)?.clone()),
             Subject::Dataset(id) => Reply::Dataset(self.show_dataset(id)),
+            Subject::Fit(id) | Subject::Evaluation((id, _)) if !self.fits.contains_key(&id) => {
+                return Err(Error::NotFound(Kind::Fit));
+            }
+            Subject::Nothing => Reply::Done,
             Subject::Fit(id) => Reply::Fit(self.show_fit(id)),
-            Subject::Evaluation(place) => Reply::Evaluation(self.show_evaluation(place)),
+            Subject::Evaluation(place) => {
+                self.reference(place, false).unwrap_or_else(|| Reply::Evaluation(self.show_evaluation(place)))
+            }
         })
     }
 }

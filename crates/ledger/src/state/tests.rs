@@ -6,7 +6,7 @@ use crate::Kind;
 use crate::admission::{Cuts, admit};
 use crate::wire::{decode, encode};
 
-const DEMAND: Demand = Demand { core_seconds: 1.0, bytes: 100, bytes_per_node: 0, useful_nodes: 3 };
+const DEMAND: Demand = Demand { bytes: 100, bytes_per_node: 0, useful_nodes: 3 };
 const HASH: Digest = [1; 32];
 
 fn analyst(owner: &str) -> Caller {
@@ -325,6 +325,8 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
         17 => state.take(Command::Finish { member: some_member, fit: b % 6, result: "r".into() }),
         18 if b < 10 => state.order(Order::CancelFit(a % 5)),
         18 => state.take(Command::Pardon),
+        20 => state.take(Command::Shelve),
+        21 => state.order(Order::DeleteFit(3 + a % 3)),
         _ => {
             let verdict = Verdict::Again { attempt: "b".into(), demand: DEMAND };
             state.take(Command::Report { member: some_member, run, verdict })
@@ -332,21 +334,108 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
     }
 }
 
-fn all_shown(state: &State, fit: FitId) -> Vec<Evaluation> {
-    (0..state.show_fit(fit).submitted).map(|seq| state.show_evaluation((fit, seq))).collect()
+/// As a client would list them, given every page that was made.
+fn all_shown(state: &State, pages: &[Page], fit: FitId) -> Vec<Evaluation> {
+    let mut all = Vec::new();
+    loop {
+        let query = Query::Evaluations { caller: analyst("ann"), from: (fit, all.len() as u64) };
+        let mut reply = state.answer(&query, member(1).peer.address).unwrap();
+        if let Reply::Shelved(reference) = &reply {
+            let named = Vec::from_iter(reference.pages.iter().map(|id| pages[id.number as usize].clone()));
+            reply = reference.resolve(&named).unwrap();
+        }
+        let Reply::Evaluations((listed, more)) = reply else { panic!("{reply:?}") };
+        all.extend(listed);
+        if !more {
+            return all;
+        }
+    }
+}
+
+#[test]
+fn a_long_history_leaves_the_record_and_reads_back_the_same() {
+    let mut state = State::sample(3);
+    for _ in 0..300 {
+        let run = state.launch(&[1]);
+        let verdict = Verdict::Answer(vec![run as u8; 10_000].into());
+        state.take(Command::Report { member: 1, run, verdict }).unwrap();
+    }
+    state.send(1).unwrap();
+    let before = all_shown(&state, &[], 1);
+    state.take(Command::Shelve).unwrap();
+    let pages = state.take_pages();
+    assert!(encode(&state).len() < 20_000);
+    assert_eq!(all_shown(&state, &pages, 1), before);
+    let Ok(Reply::Shelved(reference)) = state.order(Order::CancelEvaluation((1, 20))) else { panic!() };
+    let page = &pages[reference.pages[0].number as usize..][..1];
+    assert_eq!(reference.resolve(page), Some(Reply::Evaluation(before[20].clone())));
+
+    assert_eq!(state.order(Order::DeleteFit(1)), Err(Error::FitAtWork));
+    state.order(Order::CancelFit(1)).unwrap();
+    assert!(!pages.iter().any(|page| state.manifest().has_dropped(&page.id)));
+    state.order(Order::DeleteFit(1)).unwrap();
+    assert!(pages.iter().all(|page| state.manifest().has_dropped(&page.id)));
+}
+
+#[test]
+fn no_repeated_request_brings_a_deleted_fit_back() {
+    let mut state = State::sample(3);
+    let mut keyed = |owner, key: &str, order| {
+        state.take(Command::Client { caller: analyst(owner), key: Key::Given(key.into()), order })
+    };
+    let create = || Order::CreateFit { dataset: 1, spec: None };
+    keyed("ann", "create", create()).unwrap();
+    assert_eq!(keyed("bob", "delete", Order::DeleteFit(3)), Err(Error::NotFound(Kind::Fit)));
+    (0..2).for_each(|_| assert_eq!(keyed("ann", "delete", Order::DeleteFit(3)), Ok(Reply::Done)));
+    assert_eq!(keyed("ann", "create", create()), Err(Error::NotFound(Kind::Fit)));
+    assert!(matches!(keyed("ann", "another", create()), Ok(Reply::Fit(Fit { id: 4, .. }))));
+}
+
+#[test]
+fn the_last_hundred_thousand_keys_are_always_remembered() {
+    let (mut keys, key) = (keys::Keys::default(), |i: u64| Key::Given(i.to_string()));
+    for i in 0..111_000 {
+        keys.remember("ann", &key(i), 0, keys::Subject::Fit(i));
+        let oldest = i.saturating_sub(99_999);
+        assert_eq!(keys.recall("ann", &key(oldest), 0), Ok(Some(keys::Subject::Fit(oldest))));
+    }
+    assert_eq!(keys.recall("ann", &key(0), 0), Ok(None));
+}
+
+#[test]
+fn an_upload_is_abandoned_only_if_it_was_neither_recorded_nor_begun_again() {
+    let mut state = State::sample(3);
+    state.order(Order::DeleteDataset(1)).unwrap();
+    let announce = |state: &mut State| {
+        state.take(Command::ExpectUpload(HASH)).unwrap();
+        Command::AbandonUpload { hash: HASH, since: state.index }
+    };
+    let upload = |era| Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era });
+    let (first, second) = (announce(&mut state), announce(&mut state));
+    state.take(first).unwrap();
+    assert!(state.condemned(&[HASH]).is_empty());
+    state.take(second).unwrap();
+    assert_eq!(state.condemned(&[HASH]), [HASH]);
+    let third = announce(&mut state);
+    assert_eq!(state.order(upload(1)), Err(Error::TooFewCopies));
+    state.order(upload(2)).unwrap();
+    state.take(third).unwrap();
+    assert!(state.condemned(&[HASH]).is_empty());
 }
 
 proptest! {
     #[test]
     fn the_record_keeps_its_promises_through_anything(
-        steps in prop::collection::vec((0..20u8, 0..60u64, 0..60u64), 0..150),
+        steps in prop::collection::vec((0..22u8, 0..60u64, 0..60u64), 0..150),
     ) {
-        let mut state = State::sample(4);
+        let (mut state, mut pages) = (State::sample(4), Vec::new());
         for step in steps {
             let mut before: State = decode(&encode(&state)).unwrap();
             drop(disturb(&mut state, step));
+            let made = state.take_pages();
+            pages.extend(made.clone());
             for fit in 1..=2 {
-                let (earlier, now) = (all_shown(&before, fit), all_shown(&state, fit));
+                let (earlier, now) = (all_shown(&before, &pages, fit), all_shown(&state, &pages, fit));
                 prop_assert!(now.is_sorted_by_key(|evaluation| !evaluation.state.is_final()));
                 prop_assert!(earlier.iter().zip(&now).all(|(old, new)| !old.state.is_final() || old == new));
                 // An evaluation that is not queued or running must have its outcome, or it would hang.
@@ -362,7 +451,27 @@ proptest! {
                 prop_assert!((0..gang.len()).all(|i| state.takes_part(gang[i].id, run) == (lost != Some(i))));
             }
             drop(disturb(&mut before, step));
+            prop_assert_eq!(before.take_pages(), made);
             prop_assert_eq!(&before, &state, "a snapshot must go on as the original does");
+        }
+    }
+}
+
+proptest! {
+    /// A command that made the record panic would do so on every voter, and again at every restart.
+    #[test]
+    fn nothing_that_decodes_can_poison_the_record(
+        messages in prop::collection::vec((0..20u8, 0..12u8, prop::collection::vec(0..4u8, 120)), 200),
+    ) {
+        let mut state = State::sample(3);
+        state.launch(&[1, 2]);
+        for (tag, second, rest) in messages {
+            let bytes = [&[tag][..], &rest].concat();
+            drop(decode(&bytes).map(|command| state.take(command)));
+            drop(decode(&[&[second][..], &rest].concat()).map(|order| state.order(order)));
+            drop(decode(&bytes).map(|query| state.answer(&query, member(1).peer.address)));
+            state.members.keys().for_each(|&id| drop(state.assignments(id)));
+            state.take(Command::Admit(admit(state.nodes(), state.queues(), 0, &Cuts::new()))).unwrap();
         }
     }
 }

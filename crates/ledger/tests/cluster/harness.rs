@@ -39,7 +39,7 @@ pub fn operator() -> Caller {
 }
 
 pub fn submission(request: &str, nodes: usize) -> Submission {
-    let demand = Demand { core_seconds: 1.0, bytes: 1 << 20, bytes_per_node: 0, useful_nodes: nodes };
+    let demand = Demand { bytes: 1 << 20, bytes_per_node: 0, useful_nodes: nodes };
     let request = Bytes::copy_from_slice(request.as_bytes());
     Submission { attempt: request.clone(), request, demand, nodes: Some(nodes), seq: None }
 }
@@ -113,6 +113,7 @@ impl Cluster {
         let seeds = (0..self.seeds).map(|seed| self.address(seed)).collect();
         let mut config = Config::new(self.dir(node), seeds, profile);
         (config.failure_timeout, config.call_timeout, config.snapshot_every) = (TIMEOUT, TIMEOUT * 2, 32);
+        config.shelve_bytes = 1;
         (self.tune)(&mut config);
         let name = format!("node-{node}");
         let runtime =
@@ -234,7 +235,7 @@ impl Cluster {
 
     /// Submits an evaluation and waits until it has a gang.
     pub fn run(&self, fit: FitId, request: &str, nodes: usize) -> Run {
-        let (key, submission) = (Some(request.to_owned()), submission(request, nodes));
+        let (key, submission) = (Some(format!("{fit} {request}")), submission(request, nodes));
         let seq =
             self.insist(async |l| l.submit(&operator(), key.clone(), fit, submission.clone()).await).seq;
         self.run_after(fit, seq, 0)

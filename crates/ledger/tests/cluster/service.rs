@@ -83,3 +83,36 @@ fn a_cluster_grows_to_five_voters_and_shrinks_without_a_loss() {
     cluster.save(fit, 20..21);
     cluster.assert_saved(fit, 21);
 }
+
+#[test]
+fn shelved_results_pass_to_new_voters_until_their_fit_is_deleted() {
+    let mut cluster = Cluster::new(3);
+    let (kept, deleted) = (cluster.fit(None), cluster.fit(None));
+    for seqs in [0..5, 5..10, 10..15] {
+        [kept, deleted].into_iter().for_each(|fit| cluster.save(fit, seqs.clone()));
+        std::thread::sleep(TIMEOUT / 4);
+    }
+    cluster.insist(async |ledger| ledger.delete_fit(&operator(), Some("delete".into()), deleted).await);
+    cluster.save(cluster.fit(None), 0..15);
+    for first in 0..3 {
+        cluster.start(3 + first);
+        cluster.settle();
+        cluster.kill(&[first]);
+        let address = cluster.address(first);
+        eventually("it loses its seat", || (!cluster.settle().voters.contains(&address)).then_some(()));
+    }
+    cluster.kill(&[3, 4, 5]);
+    (3..6).for_each(|node| cluster.start(node));
+    cluster.assert_saved(kept, 15);
+    assert_eq!(cluster.evaluation(kept, 7).state, EvaluationState::Saved("7".into()));
+    assert!(
+        cluster.insist(async |ledger| ledger.fits(&operator()).await).iter().all(|fit| fit.id != deleted)
+    );
+}
+
+#[test]
+fn the_copies_of_an_upload_that_never_ends_are_condemned() {
+    let cluster = Cluster::with(3, 3, |config| config.upload_patience = TIMEOUT / 4);
+    cluster.insist(async |ledger| ledger.expect_upload([9; 32]).await);
+    eventually("it is given up", || cluster.insist(async |ledger| ledger.condemned(&[[9; 32]]).await).pop());
+}

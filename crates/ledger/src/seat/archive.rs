@@ -1,0 +1,59 @@
+//! Pages of settled evaluations in the store: compressed going in, and checked coming out.
+
+use std::io::{self, Read as _, Write as _};
+
+use bytes::Bytes;
+use flate2::Compression;
+use flate2::read::DeflateDecoder;
+use flate2::write::DeflateEncoder;
+use tokio::task::spawn_blocking;
+
+use super::raft::SnapshotMeta;
+use super::store::{Store, Write};
+use crate::state::{Manifest, Page, PageId};
+use crate::wire::decode;
+
+/// The writes that keep these pages.
+pub async fn pack(pages: Vec<Page>) -> io::Result<Vec<Write>> {
+    let pack = |page: Page| {
+        let mut packer = DeflateEncoder::new(Vec::new(), Compression::new(2));
+        packer.write_all(&page.bytes)?;
+        Ok(Write::Page(page.id, packer.finish()?.into()))
+    };
+    spawn_blocking(move || pages.into_iter().map(pack).collect()).await?
+}
+
+/// Fails if a page is not there yet, or no longer. A damaged one closes the store, which is checked on reopening.
+pub async fn read(store: &Store, ids: &[PageId]) -> io::Result<Vec<Page>> {
+    let packed = Vec::from_iter(ids.iter().copied().zip(store.read_pages(ids.to_vec()).await?));
+    let unpack = |(id, packed): (PageId, Vec<u8>)| {
+        let mut bytes = Vec::new();
+        DeflateDecoder::new(&packed[..]).read_to_end(&mut bytes).ok()?;
+        Some(Page { id, bytes: bytes.into() }).filter(Page::is_intact)
+    };
+    if let Some(pages) = spawn_blocking(move || packed.into_iter().map(unpack).collect()).await? {
+        return Ok(pages);
+    }
+    tracing::error!("a page of saved results is damaged on this disk; the other voters have it");
+    store.close().await;
+    Err(io::ErrorKind::InvalidData.into())
+}
+
+/// Those of the pages that this store does not have.
+pub fn lacking(store: &Store, mut ids: Vec<PageId>) -> Vec<PageId> {
+    let contents = store.contents();
+    ids.retain(|id| !contents.pages.contains(id));
+    ids
+}
+
+/// The pages that a snapshot needs. It begins with their list.
+pub fn manifest(snapshot: &[u8]) -> io::Result<Manifest> {
+    decode(snapshot).map_err(io::Error::other)
+}
+
+/// The writes that keep a snapshot. Pages of deleted fits go only now, so the stored snapshot never lacks one.
+pub fn with_snapshot(store: &Store, meta: SnapshotMeta, snapshot: Bytes) -> io::Result<Vec<Write>> {
+    let manifest = manifest(&snapshot)?;
+    let dropped = store.contents().pages.iter().filter(|page| manifest.has_dropped(page)).copied().collect();
+    Ok(vec![Write::Snapshot(meta, snapshot), Write::DropPages(dropped)])
+}

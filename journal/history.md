@@ -1,0 +1,50 @@
+# A history that only grows
+
+**Problem.** Every evaluation stayed in the voters' memory and in every snapshot, and one is taken each 2,700 evaluations. At 50,000
+an hour that is 34 MB more to copy, encode and sync each time, every hour. The log's writes wait behind it. And redb takes no
+value above 3 GiB, so the ledger would have stopped for good in about four days. No saved result may be dropped unasked.
+
+| Option | Why not |
+|---|---|
+| Let owners delete fits, and no more | the cluster's life then depends on their tidiness |
+| Expire old fits | drops saved results |
+| Take snapshots less often | the same stall, and a longer log |
+| Keep the whole record in redb | every command waits for the disk, and the state machine is no longer pure |
+| Store old results as datasets are stored | a second way of being saved, with its own repairs to get right |
+| **Pages beside the log** | chosen, together with deletion |
+
+## Pages (`state/shelf.rs`, `seat/archive.rs`)
+
+When 1 MiB of evaluations has ended, the leader logs `Shelve`. Each voter then makes the same pages: consecutive evaluations
+of one fit, about 64 KiB, named by a number and a checksum. The record keeps the names, and the pages go compressed into
+the ledger's file. A question about an old evaluation comes to a reference, which the leader then reads.
+
+- **Nothing waits for a page's sync.** The log makes it again until a snapshot is synced, which is later and in the same file.
+  For that, the snapshot's copy of the record is now made between two commands.
+- **A snapshot lists its pages.** A leader first sends those that the follower lacks, so a broken transfer is not wasted.
+  The follower refuses a snapshot unless it has them all.
+- **A deleted fit's pages go with the next snapshot,** so the stored snapshot can always be sent.
+
+Idempotency keys were the next largest part: 100,000 for each owner, each held twice as a string. They are now 16-byte hashes, in
+generations of 5,000 that a snapshot shares, as it shares the fits.
+
+## Measured
+
+`throng 32 96 1 SECONDS`: 32 ledgers with five voters in one process, twelve owners, records of about 600 bytes, on a shared
+32-core Xeon (load average 15 to 23). One run each, not alternated.
+
+| | Seconds | Saved | Slowest in 100; slowest | Peak memory of the process | One voter's file |
+|---|---|---|---|---|---|
+| before | 30 | 56,951 | 279 ms; 771 ms | 1.9 GB | 189 MiB |
+| before | 240 | 359,624 | 1.5 s; 3.1 s | 9.0 GB | 765 MiB |
+| pages | 30 | 98,343 | 105 ms; 151 ms | 0.33 GB | 51 MiB |
+| pages | 240 | 547,471 | 213 ms; 456 ms | 1.5 GB | 306 MiB |
+
+Through HTTP, on 16 node processes, an evaluation of 24 sites took 8.1 ms from submitted to saved (median of 400; 16 ms for the
+slowest in 100), before this change. That was not worth cutting.
+
+## Left
+
+- A fit's own entry and its optimizer's result stay in memory until it is deleted.
+- The file is checked whole at each start, and a new voter needs all the pages, so both take longer with the history.
+- A node that has stopped being a voter keeps its file as it was, with any fits that were deleted since.
