@@ -40,3 +40,11 @@ exiting. The first run of the test passed; the second did not. A starting node n
 
 Fuzzing (`tests/test_fuzz.py`; `CHOLLA_FUZZ_ROUNDS=4000`, seeds 2 to 4) found nothing. It mutates blindly, with no
 coverage to guide it, and on the node port it gets no further than the handshake, as a stranger would not.
+
+`tests/test_fuzz_members.py` proves the secret and goes on: frames with right checksums and wrong kinds or lengths, calls to all
+twelve services, and parcels during an evaluation. Its bytes are mostly small numbers, so that many decode (12% of the calls to
+the ledger's Raft lane, half of those to its surveys). It has found nothing. It does not speak as a real voter or member of a gang,
+who are trusted, so Raft and the engine see little of it. The ledger's record is also fed such bytes directly.
+
+A node with the wrong secret only ever logged that no leader answered, because the caller dropped the transport's reason. It now
+logs that reason and the other node's address, once a minute.

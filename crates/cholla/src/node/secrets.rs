@@ -6,6 +6,8 @@ use ledger::Digest;
 
 use super::{Error, Options};
 
+/// Of the code that nodes must agree on. It is no secret.
+pub const FINGERPRINT: &str = env!("CHOLLA_FINGERPRINT");
 const SHORTEST: usize = 16;
 
 pub struct Secrets {
@@ -19,7 +21,7 @@ impl Secrets {
         let token = read(options.token_file.as_deref(), "--token-file", "CHOLLA_TOKEN")?;
         let token_key = blake3::derive_key("cholla issued tokens", secret.as_bytes());
         // A gang of two versions would hang, each member in its own graph.
-        let mut secret = transport::Secret::new(secret)?.for_version(env!("CHOLLA_FINGERPRINT"));
+        let mut secret = transport::Secret::new(secret)?.for_version(FINGERPRINT);
         if options.tls_between_nodes {
             secret = secret.encrypting().map_err(Error::doing("set up TLS"))?;
         }

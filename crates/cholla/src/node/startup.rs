@@ -16,7 +16,7 @@ use transport::Endpoint;
 
 use super::datasets::Datasets;
 use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
-use super::secrets::Secrets;
+use super::secrets::{FINGERPRINT, Secrets};
 use super::traces::Traces;
 use super::{Error, Node, Options, host};
 
@@ -53,9 +53,10 @@ pub async fn start(
     let Options { receive_budget, failure_timeout, .. } = *options;
     let usable = host::usable_memory();
     let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));
-    tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic = tile::arithmetic(), "starting");
+    let arithmetic = tile::arithmetic();
+    tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic, fingerprint = FINGERPRINT, "starting");
     let profile =
-        Profile { url, threads, memory, arithmetic: tile::arithmetic().into(), bf16: tile::has_fast_bf16() };
+        Profile { url, threads, memory, arithmetic: arithmetic.into(), bf16: tile::has_fast_bf16() };
     let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
     config.failure_timeout = failure_timeout;
     if options.tethered {

@@ -1,0 +1,137 @@
+"""Nonsense from a peer that has proved the secret. No node may panic, restart or swell, and no answer may change.
+
+Members trust each other, so this does not forge what a real voter or member of a gang could have said.
+"""
+
+import hmac
+import os
+import random
+import re
+import socket
+import struct
+import zlib
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from cluster import Cluster, wait_until
+from test_service import POINT, SLOW, sites
+
+ROUNDS = int(os.environ.get("CHOLLA_FUZZ_ROUNDS", 600))
+BEAT, PARCEL, REQUEST, REPLY, DECLINED = range(5)
+PARCELS = 0xFFFF
+# The ledger's services, whose messages begin with the caller's directory, and then the node's own.
+LEDGER, NODE = range(5), range(8, 15)
+BLANK_DIRECTORY = bytes(4)
+LARGE = [b"\x7f", b"\x80\x01", b"\xff\xff\x03", b"\xff\xff\xff\xff\x0f", b"\xff" * 9 + b"\x01"]
+
+
+@pytest.fixture
+def draw():
+    return random.Random(os.environ.get("CHOLLA_FUZZ_SEED", "1"))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(3, tmp_path) as running:
+        before = addresses(running)
+        yield running
+        # Nonsense can happen to announce a member, or dismiss one, which then rejoins.
+        wait_until(lambda: addresses(running) == before, "the real members alone")
+        assert not any("panicked" in Path(node["log"]).read_text() for node in running.nodes)
+        assert all(0 < node["peak_rss_bytes"] < 1 << 30 for node in members(running))
+        fit = running.new_fit(running.upload(sites(40)))
+        assert running.evaluate(fit, POINT, nodes=3, tile=8)["state"] == "saved"
+
+
+def members(cluster):
+    return cluster.request("GET", "/v1/status")["nodes"]
+
+
+def addresses(cluster):
+    return sorted(node["address"] for node in members(cluster))
+
+
+class Impostor:
+    """One proven connection to a node."""
+
+    def __init__(self, cluster, address, lane):
+        secret = (cluster.directory / "secret").read_bytes().strip()
+        version = re.search(rb"fingerprint\W+([0-9a-f]{64})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
+        host, port = address.split(":")
+        self.socket = socket.create_connection((host, int(port)), timeout=60)
+        self.incoming = self.socket.makefile("rb")
+        greeting, answer = self.incoming.read(48), struct.pack("<HQ32x", lane, 0xBAD << 32)
+
+        def proof(role):
+            return hmac.digest(secret, version + role + greeting + answer, "sha256")
+
+        self.socket.sendall(answer + proof(b"dialler"))
+        assert self.incoming.read(32) == proof(b"listener")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.incoming.close()
+        self.socket.close()
+
+    def send(self, kind, head=b"", body=b"", lengths=None):
+        fields = struct.pack("<IIIQI", kind, *(lengths or (len(head), len(body))), 1, zlib.crc32(head + body))
+        self.socket.sendall(fields + struct.pack("<I", zlib.crc32(fields)) + head + body)
+
+    def reply(self):
+        while True:
+            kind, head, body = struct.unpack("<III16x", self.incoming.read(28))
+            payload = self.incoming.read(head + body)
+            if kind != BEAT:
+                return payload
+
+
+def babble(draw):
+    """Mostly small numbers, which pass for tags, lengths and ids, so that much of it decodes."""
+    top = draw.choice([2, 3, 5, 16])
+
+    def word():
+        odd = draw.choice([*LARGE, draw.randbytes(1)])
+        return odd if draw.random() < 0.04 else bytes([draw.randrange(top)])
+
+    return b"".join(word() for _ in range(draw.choice([0, 3, 20, 120, 120])))
+
+
+def test_frames(cluster, draw):
+    doors = addresses(cluster)
+    for _ in range(ROUNDS):
+        lane = draw.choice([*LEDGER, *NODE, 200, 256, PARCELS - 1, PARCELS])
+        with Impostor(cluster, draw.choice(doors), lane) as peer, suppress(ConnectionError):
+            lengths = draw.choice([None, None, [draw.choice([0, 9, 4 << 20, 129 << 20, 2**32 - 1]) for _ in "hb"]])
+            peer.send(draw.randrange(7), babble(draw), babble(draw), lengths)
+            peer.socket.sendall(babble(draw))
+
+
+def test_calls(cluster, draw):
+    fit = cluster.new_fit(cluster.upload(sites(40)))
+    cluster.evaluate(fit, POINT)
+    doors = addresses(cluster)
+    for service in [*LEDGER, *NODE]:
+        understood = 0
+        for address in doors:
+            with Impostor(cluster, address, service) as peer:
+                for _ in range(ROUNDS):
+                    peer.send(REQUEST, body=(BLANK_DIRECTORY if service in LEDGER else b"") + babble(draw))
+                for _ in range(ROUNDS):
+                    understood += bool(peer.reply())
+        print(f"service {service} understood {understood} of {3 * ROUNDS}")
+        assert understood
+
+
+def test_parcels_during_an_evaluation(cluster, draw):
+    fit = cluster.new_fit(cluster.upload(sites(1500)))
+    calm = cluster.evaluate(fit, POINT, nodes=3, **SLOW)
+    seq = cluster.submit(fit, POINT, nodes=3, **SLOW)
+    for address in addresses(cluster):
+        with Impostor(cluster, address, PARCELS) as peer:
+            for _ in range(ROUNDS):
+                peer.send(PARCEL, bytes([draw.randint(1, 3)]) + babble(draw), draw.choice([b"", bytes(2048), babble(draw)]))
+    harassed = cluster.result(fit, seq)
+    assert (harassed["loglik"], harassed["report"]["checksum"]) == (calm["loglik"], calm["report"]["checksum"])
