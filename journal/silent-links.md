@@ -55,6 +55,8 @@ two and three exclusions, and reported no loss.
 
 So a detour costs little once found. Finding it costs a second or more each way, and cuts that are met one after another add up.
 
+The checker (seed 11, seven nodes, sixteen faults with every kind of partition) kept 16 of 16 rules over 21,233 saved evaluations. It saw 79 detours and no exclusion.
+
 ## What grows with the cluster
 
 Read, not measured. An evaluation opens connections only inside its gang, to the dataset's holders and to the leader; its progress is asked of three
