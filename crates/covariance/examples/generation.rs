@@ -5,6 +5,12 @@ use std::time::Instant;
 
 use covariance::simulate::{Case, Layout, Simulation};
 use covariance::{Matern, Parameters, tile_order};
+use tile::PANEL;
+
+const WIDEST: usize = 128;
+
+#[repr(align(64))]
+struct Panel([[f64; PANEL]; WIDEST]);
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
     let start = Instant::now();
@@ -28,12 +34,20 @@ fn main() {
         let tiles = count / tile;
         let lower = (0..tiles).flat_map(|i| (0..=i).map(move |j| (i * tile, j * tile)));
         let chosen: Vec<_> = lower.step_by((tiles * tiles / 1000) | 1).collect();
-        let generate =
-            |&(i, j): &(usize, usize)| drop(black_box(matern.tile(&sites, i..i + tile, j..j + tile)));
-        let best = (0..5).map(|_| timed(|| chosen.iter().for_each(generate)).1).fold(f64::MAX, f64::min);
-        let entry = best * 1e9 / (chosen.len() * tile * tile) as f64;
+        let entry = [16, 64, WIDEST].map(|width| {
+            let mut panel = Panel([[0.0; PANEL]; WIDEST]);
+            let mut generate = |&(i, j): &(usize, usize)| {
+                for left in (j..=j + tile - width).step_by(width) {
+                    let fill = matern.panels(&sites, i..i + tile, left..left + width);
+                    (0..tile / PANEL).for_each(|p| fill(p, black_box(&mut panel.0[..width])));
+                }
+            };
+            let best =
+                (0..5).map(|_| timed(|| chosen.iter().for_each(&mut generate)).1).fold(f64::MAX, f64::min);
+            best * 1e9 / (chosen.len() * tile * (tile - tile % width)) as f64
+        });
         println!(
-            "{layout:8} simulate {simulation:.2} s, order {:.1} ms, 33 octaves {:.2} ms, {entry:.2} ns an entry",
+            "{layout:8} simulate {simulation:.2} s, order {:.1} ms, 33 octaves {:.2} ms, {entry:.2?} ns an entry in panels of 16, 64 and {WIDEST} columns",
             ordering * 1e3,
             table * 1e3
         );
