@@ -19,6 +19,16 @@ pub(super) struct Mixture {
     total: f64,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Correlation {
+    /// `f(t)`.
+    pub value: f64,
+    /// What rounding took from the value, where that is known.
+    pub remainder: f64,
+    /// `t f'(t)`.
+    pub slope: f64,
+}
+
 impl Mixture {
     /// A rule that holds for every `t` from `least` up.
     pub fn new(smoothness: f64, least: f64) -> Self {
@@ -35,8 +45,7 @@ impl Mixture {
         Self { nodes, spent, total }
     }
 
-    /// The correlation `f(t)` and `t f'(t)`.
-    pub fn value_and_slope(&self, t: f64) -> (f64, f64) {
+    pub fn at(&self, t: f64) -> Correlation {
         let (mut kept, mut lost, mut slope) = (Sum::from(0.0), Sum::from(self.spent), 0.0);
         for &(rate, weight) in &self.nodes {
             let exponent = t * rate;
@@ -53,7 +62,9 @@ impl Mixture {
         }
         // Close sites make the matrix ill-conditioned, so near 1 the last bit matters most.
         let (kept, lost) = (kept.value() / self.total, lost.value() / self.total);
-        (if lost < kept { 1.0 - lost } else { kept }, slope / self.total)
+        let (value, remainder) =
+            if lost < kept { (1.0 - lost, 1.0 - (1.0 - lost) - lost) } else { (kept, 0.0) };
+        Correlation { value, remainder, slope: slope / self.total }
     }
 }
 

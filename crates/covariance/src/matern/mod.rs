@@ -7,6 +7,7 @@ mod octave;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use kernel::{Kernel, Table};
 use octave::{OCTAVE_SHIFT, Octave};
 use tile::{Dense, PANEL};
 
@@ -23,12 +24,17 @@ const OCTAVES: usize = 1 << 11;
 pub struct Matern {
     parameters: Parameters,
     octaves: Box<[OnceLock<Box<Octave>>; OCTAVES]>,
+    table: Table,
 }
 
 impl Matern {
     /// Prepares the model for parameters that have passed [`Parameters::validate`].
     pub fn new(parameters: &Parameters) -> Self {
-        Self { parameters: *parameters, octaves: Box::new([const { OnceLock::new() }; OCTAVES]) }
+        Self {
+            parameters: *parameters,
+            octaves: Box::new([const { OnceLock::new() }; OCTAVES]),
+            table: Table::new(parameters.range),
+        }
     }
 
     /// The covariance of two different measurements, so without the nugget.
@@ -70,22 +76,19 @@ impl Matern {
         (row_sites, rows): (&Sites, Range<usize>),
         (col_sites, cols): (&Sites, Range<usize>),
     ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
-        let row_parts = row_sites.parts();
+        let row_parts = row_sites.parts().map(|part| &part[rows.clone()]);
         let columns = col_sites.parts().map(|part| &part[cols.clone()]);
-        let fill = match row_sites.parts_used().max(col_sites.parts_used()) {
-            2 => kernel::fill::<2>,
-            3 => kernel::fill::<3>,
-            _ => kernel::fill::<PARTS>,
-        };
+        let kernel = Kernel::new(tile::arithmetic(), row_sites.parts_used().max(col_sites.parts_used()));
         move |index, panel| {
-            let mut lanes = [[0.0; PANEL]; PARTS];
-            for (lanes, part) in lanes.iter_mut().zip(row_parts) {
-                let sites = &part[rows.start + index * PANEL..rows.end];
-                // Padding repeats the last site, so that it asks for no octave of its own.
-                let padded = || std::array::from_fn(|lane| sites[lane.min(sites.len() - 1)]);
-                *lanes = sites.first_chunk().copied().unwrap_or_else(padded);
+            let (first, last) = (index * PANEL, rows.len() - 1);
+            if first + PANEL <= rows.len() {
+                let whole = row_parts.map(|part| &part.as_chunks().0[index]);
+                return kernel.fill(self, &whole, &columns, panel);
             }
-            fill(self, &lanes, columns, panel);
+            // Padding repeats the last site, so that it asks for no octave of its own.
+            let padded: [_; PARTS] =
+                row_parts.map(|part| std::array::from_fn(|lane| part[last.min(first + lane)]));
+            kernel.fill(self, &padded.each_ref(), &columns, panel);
         }
     }
 

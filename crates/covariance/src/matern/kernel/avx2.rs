@@ -1,0 +1,90 @@
+//! Four entries at a time.
+
+use std::arch::x86_64::*;
+
+use super::table::{OFFSET_MASK, OFFSET_SHIFT};
+use super::{Column, Columns, Offsets, PARTS, Rows, in_blocks};
+use crate::Matern;
+use crate::matern::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
+
+const WIDTH: usize = 4;
+
+#[target_feature(enable = "avx2,fma")]
+pub(super) fn fill<const USED: usize>(matern: &Matern, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
+    in_blocks(
+        matern,
+        panel,
+        |first, block, offsets| measure::<USED>(rows, columns, first, block, offsets),
+        // SAFETY: `in_blocks` gives the offsets that `measure` wrote, and a table that holds their pieces.
+        |table, block, offsets| unsafe { evaluate(table, block, offsets) },
+    );
+}
+
+/// Of each eight entries, the offsets are written in the order 0 1 4 5 2 3 6 7, which one shuffle gives.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn measure<const USED: usize>(
+    rows: &Rows,
+    columns: &Columns,
+    first: usize,
+    block: &mut [Column],
+    offsets: &mut [Offsets],
+) -> (u32, u32) {
+    let rows: [[__m256d; 4]; USED] = std::array::from_fn(|part| bytemuck::cast(*rows[part]));
+    let columns: [&[f64]; USED] = std::array::from_fn(|part| &columns[part][first..][..block.len()]);
+    let (mut least, mut most) = (_mm256_set1_epi32(-1), _mm256_setzero_si256());
+    for (index, (column, offsets)) in block.iter_mut().zip(offsets).enumerate() {
+        let square = |quarter: usize| {
+            let apart =
+                |part: usize| _mm256_sub_pd(rows[part][quarter], _mm256_set1_pd(columns[part][index]));
+            let gap =
+                |axis| if USED == PARTS { _mm256_add_pd(apart(axis), apart(axis + 3)) } else { apart(axis) };
+            let sum = _mm256_fmadd_pd(gap(1), gap(1), _mm256_mul_pd(gap(0), gap(0)));
+            if USED == 2 { sum } else { _mm256_fmadd_pd(gap(2), gap(2), sum) }
+        };
+        let squares = [square(0), square(1), square(2), square(3)];
+        let mut offset = |a, b| {
+            let upper = _mm256_shuffle_ps::<0b11_01_11_01>(_mm256_castpd_ps(a), _mm256_castpd_ps(b));
+            let upper = _mm256_castps_si256(upper);
+            (least, most) = (_mm256_min_epu32(least, upper), _mm256_max_epu32(most, upper));
+            let shifted = _mm256_srli_epi32::<{ OFFSET_SHIFT as i32 }>(upper);
+            _mm256_and_si256(shifted, _mm256_set1_epi32(OFFSET_MASK as i32))
+        };
+        offsets.write(bytemuck::cast([offset(squares[0], squares[1]), offset(squares[2], squares[3])]));
+        *column = bytemuck::cast(squares);
+    }
+    let [least, most]: [[u32; 8]; 2] = bytemuck::cast([least, most]);
+    (least.into_iter().fold(u32::MAX, u32::min), most.into_iter().fold(0, u32::max))
+}
+
+/// Replaces squared distances by covariances.
+///
+/// # Safety
+/// The offsets are written, and each is that of a piece from `table`.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+unsafe fn evaluate(table: *const u8, block: &mut [Column], offsets: &[Offsets]) {
+    for (column, offsets) in block.iter_mut().zip(offsets) {
+        for (quarter, entries) in column.as_chunks_mut::<WIDTH>().0.iter_mut().enumerate() {
+            // Two adjacent coefficients, of the entries `lane` and `lane + 2`.
+            // SAFETY: the caller vouches for the offsets, and a piece is two such pairs long.
+            let pairs = |lane: usize, pair: usize| unsafe {
+                let at = |slot: usize| {
+                    let offset = offsets.assume_init_ref()[quarter / 2 * 8 + quarter % 2 * 2 + slot];
+                    table.add(offset as usize).cast::<f64>().add(2 * pair)
+                };
+                _mm256_loadu2_m128d(at(lane + 4), at(lane))
+            };
+            let square: __m256d = bytemuck::cast(*entries);
+            let tail = _mm256_and_pd(square, _mm256_set1_pd(f64::from_bits(ARGUMENT_BITS)));
+            let x = _mm256_sub_pd(_mm256_or_pd(tail, _mm256_set1_pd(1.0)), _mm256_set1_pd(1.0 + HALF_WIDTH));
+            let (low, high) = ([pairs(0, 0), pairs(1, 0)], [pairs(0, 1), pairs(1, 1)]);
+            let cubic = _mm256_unpackhi_pd(high[0], high[1]);
+            let quartic = _mm256_slli_epi64::<{ CUBIC_BITS as i32 }>(_mm256_castpd_si256(cubic));
+            let sum = _mm256_fmadd_pd(_mm256_castsi256_pd(quartic), x, cubic);
+            let sum = _mm256_fmadd_pd(sum, x, _mm256_unpacklo_pd(high[0], high[1]));
+            let sum = _mm256_fmadd_pd(sum, x, _mm256_unpackhi_pd(low[0], low[1]));
+            *entries = bytemuck::cast(_mm256_fmadd_pd(sum, x, _mm256_unpacklo_pd(low[0], low[1])));
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Fills one panel of a tile, with the same instruction set as the tile kernels.
+//!
+//! A vector kernel makes two passes over a block. The first writes the squared distances and the offsets of
+//! their pieces. The second loads each entry's piece whole, and transposes those of a vector into one
+//! register for each power. So the time does not depend on how far apart the block's distances lie.
+#![allow(unsafe_code)]
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod table;
+
+use std::mem::MaybeUninit;
+
+use table::Source;
+pub(super) use table::Table;
+use tile::PANEL;
+
+use super::Matern;
+use crate::sites::{PARTS, precise_squared_distance};
+
+const BLOCK_COLUMNS: usize = 32;
+
+/// The sites of a panel's rows, part by part.
+pub(super) type Rows<'a> = [&'a [f64; PANEL]; PARTS];
+type Columns<'a> = [&'a [f64]; PARTS];
+type Column = [f64; PANEL];
+/// Where the pieces of a column's entries lie in the [`Table`].
+type Offsets = MaybeUninit<[u32; PANEL]>;
+
+/// A way to fill panels. Holding one proves that this CPU can run it.
+#[derive(Clone, Copy)]
+pub(super) struct Kernel(unsafe fn(&Matern, &Rows, &Columns, &mut [Column]));
+
+impl Kernel {
+    /// For the [family](tile::arithmetic) of that name, and sites that are zero after `parts_used` parts.
+    pub fn new(family: &str, parts_used: usize) -> Self {
+        match parts_used {
+            2 => Self::with::<2>(family),
+            3 => Self::with::<3>(family),
+            _ => Self::with::<PARTS>(family),
+        }
+    }
+
+    fn with<const USED: usize>(_family: &str) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if _family != "portable" && is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
+            let is_wide = _family != "avx2" && is_x86_feature_detected!("avx512f");
+            return Self(if is_wide { avx512::fill::<USED> } else { avx2::fill::<USED> });
+        }
+        Self(one_by_one)
+    }
+
+    #[inline(always)]
+    pub fn fill(self, matern: &Matern, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
+        // SAFETY: the function's features were detected when `self` was made.
+        unsafe { self.0(matern, rows, columns, panel) }
+    }
+}
+
+/// Runs a vector kernel's two passes over each block.
+///
+/// `measure` is given a block's first column, and returns the least and the most among the upper halves of
+/// its squared distances. `evaluate` is given a table that holds the pieces of all of them.
+#[inline(always)]
+fn in_blocks(
+    matern: &Matern,
+    panel: &mut [Column],
+    measure: impl Fn(usize, &mut [Column], &mut [Offsets]) -> (u32, u32),
+    evaluate: impl Fn(*const u8, &mut [Column], &[Offsets]),
+) {
+    let mut offsets = [Offsets::uninit(); BLOCK_COLUMNS];
+    for (index, block) in panel.chunks_mut(BLOCK_COLUMNS).enumerate() {
+        let offsets = &mut offsets[..block.len()];
+        let (least, most) = measure(index * BLOCK_COLUMNS, block, offsets);
+        match matern.table.source(least, most, |exponent| matern.octave(exponent)) {
+            Source::Pieces(table) => evaluate(table, block, offsets),
+            Source::Zeros => block.fill([0.0; PANEL]),
+            Source::Elsewhere => {
+                for entry in block.as_flattened_mut() {
+                    *entry = matern.at_squared_distance(*entry);
+                }
+            }
+        }
+    }
+}
+
+fn one_by_one(matern: &Matern, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
+    for (index, column) in panel.iter_mut().enumerate() {
+        let site = columns.map(|part| part[index]);
+        for (lane, entry) in column.iter_mut().enumerate() {
+            *entry = matern.at_squared_distance(precise_squared_distance(rows.map(|part| part[lane]), site));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Parameters;
+
+    proptest! {
+        #[test]
+        fn every_kernel_gives_the_same_bits(
+            sites in prop::collection::vec(prop::array::uniform6(-1.0..1.0f64), PANEL + 1..100),
+            used in prop::sample::select(vec![2, 3, PARTS]),
+            range in -5.0..7.0f64,
+            coincide: bool,
+        ) {
+            let matern =
+                Matern::new(&Parameters { variance: 0.7, range: 10f64.powf(range), smoothness: 1.3, nugget: 0.0 });
+            let parts: [Vec<f64>; PARTS] = std::array::from_fn(|part| {
+                sites.iter().map(|site| if part < used { site[part] } else { 0.0 }).collect()
+            });
+            let rows = parts.each_ref().map(|part| part.first_chunk().unwrap());
+            let columns = parts.each_ref().map(|part| &part[PANEL - usize::from(coincide)..]);
+            let [portable, narrow, wide] = ["portable", "avx2", "avx512"].map(|family| {
+                let mut panel = vec![[f64::NAN; PANEL]; columns[0].len()];
+                Kernel::new(family, used).fill(&matern, &rows, &columns, &mut panel);
+                panel.as_flattened().iter().map(|entry| entry.to_bits()).collect::<Vec<_>>()
+            });
+            prop_assert!(portable == narrow && portable == wide);
+        }
+    }
+}
