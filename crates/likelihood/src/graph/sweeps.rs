@@ -114,7 +114,8 @@ fn task(layout: &Layout, tile: Tile, step: u32) -> Task {
 /// Whether a step of a partial is one that the next block waits for as soon as the last is solved.
 pub(super) fn is_critical(layout: &Layout, tile: Tile, step: u32) -> bool {
     let Tile::Partial { sweep, t, .. } = tile else { return true };
-    match task(layout, tile, step) {
+    // The engine also asks about a chain that is planned to its end.
+    match task(layout, tile, step.min(steps(layout, tile) - 1)) {
         Task::Eliminate { k } => sweep != Sweep::Whiten && k.abs_diff(t) <= 2,
         task => matches!(task, Task::Close),
     }
