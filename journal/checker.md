@@ -53,5 +53,6 @@ One 32-core Xeon, shared with builds (load 30 to 75), one thread a node. No run 
 | 11 | 3 | `no_witness` | 1,495 | 0 | 0 | **10** |
 | 11, after the fix | 3 | `no_witness` | 1,022 | 0 | 0 | 16 |
 | 13, 14, 15, after the fix | 5, 7, 3 | mixed | 23,282 | 80 | 2 | 16 |
+| 71, with pages | 5 | bad disks, blackouts, `blackout_and_destroy` first of the three losses | 13,764 | 14 | 0 | 16 |
 
 In runs 1 and 2, a fault on one node stopped acknowledgements for 3.1 s at most.

@@ -75,6 +75,7 @@ delayed by milliseconds they finish, bit for bit, after 128 and 176 s. My first 
 and a review rejected it as weaker. As that review proposed, the test now has both: that, and the 100 s plus an allowance for the drawn jitter.
 With that, seeds 10000..20000 pass on the final engine; 6423 of them rebuilt tiles.
 That deadline was at first looked at only after the run. It now holds at every event, for the tasks run by then, which is stricter.
+Seeds 0..1000, 13500 and 14200 pass with that.
 
 A review found that no schedule had enough tiles to be scouted. Adding some showed that the error budget was too
 loose for tiles of under 32 sites; the budget was corrected.

@@ -39,6 +39,10 @@ generations of 5,000 that a snapshot shares, as it shares the fits.
 | before | 240 | 359,624 | 1.5 s; 3.1 s | 9.0 GB | 765 MiB |
 | pages | 30 | 98,343 | 105 ms; 151 ms | 0.33 GB | 51 MiB |
 | pages | 240 | 547,471 | 213 ms; 456 ms | 1.5 GB | 306 MiB |
+| pages | 900 | 1,500,279 | 314 ms; 846 ms | 2.6 GB | 770 MiB |
+
+In the long run memory was 1.65 GB after five minutes and 2.3 GB after fifteen. What still grows should be the keys, up to their
+bound of 1.26 million here, and the fits' entries. It was not profiled, and the run ended too soon after that bound to show a plateau.
 
 Through HTTP, on 16 node processes, an evaluation of 24 sites took 8.1 ms from submitted to saved (median of 400; 16 ms for the
 slowest in 100), before this change. That was not worth cutting.
@@ -46,5 +50,5 @@ slowest in 100), before this change. That was not worth cutting.
 ## Left
 
 - A fit's own entry and its optimizer's result stay in memory until it is deleted.
-- The file is checked whole at each start, and a new voter needs all the pages, so both take longer with the history.
+- The file is checked whole at each start, and a new voter needs all the pages, so both take longer with the history. Neither was timed.
 - A node that has stopped being a voter keeps its file as it was, with any fits that were deleted since.
