@@ -14,6 +14,6 @@ mod sites;
 pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_BYTES, MAX_ROWS};
 pub use matern::Matern;
 pub use mean::{Design, MAX_COVARIATES, Mean, MeanError};
-pub use order::{curve_order, tile_order};
+pub use order::{Hierarchy, Level, SIBLINGS, curve_order, tile_order};
 pub use parameters::{ParameterError, Parameters};
-pub use sites::{EARTH_RADIUS_KM, Sites};
+pub use sites::{Bounds, EARTH_RADIUS_KM, Sites};

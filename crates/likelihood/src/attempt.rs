@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Tally;
 
+/// Below this the whole factor is as quick.
+const FEWEST_FOR_MULTISCALE: usize = 6_000;
+
 /// Which precisions an evaluation may use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mode {
@@ -17,6 +20,15 @@ pub enum Mode {
     Double,
 }
 
+/// How the matrix is factored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Method {
+    /// As a whole, by tiles.
+    Cholesky,
+    /// By sparse regressions in a wavelet basis, and by tiles only at the coarsest level.
+    Multiscale,
+}
+
 /// One evaluation, as submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -24,6 +36,8 @@ pub struct Request {
     pub parameters: Parameters,
     /// Which precisions may be used.
     pub precision: Mode,
+    /// What to try first; chosen automatically if not given. All double and prediction are always by Cholesky.
+    pub method: Option<Method>,
     /// Sites in a tile; chosen automatically if not given.
     pub tile: Option<usize>,
     /// Whether to record a timeline.
@@ -40,7 +54,7 @@ impl Request {
     /// The likelihood with a zero mean, and every choice left to Cholla.
     pub fn at(parameters: Parameters) -> Self {
         let (precision, mean) = Default::default();
-        Self { parameters, precision, tile: None, trace: false, mean, restricted: false, predict: None }
+        Self { parameters, precision, method: None, tile: None, trace: false, mean, restricted: false, predict: None }
     }
 
     pub(crate) fn new_sites(&self) -> usize {
@@ -63,7 +77,8 @@ pub(crate) enum Care {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attempt {
     pub(crate) request: Request,
-    /// How many came before.
+    pub(crate) method: Method,
+    /// How many came before by this method.
     pub(crate) number: u32,
     pub(crate) care: Care,
     /// How many times the memory that such a factor usually takes to ask for.
@@ -73,13 +88,19 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// The first try.
-    pub fn first(request: Request) -> Self {
+    /// The first try, on `n` sites.
+    pub fn first(request: Request, n: usize) -> Self {
         let care = match request.precision {
             Mode::Mixed => Care::Predicted,
             Mode::Double => Care::Double,
         };
-        Self { request, number: 0, care, roominess: 1.0, spent: Tally::default() }
+        let method = match request.method {
+            _ if care == Care::Double || request.predict.is_some() => Method::Cholesky,
+            Some(method) => method,
+            None if n >= FEWEST_FOR_MULTISCALE && request.tile.is_none() => Method::Multiscale,
+            None => Method::Cholesky,
+        };
+        Self { request, method, number: 0, care, roominess: 1.0, spent: Tally::default() }
     }
 
     /// What was asked for.

@@ -4,19 +4,25 @@ use std::f64::consts::{LN_2, TAU};
 use std::sync::Arc;
 
 use covariance::{Design, Matern, Parameters};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
 
 use crate::attempt::Care;
 use crate::check::{self, Checked, NORM_MARGIN, Sums, TOLERANCE, VARIANCE_TOLERANCE};
 use crate::graph::{Ending, Failure, LikelihoodGraph};
+use crate::multiscale::{Prototype, Stencils};
 use crate::pilot::Pilot;
 use crate::problem::Ordered;
 use crate::statistics::Targets;
-use crate::{Answer, Attempt, Layout, Problem, Refusal, Report, Rule, Tally, Verdict};
+use crate::{Answer, Attempt, Layout, Method, Problem, Refusal, Report, Rule, Tally, Verdict};
 
 /// Attempts in mixed precision before all double is tried.
 const MIXED_ATTEMPTS: u32 = 3;
 /// The share of the tolerance that a retry aims to use. Time grows slowly with care, and failing doubles it.
 const AIM: f64 = 0.4;
+/// Regressions that must be made more accurate than this are missing something that more of them would not find.
+const LEAST_FACTOR: f64 = 1e-4;
 /// The predicted budget is stretched by this, to where the bound is about a third of the tolerance and seldom all.
 const BOLDNESS: f64 = 1.4;
 /// How far the pilot's log-likelihood may be off, for each site.
@@ -41,10 +47,12 @@ pub struct Evaluation {
     pub(crate) data: Arc<Ordered>,
     pub(crate) design: Arc<Design>,
     pub(crate) targets: Option<Targets>,
-    pub(crate) matern: Matern,
+    pub(crate) matern: Arc<Matern>,
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
+    /// For the multiscale method.
+    pub(crate) stencils: Option<(Prototype, Stencils)>,
     pub(crate) attempt: Attempt,
 }
 
@@ -59,7 +67,8 @@ impl Evaluation {
         let exponent = ((given.variance + given.nugget).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);
         let (variance, nugget) = (given.variance * scale * scale, given.nugget * scale * scale);
-        let matern = Matern::new(&Parameters { variance, nugget, ..given });
+        let parameters = Parameters { variance, nugget, ..given };
+        let matern = Arc::new(Matern::new(&parameters));
         let layout = Layout::choose(problem.dataset().len(), &attempt, gang.nodes);
         let value = |row: u32| design.vectors()[0][row as usize] * scale;
         let budget = match attempt.care {
@@ -68,9 +77,18 @@ impl Evaluation {
             Care::Budget(budget) => budget,
             Care::Double => 0.0,
         };
-        let graph = LikelihoodGraph { layout, rule: Rule::new(layout.tile, budget, gang.fast_bf16) };
-        let data = problem.coarse_to_fine(layout.tile);
-        Ok(Self { graph: Arc::new(graph), data, design, targets, matern, exponent, attempt })
+        let (data, tile_budget, stencils) = match layout.multiscale {
+            None => (problem.coarse_to_fine(layout.tile), budget, None),
+            Some(shape) => {
+                let data = problem.in_cells(shape.levels);
+                let is_last = attempt.number + 1 >= MIXED_ATTEMPTS;
+                let prototype =
+                    if is_last { Prototype { parameters, budget } } else { Prototype::near(&parameters, budget, &data) };
+                (data, 0.0, Some((prototype, problem.stencils.stencils(prototype, shape.patches()))))
+            }
+        };
+        let graph = Arc::new(LikelihoodGraph { layout, rule: Rule::new(layout.tile, tile_budget, gang.fast_bf16) });
+        Ok(Self { graph, data, design, targets, matern, exponent, stencils, attempt })
     }
 
     /// The graph to run.
@@ -88,12 +106,13 @@ impl Evaluation {
             Err(Failure::Pivot { site }) if self.is_double() => {
                 Verdict::Refused(Refusal::NotPositiveDefinite { row: self.data.rows[*site] as usize + 1 })
             }
-            Err(Failure::Pivot { .. }) => self.tightened(0.0, spent),
+            Err(Failure::Damaged) => self.tightened(1.0, spent),
+            Err(Failure::Pivot { .. } | Failure::Crowded) => self.tightened(0.0, spent),
         }
     }
 
     fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
-        let (n, volume) = (self.graph.layout.n, self.design.log_volume());
+        let (n, volume) = (self.graph.layout.all_sites(), self.design.log_volume());
         let checked = Checked::new(
             sums,
             n,
@@ -130,7 +149,7 @@ impl Evaluation {
     }
 
     fn is_double(&self) -> bool {
-        self.graph.rule.budget() == 0.0
+        self.attempt.method == Method::Cholesky && self.graph.rule.budget() == 0.0
     }
 
     fn retry(&self, factor: f64, otherwise: Refusal, spent: Tally) -> Verdict {
@@ -142,25 +161,35 @@ impl Evaluation {
         2_f64.powi(self.exponent)
     }
 
-    /// An entry of one of the data's vectors. The first is scaled to go with the matrix.
+    /// An entry of one of the data's vectors. The first is scaled to go with the matrix. The filling has zeros.
     pub(crate) fn value(&self, vector: usize, site: usize) -> f64 {
-        let entry = self.design.vectors()[vector][self.data.rows[site] as usize];
+        let entry = self.data.rows.get(site).map_or(0.0, |&row| self.design.vectors()[vector][row as usize]);
         if vector == 0 { entry / self.unit() } else { entry }
     }
 
-    /// Seeds the probes: the same on every node, and new for every point and attempt.
-    pub(crate) fn seed(&self) -> [u8; 32] {
+    /// Draws one stream of the probes' entries: the same on every node, and new for every point and attempt.
+    pub(crate) fn probes(&self, stream: u64) -> impl FnMut() -> f64 + use<> {
         let Parameters { variance, range, smoothness, nugget } = self.attempt.request.parameters;
         let words = [variance, range, smoothness, nugget].map(f64::to_bits);
         let bytes = words.map(|word| word.wrapping_add(self.attempt.number.into()).to_le_bytes());
-        bytes.as_flattened().try_into().expect("four words")
+        let mut rng = ChaCha8Rng::from_seed(bytes.as_flattened().try_into().expect("four words"));
+        rng.set_stream(stream << 1 | u64::from(self.attempt.method == Method::Multiscale));
+        move || rng.sample(StandardNormal)
     }
 
-    /// The next attempt, with the budget multiplied by `factor`; all double if no budget would do.
+    /// The next attempt, with the budget multiplied by `factor`. If no budget would do, the multiscale method
+    /// gives way to the whole factor, and that to all double.
     fn tightened(&self, factor: f64, spent: Tally) -> Verdict {
-        let budget = self.graph.rule.budget() * factor;
+        let budget = self.stencils.as_ref().map_or(self.graph.rule.budget(), |(prototype, _)| prototype.budget) * factor;
         let hopeful = self.attempt.number + 1 < MIXED_ATTEMPTS && budget > f64::EPSILON;
-        Verdict::Again(self.next(if hopeful { Care::Budget(budget) } else { Care::Double }, spent))
+        Verdict::Again(match self.attempt.method {
+            Method::Cholesky if hopeful => self.next(Care::Budget(budget), spent),
+            Method::Cholesky => self.next(Care::Double, spent),
+            Method::Multiscale if hopeful && factor > LEAST_FACTOR => self.next(Care::Budget(budget), spent),
+            Method::Multiscale => {
+                Attempt { method: Method::Cholesky, number: 0, roominess: 1.0, ..self.next(Care::Predicted, spent) }
+            }
+        })
     }
 
     fn with_more_room(&self, spent: Tally) -> Verdict {
@@ -188,6 +217,9 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     let per_site = (0.5 * (TAU.ln() + log_scale + pilot.deviance)).abs();
     // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
     let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
+    if let Some(shape) = layout.multiscale {
+        return crate::multiscale::knob("BOLD", 0.4) * check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
+    }
     let for_variances = if layout.new_sites > 0 { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
     let tolerated = check::tolerated_norm(per_site * layout.n as f64).min(for_variances);
     // The rule counts on rounding errors averaging out over a strip of columns, which a tiny tile lacks.

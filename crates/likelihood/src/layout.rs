@@ -5,14 +5,18 @@ use std::ops::Range;
 use ptg::Grid;
 use tile::{Cast, Precision};
 
-use crate::Attempt;
 use crate::attempt::Care;
 use crate::check::PROBES;
 use crate::graph::Batch;
 use crate::graph::sweeps::Sweep;
+use crate::{Attempt, Method, Shape};
 
 /// Tile indices are 16 bits wide. No cluster could hold this many tiles anyway.
 const MOST_TILES: usize = 30_000;
+/// Every node lists the tiles of the coarse matrix.
+const MOST_COARSE_TILES: usize = 1_000;
+/// The coarse matrix is small, and with fewer tiles a side on each node its factor would only wait for them.
+const COARSE_TILES_A_NODE: usize = 7;
 /// With fewer tiles a side, scouts cost more than the few tiles that they save.
 const FEWEST_SCOUTED: usize = 64;
 /// What the tiles of a patch may take while they are open.
@@ -25,7 +29,7 @@ const BATCH: usize = 128;
 /// The shape of one attempt. It depends on nothing that the nodes of a gang could disagree about.
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
-    /// Sites in all.
+    /// The order of the matrix that is factored by tiles: the sites, or else the coarse variables.
     pub n: usize,
     /// Sites in a tile.
     pub tile: usize,
@@ -45,15 +49,28 @@ pub struct Layout {
     pub data_vectors: usize,
     /// Sites to predict at.
     pub new_sites: usize,
+    /// The rest of the work, if the method is multiscale.
+    pub multiscale: Option<Shape>,
 }
 
 impl Layout {
     /// Chooses the shape for `n` sites on `nodes` nodes.
     pub fn choose(n: usize, attempt: &Attempt, nodes: usize) -> Self {
-        let (tile, grid) = (tile_size(n, attempt), grid(nodes));
+        if attempt.method == Method::Cholesky {
+            return Self::of_factor(n, tile_size(n, attempt), grid(nodes), attempt.care, attempt, nodes);
+        }
+        let shape = Shape::choose(n, grid(nodes));
+        let order = shape.coarse();
+        let tile = attempt.request.tile.unwrap_or(if order < 5_000 { 128 } else { 256 });
+        let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(tile::PANEL);
+        let working = (order / tile / COARSE_TILES_A_NODE).pow(2).clamp(1, nodes);
+        Self { multiscale: Some(shape), ..Self::of_factor(order, tile, grid(working), Care::Double, attempt, nodes) }
+    }
+
+    fn of_factor(n: usize, tile: usize, grid: Grid, care: Care, attempt: &Attempt, nodes: usize) -> Self {
         let side = (PATCH_BYTES / (12 * tile * tile)).isqrt().clamp(4, 8);
         let tiles = n.div_ceil(tile);
-        let (patch_rows, patch_cols) = match attempt.care {
+        let (patch_rows, patch_cols) = match care {
             _ if grid.cols == 1 => (2 * side, 1),
             // In double an open tile is no larger than a finished one, so all may be open: right-looking.
             Care::Double => (tiles.div_ceil(grid.rows), tiles.div_ceil(grid.cols)),
@@ -61,7 +78,7 @@ impl Layout {
         };
         let stride = (STRIDE_BYTES / ((patch_rows + patch_cols) * 8 * tile * tile)).max(1);
         let scouted_from =
-            (attempt.care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
+            (care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
         Self {
             n,
             tile,
@@ -73,7 +90,18 @@ impl Layout {
             scouted_from,
             data_vectors: 1 + attempt.request.mean.terms(),
             new_sites: attempt.request.new_sites(),
+            multiscale: None,
         }
+    }
+
+    /// The shape of the multiscale method, for tiles that no other method has.
+    pub(crate) fn shape(&self) -> &Shape {
+        self.multiscale.as_ref().expect("the method is multiscale")
+    }
+
+    /// Sites in all.
+    pub fn all_sites(&self) -> usize {
+        self.multiscale.map_or(self.n, |shape| shape.n)
     }
 
     /// How many tiles a node should have open: enough for its workers, and in a gang enough for one patch to
@@ -112,14 +140,14 @@ impl Layout {
     pub fn width(&self, sweep: Sweep) -> usize {
         match sweep {
             Sweep::Whiten => self.data_vectors,
-            Sweep::Back | Sweep::Check => self.vectors(),
+            Sweep::Back | Sweep::Check | Sweep::Defect => self.vectors(),
             Sweep::Krige(batch) => self.batch(batch).len(),
         }
     }
 
-    /// How many updates a dense factorization makes.
+    /// How many updates a dense factorization of the whole matrix makes.
     pub fn updates(&self) -> u64 {
-        let t = self.tiles() as u64;
+        let t = self.all_sites().div_ceil(self.tile) as u64;
         (t * t * t - t) / 6
     }
 

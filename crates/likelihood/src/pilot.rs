@@ -4,10 +4,8 @@
 //! neighbours, so the blocks show about how ill-conditioned the whole matrix is and how large the
 //! log-likelihood will be. A bad guess costs time, never accuracy: the check has the last word.
 
-use covariance::Matern;
+use covariance::{Matern, Sites};
 use tile::{Dense, Original, Precision};
-
-use crate::problem::Ordered;
 
 const BLOCK: usize = 64;
 const MOST_BLOCKS: usize = 48;
@@ -30,11 +28,11 @@ pub(crate) struct Pilot {
 
 impl Pilot {
     /// Nothing if even a block cannot be factored. `value` gives that of a row of the dataset.
-    pub fn run(sample: &Ordered, matern: &Matern, value: impl Fn(u32) -> f64) -> Option<Self> {
+    pub fn run((sample, sampled): (&[u32], &Sites), matern: &Matern, value: impl Fn(u32) -> f64) -> Option<Self> {
         let (mut precision, mut deviance, mut settled) = (0.0, 0.0, 0_u32);
-        for (block, rows) in sample.rows.chunks(BLOCK).enumerate() {
+        for (block, rows) in sample.chunks(BLOCK).enumerate() {
             let (size, sites) = (rows.len(), block * BLOCK..block * BLOCK + rows.len());
-            let mut factor = matern.tile(&sample.sites, sites.clone(), sites);
+            let mut factor = matern.tile(sampled, sites.clone(), sites);
             factor.cholesky().ok()?;
             let mut inverse = Dense::from_fn(size, size, |r, c| f64::from(r == c));
             inverse.solve_transposed(Original::new(factor, Precision::F64).whole());
@@ -46,7 +44,7 @@ impl Pilot {
             }
         }
         Some(Self {
-            precision: precision / sample.rows.len() as f64,
+            precision: precision / sample.len() as f64,
             deviance: deviance / f64::from(settled),
         })
     }

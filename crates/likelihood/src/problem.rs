@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use covariance::{Dataset, Design, Mean, MeanError, Sites};
+use covariance::{Dataset, Design, Hierarchy, Level, Mean, MeanError, Sites};
 use itertools::Itertools;
 
+use crate::multiscale::Remembered;
 use crate::pilot;
 use crate::sample::Sample;
 
@@ -19,24 +20,31 @@ pub(crate) struct Ordered {
     pub sites: Sites,
     /// For each tile row, if the order is one of tiles.
     pub samples: Vec<Sample>,
+    /// If the order is one of cells. The sites then end with the filling.
+    pub levels: Vec<Level>,
     /// How often the commonest distance between consecutive sites occurs: once if they are scattered, and
     /// about as often as there are sites on a lattice.
     pub recurrence: usize,
+    /// The median distance between consecutive sites that differ.
+    pub spacing: f64,
 }
 
 /// A dataset that is ready to be evaluated on.
 pub struct Problem {
     dataset: Dataset,
-    sample: OnceLock<Ordered>,
+    sample: OnceLock<(Vec<u32>, Sites)>,
     /// For the tile size used last; a dataset rarely sees two.
     ordered: Mutex<Option<(usize, Arc<Ordered>)>>,
+    hierarchy: OnceLock<Arc<Ordered>>,
+    pub(crate) stencils: Remembered,
     designs: Mutex<VecDeque<Arc<Design>>>,
 }
 
 impl Problem {
     /// Cheap: the sites are ordered when first needed.
     pub fn new(dataset: Dataset) -> Self {
-        Self { dataset, sample: OnceLock::new(), ordered: Mutex::new(None), designs: Mutex::default() }
+        let (sample, ordered, hierarchy, stencils, designs) = Default::default();
+        Self { dataset, sample, ordered, hierarchy, stencils, designs }
     }
 
     /// The data, as uploaded.
@@ -60,7 +68,8 @@ impl Problem {
         match &*cached {
             Some((size, ordered)) if *size == tile => ordered.clone(),
             _ => {
-                let mut ordered = self.select(covariance::tile_order(self.dataset.sites(), tile));
+                let rows = covariance::tile_order(self.dataset.sites(), tile);
+                let mut ordered = Ordered::new(self.dataset.sites().select(&rows), rows);
                 let n = ordered.rows.len();
                 let sample = |start: usize| Sample::choose(&ordered.sites, start..n.min(start + tile));
                 ordered.samples = (0..n).step_by(tile).map(sample).collect();
@@ -69,19 +78,36 @@ impl Problem {
         }
     }
 
-    pub(crate) fn sample(&self) -> &Ordered {
-        self.sample.get_or_init(|| self.select(pilot::sample(&covariance::curve_order(self.dataset.sites()))))
+    /// The number of levels must be the same at every call.
+    pub(crate) fn in_cells(&self, levels: usize) -> Arc<Ordered> {
+        let ordered = self.hierarchy.get_or_init(|| {
+            let Hierarchy { rows, sites, levels } = Hierarchy::new(self.dataset.sites(), levels);
+            Arc::new(Ordered { levels, ..Ordered::new(sites, rows) })
+        });
+        assert_eq!(ordered.levels.len(), levels);
+        ordered.clone()
     }
 
-    fn select(&self, rows: Vec<u32>) -> Ordered {
-        let sites = self.dataset.sites().select(&rows);
-        Ordered { recurrence: recurrence(&sites), sites, rows, samples: Vec::new() }
+    /// The pilot's rows, and their sites.
+    pub(crate) fn sample(&self) -> (&[u32], &Sites) {
+        let (rows, sites) = self.sample.get_or_init(|| {
+            let rows = pilot::sample(&covariance::curve_order(self.dataset.sites()));
+            let sites = self.dataset.sites().select(&rows);
+            (rows, sites)
+        });
+        (rows, sites)
     }
 }
 
-/// Distances that agree to ten digits count as one. Zero does not count: its covariance is exact.
-fn recurrence(sites: &Sites) -> usize {
-    let distances = (1..sites.len()).map(|site| sites.squared_distance(site - 1, site));
-    let classes = distances.filter(|&distance| distance > 0.0).map(|distance| distance.to_bits() >> 20);
-    classes.sorted_unstable().dedup_with_count().map(|(count, _)| count).max().unwrap_or(1)
+impl Ordered {
+    fn new(sites: Sites, rows: Vec<u32>) -> Self {
+        // Zero does not count: its covariance is exact.
+        let squares = (1..sites.len()).map(|site| sites.squared_distance(site - 1, site));
+        let squares = squares.filter(|&square| square > 0.0).sorted_unstable_by(f64::total_cmp).collect_vec();
+        // Distances that agree to ten digits count as one.
+        let repeats = squares.iter().map(|square| square.to_bits() >> 20).dedup_with_count();
+        let recurrence = repeats.map(|(count, _)| count).max().unwrap_or(1);
+        let spacing = squares.get(squares.len() / 2).map_or(1.0, |square| square.sqrt());
+        Self { recurrence, spacing, sites, rows, samples: Vec::new(), levels: Vec::new() }
+    }
 }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tile::Precision;
 
+use crate::Method;
 use crate::graph::Tile;
+use crate::graph::multiscale::Tile::Coarse;
 
 /// Bytes sent between nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +23,7 @@ pub struct Bytes {
 impl Bytes {
     /// Counts one copy of a tile.
     pub fn count(&mut self, tile: Tile, precision: Precision, bytes: u64) {
-        *match (matches!(tile, Tile::Factor { .. } | Tile::Sample { .. }), precision) {
+        *match (matches!(tile, Tile::Factor { .. } | Tile::Sample { .. } | Tile::Multiscale(Coarse { .. })), precision) {
             (true, Precision::F64) => &mut self.f64,
             (true, Precision::F32) => &mut self.f32,
             (true, Precision::F16 | Precision::Bf16) => &mut self.f16,
@@ -98,8 +100,10 @@ impl Tally {
 }
 
 /// What an answer cost, over all its attempts.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
+    /// That of the last attempt.
+    pub method: Method,
     /// Sites in a tile.
     pub tile: usize,
     /// Bytes sent between nodes.
@@ -122,6 +126,7 @@ impl Report {
         let [bf16, f16, f32, f64] = tally.strips;
         let [f16, f32, f64] = [bf16 + f16, f32, f64].map(|count| count.div_ceil(strips));
         Self {
+            method: layout.multiscale.map_or(Method::Cholesky, |_| Method::Multiscale),
             tile: layout.tile,
             bytes_moved: tally.bytes,
             updates: Updates { f64, f32, f16, skipped: layout.updates().saturating_sub(f64 + f32 + f16) },

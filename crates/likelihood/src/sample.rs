@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use covariance::Sites;
+use covariance::{Bounds, Sites};
 
 use crate::graph::scouting::SAMPLE;
 
@@ -11,19 +11,17 @@ pub(crate) struct Sample {
     /// Their rows in the tile.
     pub rows: Vec<usize>,
     pub sites: Sites,
-    /// The box round all of the tile's sites, an axis at a time.
-    bounds: [(f64, f64); 3],
+    /// The box round all of the tile's sites.
+    pub bounds: Bounds,
 }
 
 impl Sample {
     /// From each stretch of the tile's curve, the loneliest site: the one that its neighbours explain least,
     /// and whose row of the factor reaches furthest.
     pub fn choose(sites: &Sites, tile: Range<usize>) -> Self {
-        let squared_distance =
-            |a, b| sites.point(a).iter().zip(sites.point(b)).map(|(a, b)| (a - b).powi(2)).sum();
         let loneliness = |site: usize| {
             let near = site.saturating_sub(8).max(tile.start)..tile.end.min(site + 9);
-            let mut distances: Vec<f64> = near.map(|other| squared_distance(site, other)).collect();
+            let mut distances: Vec<f64> = near.map(|other| sites.squared_distance(site, other)).collect();
             distances.sort_by(f64::total_cmp);
             distances.iter().take(4).sum::<f64>()
         };
@@ -33,17 +31,8 @@ impl Sample {
         let loneliest =
             |nth| stretch(nth).map(|site| (loneliness(site), site)).max_by(|a, b| a.0.total_cmp(&b.0));
         let chosen: Vec<_> = (0..count).filter_map(loneliest).map(|(_, site)| site as u32).collect();
-        let bounds = std::array::from_fn(|axis| {
-            let along = tile.clone().map(|site| sites.point(site)[axis]);
-            along.fold((f64::INFINITY, f64::NEG_INFINITY), |(low, high), x| (low.min(x), high.max(x)))
-        });
+        let bounds = Bounds::of(tile.clone().map(|site| sites.point(site)));
         let rows = chosen.iter().map(|&site| site as usize - tile.start).collect();
         Self { rows, sites: sites.select(&chosen), bounds }
-    }
-
-    /// No two sites of these tile rows, sampled or not, are nearer than the root of this.
-    pub fn squared_gap(&self, other: &Self) -> f64 {
-        let gaps = self.bounds.iter().zip(other.bounds).map(|(a, b)| (a.0 - b.1).max(b.0 - a.1).max(0.0));
-        gaps.map(|gap| gap * gap).sum()
     }
 }

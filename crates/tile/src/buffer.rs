@@ -36,6 +36,12 @@ impl Shape {
         r / PANEL * self.width() + c
     }
 
+    /// The squares of a panel that hold at least one column.
+    pub fn squares_of(self, panel: usize) -> std::ops::Range<usize> {
+        let first = panel * self.width() / PANEL;
+        first..first + self.cols.div_ceil(PANEL)
+    }
+
     /// Bytes from one panel to the next.
     pub fn stride(self, precision: Precision) -> usize {
         self.width() * PANEL * precision.bytes()

@@ -10,7 +10,7 @@ use crate::buffer::{Buffer, LINE, Shape};
 use crate::format::{from_bf16_pair, from_f16};
 use crate::kernels::convert;
 use crate::wire::{Header, WireError};
-use crate::{Dense, PANEL, Precision};
+use crate::{Dense, PANEL, Precision, Square};
 
 /// An immutable tile in one precision. Clones share their memory.
 ///
@@ -76,6 +76,11 @@ impl Cast {
         self.buffer.bytes().len()
     }
 
+    /// A hash of the shape, the format and every bit of the entries. Each call reads the whole tile.
+    pub fn checksum(&self) -> u64 {
+        twox_hash::XxHash3_64::oneshot(self.buffer.bytes())
+    }
+
     /// One entry, exactly.
     pub fn get(&self, r: usize, c: usize) -> f64 {
         let (column, lane) = (self.header.shape.column_of(r, c), r % PANEL);
@@ -90,6 +95,17 @@ impl Cast {
                 from_bf16_pair(self.buffer.entries::<[u32; PANEL]>()[column / 2][lane])[column % 2].into()
             }
         }
+    }
+
+    /// The squares of one panel of a double tile.
+    pub fn squares(&self, panel: usize) -> &[Square] {
+        &self.all_squares()[self.header.shape.squares_of(panel)]
+    }
+
+    /// Every square of a double tile as it lies, with the padding.
+    pub fn all_squares(&self) -> &[Square] {
+        assert_eq!(self.precision(), Precision::F64, "only doubles come in squares");
+        self.buffer.entries()
     }
 
     /// A new work tile with exactly these values.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::buffer::{Buffer, Shape};
 use crate::kernels::{convert, product, single_solve, triangular};
-use crate::{Cast, PANEL, Precision, Singles};
+use crate::{Cast, PANEL, Precision, Singles, Square};
 
 /// A Cholesky factorization met a pivot that was not positive and finite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -93,6 +93,25 @@ impl Dense {
         let shape = self.shape;
         let panels = self.buffer.entries_mut().chunks_mut(shape.width());
         panels.take(shape.panels()).map(move |panel| &mut panel[..shape.cols])
+    }
+
+    /// A tile that merely carries these squares, for [`Cast::all_squares`] to give back.
+    pub fn carrying(squares: &[Square]) -> Self {
+        let shape = Shape { rows: 2 * PANEL, cols: squares.len().div_ceil(2).max(1) * PANEL };
+        let mut buffer = Buffer::with_capacity::<f64>(shape.entries());
+        buffer.grow::<Square>(squares.len()).copy_from_slice(squares);
+        buffer.grow::<f64>(shape.entries() - squares.len() * PANEL * PANEL);
+        Self { shape, buffer }
+    }
+
+    /// The squares of one panel.
+    pub fn squares(&self, panel: usize) -> &[Square] {
+        &self.buffer.entries()[self.shape.squares_of(panel)]
+    }
+
+    /// As [`Self::squares`]. The caller leaves the padding at zero.
+    pub fn squares_mut(&mut self, panel: usize) -> &mut [Square] {
+        &mut self.buffer.entries_mut()[self.shape.squares_of(panel)]
     }
 
     /// The sum of squares of each [`STRIP`](crate::STRIP) of columns. The bits are the same on every CPU.

@@ -28,6 +28,9 @@ mod wire;
 pub use accumulator::{Accumulator, Term};
 pub use cast::Cast;
 pub use dense::{Dense, Pivot};
+pub use kernels::bordered::{Bordered, TARGET_PANELS, trace_of_form};
+pub use kernels::quads::{QUAD, Quad, QuadId, Quads, project};
+pub use kernels::squares::{add_products, add_products_transposed};
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use original::{Original, Widening};
 pub use precision::Precision;
@@ -38,3 +41,8 @@ pub use wire::WireError;
 pub const PANEL: usize = 16;
 /// Columns that an update takes or leaves together. Tiles are padded to multiples of this, both ways.
 pub const STRIP: usize = 32;
+
+/// As many columns of a panel as it has rows, in double. Indexed by column, then by row.
+pub type Square = [[f64; PANEL]; PANEL];
+/// A square of zeros.
+pub const BLANK: Square = [[0.0; PANEL]; PANEL];

@@ -66,9 +66,9 @@ impl Original {
         self.whole.precision()
     }
 
-    /// A hash of the shape, the format and every bit of the entries. Each call reads the whole tile.
+    /// The [checksum](Cast::checksum) of the tile as it is kept.
     pub fn checksum(&self) -> u64 {
-        twox_hash::XxHash3_64::oneshot(self.whole.buffer.bytes())
+        self.whole.checksum()
     }
 
     /// The tile as it is kept.

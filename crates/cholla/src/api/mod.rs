@@ -115,6 +115,17 @@ pub enum Precision {
     Double,
 }
 
+/// How the matrix is factored. Both keep the 1e-8 promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Method {
+    /// As a whole, by tiles.
+    #[default]
+    Cholesky,
+    /// By sparse regressions in a wavelet basis. If its check fails, the whole matrix is factored after all.
+    Multiscale,
+}
+
 /// An uploaded dataset.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Dataset {
@@ -225,6 +236,10 @@ pub struct NewEvaluation {
     /// Mixed unless told otherwise.
     #[serde(default)]
     pub precision: Precision,
+    /// What to try first. Unless given, it is multiscale for a large dataset with no `tile`. All double and
+    /// prediction are always by Cholesky.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub method: Option<Method>,
     /// Sites along a tile's side; chosen from the data unless given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tile: Option<usize>,
@@ -246,7 +261,7 @@ pub struct NewEvaluation {
 impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
     pub fn new(parameters: Parameters, mean: Option<Mean>, precision: Precision) -> Self {
-        Self { parameters, precision, tile: None, nodes: None, trace: false, mean, predict: None }
+        Self { parameters, precision, method: None, tile: None, nodes: None, trace: false, mean, predict: None }
     }
 }
 
@@ -351,6 +366,8 @@ pub struct Report {
     pub peak_receive_bytes: u64,
     /// Of the worst node.
     pub peak_rss_bytes: u64,
+    /// That of the attempt that passed.
+    pub method: Method,
     /// Sites along a tile's side.
     pub tile: u64,
     /// Of the factor's bits, in hexadecimal.

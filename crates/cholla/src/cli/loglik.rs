@@ -43,6 +43,10 @@ pub struct Options {
     #[arg(long, value_enum, default_value_t)]
     precision: api::Precision,
 
+    /// What to try first [default: multiscale for a large dataset, unless --tile is given]
+    #[arg(long, value_enum)]
+    method: Option<api::Method>,
+
     /// Sites along a tile's side [default: chosen from the data]
     #[arg(long, value_name = "B")]
     tile: Option<usize>,
@@ -68,6 +72,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let request = api::NewEvaluation {
         parameters: api::Parameters { variance, range, smoothness, nugget },
         precision,
+        method: options.method,
         tile,
         nodes: options.gang.or(options.place.nodes.map(usize::from)),
         trace: options.trace.is_some(),
@@ -137,11 +142,15 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
         time += &format!(", {} lost", count(report.nodes_lost, "node"));
     }
     let moved = HumanBytes(moved.f64 + moved.f32 + moved.f16 + moved.other);
+    let method = match report.method {
+        api::Method::Cholesky => format!("tiles of {}", report.tile),
+        api::Method::Multiscale => "wavelets, by the multiscale method".into(),
+    };
     let rows = [
         ("log-likelihood", format!("{loglik:.6}  (relative error at most {bound:.1e})")),
         ("log-determinant", format!("{logdet:.6}")),
         ("quadratic form", format!("{quadratic:.6}")),
-        ("matrix", format!("{} in tiles of {}", count(sites, "site"), report.tile)),
+        ("matrix", format!("{} in {method}", count(sites, "site"))),
         ("time", time),
         (
             "updates",

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use covariance::Columns;
 use ledger::{Demand, Submission};
-use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Mode, Request, Verdict};
+use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Request, Verdict};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +75,7 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
 
 /// Checks a request on `n` sites, and prices its first attempt.
 pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result<Submission, api::Error> {
-    let &NewEvaluation { parameters, precision, tile, nodes, trace, ref mean, ref predict } = request;
+    let &NewEvaluation { parameters, precision, method, tile, nodes, trace, ref mean, ref predict } = request;
     let api::Parameters { variance, range, smoothness, nugget } = parameters;
     let parameters = covariance::Parameters { variance, range, smoothness, nugget };
     parameters.validate().map_err(|error| api::Error::new(Code::InvalidInput, error))?;
@@ -87,11 +87,15 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
         Precision::Mixed => Mode::Mixed,
         Precision::Double => Mode::Double,
     };
+    let method = method.map(|method| match method {
+        api::Method::Cholesky => Method::Cholesky,
+        api::Method::Multiscale => Method::Multiscale,
+    });
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(|error| api::Error::new(Code::InvalidInput, error))?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
     let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
-    let first = Attempt::first(Request { parameters, precision, tile, trace, mean, restricted, predict });
+    let first = Attempt::first(Request { parameters, precision, method, tile, trace, mean, restricted, predict }, n);
     let (attempt, demand) = price(&first, n, machine);
     let asked = Asked { request: NewEvaluation { predict: None, ..request.clone() }, new_sites };
     Ok(Submission { request: encode(&asked), attempt, demand, nodes, seq: None })
@@ -170,6 +174,10 @@ fn report(answer: &likelihood::Answer) -> api::Report {
         updates: api::Updates { f64, f32, f16, skipped },
         peak_receive_bytes: report.peak_receive_bytes,
         peak_rss_bytes: report.peak_rss_bytes,
+        method: match report.method {
+            Method::Cholesky => api::Method::Cholesky,
+            Method::Multiscale => api::Method::Multiscale,
+        },
         tile: report.tile as u64,
         checksum: format!("{:016x}", answer.checksum),
         ..api::Report::default()

@@ -8,25 +8,25 @@ pub(super) struct Site {
     pub index: u32,
 }
 
-/// Cuts across the longest side, near the median, on a boundary of tiles, strips or panels.
-pub(super) fn bisect(cell: &mut [Site], tile: usize) {
+/// Cuts across the longest side, where `first_half` says.
+pub(super) fn bisect(cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
     if cell.len() < 2 {
         return;
     }
     let sides = Bounds::of(cell.iter().map(|site| site.point)).sides();
     let axis = (0..3).fold(0, |longest, axis| if sides[axis] > sides[longest] { axis } else { longest });
-    let cut = cut(cell.len(), tile);
+    let cut = first_half(cell.len());
     // A total order, so that the halves do not depend on how the selection breaks ties.
     cell.select_nth_unstable_by(cut, |a, b| {
         let along = |turn: usize| a.point[(axis + turn) % 3].total_cmp(&b.point[(axis + turn) % 3]);
         along(0).then_with(|| along(1)).then_with(|| along(2)).then(a.index.cmp(&b.index))
     });
     let (low, high) = cell.split_at_mut(cut);
-    bisect(low, tile);
-    bisect(high, tile);
+    bisect(low, first_half);
+    bisect(high, first_half);
 }
 
-/// How many of a cell's sites go to its first half.
+/// How many of a cell's sites go to its first half: about half, in whole tiles, strips or panels.
 pub(super) fn cut(sites: usize, tile: usize) -> usize {
     let unit = [tile, tile::STRIP, tile::PANEL].into_iter().find(|&unit| unit < sites).unwrap_or(1);
     sites.div_ceil(unit) / 2 * unit

@@ -3,10 +3,14 @@
 //! A few sites spread over the whole domain come first. Given those, distant later sites are nearly
 //! independent, so most of the factor is tiny. `journal/ordering.md` has the measurements.
 
+mod basis;
 mod bisection;
+mod hierarchy;
 mod maximin;
+mod neighbours;
 
-use bisection::{Site, bisect};
+use bisection::{Site, bisect, cut};
+pub use hierarchy::{Hierarchy, Level, SIBLINGS};
 
 use crate::Sites;
 
@@ -26,7 +30,7 @@ pub fn tile_order(sites: &Sites, tile: usize) -> Vec<u32> {
         order = maximin::spread_first(&order, starts[0]);
         let mut end = order.len();
         for start in starts {
-            bisect(&mut order[start..end], tile);
+            bisect(&mut order[start..end], &|sites| cut(sites, tile));
             end = start;
         }
     }
@@ -40,7 +44,7 @@ pub fn curve_order(sites: &Sites) -> Vec<u32> {
 
 fn along_curve(sites: &Sites) -> Vec<Site> {
     let mut all: Vec<_> = sites.points().zip(0..).map(|(point, index)| Site { point, index }).collect();
-    bisect(&mut all, tile::STRIP);
+    bisect(&mut all, &|sites| cut(sites, tile::STRIP));
     all
 }
 

@@ -1,7 +1,9 @@
 //! Where the measurements were taken.
 
+mod bounds;
 mod sphere;
 
+pub use bounds::Bounds;
 pub use sphere::EARTH_RADIUS_KM;
 
 /// A point's three coordinates, then what rounding took from each.
@@ -97,35 +99,4 @@ pub(crate) fn precise_squared_distance(a: [f64; PARTS], b: [f64; PARTS]) -> f64 
 pub(crate) fn squared_distance(a: [f64; 3], b: [f64; 3]) -> f64 {
     let (x, y, z) = (a[0] - b[0], a[1] - b[1], a[2] - b[2]);
     x * x + y * y + z * z
-}
-
-/// The smallest box round some points.
-pub(crate) struct Bounds {
-    low: [f64; 3],
-    high: [f64; 3],
-}
-
-impl Bounds {
-    pub fn of(points: impl Iterator<Item = [f64; 3]>) -> Self {
-        let (mut low, mut high) = ([f64::INFINITY; 3], [f64::NEG_INFINITY; 3]);
-        for point in points {
-            for axis in 0..3 {
-                low[axis] = low[axis].min(point[axis]);
-                high[axis] = high[axis].max(point[axis]);
-            }
-        }
-        Self { low, high }
-    }
-
-    pub fn sides(&self) -> [f64; 3] {
-        [0, 1, 2].map(|axis| (self.high[axis] - self.low[axis]).max(0.0))
-    }
-
-    pub fn diagonal(&self) -> f64 {
-        squared_distance(self.sides(), [0.0; 3]).sqrt()
-    }
-
-    pub fn squared_distance_to(&self, point: [f64; 3]) -> f64 {
-        squared_distance(point, [0, 1, 2].map(|axis| point[axis].clamp(self.low[axis], self.high[axis])))
-    }
 }

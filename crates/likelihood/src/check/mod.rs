@@ -6,6 +6,7 @@
 
 mod grams;
 mod kriging;
+mod moments;
 
 use std::f64::consts::TAU;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::grams::Grams;
 use self::grams::{Direction, form};
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
+pub(crate) use self::moments::Moments;
 
 /// With the values and an intercept, the probes make a block of 32 vectors.
 pub(crate) const PROBES: usize = 30;
@@ -24,14 +26,21 @@ pub(crate) const NORM_MARGIN: f64 = 4.13;
 const TRACE_MARGIN: f64 = 4.62;
 /// Half of the promised 1e-8. The other half is left to the reference's own rounding.
 pub(crate) const TOLERANCE: f64 = 5e-9;
+/// In the multiscale method only the coarse part of the trace is left to the probes, and that part of `F` is
+/// mere rounding. So its margin can be widened until its chance of failing counts for nothing.
+const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
+/// An entry in the wavelet basis has been through several rotations, each of which rounds.
+const ROTATED_ROUNDINGS: f64 = 10.0;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 
 /// What the sweeps measure, summed over sites.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sums {
-    /// `2 sum log L_ii`.
+    /// `2 sum log L_ii`, and any part of `tr F` that is known exactly.
     pub(crate) log_pivots: f64,
     pub(crate) grams: Grams,
+    /// Empty unless the check is of second order.
+    pub(crate) moments: Moments,
     /// `g'Fg`, over all probes.
     pub(crate) trace: f64,
     /// `|Fg|^2`, over all probes.
@@ -50,6 +59,7 @@ impl Sums {
     pub(crate) fn add(&mut self, other: &Self) {
         self.log_pivots += other.log_pivots;
         self.grams.add(&other.grams);
+        self.moments.add(&other.moments);
         self.trace += other.trace;
         self.defect += other.defect;
         self.precision += other.precision;
@@ -61,8 +71,10 @@ impl Sums {
 /// What is wrong with the factor and the matrix, whatever the data.
 #[derive(Clone, Copy, Debug)]
 struct Defects {
-    /// A bound on `|F|`.
+    /// A bound on `|F|`, or at least on its eigenvalues.
     norm: f64,
+    /// The share of `z'z` that the quadratic form may be off by.
+    remainder: f64,
     /// About the trace of `inv(Sigma)`.
     precision: f64,
     /// An entry of Sigma is itself only good to a few roundings, which no factor can mend or see. On a
@@ -87,7 +99,7 @@ impl Defects {
         let roundings = self.entry_roundings * both_ways(|a, b| a.solution * b.reach.solution)
             + 2.0 * both_ways(|a, b| a.solution * b.reach.data)
             + 4.0 * a.reach.whitened * b.reach.whitened;
-        (a.residual * b.residual / (1.0 - self.norm) + damage, ROUNDOFF * roundings)
+        (a.residual * b.residual * self.remainder + damage, ROUNDOFF * roundings)
     }
 
     /// The Frobenius norm of those bounds between some directions and others.
@@ -130,11 +142,19 @@ impl Checked {
         log_volume: f64,
         restricted: bool,
     ) -> Self {
-        let (grams, probes, sites) = (&sums.grams, PROBES as f64, n as f64);
+        let (mut grams, probes, sites) = (sums.grams.clone(), PROBES as f64, n as f64);
         let defect = (sums.defect / probes).sqrt();
-        let norm = NORM_MARGIN * defect;
+        let (norm, remainder, second_term, logdet_error, roundings) = match sums.moments.judge(&mut grams) {
+            None => {
+                let norm = NORM_MARGIN * defect;
+                (norm, 1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), 1.0)
+            }
+            Some(f) => (f.largest, f.largest, -f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, ROTATED_ROUNDINGS),
+        };
+        if crate::multiscale::knob("SAY", 0.0) > 0.0 { eprintln!("T/n {:.2e} excess {:.2} cc {:.1e}", -2.0 * second_term / sites, -logdet_error / second_term, defect); }
+        let (grams, remainder) = (&grams, remainder / (1.0 - norm));
         let entry_roundings = 16.0 + 4.0 * ((recurrence - 1) as f64).sqrt();
-        let defects = Defects { norm, precision: sums.precision / probes, entry_roundings, sites };
+        let defects = Defects { norm, remainder, precision: sums.precision / probes, entry_roundings, sites };
         let regression = grams.regress();
         let is_usable = regression.is_some() && norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
@@ -142,13 +162,13 @@ impl Checked {
         let coupling = defects.block_error(grams, std::slice::from_ref(&residual), &basis);
 
         let (constant, rescaling) = (sites * TAU.ln(), sites * log_scale);
-        let logdet = sums.log_pivots + sums.trace / probes + rescaling;
+        let logdet = sums.log_pivots + sums.trace / probes + second_term + rescaling;
         let mut deviance = constant + logdet + residual.quadratic;
         let (mut factor, mut rounding) = defects.error(grams, &residual, &residual);
-        factor += TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm);
+        factor += logdet_error;
         factor += coupling * coupling / (1.0 - basis_error);
         rounding +=
-            ROUNDOFF * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + sums.log_pivots.abs()));
+            roundings * ROUNDOFF * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + sums.log_pivots.abs()));
 
         // The basis is triangular in the terms.
         let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
@@ -187,6 +207,13 @@ impl Checked {
 /// The largest `|F|` that is expected to pass, for a log-likelihood of this size.
 pub(crate) fn tolerated_norm(loglik: f64) -> f64 {
     2.0 * TOLERANCE * loglik.abs() / TRACE_MARGIN
+}
+
+/// The largest `|F|^2` that is expected to pass the check of second order. Its margin narrows as more sites
+/// spread `F` over more directions.
+pub(crate) fn tolerated_squared_norm(loglik: f64, n: usize) -> f64 {
+    let margin = (crate::multiscale::knob("EXC", 300.0) / (n as f64).sqrt()).max(1.0);
+    4.0 * TOLERANCE * loglik.abs() / margin
 }
 
 #[cfg(test)]

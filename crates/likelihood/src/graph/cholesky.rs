@@ -3,12 +3,14 @@
 //! | step    | class    | reads          | does                                            |
 //! |---------|----------|----------------|-------------------------------------------------|
 //! | 0       | GENERATE | its scout      | `A = Sigma_ij`, unless the scout saw nothing    |
+//! | 0       | LOAD     | `Coarse_ij`    | `A =` that instead, in the multiscale method    |
 //! | `1 + k` | UPDATE   | `L_ik`, `L_jk` | `A -= L_ik L_jk'` for `k < j`: SYRK or GEMM     |
 //! | `1 + j` | POTRF    |                | `L_jj = chol(A)`, on the diagonal               |
 //! | `1 + j` | TRSM     | `L_jj`         | `L_ij = A inv(L_jj)'`, below it                 |
 
 use ptg::{Form, Inputs, Plan, Reads};
 
+use super::multiscale::Tile::Coarse;
 use super::{Index, LikelihoodGraph, Norms, Summary, Tile, scouting};
 use crate::rule::Parts;
 use crate::{Layout, Rule};
@@ -18,6 +20,8 @@ use crate::{Layout, Rule};
 pub enum Task {
     /// Fill the tile from the covariance function.
     Generate,
+    /// Copy a tile of the coarse matrix, which should have this checksum.
+    Load(u64),
     /// Subtract one product, each part in its own precision. The first `row_reads` operands are forms of
     /// `L_ik`, and the rest of `L_jk`.
     #[expect(missing_docs, reason = "explained above")]
@@ -59,6 +63,7 @@ pub(super) fn steps(j: Index) -> u32 {
 pub(super) fn inputs(layout: &Layout, i: Index, j: Index, step: u32) -> Inputs<LikelihoodGraph> {
     match class(i, j, step) {
         Class::Generate if scouting::is_scouted(layout, i, j) => [Tile::Scout { i, j }].into_iter().collect(),
+        Class::Generate if layout.multiscale.is_some() => [Coarse { i, j }.into()].into_iter().collect(),
         Class::Generate | Class::Potrf => Inputs::<LikelihoodGraph>::new(),
         Class::Update { k } => [l(i, k), l(j, k)].into(),
         Class::Trsm => [l(j, j)].into_iter().collect(),
@@ -70,6 +75,7 @@ pub(super) fn plan(rule: &Rule, i: Index, j: Index, step: u32, inputs: &[&Summar
         (Class::Generate, [Summary::Nothing]) => {
             return Plan::Conclude(super::Task::Announce(Summary::Nothing));
         }
+        (Class::Generate, &[&Summary::Sealed(seal)]) => (Task::Load(seal), Some((Coarse { i, j }.into(), Form::Whole))),
         (Class::Generate, _) => (Task::Generate, None),
         (Class::Update { k }, _) => return update(rule, [l(i, k), l(j, k)], inputs),
         (Class::Potrf, _) => (Task::Potrf, None),

@@ -1,9 +1,10 @@
 //! The task graph of one evaluation: the [`cholesky`] factor, [`sweeps`] through it, any
-//! [`kriging`], and the [`ending`].
+//! [`kriging`], and the [`ending`]. By the [`multiscale`] method, the factor is that of the coarse matrix.
 
 pub mod cholesky;
 pub mod ending;
 pub mod kriging;
+pub mod multiscale;
 mod order;
 pub mod scouting;
 pub mod sweeps;
@@ -42,6 +43,8 @@ pub enum Tile {
     Solved { sweep: Sweep, t: Index },
     /// What was measured of a batch of new sites.
     Kriged { batch: Batch },
+    /// One that only the multiscale method has.
+    Multiscale(multiscale::Tile),
     /// The check's sums over all sites.
     Total,
     /// One node's counters.
@@ -60,10 +63,11 @@ impl Tile {
             Self::Partial { sweep, .. } | Self::Solved { sweep, .. } => match sweep {
                 Sweep::Whiten => "whiten",
                 Sweep::Back => "back",
-                Sweep::Check => "check",
+                Sweep::Check | Sweep::Defect => "check",
                 Sweep::Krige(_) => "krige",
             },
             Self::Kriged { .. } => "krige",
+            Self::Multiscale(tile) => tile.class(),
             Self::Total | Self::Tally { .. } | Self::Ending => "ending",
         }
     }
@@ -80,6 +84,7 @@ impl fmt::Display for Tile {
             }
             Self::Solved { t, .. } => write!(f, "block {t} of the {} sweep", self.class()),
             Self::Kriged { batch } => write!(f, "batch {batch} of the predictions"),
+            Self::Multiscale(tile) => tile.fmt(f),
             Self::Total => write!(f, "the check's sums"),
             Self::Tally { node } => write!(f, "the counters of node {node}"),
             Self::Ending => write!(f, "the result"),
@@ -97,6 +102,10 @@ pub enum Failure {
     },
     /// The factor outgrew a node's memory.
     Memory,
+    /// The multiscale method cannot do: a block needs too many predictors, or a regression is singular.
+    Crowded,
+    /// A tile is not what it was when it was finished.
+    Damaged,
 }
 
 /// What is announced about a finished tile.
@@ -104,7 +113,7 @@ pub enum Failure {
 pub enum Summary {
     /// It is zero, or as good as zero, and is neither kept nor sent.
     Nothing,
-    /// A scout cannot rule out that its tile matters.
+    /// A scout cannot rule out that its tile matters, or there is no more to say.
     Something,
     /// A tile of the factor, or its sample.
     Factor(Norms),
@@ -113,6 +122,12 @@ pub enum Summary {
         /// Of the factor's tiles that went into it, in the first sweep.
         checksum: u64,
     },
+    /// A tile of the coarse matrix, and its checksum. The check takes these on trust, so the factor must not.
+    Sealed(u64),
+    /// Some columns of the inverse factor.
+    Patch(Arc<multiscale::Patch>),
+    /// Vectors on these cells or spans.
+    Listed(Arc<[u32]>),
     /// The check's sums over one block, or over all.
     Sums(Arc<Sums>),
     /// A node's counters.
@@ -132,6 +147,8 @@ pub enum Task {
     Sweep(sweeps::Task),
     /// On a batch of new sites.
     Kriging(kriging::Task),
+    /// On a tile that only the multiscale method has.
+    Multiscale(multiscale::Task),
     /// On sums and counters.
     Ending(ending::Task),
     /// Finish the tile with this summary and no data.
@@ -172,6 +189,7 @@ impl Graph for LikelihoodGraph {
             Tile::Partial { sweep, t, lane } => sweeps::partial_home(&self.layout, sweep, t, lane),
             Tile::Solved { t, .. } => self.layout.grid.home(t.into(), t.into()),
             Tile::Kriged { batch } => self.layout.grid.home(batch.into(), batch.into()),
+            Tile::Multiscale(tile) => multiscale::home(&self.layout, tile),
             Tile::Tally { node } => Home { node: node.into(), strand: 0 },
             Tile::Total | Tile::Ending => Home { node: 0, strand: 0 },
         }
@@ -199,6 +217,7 @@ impl Graph for LikelihoodGraph {
             Tile::Sample { .. } | Tile::Scout { .. } => scouting::steps(&self.layout, tile),
             Tile::Partial { .. } | Tile::Solved { .. } => sweeps::steps(&self.layout, tile),
             Tile::Kriged { .. } => kriging::steps(&self.layout),
+            Tile::Multiscale(tile) => multiscale::steps(&self.layout, tile),
             Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::steps(&self.layout, tile),
         }
     }
@@ -209,6 +228,7 @@ impl Graph for LikelihoodGraph {
             Tile::Sample { .. } | Tile::Scout { .. } => scouting::inputs(&self.layout, tile, step),
             Tile::Partial { .. } | Tile::Solved { .. } => sweeps::inputs(&self.layout, tile, step),
             Tile::Kriged { batch } => kriging::inputs(batch, step),
+            Tile::Multiscale(tile) => multiscale::inputs(&self.layout, tile, step),
             Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::inputs(&self.layout, tile, step),
         }
     }
@@ -221,6 +241,7 @@ impl Graph for LikelihoodGraph {
             (Tile::Factor { i, j }, None) => cholesky::plan(&self.rule, i, j, step, inputs),
             (Tile::Sample { .. } | Tile::Scout { .. }, None) => scouting::plan(self, tile, step, inputs),
             (Tile::Kriged { batch }, None) => kriging::plan(batch, step, inputs),
+            (Tile::Multiscale(tile), None) => multiscale::plan(&self.layout, tile, step, inputs),
             (Tile::Partial { .. } | Tile::Solved { .. }, None) => {
                 sweeps::plan(&self.layout, tile, step, inputs)
             }
@@ -230,6 +251,10 @@ impl Graph for LikelihoodGraph {
     fn room(&self, (tile, form): Read<Self>, summary: &Summary) -> u64 {
         let size = |rows, precision| Cast::size(rows, self.layout.tile, precision) as u64;
         let rows = match tile {
+            Tile::Multiscale(tile) => {
+                let (rows, cols) = multiscale::size(&self.layout, tile, summary);
+                return Cast::size(rows, cols, Precision::F64) as u64;
+            }
             Tile::Sample { .. } => scouting::SAMPLE,
             Tile::Partial { sweep, .. } | Tile::Solved { sweep, .. } => self.layout.width(sweep),
             _ => self.layout.tile,

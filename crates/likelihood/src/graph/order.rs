@@ -3,8 +3,10 @@
 //! The factor is made left-looking: a window of columns at a time, and in a window row by row. So a tile
 //! exists in double only while it is open, and the dense trailing matrix never does.
 
+use itertools::Itertools;
 use ptg::ROUTINE;
 
+use super::multiscale::{self, Tile::*};
 use super::sweeps::{self, Sweep};
 use super::{Index, Tile, scouting};
 use crate::Layout;
@@ -16,31 +18,61 @@ const LOOK_AHEAD: Index = 3;
 /// Sorts after every tile column.
 const AFTER_ROW: usize = 1 << 20;
 
-fn key(phase: u64, major: usize, minor: usize, least: usize) -> u64 {
-    phase << 56 | (major as u64) << 40 | (minor as u64) << 24 | least as u64
+/// The stages of an attempt. Each method has only some.
+#[derive(Clone, Copy)]
+enum Stage {
+    Regress,
+    Factor,
+    Back,
+    Check,
+    Krige,
+    Multiply,
+    Defect,
+    End,
+}
+
+fn key(stage: Stage, major: usize, minor: usize, least: usize) -> u64 {
+    (stage as u64) << 56 | (major as u64) << 40 | (minor as u64) << 24 | least as u64
 }
 
 pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
     let in_row =
-        |i: Index, j: Index, nth| key(0, usize::from(j) / layout.window, i.into(), 3 * usize::from(j) + nth);
+        |i: Index, j: Index, nth| key(Stage::Factor, usize::from(j) / layout.window, i.into(), 3 * usize::from(j) + nth);
     let (sweep, t, place) = match tile {
         Tile::Scout { i, j } => return in_row(i, j, 0),
         Tile::Factor { i, j } => return in_row(i, j, 1),
         Tile::Sample { i, j } => return in_row(i, j, 2),
         Tile::Partial { sweep, t, lane } => (sweep, usize::from(t), usize::from(lane)),
         Tile::Solved { sweep, t } => (sweep, usize::from(t), layout.nodes),
-        Tile::Kriged { batch } => return key(3, batch.into(), layout.tiles(), 0),
-        Tile::Total => return key(4, 0, 0, 0),
-        Tile::Tally { node } => return key(5, 0, 0, node.into()),
-        Tile::Ending => return key(6, 0, 0, 0),
+        Tile::Kriged { batch } => return key(Stage::Krige, batch.into(), layout.tiles(), 0),
+        Tile::Multiscale(tile) => return multiscale_rank(tile),
+        Tile::Total => return key(Stage::End, 0, 0, 0),
+        Tile::Tally { node } => return key(Stage::End, 1, 0, node.into()),
+        Tile::Ending => return key(Stage::End, 2, 0, 0),
     };
     match sweep {
         // The first sweep follows each row as it is finished, so that its latency is hidden.
-        Sweep::Whiten => key(0, t / layout.window, t, AFTER_ROW + place),
-        Sweep::Back => key(1, 0, layout.tiles() - 1 - t, place),
-        Sweep::Check => key(2, 0, t, place),
-        Sweep::Krige(batch) => key(3, batch.into(), t, place),
+        Sweep::Whiten => key(Stage::Factor, t / layout.window, t, AFTER_ROW + place),
+        Sweep::Back => key(Stage::Back, 0, layout.tiles() - 1 - t, place),
+        Sweep::Check => key(Stage::Check, 0, t, place),
+        Sweep::Krige(batch) => key(Stage::Krige, batch.into(), t, place),
+        Sweep::Defect => key(Stage::Defect, 0, t, place),
     }
+}
+
+fn multiscale_rank(tile: multiscale::Tile) -> u64 {
+    let (stage, class, major, minor) = match tile {
+        Patch { patch } => (Stage::Regress, 0, patch, 0),
+        Reach { patch } => (Stage::Regress, 0, patch, 1),
+        Coarse { i, j } => (Stage::Regress, 1, j, i),
+        Probes { span } => (Stage::Multiply, 0, span, 0),
+        Product { row, column } => (Stage::Multiply, 1, row, column),
+        Share { span, node } => (Stage::Multiply, 2, span, node),
+        Image { span } => (Stage::Multiply, 3, span, 0),
+        Top { t } => (Stage::Multiply, 4, t, 0),
+        Defect { patch } => (Stage::Multiply, 5, patch, 0),
+    };
+    key(stage, class, major.into(), minor.into())
 }
 
 /// What the next column or block waits for overtakes all else. Otherwise the oldest patch goes first, and in
@@ -49,13 +81,13 @@ pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
     let patch = layout.patch_rows * layout.grid.rows;
     let turn = |j: Index| (step as usize).min(j.saturating_sub(LOOK_AHEAD).into()) / layout.stride;
     let in_patch = |i: Index, j: Index, turn| {
-        ROUTINE + key(0, usize::from(j) / layout.window, usize::from(i) / patch * patch, turn)
+        ROUTINE + key(Stage::Factor, usize::from(j) / layout.window, usize::from(i) / patch * patch, turn)
     };
     match tile {
         Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_patch(i, j, 1 + turn(j)),
         Tile::Scout { i, j } | Tile::Sample { i, j } => in_patch(i, j, 0),
         Tile::Partial { .. } if !sweeps::is_critical(layout, tile, step) => ROUTINE + rank(layout, tile),
-        Tile::Kriged { .. } => ROUTINE + rank(layout, tile),
+        Tile::Kriged { .. } | Tile::Multiscale(_) => ROUTINE + rank(layout, tile),
         _ => rank(layout, tile),
     }
 }
@@ -64,11 +96,15 @@ pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
     match tile {
         // Row i is last read by column i.
         Tile::Factor { i, .. } | Tile::Sample { i, .. } => {
-            key(0, usize::from(i) / layout.window + 1, 0, 0) - 1
+            key(Stage::Factor, usize::from(i) / layout.window + 1, 0, 0) - 1
         }
         Tile::Partial { sweep, t, .. } => rank(layout, Tile::Solved { sweep, t }),
-        Tile::Solved { sweep: Sweep::Whiten, .. } => key(1, 0, 0, 0),
+        Tile::Solved { sweep: Sweep::Whiten, .. } => key(Stage::Back, 0, 0, 0),
         Tile::Solved { sweep: Sweep::Krige(batch), .. } => rank(layout, Tile::Kriged { batch }),
+        Tile::Multiscale(Coarse { .. }) => key(Stage::Krige, 0, 0, 0),
+        Tile::Multiscale(Reach { .. }) => key(Stage::Multiply, 1, 0, 0),
+        Tile::Multiscale(Probes { .. }) => key(Stage::Multiply, 2, 0, 0),
+        Tile::Multiscale(Share { span, .. }) => multiscale_rank(Image { span }),
         _ => rank(layout, Tile::Total),
     }
 }
@@ -76,7 +112,13 @@ pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
 pub(super) fn tiles(layout: Layout, node: usize) -> impl Iterator<Item = Tile> + Send {
     let on_grid = layout.grid.position(node).into_iter().flat_map(move |(r, c)| tiles_at(layout, r, c));
     let if_first = move |tile| (node == 0).then_some(tile);
-    on_grid
+    let tiles: Box<dyn Iterator<Item = Tile> + Send> = match layout.multiscale {
+        None => Box::new(on_grid),
+        Some(_) => Box::new(on_grid.merge_by(multiscale::tiles(&layout, node), move |&a, &b| {
+            rank(&layout, a) < rank(&layout, b)
+        })),
+    };
+    tiles
         .chain(if_first(Tile::Total))
         .chain([Tile::Tally { node: node as Index }])
         .chain(if_first(Tile::Ending))
@@ -105,7 +147,8 @@ fn tiles_at(layout: Layout, r: usize, c: usize) -> impl Iterator<Item = Tile> + 
         let sweep = cyclic(0, count, r, grid.rows).flat_map(move |t| block(Sweep::Krige(batch), t, c));
         sweep.chain(is_here.then_some(Tile::Kriged { batch }))
     });
-    factor.chain(back).chain(check).chain(kriging)
+    let defect = cyclic(0, layout.multiscale.map_or(0, |_| count), r, grid.rows);
+    factor.chain(back).chain(check).chain(kriging).chain(defect.flat_map(move |t| block(Sweep::Defect, t, c)))
 }
 
 /// A tile of the factor, after its scout and before its sample, if it has them.
@@ -121,6 +164,9 @@ fn cyclic(start: usize, end: usize, place: usize, period: usize) -> impl DoubleE
 }
 
 pub(super) fn progress(layout: &Layout, frontier: Tile) -> f64 {
+    if layout.multiscale.is_some() {
+        return multiscale_progress(layout, frontier);
+    }
     let share = |t: Index| f64::from(t) / layout.tiles() as f64;
     let batches = f64::from(layout.batches());
     // A batch takes about an eighth as long as the likelihood.
@@ -138,7 +184,18 @@ pub(super) fn progress(layout: &Layout, frontier: Tile) -> f64 {
             0.85 - 0.05 * share(t)
         }
         Tile::Partial { t, .. } | Tile::Solved { t, .. } => 0.85 + 0.15 * share(t),
-        Tile::Total | Tile::Tally { .. } | Tile::Ending => kriged(batches),
+        Tile::Multiscale(_) | Tile::Total | Tile::Tally { .. } | Tile::Ending => kriged(batches),
     };
     done / kriged(batches)
+}
+
+fn multiscale_progress(layout: &Layout, frontier: Tile) -> f64 {
+    let share = |nth: Index, all: usize| f64::from(nth) / all as f64;
+    match frontier {
+        Tile::Multiscale(Patch { patch } | Reach { patch }) => 0.3 * share(patch, layout.shape().patches()),
+        Tile::Multiscale(Coarse { j, .. }) => 0.5 - 0.2 * (1.0 - share(j, layout.tiles())).powi(2),
+        Tile::Multiscale(Product { row, .. }) => 0.55 + 0.4 * share(row, layout.shape().products().0),
+        _ if rank(layout, frontier) < multiscale_rank(Product { row: 0, column: 0 }) => 0.5,
+        _ => 0.95,
+    }
 }

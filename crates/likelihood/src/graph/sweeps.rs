@@ -5,6 +5,7 @@
 //! | Whiten | `L w = v`                    | the data                              |
 //! | Back   | `L' X = [w G]`               | the whitened data and the probes      |
 //! | Check  | `L Z = Sigma X - [v 0]`      | the same, with `Sigma` made afresh    |
+//! | Defect | `L Z =` the coarse `Image`   | the multiscale method's check         |
 //! | Krige  | `L W = C`                    | covariances with new sites, if any    |
 //!
 //! The factor stays where it is. Each node adds up what its own tiles contribute to block `t`, in a *partial*,
@@ -13,6 +14,7 @@
 use ptg::{Form, Home, Inputs, Plan};
 use serde::{Deserialize, Serialize};
 
+use super::multiscale::Tile::{Coarse, Top};
 use super::{Batch, Index, LikelihoodGraph, Summary, Tile};
 use crate::Layout;
 
@@ -23,6 +25,7 @@ pub enum Sweep {
     Whiten,
     Back,
     Check,
+    Defect,
     Krige(Batch),
 }
 
@@ -48,7 +51,7 @@ pub enum Task {
 
 pub(super) fn partial_home(layout: &Layout, sweep: Sweep, t: Index, lane: Index) -> Home {
     match sweep {
-        Sweep::Whiten | Sweep::Check | Sweep::Krige(_) => layout.grid.home(t.into(), lane.into()),
+        Sweep::Whiten | Sweep::Check | Sweep::Defect | Sweep::Krige(_) => layout.grid.home(t.into(), lane.into()),
         Sweep::Back => Home { strand: t.into(), ..layout.grid.home(lane.into(), t.into()) },
     }
 }
@@ -62,7 +65,7 @@ fn lanes(layout: &Layout, sweep: Sweep) -> usize {
 fn counts(layout: &Layout, sweep: Sweep, t: Index, lane: Index) -> (usize, usize) {
     let before = |end: usize| end.saturating_sub(lane.into()).div_ceil(lanes(layout, sweep));
     match sweep {
-        Sweep::Whiten | Sweep::Krige(_) => (0, before(t.into())),
+        Sweep::Whiten | Sweep::Defect | Sweep::Krige(_) => (0, before(t.into())),
         Sweep::Back => (0, before(layout.tiles()) - before(usize::from(t) + 1)),
         Sweep::Check => (before(layout.tiles()), before(t.into())),
     }
@@ -74,7 +77,7 @@ pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
             let (products, eliminations) = counts(layout, sweep, t, lane);
             products + eliminations + 1
         }
-        Tile::Solved { sweep, .. } => lanes(layout, sweep) + 2 + usize::from(sweep == Sweep::Check),
+        Tile::Solved { sweep, .. } => lanes(layout, sweep) + 2 + usize::from(matches!(sweep, Sweep::Check | Sweep::Defect)),
         _ => unreachable!("not a block of vectors"),
     };
     steps as u32
@@ -128,10 +131,14 @@ pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<Likelihoo
     let solved = |sweep, t| Tile::Solved { sweep, t };
     let one = |tile| [tile].into_iter().collect();
     match (task(layout, tile, step), sweep) {
+        (Task::Multiply { k }, _) if layout.multiscale.is_some() => {
+            [solved(Sweep::Back, k), Coarse { i: t.max(k), j: t.min(k) }.into()].into()
+        }
         (Task::Multiply { k }, _) => one(solved(Sweep::Back, k)),
         (Task::Eliminate { k }, Sweep::Back) => [Tile::Factor { i: k, j: t }, solved(sweep, k)].into(),
         (Task::Eliminate { k }, _) => [Tile::Factor { i: t, j: k }, solved(sweep, k)].into(),
         (Task::Start, Sweep::Back) => one(solved(Sweep::Whiten, t)),
+        (Task::Start, Sweep::Defect) => one(Top { t }.into()),
         (Task::Start | Task::Close, _) => Inputs::<LikelihoodGraph>::new(),
         (Task::Gather { lane, .. }, _) => one(Tile::Partial { sweep, t, lane }),
         (Task::Solve, _) => one(Tile::Factor { i: t, j: t }),

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ptg::{Outcome, Run};
+use ptg::{Outcome, Run, Step};
 use tile::{Accumulator, Cast, Dense, Original, PANEL, Precision, Term};
 
-use super::{Held, Kernels, Work};
+use super::{Held, Kernels, Work, failed};
 use crate::graph::{self, Failure, Norms, Summary, Tile, cholesky::Task};
 
 /// The diagonal is near 1, so a smaller pivot is a zero that rounding happened to leave positive.
@@ -14,11 +14,15 @@ const LEAST_PIVOT: f64 = 1e-14;
 
 impl Kernels {
     pub(super) fn run_cholesky(&self, i: usize, j: usize, run: Run<Self>) -> Outcome<Self> {
-        let mut accumulator = match run.state {
-            Some(Work::Factor(accumulator)) => accumulator,
-            _ if matches!(run.tile, Tile::Scout { .. }) => Accumulator::new(self.generate_sample(i, j)),
-            _ if i == j => Accumulator::lower(self.generate(i, j)),
-            _ => Accumulator::new(self.generate(i, j)),
+        let open = if i == j { Accumulator::lower } else { Accumulator::new };
+        let mut accumulator = match (run.state, &run.steps[0]) {
+            (Some(Work::Factor(accumulator)), _) => accumulator,
+            (_, Step { task: graph::Task::Cholesky(Task::Load(seal)), operands, .. }) => match operands[0].numbers() {
+                tile if tile.checksum() == *seal => open(tile.to_dense()),
+                _ => return failed(Failure::Damaged),
+            },
+            _ if matches!(run.tile, Tile::Scout { .. }) => open(self.generate_sample(i, j)),
+            _ => open(self.generate(i, j)),
         };
         let mut terms = Vec::new();
         for step in &run.steps {
@@ -104,8 +108,4 @@ pub(super) fn norm(tile: &Dense) -> f64 {
 
 fn operand(forms: &[Held], precision: Precision) -> &Cast {
     forms.iter().find_map(|held| held.cast(precision)).expect("the plan reads each precision that it uses")
-}
-
-fn failed(failure: Failure) -> Outcome<Kernels> {
-    Outcome::Finished(Summary::Failed(failure), None)
 }

@@ -2,6 +2,7 @@
 
 mod cholesky;
 mod kriging;
+mod multiscale;
 mod scouting;
 mod sweeps;
 
@@ -11,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use ptg::{Form, Graph, Kernel, Outcome, Run};
 use tile::{Accumulator, Cast, Original, Precision};
 
-use crate::graph::{Ending, LikelihoodGraph, Summary, Sums, Task, Tile, ending};
+use crate::graph::{Ending, Failure, LikelihoodGraph, Summary, Sums, Task, Tile, ending};
 use crate::{Allowance, Evaluation, Tally};
 
 /// A finished tile, as a node holds it.
@@ -56,6 +57,8 @@ pub enum Work {
     Vectors(sweeps::Block),
     /// Of a batch of new sites.
     Kriging(Box<kriging::Products>),
+    /// Of the multiscale method.
+    Multiscale(multiscale::Open),
     /// Of the ending.
     Ending(Box<Ending>),
 }
@@ -63,6 +66,7 @@ pub enum Work {
 /// One node's kernels for one attempt.
 pub struct Kernels {
     evaluation: Arc<Evaluation>,
+    shared: multiscale::Shared,
     memory: Allowance,
     strips: [AtomicU64; 4],
     take_tally: Box<dyn Fn() -> Tally + Send + Sync>,
@@ -75,7 +79,8 @@ impl Kernels {
         memory: Allowance,
         take_tally: impl Fn() -> Tally + Send + Sync + 'static,
     ) -> Self {
-        Self { evaluation, memory, strips: Default::default(), take_tally: Box::new(take_tally) }
+        let shared = multiscale::Shared::new(&evaluation);
+        Self { evaluation, shared, memory, strips: Default::default(), take_tally: Box::new(take_tally) }
     }
 
     fn run_ending(&self, run: Run<Self>) -> Outcome<Self> {
@@ -125,7 +130,12 @@ impl Kernel for Kernels {
                 self.run_sweep(sweep, t.into(), run)
             }
             Tile::Kriged { batch } => self.run_kriging(batch, run),
+            Tile::Multiscale(tile) => self.run_multiscale(tile, run),
             Tile::Total | Tile::Tally { .. } | Tile::Ending => self.run_ending(run),
         }
     }
+}
+
+fn failed(failure: Failure) -> Outcome<Kernels> {
+    Outcome::Finished(Summary::Failed(failure), None)
 }

@@ -31,7 +31,7 @@ impl Kernels {
         let (rows, cols) = (&data.samples[i], &data.samples[j]);
         let mut sample = matern.between((&rows.sites, 0..rows.rows.len()), (&cols.sites, 0..cols.rows.len()));
         let seen = sample.panels().flatten().flatten().fold(0.0, |most, &entry| entry.max(most));
-        let possible = matern.at_squared_distance(rows.squared_gap(cols));
+        let possible = matern.at_squared_distance(rows.bounds.squared_gap(&cols.bounds));
         if possible > PEAK * seen {
             sample.set(0, 0, possible);
         }

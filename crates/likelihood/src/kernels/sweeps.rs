@@ -2,16 +2,14 @@
 //!
 //! A block is stored transposed, a vector to a row: the data first, then the probes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ptg::{Outcome, Run};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use rand_distr::StandardNormal;
 use tile::{Cast, Dense, Original, Precision};
 
 use super::{Held, Kernels, Work};
-use crate::check::{Grams, PROBES};
+use crate::check::{Grams, Moments, PROBES};
 use crate::graph::sweeps::{Sweep, Task};
 use crate::graph::{self, Failure, Summary, Sums};
 
@@ -57,6 +55,10 @@ impl Kernels {
             let graph::Task::Sweep(task) = step.task else { unreachable!("a chain keeps to one class") };
             let operand = |index: usize| step.operands[index].numbers();
             match (task, sweep) {
+                (Task::Multiply { k }, _) if step.operands.len() > 1 => match t < k.into() {
+                    true => block.vectors.add_product(1.0, operand(0), operand(1)),
+                    false => block.vectors.add_product_transposed(1.0, operand(0), operand(1)),
+                },
                 (Task::Multiply { k }, _) => {
                     let next = run.steps.get(nth + 1).and_then(|step| step.operands.first());
                     block.vectors.add_generated_product(
@@ -78,6 +80,7 @@ impl Kernels {
                 (Task::Start, Sweep::Whiten) => self.set_data(t, 1.0, &mut block.vectors),
                 (Task::Start, Sweep::Back) => block.vectors = self.with_probes(t, operand(0)),
                 (Task::Start, Sweep::Check) => self.set_data(t, -1.0, &mut block.vectors),
+                (Task::Start, Sweep::Defect) => block.vectors.add(operand(0)),
                 (Task::Start, Sweep::Krige(batch)) => block.vectors = self.generate_across(batch, t),
                 (Task::Gather { checksum, .. }, _) => {
                     block.vectors.add(operand(0));
@@ -96,12 +99,19 @@ impl Kernels {
                     block.vectors.solve(operand(0));
                     return block.finish();
                 }
+                (Task::Solve, Sweep::Defect) => block.vectors.solve_transposed(operand(0)),
                 (Task::Solve, Sweep::Check) => {
                     block.vectors.solve_transposed(operand(0));
                     block.log_pivots = (0..operand(0).rows()).map(|d| 2.0 * operand(0).get(d, d).ln()).sum();
                 }
+                (Task::Measure { .. }, Sweep::Defect) => {
+                    let (g, data) = (self.with_probes(t, operand(0)), operand(0).rows());
+                    let sums = Sums { moments: Moments::of(&g, block.vectors.clone(), data), ..Sums::default() };
+                    let z = Held::Whole(Arc::new(Original::new(block.vectors, Precision::F64)));
+                    return Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(z));
+                }
                 (Task::Measure { checksum }, _) => {
-                    let sums = self.measure(t, operand(0), &operand(1).to_dense(), &block.vectors);
+                    let sums = self.measure(t, operand(0), operand(1), &block.vectors);
                     let z = Arc::new(Original::new(block.vectors, Precision::F64));
                     let sums = Sums { checksum, log_pivots: block.log_pivots, seal: z.checksum(), ..sums };
                     return Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(Held::Whole(z)));
@@ -113,44 +123,62 @@ impl Kernels {
 
     fn set_data(&self, t: usize, sign: f64, vectors: &mut Dense) {
         let layout = &self.evaluation.graph.layout;
-        for (c, site) in layout.sites(t).enumerate() {
-            (0..layout.data_vectors).for_each(|r| vectors.set(r, c, sign * self.evaluation.value(r, site)));
+        let value = |vector, index| match layout.multiscale {
+            Some(shape) => self.wavelet_value(vector, shape.levels, index),
+            None => self.evaluation.value(vector, index),
+        };
+        for (c, index) in layout.sites(t).enumerate() {
+            (0..layout.data_vectors).for_each(|r| vectors.set(r, c, sign * value(r, index)));
         }
     }
 
     /// Block `t` of the whitened data and of the probes. Any node can draw the same probes again.
     pub(super) fn with_probes(&self, t: usize, whitened: &Cast) -> Dense {
-        let mut rng = ChaCha8Rng::from_seed(self.evaluation.seed());
-        rng.set_stream(t as u64);
+        let mut draw = self.evaluation.probes(t as u64);
         let data = whitened.rows();
-        let entry = |r, c| if r < data { whitened.get(r, c) } else { rng.sample(StandardNormal) };
+        let entry = |r, c| if r < data { whitened.get(r, c) } else { draw() };
         Dense::from_fn(data + PROBES, whitened.cols(), entry)
     }
 
     /// The check's sums over block `t`, from the results of the three sweeps.
-    fn measure(&self, t: usize, whitened: &Cast, x: &Dense, z: &Dense) -> Sums {
-        let (g, data) = (self.with_probes(t, whitened), whitened.rows());
-        let (mut sums, mut grams) = (Sums::default(), Grams::zeros(data));
-        for (c, site) in self.evaluation.graph.layout.sites(t).enumerate() {
-            let value = |vector| self.evaluation.value(vector, site);
-            for (at, (a, b)) in (0..data).flat_map(|a| (0..data).map(move |b| (a, b))).enumerate() {
+    fn measure(&self, t: usize, whitened: &Cast, x: &Cast, z: &Dense) -> Sums {
+        let (layout, g, data) = (&self.evaluation.graph.layout, self.with_probes(t, whitened), whitened.rows());
+        // Of the coarse matrix only the trace is wanted. The rest is measured on the whole.
+        let is_whole = layout.multiscale.is_none();
+        let mut sums = if is_whole { self.measure_sites(layout.sites(t), x) } else { Sums::default() };
+        for c in 0..z.cols() {
+            let pairs = itertools::iproduct!(0..data, 0..data).filter(|_| is_whole);
+            for (at, (a, b)) in pairs.enumerate() {
                 let correction = g.get(a, c) * z.get(b, c);
-                grams.quadratic[at] += value(a) * x.get(b, c) - correction;
-                grams.correction[at] += correction;
-                grams.residual[at] += z.get(a, c) * z.get(b, c);
-                grams.solution[at] += x.get(a, c) * x.get(b, c);
-                grams.data[at] += value(a) * value(b);
+                sums.grams.quadratic[at] -= correction;
+                sums.grams.correction[at] += correction;
+                sums.grams.residual[at] += z.get(a, c) * z.get(b, c);
             }
             for (probe, r) in (data..data + PROBES).enumerate() {
                 let defect = z.get(r, c) - g.get(r, c);
-                for a in 0..data {
-                    grams.asymmetry[a * PROBES + probe] += g.get(r, c) * z.get(a, c) - g.get(a, c) * defect;
+                for (a, asymmetry) in sums.grams.asymmetry.chunks_mut(PROBES).enumerate() {
+                    asymmetry[probe] += g.get(r, c) * z.get(a, c) - g.get(a, c) * defect;
                 }
                 sums.trace += g.get(r, c) * defect;
                 sums.defect += defect * defect;
-                sums.precision += x.get(r, c).powi(2);
             }
         }
-        Sums { grams, ..sums }
+        sums
+    }
+
+    /// Those of the check's sums that take only the data and `X`, over some sites.
+    pub(super) fn measure_sites(&self, sites: Range<usize>, x: &Cast) -> Sums {
+        let data = self.evaluation.graph.layout.data_vectors;
+        let (mut grams, mut precision) = (Grams::zeros(data), 0.0);
+        for (c, site) in sites.enumerate() {
+            let value = |vector| self.evaluation.value(vector, site);
+            for (at, (a, b)) in itertools::iproduct!(0..data, 0..data).enumerate() {
+                grams.quadratic[at] += value(a) * x.get(b, c);
+                grams.solution[at] += x.get(a, c) * x.get(b, c);
+                grams.data[at] += value(a) * value(b);
+            }
+            precision += (data..data + PROBES).map(|r| x.get(r, c).powi(2)).sum::<f64>();
+        }
+        Sums { grams, precision, ..Sums::default() }
     }
 }

@@ -8,11 +8,14 @@
 #[cfg(target_arch = "x86_64")]
 mod amx;
 mod block;
+pub(crate) mod bordered;
 pub(crate) mod convert;
 pub(crate) mod family;
 mod prefetch;
 pub(crate) mod product;
+pub(crate) mod quads;
 mod simd;
+pub(crate) mod squares;
 pub(crate) mod single_solve;
 pub(crate) mod triangular;
 pub(crate) mod update;

@@ -40,6 +40,8 @@ pub(super) trait Isa: Copy {
 
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL];
     fn narrow_f16(self, singles: [f32; PANEL]) -> [u16; PANEL];
+    /// `sum + four * factor`, rounded as in [`Vector::mul_add`].
+    fn add_multiple(self, sum: [f64; 4], four: [f64; 4], factor: f64) -> [f64; 4];
 }
 
 /// Plain arrays, which the compiler maps to 128-bit registers. Products are rounded before they are added.
@@ -58,6 +60,11 @@ impl Isa for Portable {
     #[inline(always)]
     fn narrow_f16(self, singles: [f32; PANEL]) -> [u16; PANEL] {
         singles.map(|single| to_f16(single.into()))
+    }
+
+    #[inline(always)]
+    fn add_multiple(self, sum: [f64; 4], four: [f64; 4], factor: f64) -> [f64; 4] {
+        std::array::from_fn(|i| four[i] * factor + sum[i])
     }
 }
 

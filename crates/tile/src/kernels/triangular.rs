@@ -3,16 +3,13 @@
 //! Both go a panel at a time. Each square takes the product of the finished ones from the micro-kernel, and is
 //! then solved by substitution. No triangle is inverted, which would cost backward stability.
 
-use super::block::{self, Operand, Run, Target};
 use super::family::{Family, Job};
 use super::prefetch::{Ahead, Wanted};
 use super::simd::{Isa, Solving};
-use super::{SQUARE, unroll};
+use super::squares::multiply;
+use super::unroll;
 use crate::format::{DOUBLE_FLOOR, flush};
-use crate::{Cast, Dense, PANEL, Pivot, Precision};
-
-/// Indexed by column, then by row.
-type Square = [[f64; PANEL]; PANEL];
+use crate::{Cast, Dense, PANEL, Pivot, Precision, Square};
 
 /// `x <- x inv(L)'` if `TRANSPOSED`, or else `x <- x inv(L)`.
 pub(crate) fn solve<const TRANSPOSED: bool>(x: &mut Dense, l: &Cast) {
@@ -105,30 +102,19 @@ impl Job for Cholesky<'_> {
 /// Subtracts `a[k] b[k]'` for each k if `TRANSPOSED`, or else `a[k] b[k * step]`.
 #[inline(always)]
 fn subtract<I: Isa, const TRANSPOSED: bool>(
-    _: I,
+    isa: I,
     square: &mut Square,
     a: &[Square],
     b: &[Square],
     step: usize,
     ahead: &mut Ahead,
 ) {
-    if a.is_empty() {
-        return;
-    }
-    assert!((a.len() - 1) * step.max(1) < b.len());
-    let run = Run {
-        a: Operand { start: a.as_ptr().cast(), stride: 0 },
-        b: Operand { start: b.as_ptr().cast(), stride: step * size_of::<Square>() },
-        squares: a.len(),
-    };
-    let target = Target { start: square.as_mut_ptr().cast(), stride: SQUARE, alpha: -1.0 };
-    // SAFETY: the first argument proves the features. A band of doubles is one panel, and the run fits the slices.
-    unsafe { block::multiply::<I::Double, f64, TRANSPOSED>(target, (0, 0), &[run], ahead) };
+    multiply::<I, TRANSPOSED>(isa, (square, -1.0), a, (b, step), ahead);
 }
 
 /// Solves one square against the lower half of `l`, given the reciprocals of its diagonal.
 #[inline(always)]
-fn substitute<I: Isa, const TRANSPOSED: bool>(_: I, x: &mut Square, l: &Square, reciprocals: &[f64; PANEL]) {
+pub(super) fn substitute<I: Isa, const TRANSPOSED: bool>(_: I, x: &mut Square, l: &Square, reciprocals: &[f64; PANEL]) {
     // SAFETY: the first argument proves the features.
     unsafe { substitute_lanes::<I::Double, TRANSPOSED>(x, l, reciprocals) };
     // Far entries decay from one square to the next, and would end as subnormals.
@@ -167,7 +153,7 @@ unsafe fn substitute_lanes<V: Solving<Word = f64>, const TRANSPOSED: bool>(
 /// Factors the leading `order` columns of a diagonal square. Returns the reciprocals of the factor's diagonal,
 /// or the row of the pivot that failed.
 #[inline(always)]
-fn factor(square: &mut Square, order: usize) -> Result<[f64; PANEL], usize> {
+pub(super) fn factor(square: &mut Square, order: usize) -> Result<[f64; PANEL], usize> {
     let mut reciprocals = [0.0; PANEL];
     for k in 0..order {
         let pivot = square[k][k];

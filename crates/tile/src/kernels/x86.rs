@@ -47,6 +47,13 @@ impl Isa for Avx2 {
     type Single = __m256;
 
     #[inline(always)]
+    fn add_multiple(self, sum: [f64; 4], four: [f64; 4], factor: f64) -> [f64; 4] {
+        let (sum, four) = (bytemuck::cast(sum), bytemuck::cast(four));
+        // SAFETY: `self` proves FMA.
+        bytemuck::cast(unsafe { _mm256_fmadd_pd(four, _mm256_set1_pd(factor), sum) })
+    }
+
+    #[inline(always)]
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {
         let [low, high]: [__m128i; 2] = bytemuck::cast(*halves);
         // SAFETY: `self` proves F16C.
@@ -64,6 +71,11 @@ impl Isa for Avx2 {
 impl Isa for Avx512 {
     type Double = __m512d;
     type Single = __m512;
+
+    #[inline(always)]
+    fn add_multiple(self, sum: [f64; 4], four: [f64; 4], factor: f64) -> [f64; 4] {
+        Avx2.add_multiple(sum, four, factor)
+    }
 
     #[inline(always)]
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {

@@ -1,0 +1,109 @@
+//! The check of second order, for a factor whose `tr F` is known.
+//!
+//! `logdet(I + F) = tr F - |F|^2 / 2` but for third powers. The probes measure `|F|^2`, and show by how little
+//! their images overlap that no one direction can have hidden from them. `journal/check.md` has the proof.
+
+use serde::{Deserialize, Serialize};
+use tile::{Dense, PANEL};
+
+use super::{Grams, PROBES};
+
+/// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes.
+const OVERLAP_MARGIN: f64 = 18.5;
+/// The mean of `|Fg|^2` is at most this many times `|F^2|` below `|F|^2`, or twice as many above.
+const SQUARE_MARGIN: f64 = 1.95;
+/// Damage to the sweeps is taken to be at most this many times the asymmetry that it leaves.
+const DAMAGE_MARGIN: f64 = 100.0;
+
+/// Products of the rows of `[w G]` and of `D = U' (Sigma X - [v 0]) - [0 G]`, which is `F [w G]`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Moments {
+    /// `[w G]' D`, row by row.
+    across: Vec<f64>,
+    /// `D'D`.
+    squares: Vec<f64>,
+}
+
+/// What the probes say of `F`.
+pub(super) struct SecondOrder {
+    /// An estimate of `|F|^2`.
+    pub squared_norm: f64,
+    /// A bound on the error in `logdet(I + F) = tr F - squared_norm / 2`.
+    pub error: f64,
+    /// A bound on the largest eigenvalue of `F`, in size.
+    pub largest: f64,
+}
+
+impl Moments {
+    /// Over some variables, from `g = [w G]` and `z = U' (Sigma X - [v 0])`, whose first rows are the `data`.
+    pub fn of(g: &Dense, mut z: Dense, data: usize) -> Self {
+        let vectors = g.rows();
+        for (panel, (z, g)) in z.panels_mut().zip(g.panels()).enumerate() {
+            let probes = data.saturating_sub(panel * PANEL).min(PANEL);
+            for (z, g) in z.iter_mut().zip(g) {
+                z[probes..].iter_mut().zip(&g[probes..]).for_each(|(z, g)| *z -= g);
+            }
+        }
+        let product = |left: &Dense| {
+            let mut product = Dense::zeros(vectors, vectors);
+            for p in 0..vectors.div_ceil(PANEL) {
+                for (q, square) in product.squares_mut(p).iter_mut().enumerate() {
+                    tile::add_products_transposed(square, left.squares(p), z.squares(q));
+                }
+            }
+            itertools::iproduct!(0..vectors, 0..vectors).map(|(a, b)| product.get(a, b)).collect()
+        };
+        Self { across: product(g), squares: product(&z) }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        for (sums, more) in [(&mut self.across, &other.across), (&mut self.squares, &other.squares)] {
+            sums.resize(sums.len().max(more.len()), 0.0);
+            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+        }
+    }
+
+    /// Completes `grams`, which has the sums over sites, and judges `F`. Nothing if the check is of first order.
+    pub(super) fn judge(&self, grams: &mut Grams) -> Option<SecondOrder> {
+        let vectors = self.squares.len().isqrt();
+        let data = vectors.checked_sub(PROBES)?;
+        let (across, squares) = (|a, b| self.across[a * vectors + b], |a, b| self.squares[a * vectors + b]);
+        for (a, b) in itertools::iproduct!(0..data, 0..data) {
+            // `z' inv(I + F) z` is `z'z` but for third powers, so it is counted too.
+            grams.quadratic[a * data + b] += squares(a, b) - across(a, b);
+            (grams.correction[a * data + b], grams.residual[a * data + b]) = (across(a, b), squares(a, b));
+        }
+        for (a, probe) in itertools::iproduct!(0..data, 0..PROBES) {
+            grams.asymmetry[a * PROBES + probe] = across(data + probe, a) - across(a, data + probe);
+        }
+        let over_pairs = |entry: &dyn Fn(usize, usize) -> f64| {
+            let pairs = (data..vectors).flat_map(|a| (data..a).map(move |b| entry(a, b).powi(2)));
+            (pairs.sum::<f64>() / (PROBES * (PROBES - 1) / 2) as f64).sqrt()
+        };
+        let squared_norm = (data..vectors).map(|probe| squares(probe, probe)).sum::<f64>() / PROBES as f64;
+        let of_square = OVERLAP_MARGIN * over_pairs(&squares);
+        let (above, largest) = (SQUARE_MARGIN * of_square, of_square.sqrt());
+        let damage = DAMAGE_MARGIN * over_pairs(&|a, b| across(a, b) - across(b, a));
+        let second = above.max((2.0 * above).min(squared_norm)) + damage * (2.0 * squared_norm.sqrt() + damage);
+        let third = largest * (squared_norm + second) / (3.0 * (1.0 - largest));
+        Some(SecondOrder { squared_norm, error: second / 2.0 + third, largest })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_margins_have_the_stated_confidence() {
+        // Three tails of exp(-t) each. The names are those of `journal/check.md`.
+        let (t, s, half, theta) = (28.3, PROBES as f64, PROBES as f64 / 2.0, 10.5);
+        assert!(2.0 * (t / s).sqrt() <= SQUARE_MARGIN && 2.0 * t / s <= SQUARE_MARGIN);
+        // The density of a chi-squared with `half` degrees of freedom, over even steps in its logarithm.
+        let points = || (-30_000..6_000).map(|step| (f64::from(step) / 1e3).exp());
+        let density = |x: f64| x.powf(half / 2.0) * (-x / 2.0).exp();
+        let mean = points().map(|x| density(x) * (1.0 + 2.0 * theta * x).powf(-half / 2.0)).sum::<f64>()
+            / points().map(density).sum::<f64>();
+        assert!(theta * (half / OVERLAP_MARGIN).powi(2) + mean.ln() <= -t);
+    }
+}

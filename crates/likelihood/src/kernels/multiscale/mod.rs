@@ -1,0 +1,159 @@
+//! The tasks of the multiscale method. All arithmetic here is in double.
+//!
+//! Vectors are laid out as in the sweeps: a vector to a row, the data first. So a square is a panel of vectors
+//! on one cell.
+
+mod patch;
+mod product;
+mod span;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+use ptg::{Outcome, Run};
+use tile::{BLANK, Dense, Original, PANEL, Precision, Square};
+
+use super::{Held, Kernels, Work, failed};
+use crate::Evaluation;
+use crate::graph::multiscale::{Task, Tile};
+use crate::graph::{self, Failure, Summary};
+use crate::multiscale::{Matrix, wavelets};
+
+/// What one node's tasks share.
+pub(super) struct Shared {
+    matrix: Matrix,
+    /// The prototype's, if a stencil has to be chosen.
+    prototype: OnceLock<Matrix>,
+    /// By vector, then by level.
+    data: OnceLock<Vec<Vec<Vec<f64>>>>,
+    /// Set when a patch has failed, so that the others need not be tried.
+    is_hopeless: AtomicBool,
+}
+
+impl Shared {
+    pub fn new(evaluation: &Evaluation) -> Self {
+        let matrix = Matrix::new(evaluation.data.clone(), evaluation.matern.clone());
+        Self { matrix, prototype: OnceLock::new(), data: OnceLock::new(), is_hopeless: false.into() }
+    }
+}
+
+/// A tile of this method that is being worked on.
+pub enum Open {
+    /// Vectors on some cells.
+    Vectors(Dense),
+    /// Vectors on each of some spans, in order.
+    Spans(Vec<(u32, Dense)>),
+}
+
+impl Kernels {
+    pub(super) fn run_multiscale(&self, tile: Tile, run: Run<Self>) -> Outcome<Self> {
+        let mut open = match run.state {
+            Some(Work::Multiscale(open)) => Some(open),
+            _ => None,
+        };
+        for step in &run.steps {
+            let graph::Task::Multiscale(task) = &step.task else { unreachable!("a chain keeps to one class") };
+            let operand = |index: usize| step.operands[index].numbers();
+            match (tile, task) {
+                (Tile::Patch { patch }, _) => return self.regress(patch.into()),
+                (Tile::Coarse { i, j }, _) => return self.generate_coarse(i.into(), j.into()),
+                (Tile::Reach { .. }, Task::Apply(patch)) => return self.reach(patch, operand(0)),
+                (Tile::Defect { .. }, Task::Apply(patch)) => return self.defect(patch, operand(0), &closed(open)),
+                (Tile::Probes { span }, Task::Spread { level, cells }) => {
+                    self.spread(span.into(), *level, cells, operand(0), &mut open);
+                }
+                (Tile::Probes { span }, &Task::SpreadCoarse(t)) => {
+                    self.spread_coarse(span.into(), t.into(), operand(0), &mut open);
+                }
+                (Tile::Probes { span }, _) => return self.synthesize(span.into(), &closed(open)),
+                (_, &Task::Multiply(i, j)) => self.multiply([i, j].map(usize::from), [operand(0), operand(1)], &mut open),
+                (Tile::Product { .. }, _) => return self.close_product(open),
+                (Tile::Share { span, .. }, Task::Take(spans)) => self.take(span.into(), spans, operand(0), &mut open),
+                (_, Task::Add) => self.vectors(&mut open, operand(0).cols() / PANEL).add(operand(0)),
+                (Tile::Image { span }, _) => return self.analyse(span.into(), operand(0), closed(open)),
+                (Tile::Top { t }, &Task::Copy(span, _)) => self.copy_coarse(t.into(), span.into(), operand(0), &mut open),
+                (Tile::Defect { patch }, Task::Copy(span, Some(cells))) => {
+                    self.copy_cells(patch.into(), cells, (*span).into(), operand(0), &mut open);
+                }
+                _ if open.is_none() => return Outcome::Finished(Summary::Nothing, None),
+                _ => return self.hold(Summary::Something, closed(open)),
+            }
+        }
+        Outcome::Open(Work::Multiscale(open.expect("a step that does not finish a tile adds to it")))
+    }
+
+    /// A variable of one of the data's vectors, at a level or above the top.
+    pub(super) fn wavelet_value(&self, vector: usize, level: usize, variable: usize) -> f64 {
+        self.wavelet_data()[vector][level][variable]
+    }
+
+    fn wavelet_data(&self) -> &[Vec<Vec<f64>>] {
+        self.shared.data.get_or_init(|| {
+            let (evaluation, layout) = (&self.evaluation, &self.evaluation.graph.layout);
+            let sites = |vector| (0..layout.shape().filled()).map(|site| evaluation.value(vector, site)).collect();
+            (0..layout.data_vectors).map(|vector| wavelets::analyse_vector(&evaluation.data.levels, sites(vector))).collect()
+        })
+    }
+
+    /// A tile of the coarse matrix. One on the diagonal has both halves.
+    fn generate_coarse(&self, i: usize, j: usize) -> Outcome<Self> {
+        let layout = &self.evaluation.graph.layout;
+        if self.is_hopeless() {
+            return failed(Failure::Crowded);
+        }
+        let (rows, columns, mut square) = (layout.sites(i), layout.sites(j), BLANK);
+        let mut tile = Dense::zeros(rows.len(), columns.len());
+        for (r, a) in (rows.start / PANEL..rows.end / PANEL).enumerate() {
+            for (c, b) in (columns.start / PANEL..(columns.end / PANEL).min(a + 1)).enumerate() {
+                self.shared.matrix.between(layout.shape().levels, a, b, &mut square);
+                tile.squares_mut(r)[c] = square;
+                if i == j {
+                    tile.squares_mut(c)[r] = transposed(&square);
+                }
+            }
+        }
+        let mut outcome = self.hold(Summary::Nothing, tile);
+        if let Outcome::Finished(summary, Some(held)) = &mut outcome {
+            *summary = Summary::Sealed(held.numbers().checksum());
+        }
+        outcome
+    }
+
+    /// How many panels the vectors take.
+    fn panels_of_vectors(&self) -> usize {
+        self.evaluation.graph.layout.vectors().div_ceil(PANEL)
+    }
+
+    /// The open tile, which starts as zeros on this many cells.
+    fn vectors<'a>(&self, open: &'a mut Option<Open>, cells: usize) -> &'a mut Dense {
+        match open.get_or_insert_with(|| Open::Vectors(self.zeros(cells))) {
+            Open::Vectors(vectors) => vectors,
+            Open::Spans(_) => unreachable!("only a product has spans"),
+        }
+    }
+
+    fn zeros(&self, cells: usize) -> Dense {
+        Dense::zeros(self.evaluation.graph.layout.vectors(), cells * PANEL)
+    }
+
+    fn hold(&self, summary: Summary, tile: Dense) -> Outcome<Self> {
+        let tile = Original::new(tile, Precision::F64);
+        if !self.memory.take(tile.bytes() as u64) {
+            return failed(Failure::Memory);
+        }
+        Outcome::Finished(summary, Some(Held::Whole(Arc::new(tile))))
+    }
+}
+
+fn closed(open: Option<Open>) -> Dense {
+    let Some(Open::Vectors(vectors)) = open else { unreachable!("an earlier step has added to it") };
+    vectors
+}
+
+fn transposed(square: &Square) -> Square {
+    std::array::from_fn(|c| std::array::from_fn(|r| square[r][c]))
+}
+
+fn add(sums: &mut [Square], more: &[Square]) {
+    wavelets::add(sums.as_flattened_mut().as_flattened_mut(), more.as_flattened().as_flattened());
+}

@@ -1,0 +1,175 @@
+//! The tasks that have a patch's columns of `U`.
+//!
+//! A patch's tile carries, for each block, its columns transposed and then its part of `[w G]`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use covariance::Matern;
+use itertools::Itertools;
+use ptg::Outcome;
+use tile::{BLANK, Cast, Dense, PANEL, Precision, QUAD, Square, TARGET_PANELS};
+
+use super::{Kernels, Open, failed};
+use crate::check::{Moments, Sums};
+use crate::graph::multiscale::{Patch, within};
+use crate::graph::{Failure, Summary};
+use crate::multiscale::{Matrix, Prototype, QUADS_IN_PANEL, Regression, Regressor, Stencil, wavelets};
+
+/// A patch gives up if its blocks, as large as they may be, leave this many times the whole matrix's budget.
+const HOPELESS: f64 = 4.0;
+
+/// One block of a patch's tile.
+struct Block<'a> {
+    /// Where its quads are among those of the patch's cells.
+    places: Vec<usize>,
+    /// A panel after another.
+    weights: &'a [Square],
+    /// Likewise.
+    probes: &'a [Square],
+}
+
+impl Kernels {
+    pub(super) fn is_hopeless(&self) -> bool {
+        self.shared.is_hopeless.load(Relaxed)
+    }
+
+    /// The predictors of a patch's blocks.
+    fn choose(&self, patch: usize, prototype: &Prototype) -> Stencil {
+        let shape = self.evaluation.graph.layout.shape();
+        let matern = || Arc::new(Matern::new(&prototype.parameters));
+        let matrix = self.shared.prototype.get_or_init(|| Matrix::new(self.evaluation.data.clone(), matern()));
+        let ((level, blocks), mut unexplained) = (shape.patch(patch), 0.0);
+        Regressor::with(matrix, level, |regressor| {
+            let select = |block| {
+                let (predictors, left) = regressor.select(block, prototype.budget / shape.blocks() as f64).ok()?;
+                unexplained += left;
+                if crate::multiscale::knob("V", 0.) > 0. { eprintln!("B {level} {} 0 0 {left:e}", predictors.len() * 4); }
+                (unexplained <= HOPELESS * prototype.budget).then_some(predictors)
+            };
+            blocks.map(select).collect()
+        })
+    }
+
+    pub(super) fn regress(&self, patch: usize) -> Outcome<Self> {
+        let (level, blocks) = self.evaluation.graph.layout.shape().patch(patch);
+        let (prototype, stencils) = self.evaluation.stencils.as_ref().expect("the method is multiscale");
+        if self.is_hopeless() {
+            return failed(Failure::Crowded);
+        }
+        let adapt = crate::multiscale::knob("ADAPT", 0.) > 0.;
+        let stencil = stencils[patch].get_or_init(|| if adapt { Some(vec![Box::default(); blocks.len()]) } else { self.choose(patch, prototype) });
+        let (mut squares, mut quads, mut logdet) = (Vec::new(), Vec::new(), 0.0);
+        let regressed = Regressor::with(&self.shared.matrix, level, |regressor| {
+            for (block, predictors) in blocks.zip(stencil.as_ref()?) {
+                let regression = if adapt { regressor.select(block, prototype.budget / self.evaluation.graph.layout.shape().blocks() as f64).ok()?; regressor.finish() } else { regressor.regress(block, predictors).ok()? };
+                self.count_flops(&regression);
+                squares.extend_from_slice(&regression.weights);
+                squares.extend(self.whiten_and_draw(level, block, &regression));
+                logdet += regression.logdet;
+                quads.push(regression.quads);
+            }
+            Some(())
+        });
+        if regressed.is_none() {
+            self.shared.is_hopeless.store(true, Relaxed);
+            return failed(Failure::Crowded);
+        }
+        let cells = quads.iter().flatten().map(|quad| quad / QUADS_IN_PANEL as u32).sorted_unstable().dedup().collect();
+        self.hold(Summary::Patch(Arc::new(Patch { quads, cells, logdet })), Dense::carrying(&squares))
+    }
+
+    /// Counts a regression as the strips of updates that would take as many flops.
+    fn count_flops(&self, regression: &Regression) {
+        let (order, tile) = (regression.quads.len() * QUAD, self.evaluation.graph.layout.tile);
+        let strips = order.pow(3) / (6 * tile * tile * tile::STRIP);
+        self.strips[Precision::F64 as usize].fetch_add(strips as u64, Relaxed);
+    }
+
+    /// A block's part of `[w G]`.
+    fn whiten_and_draw(&self, level: usize, block: usize, regression: &Regression) -> Vec<Square> {
+        let data = self.wavelet_data();
+        let mut probes = vec![BLANK; self.panels_of_vectors() * TARGET_PANELS];
+        let mut draw = self.evaluation.probes(((level as u64 + 1) << 32) + block as u64);
+        for (t, weights) in regression.weights.chunks(regression.weights.len() / TARGET_PANELS).enumerate() {
+            for vector in 0..self.evaluation.graph.layout.vectors() {
+                let entries = match data.get(vector) {
+                    None => std::array::from_fn(|_| draw()),
+                    Some(levels) => {
+                        let values = regression.quads.iter().flat_map(|&quad| &levels[level][quad as usize * QUAD..][..QUAD]);
+                        values.zip(weights.as_flattened()).fold([0.0; PANEL], |sums, (value, weights)| {
+                            std::array::from_fn(|lane| sums[lane] + value * weights[lane])
+                        })
+                    }
+                };
+                let square = &mut probes[vector / PANEL * TARGET_PANELS + t];
+                square.iter_mut().zip(entries).for_each(|(column, entry)| column[vector % PANEL] = entry);
+            }
+        }
+        probes
+    }
+
+    fn blocks<'a>(&self, patch: &'a Patch, tile: &'a Cast) -> impl Iterator<Item = Block<'a>> {
+        let (mut squares, panels) = (tile.all_squares(), self.panels_of_vectors());
+        patch.quads.iter().map(move |quads| {
+            let place = |&quad: &u32| {
+                let cell = patch.cells.binary_search(&(quad / QUADS_IN_PANEL as u32)).expect("it is listed");
+                cell * QUADS_IN_PANEL + quad as usize % QUADS_IN_PANEL
+            };
+            let mut take = |count| squares.split_off(..count * TARGET_PANELS).expect("the tile has every block");
+            Block { places: quads.iter().map(place).collect(), weights: take(quads.len() / QUADS_IN_PANEL), probes: take(panels) }
+        })
+    }
+
+    /// `U [w G]`, on the cells that the patch reaches.
+    pub(super) fn reach(&self, patch: &Patch, tile: &Cast) -> Outcome<Self> {
+        let mut reach = self.zeros(patch.cells.len());
+        for Block { places, weights, probes } in self.blocks(patch, tile) {
+            for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
+                let sums = reach.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
+                for (j, four) in places.chunks(QUADS_IN_PANEL).enumerate() {
+                    let mut square = BLANK;
+                    tile::add_products(&mut square, probes, &weights[j..], weights.len() / TARGET_PANELS);
+                    for (&place, quad) in four.iter().zip(square.chunks(QUAD)) {
+                        wavelets::add(sums[place].as_flattened_mut(), quad.as_flattened());
+                    }
+                }
+            }
+        }
+        self.hold(Summary::Listed(patch.cells.clone()), reach)
+    }
+
+    /// Copies those of a patch's cells that are in a span out of its image.
+    pub(super) fn copy_cells(&self, patch: usize, cells: &[u32], span: usize, image: &Cast, open: &mut Option<Open>) {
+        let shape = self.evaluation.graph.layout.shape();
+        let (level, copies) = (shape.patch(patch).0, self.vectors(open, cells.len()));
+        for panel in 0..self.panels_of_vectors() {
+            for place in within(cells, shape.cells(level, span)) {
+                copies.squares_mut(panel)[place] = image.squares(panel)[shape.place(level, span, cells[place] as usize)];
+            }
+        }
+    }
+
+    /// The check's sums over the patch's variables.
+    pub(super) fn defect(&self, patch: &Patch, tile: &Cast, image: &Dense) -> Outcome<Self> {
+        let layout = &self.evaluation.graph.layout;
+        let cells = patch.quads.len() * TARGET_PANELS;
+        let (mut g, mut z, mut gathered) = (self.zeros(cells), self.zeros(cells), Vec::new());
+        for (nth, Block { places, weights, probes }) in self.blocks(patch, tile).enumerate() {
+            for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
+                let quads = image.squares(panel).as_flattened().as_chunks::<QUAD>().0;
+                gathered.clear();
+                places.iter().for_each(|&place| gathered.extend_from_slice(&quads[place]));
+                let gathered = gathered.as_chunks().0;
+                let squares = &mut z.squares_mut(panel)[nth * TARGET_PANELS..];
+                for (square, weights) in squares.iter_mut().zip(weights.chunks(gathered.len())) {
+                    tile::add_products_transposed(square, gathered, weights);
+                }
+                g.squares_mut(panel)[nth * TARGET_PANELS..][..TARGET_PANELS].copy_from_slice(probes);
+            }
+        }
+        let (moments, checksum) = (Moments::of(&g, z, layout.data_vectors), tile.checksum());
+        let sums = Sums { log_pivots: patch.logdet, moments, checksum, ..Sums::default() };
+        Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
+    }
+}

@@ -1,0 +1,26 @@
+//! The multiscale method: a sparse *inverse* factor of the matrix in a wavelet basis, and a small dense one.
+//!
+//! In each [level](covariance::Hierarchy) the details of four cells are a *block*. A block is regressed on the
+//! few hundred earlier variables that tell most about it. The regressions are the columns of a triangular `U`
+//! with `U' Sigma U = I + F`, and they do not depend on each other. What is smooth at the top level is the
+//! *coarse* matrix, which is factored by tiles.
+//!
+//! The trace of `F` can be computed exactly, so the error in the log-likelihood is of second order in `F`. That
+//! is why so few predictors will do. See `journal/multiscale.md`.
+
+mod matrix;
+mod nearby;
+mod regression;
+mod selection;
+mod shape;
+mod stencils;
+pub(crate) mod wavelets;
+
+pub(crate) use matrix::Matrix;
+pub(crate) use regression::{QUADS_IN_PANEL, Regression, Regressor};
+pub(crate) use stencils::{Prototype, Remembered, Stencil, Stencils};
+pub use shape::Shape;
+
+pub fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(format!("K_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
+}

@@ -1,0 +1,111 @@
+//! The rotated covariances that the blocks of one patch share, each made when it is first wanted.
+
+use rustc_hash::FxHashMap;
+use tile::{BLANK, QuadId, Quads, Square};
+
+use super::{Matrix, QUADS_IN_PANEL};
+
+/// Four variables of a cell: its smooth ones, or a third of its details.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Member {
+    pub cell: u32,
+    pub quad: u8,
+    /// The cell's place among those that the patch has met.
+    slot: u32,
+}
+
+impl Member {
+    /// Its place among all the quads of its level.
+    pub fn number(&self) -> u32 {
+        self.cell * QUADS_IN_PANEL as u32 + u32::from(self.quad)
+    }
+}
+
+/// What is known of two cells.
+#[derive(Clone, Copy)]
+enum Known {
+    Nothing,
+    /// Enough for cells that are far apart, at a sixth of the arithmetic and a sixteenth of the memory.
+    Smooth(QuadId),
+    All(QuadId),
+}
+
+/// The part of one level's matrix that a patch has needed so far.
+pub(super) struct Nearby<'a> {
+    matrix: &'a Matrix,
+    level: usize,
+    pub quads: &'a mut Quads,
+    slots: FxHashMap<u32, u32>,
+    /// By the slots of the row and of the column.
+    known: Vec<Vec<Known>>,
+    square: Square,
+}
+
+impl<'a> Nearby<'a> {
+    pub fn new(matrix: &'a Matrix, level: usize, quads: &'a mut Quads) -> Self {
+        quads.clear();
+        Self { matrix, level, quads, slots: FxHashMap::default(), known: Vec::new(), square: BLANK }
+    }
+
+    pub fn neighbours(&self) -> &'a [Box<[u32]>] {
+        &self.matrix.levels()[self.level].neighbours
+    }
+
+    /// Starts afresh. No member outlives this.
+    pub fn forget(&mut self) {
+        self.quads.clear();
+        self.slots.clear();
+        self.known.clear();
+    }
+
+    pub fn member(&mut self, cell: u32, quad: u8) -> Member {
+        let slot = *self.slots.entry(cell).or_insert_with(|| {
+            self.known.push(Vec::new());
+            self.known.len() as u32 - 1
+        });
+        Member { cell, quad, slot }
+    }
+
+    /// Lengthens a member's row of the matrix until it has all of these columns.
+    pub fn extend(&mut self, of: Member, row: &mut Vec<QuadId>, columns: &[Member]) {
+        let missing = columns.get(row.len()..).unwrap_or_default();
+        row.reserve(missing.len());
+        for &column in missing {
+            let id = self.between(of, column);
+            self.quads.prefetch(id);
+            row.push(id);
+        }
+    }
+
+    /// The covariance of two members. Its bits do not depend on what was asked before.
+    #[inline]
+    pub fn between(&mut self, a: Member, b: Member) -> QuadId {
+        let is_smooth = a.quad == 0 && b.quad == 0;
+        let first = match self.known[a.slot as usize].get(b.slot as usize) {
+            Some(&Known::All(first)) => first,
+            Some(&Known::Smooth(first)) if is_smooth => first,
+            _ if a.cell >= b.cell => self.make(a, b, is_smooth),
+            _ => self.make(b, a, is_smooth).transposed(),
+        };
+        let (row, column) = if a.cell >= b.cell { (a.quad, b.quad) } else { (b.quad, a.quad) };
+        first.at(row.into(), column.into())
+    }
+
+    #[inline(never)]
+    fn make(&mut self, a: Member, b: Member, is_smooth: bool) -> QuadId {
+        self.matrix.remember(self.level, a.cell as usize, b.cell as usize, &mut self.square);
+        let rotations = &self.matrix.levels()[self.level].rotations;
+        let (rows, columns) = (&rotations[a.cell as usize], &rotations[b.cell as usize]);
+        let (first, known): (_, fn(_) -> _) = match is_smooth {
+            true => (self.quads.push(tile::project(&self.square, rows, columns)), Known::Smooth),
+            false => (self.quads.push_rotated(&self.square, rows, columns), Known::All),
+        };
+        let slots = self.known.len();
+        for (row, column, first) in [(b, a, first.transposed()), (a, b, first)] {
+            let row = &mut self.known[row.slot as usize];
+            row.resize(slots, Known::Nothing);
+            row[column.slot as usize] = known(first);
+        }
+        first
+    }
+}

@@ -1,0 +1,105 @@
+//! Regressing a block on its predictors.
+
+use std::cell::RefCell;
+
+use covariance::SIBLINGS;
+use tile::{BLANK, Bordered, PANEL, Pivot, QUAD, QuadId, Quads, Square, TARGET_PANELS};
+
+use super::Matrix;
+use super::nearby::{Member, Nearby};
+
+pub(crate) const QUADS_IN_PANEL: usize = PANEL / QUAD;
+/// The quads of a block.
+pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
+/// A block with this many quads of predictors takes twenty times as long as a usual one.
+pub(super) const MOST_PREDICTORS: usize = 320;
+/// What a patch's covariances may take before they are dropped and made again.
+const MOST_NEARBY_BYTES: usize = 96 << 20;
+
+thread_local! {
+    /// A worker keeps these, as fresh pages cost as much as the arithmetic that is done in them.
+    static WORKSPACE: RefCell<(Quads, Bordered)> =
+        RefCell::new((Quads::default(), Bordered::new(MOST_PREDICTORS / QUADS_IN_PANEL)));
+}
+
+/// A block's columns of the inverse factor.
+pub(crate) struct Regression {
+    /// The rows that they have, as numbers of quads in the level: the block's own, and then its predictors.
+    pub quads: Vec<u32>,
+    /// The columns, transposed, a panel after another.
+    pub weights: Vec<Square>,
+    /// The block's share of `tr F - 2 log det U`: the log-determinant, to first order.
+    pub logdet: f64,
+}
+
+/// Works on the blocks of one patch, one after another.
+pub(crate) struct Regressor<'a> {
+    pub(super) nearby: Nearby<'a>,
+    pub(super) bordered: &'a mut Bordered,
+    /// The targets, and then the predictors.
+    pub(super) members: Vec<Member>,
+    rows: Vec<Vec<QuadId>>,
+}
+
+impl Regressor<'_> {
+    /// Lends `work` a regressor for a level of the matrix.
+    pub fn with<T>(matrix: &Matrix, level: usize, work: impl FnOnce(&mut Regressor) -> T) -> T {
+        WORKSPACE.with_borrow_mut(|(quads, bordered)| {
+            let nearby = Nearby::new(matrix, level, quads);
+            work(&mut Regressor { nearby, bordered, members: Vec::new(), rows: Vec::new() })
+        })
+    }
+
+    /// The `predictors` are numbers of quads, and fill whole panels.
+    pub fn regress(&mut self, block: usize, predictors: &[u32]) -> Result<Regression, Pivot> {
+        self.begin(block);
+        for &number in predictors {
+            let member = self.nearby.member(number / QUADS_IN_PANEL as u32, number as u8 % QUADS_IN_PANEL as u8);
+            // Or `U` would not be triangular, and its diagonal would say nothing of its determinant.
+            assert!(member.quad == 0 || (member.cell as usize) < block * SIBLINGS, "a predictor comes earlier");
+            self.push(member, Vec::new());
+        }
+        self.factor()?;
+        Ok(self.finish())
+    }
+
+    /// The regression on the predictors that are in the factor.
+    pub fn finish(&mut self) -> Regression {
+        let panels = self.members.len() / QUADS_IN_PANEL;
+        let (mut weights, mut logdet) = (vec![BLANK; TARGET_PANELS * panels], 0.0);
+        for (t, panel) in weights.chunks_mut(panels).enumerate() {
+            (0..PANEL).for_each(|d| panel[t][d][d] = 1.0);
+            self.bordered.express(panel);
+            logdet -= (0..PANEL).map(|d| 2.0 * panel[t][d][d].ln() + 1.0).sum::<f64>();
+        }
+        // From the weights and the matrix alone, so that the factorization is not trusted.
+        logdet += tile::trace_of_form(&weights, self.nearby.quads, &self.rows);
+        Regression { quads: self.members.iter().map(Member::number).collect(), weights, logdet }
+    }
+
+    /// Starts on a block, with no predictors.
+    pub(super) fn begin(&mut self, block: usize) {
+        if self.nearby.quads.bytes() > MOST_NEARBY_BYTES {
+            self.nearby.forget();
+        }
+        self.bordered.reset();
+        let targets = itertools::iproduct!(block * SIBLINGS..(block + 1) * SIBLINGS, 1..QUADS_IN_PANEL as u8);
+        self.members = targets.map(|(cell, quad)| self.nearby.member(cell as u32, quad)).collect();
+        self.rows = vec![Vec::new(); TARGETS];
+    }
+
+    /// Adds a predictor, with as much of its row of the matrix as is at hand.
+    pub(super) fn push(&mut self, member: Member, row: Vec<QuadId>) {
+        self.members.push(member);
+        self.rows.push(row);
+    }
+
+    /// Takes the new predictors into the factor. Returns the log-determinant of what they leave.
+    pub(super) fn factor(&mut self) -> Result<f64, Pivot> {
+        for (nth, (&member, row)) in self.members.iter().zip(&mut self.rows).enumerate() {
+            self.nearby.extend(member, row, &self.members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
+        }
+        self.bordered.extend(self.nearby.quads, &self.rows)?;
+        Ok(self.bordered.logdet())
+    }
+}

@@ -1,0 +1,136 @@
+//! How the multiscale method cuts up its work.
+
+use std::ops::Range;
+
+use covariance::{Hierarchy, SIBLINGS};
+use ptg::Grid;
+
+/// The coarse matrix takes a cube of its order, and another level takes four times the generating of the last.
+const MOST_SITES: [usize; 3] = [5_000, 100_000, 1_500_000];
+/// About this many variables make a patch. Fewer would generate their surroundings too many times over.
+const PATCH: usize = 2_048;
+/// A product generates at most about this many entries, which takes a second or two.
+const PRODUCT_ENTRIES: f64 = 6e8;
+/// With fewer products than this, a node with many workers could not keep them busy.
+const FEWEST_PRODUCTS: usize = 64;
+
+/// The shape of one attempt by the multiscale method.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Sites, without the filling.
+    pub n: usize,
+    /// Levels of details.
+    pub levels: usize,
+    /// Sites in a *span*: what a tile is to the check.
+    pub span: usize,
+    /// The pairs of spans are dealt over this grid.
+    pub grid: Grid,
+    /// A node's pairs are cut into this many parts each way, and each is a *product*.
+    pub parts: usize,
+}
+
+impl Shape {
+    pub(crate) fn choose(n: usize, grid: Grid) -> Self {
+        let levels = 1 + MOST_SITES.iter().filter(|&&most| n > most).count();
+        let span = (n / 256).next_power_of_two().clamp(512, 4_096).max(Hierarchy::sites_in_cell(levels));
+        let products = ((n as f64).powi(2) / 2.0 / PRODUCT_ENTRIES).max(FEWEST_PRODUCTS as f64);
+        let parts = (products / grid.nodes() as f64).sqrt().ceil() as usize;
+        Self { n, levels, span, grid, parts: parts.clamp(1, n.div_ceil(span * grid.cols)) }
+    }
+
+    /// Sites, with the filling.
+    pub fn filled(&self) -> usize {
+        self.n.next_multiple_of(Hierarchy::sites_in_cell(self.levels))
+    }
+
+    /// The order of the coarse matrix.
+    pub fn coarse(&self) -> usize {
+        self.filled() / self.sites_in_coarse_variable()
+    }
+
+    pub(crate) fn sites_in_coarse_variable(&self) -> usize {
+        SIBLINGS.pow(self.levels as u32)
+    }
+
+    /// How many spans there are.
+    pub fn spans(&self) -> usize {
+        self.filled().div_ceil(self.span)
+    }
+
+    pub(crate) fn sites(&self, span: usize) -> Range<usize> {
+        span * self.span..self.filled().min((span + 1) * self.span)
+    }
+
+    /// The cells of a level that lie in a span. Those above the top level are the coarse matrix's panels.
+    pub(crate) fn cells(&self, level: usize, span: usize) -> Range<usize> {
+        let (sites, size) = (self.sites(span), Hierarchy::sites_in_cell(level));
+        sites.start / size..sites.end / size
+    }
+
+    /// Where a cell is among a span's squares in the wavelet basis, which has each level in turn.
+    pub(crate) fn place(&self, level: usize, span: usize, cell: usize) -> usize {
+        (0..level).map(|below| self.cells(below, span).len()).sum::<usize>() + cell - self.cells(level, span).start
+    }
+
+    /// How many blocks there are, at all levels.
+    pub(crate) fn blocks(&self) -> usize {
+        (1..=self.levels).map(|above| self.filled() / Hierarchy::sites_in_cell(above)).sum()
+    }
+
+    /// How many patches there are, at all levels.
+    pub fn patches(&self) -> usize {
+        (0..self.levels).map(|level| 1 << self.cuts(level)).sum()
+    }
+
+    /// The level of a patch, and its blocks.
+    pub(crate) fn patch(&self, mut patch: usize) -> (usize, Range<usize>) {
+        let mut level = 0;
+        while let Some(later) = patch.checked_sub(1 << self.cuts(level)) {
+            (level, patch) = (level + 1, later);
+        }
+        let sites = Hierarchy::part(self.n, self.levels, self.cuts(level), patch);
+        let size = Hierarchy::sites_in_cell(level + 1);
+        (level, sites.start / size..sites.end / size)
+    }
+
+    fn cuts(&self, level: usize) -> u32 {
+        let patches = (self.filled() / SIBLINGS.pow(level as u32)).div_ceil(PATCH).next_power_of_two();
+        patches.ilog2().min((self.filled() / Hierarchy::sites_in_cell(self.levels)).ilog2())
+    }
+
+    /// The products, counted over the whole grid, along its rows and along its columns.
+    pub(crate) fn products(&self) -> (usize, usize) {
+        (self.grid.rows * self.parts, self.grid.cols * self.parts)
+    }
+
+    /// The pairs of spans of a product. Of `(i, j)` and `(j, i)` just one is in any: each span takes the half
+    /// that follow it round a ring, so that every product has about as many.
+    pub(crate) fn pairs(&self, row: usize, column: usize) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let (spans, (rows, columns)) = (self.spans(), self.products());
+        let all = itertools::iproduct!((row..spans).step_by(rows), (column..spans).step_by(columns));
+        all.filter(move |&(i, j)| {
+            let twice_ahead = 2 * ((j + spans - i) % spans);
+            twice_ahead < spans || (twice_ahead == spans && i < j)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::{Itertools, iproduct};
+
+    use super::*;
+
+    #[test]
+    fn every_pair_and_every_block_is_taken_once() {
+        for (n, (rows, cols)) in iproduct!([1, 700, 5_001, 33_000, 210_000], [(1, 1), (3, 1), (5, 4)]) {
+            let shape = Shape::choose(n, Grid { rows, cols });
+            let products = iproduct!(0..shape.products().0, 0..shape.products().1);
+            let pairs = products.flat_map(|(r, c)| shape.pairs(r, c)).map(|(i, j)| (i.max(j), i.min(j)));
+            assert!(pairs.sorted().eq((0..shape.spans()).flat_map(|i| (0..=i).map(move |j| (i, j)))));
+            let patches: Vec<_> = (0..shape.patches()).map(|patch| shape.patch(patch)).collect();
+            assert!(patches.iter().all(|(_, blocks)| !blocks.is_empty()));
+            assert_eq!(patches.iter().map(|(_, blocks)| blocks.len()).sum::<usize>(), shape.blocks());
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! A Cholesky factor that grows in the middle.
+//!
+//! Some *targets* are regressed on a growing list of *predictors*. The factor has the predictors first, so
+//! another panel of them changes nothing that is done but the targets' own corner.
+
+use super::family::{Family, Job};
+use super::prefetch::Ahead;
+use super::quads::{QUAD, QuadId, Quads};
+use super::simd::Isa;
+use super::squares::multiply;
+use super::triangular::{factor, substitute};
+use crate::buffer::Scratch;
+use crate::{BLANK, PANEL, Pivot, Square};
+
+/// The targets fill this many panels.
+pub const TARGET_PANELS: usize = 3;
+const ACROSS: usize = PANEL / QUAD;
+
+/// The factor of a regression.
+///
+/// The matrix is given as rows of quads: the targets' and then the predictors', each with its columns in
+/// that same order, and long enough to reach past the diagonal square.
+pub struct Bordered {
+    /// A panel of predictors in each of the first `capacity` rows, and then the targets.
+    squares: Scratch,
+    reciprocals: Vec<[f64; PANEL]>,
+    /// What the predictors leave of the targets' covariance.
+    remainder: [[Square; TARGET_PANELS]; TARGET_PANELS],
+    capacity: usize,
+    panels: usize,
+}
+
+impl Bordered {
+    /// With room for this many panels of predictors.
+    pub fn new(capacity: usize) -> Self {
+        let side = capacity + TARGET_PANELS;
+        let (squares, reciprocals) = (Scratch::zeros::<Square>(side * side), vec![[0.0; PANEL]; side]);
+        Self { squares, reciprocals, remainder: [[BLANK; _]; _], capacity, panels: 0 }
+    }
+
+    /// Starts again, with no predictors.
+    pub fn reset(&mut self) {
+        self.panels = 0;
+    }
+
+    /// Takes in the rows that are new since the last call: at least one panel.
+    pub fn extend(&mut self, quads: &Quads, rows: &[Vec<QuadId>]) -> Result<(), Pivot> {
+        let panels = rows.len() / ACROSS - TARGET_PANELS;
+        assert!(self.panels < panels && panels <= self.capacity);
+        Family::current().run(Extend { factor: self, quads, rows, panels })
+    }
+
+    /// Of the targets' covariance given the predictors.
+    pub fn logdet(&self) -> f64 {
+        self.reciprocals[self.capacity..].as_flattened().iter().map(|reciprocal| -2.0 * reciprocal.ln()).sum()
+    }
+
+    /// Turns a panel of weights for the targets' standardized residuals, in the first squares of `panel`, into
+    /// weights for the targets and predictors themselves. With the identity these are rows of the inverse factor.
+    pub fn express(&mut self, panel: &mut [Square]) {
+        assert_eq!(panel.len(), TARGET_PANELS + self.panels);
+        Family::current().run(Express { factor: self, panel });
+    }
+}
+
+struct Extend<'a> {
+    factor: &'a mut Bordered,
+    quads: &'a Quads,
+    rows: &'a [Vec<QuadId>],
+    panels: usize,
+}
+
+impl Job for Extend<'_> {
+    type Output = Result<(), Pivot>;
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) -> Self::Output {
+        let Self { factor: Bordered { squares, reciprocals, remainder, capacity, panels: done }, quads, rows, panels } =
+            self;
+        let (side, capacity, idle) = (*capacity + TARGET_PANELS, *capacity, &mut Ahead::default());
+        let (predictors, targets) = squares.entries_mut::<Square>().split_at_mut(capacity * side);
+        let mut square = BLANK;
+        for i in *done..panels {
+            let rows = &rows[(TARGET_PANELS + i) * ACROSS..];
+            let (earlier, panel) = predictors.split_at_mut(i * side);
+            for j in 0..i {
+                quads.gather(rows, TARGET_PANELS + j, &mut panel[j]);
+                eliminate(isa, panel, j, &earlier[j * side..], &reciprocals[j]);
+            }
+            quads.gather(rows, TARGET_PANELS + i, &mut panel[i]);
+            let (before, rest) = panel.split_at_mut(i);
+            multiply::<I, true>(isa, (&mut rest[0], -1.0), before, (before, 1), idle);
+            reciprocals[i] = factor(&mut rest[0], PANEL).map_err(|row| Pivot { index: i * PANEL + row })?;
+            for (t, target) in targets.chunks_mut(side).enumerate() {
+                quads.gather(rows, t, &mut square);
+                target[i] = std::array::from_fn(|c| std::array::from_fn(|r| square[r][c]));
+                eliminate(isa, target, i, panel, &reciprocals[i]);
+            }
+        }
+        for t in 0..TARGET_PANELS {
+            for s in 0..=t {
+                if *done == 0 {
+                    quads.gather(&rows[t * ACROSS..], s, &mut remainder[t][s]);
+                }
+                let (a, b) = (&targets[t * side..][*done..panels], &targets[s * side + *done..]);
+                multiply::<I, true>(isa, (&mut remainder[t][s], -1.0), a, (b, 1), idle);
+            }
+            let (earlier, panel) = targets.split_at_mut(t * side);
+            let corner = &mut panel[capacity..side];
+            corner.copy_from_slice(&remainder[t]);
+            for s in 0..t {
+                eliminate(isa, corner, s, &earlier[s * side + capacity..], &reciprocals[capacity + s]);
+            }
+            let (before, rest) = corner.split_at_mut(t);
+            multiply::<I, true>(isa, (&mut rest[0], -1.0), before, (before, 1), idle);
+            let failed = |row| Pivot { index: (panels + t) * PANEL + row };
+            reciprocals[capacity + t] = factor(&mut rest[0], PANEL).map_err(failed)?;
+        }
+        *done = panels;
+        Ok(())
+    }
+}
+
+/// Finishes square `j` of a panel, given the factor's panel `j`.
+#[inline(always)]
+fn eliminate<I: Isa>(isa: I, panel: &mut [Square], j: usize, pivot: &[Square], reciprocals: &[f64; PANEL]) {
+    let (before, rest) = panel.split_at_mut(j);
+    multiply::<I, true>(isa, (&mut rest[0], -1.0), before, (pivot, 1), &mut Ahead::default());
+    substitute::<I, true>(isa, &mut rest[0], &pivot[j], reciprocals);
+}
+
+struct Express<'a> {
+    factor: &'a mut Bordered,
+    panel: &'a mut [Square],
+}
+
+impl Job for Express<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) {
+        let Bordered { squares, reciprocals, capacity, .. } = self.factor;
+        let (side, l, idle) = (*capacity + TARGET_PANELS, &*squares.entries_mut(), &mut Ahead::default());
+        let (targets, predictors) = self.panel.split_at_mut(TARGET_PANELS);
+        predictors.fill(BLANK);
+        for (first, is_corner) in [(*capacity, true), (0, false)] {
+            for j in (0..if is_corner { TARGET_PANELS } else { predictors.len() }).rev() {
+                if !is_corner {
+                    let column = (&l[*capacity * side + j..], side);
+                    multiply::<I, false>(isa, (&mut predictors[j], -1.0), targets, column, idle);
+                }
+                let (square, after) = if is_corner { &mut *targets } else { &mut *predictors }.split_at_mut(j + 1);
+                let diagonal = (first + j) * (side + 1);
+                let below = (l.get(diagonal + side..).unwrap_or_default(), side);
+                multiply::<I, false>(isa, (&mut square[j], -1.0), after, below, idle);
+                substitute::<I, false>(isa, &mut square[j], &l[diagonal], &reciprocals[first + j]);
+            }
+        }
+    }
+}
+
+/// The trace of `U A U'`, for the panels of `U` one after another and an `A` given as for [`Bordered`].
+pub fn trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> f64 {
+    Family::current().run(Trace { u, quads, rows })
+}
+
+struct Trace<'a> {
+    u: &'a [Square],
+    quads: &'a Quads,
+    rows: &'a [Vec<QuadId>],
+}
+
+impl Job for Trace<'_> {
+    type Output = f64;
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) -> f64 {
+        let panels = self.rows.len() / ACROSS;
+        let (mut scratch, mut sums) = (Scratch::zeros::<Square>(panels), [0.0; PANEL]);
+        for (i, rows) in self.rows.chunks(ACROSS).enumerate() {
+            // The lower half of A with its diagonal halved gives half of the trace.
+            let lower = &mut scratch.entries_mut::<Square>()[..=i];
+            for (j, square) in lower.iter_mut().enumerate() {
+                self.quads.gather(rows, j, square);
+            }
+            lower[i].as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);
+            for u in self.u.chunks(panels) {
+                let mut product = BLANK;
+                multiply::<I, true>(isa, (&mut product, 1.0), &u[..=i], (lower, 1), &mut Ahead::default());
+                for (product, u) in product.iter().zip(&u[i]) {
+                    for lane in 0..PANEL {
+                        sums[lane] += product[lane] * u[lane];
+                    }
+                }
+            }
+        }
+        2.0 * sums.iter().sum::<f64>()
+    }
+}

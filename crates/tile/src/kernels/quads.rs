@@ -1,0 +1,199 @@
+//! A sparse matrix of 4 by 4 blocks, made by rotating squares on both sides.
+
+use super::family::{Family, Job};
+use super::prefetch;
+use super::simd::{Isa, Solving, Vector};
+use crate::buffer::LINE;
+use crate::{PANEL, Square};
+
+/// Variables that are taken or left together.
+pub const QUAD: usize = 4;
+const ACROSS: usize = PANEL / QUAD;
+
+/// Indexed by column, then by row.
+pub type Quad = [[f64; QUAD]; QUAD];
+
+/// Names a stored quad, or its transpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QuadId(u32);
+
+impl QuadId {
+    /// The same numbers, with rows for columns.
+    pub fn transposed(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
+    /// Another quad of the rotated square that this is the first of.
+    pub fn at(self, row: usize, column: usize) -> Self {
+        Self(self.0 + 2 * (column * ACROSS + row) as u32)
+    }
+}
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Stored(Quad);
+
+/// Quads, in the order in which they were made.
+///
+/// A *rotation* is a square whose entry `[r][v]` is the weight of old variable `r` in new variable `v`.
+#[derive(Default)]
+pub struct Quads(Vec<Stored>);
+
+impl Quads {
+    /// Forgets all, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// What they take.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+
+    /// Stores one quad.
+    pub fn push(&mut self, quad: Quad) -> QuadId {
+        self.0.push(Stored(quad));
+        QuadId(2 * (self.0.len() - 1) as u32)
+    }
+
+    /// Stores all the quads of `rows' square columns`, for two rotations.
+    pub fn push_rotated(&mut self, square: &Square, rows: &Square, columns: &Square) -> QuadId {
+        let first = QuadId(2 * self.0.len() as u32);
+        Family::current().run(Rotate { quads: &mut self.0, square, rows, columns });
+        first
+    }
+
+    /// Asks for a quad to be brought into the cache. A patch has more of them than fit there.
+    #[inline(always)]
+    pub fn prefetch(&self, id: QuadId) {
+        let quad = self.0.as_ptr().wrapping_add(id.0 as usize / 2).cast::<u8>();
+        prefetch::into_l2(quad);
+        prefetch::into_l2(quad.wrapping_add(LINE));
+    }
+
+    /// A copy of one quad.
+    #[inline(always)]
+    pub fn get(&self, id: QuadId) -> Quad {
+        let quad = &self.0[id.0 as usize / 2].0;
+        if id.0 & 1 == 0 { *quad } else { std::array::from_fn(|c| std::array::from_fn(|r| quad[r][c])) }
+    }
+
+    /// The sum of the squares of each row of `sum row[k] weights[k]'`.
+    pub fn squared_product(&self, row: &[QuadId], weights: &[Quad]) -> [f64; QUAD] {
+        Family::current().run(SquaredProduct { quads: &self.0, row, weights })
+    }
+
+    /// Square `j` of the panel that has these four rows of quads.
+    #[inline(always)]
+    pub(super) fn gather(&self, rows: &[Vec<QuadId>], j: usize, square: &mut Square) {
+        for (r, row) in rows[..ACROSS].iter().enumerate() {
+            for (&id, columns) in row[j * ACROSS..][..ACROSS].iter().zip(square.as_chunks_mut::<QUAD>().0) {
+                for (column, part) in columns.iter_mut().zip(self.get(id)) {
+                    column.as_chunks_mut().0[r] = part;
+                }
+            }
+        }
+    }
+}
+
+/// The first quad of `rows' square columns`, with the bits that [`Quads::push_rotated`] gives it.
+pub fn project(square: &Square, rows: &Square, columns: &Square) -> Quad {
+    Family::current().run(Project { square, rows, columns })
+}
+
+struct Project<'a> {
+    square: &'a Square,
+    rows: &'a Square,
+    columns: &'a Square,
+}
+
+impl Job for Project<'_> {
+    type Output = Quad;
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) -> Quad {
+        let half = combine(isa, self.square, |c, v| self.columns[c][v]);
+        let mut quad = [[0.0; QUAD]; QUAD];
+        for (r, weights) in self.rows.iter().enumerate() {
+            for (sums, half) in quad.iter_mut().zip(&half) {
+                *sums = isa.add_multiple(*sums, weights.as_chunks().0[0], half[r]);
+            }
+        }
+        quad
+    }
+}
+
+struct Rotate<'a> {
+    quads: &'a mut Vec<Stored>,
+    square: &'a Square,
+    rows: &'a Square,
+    columns: &'a Square,
+}
+
+impl Job for Rotate<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) {
+        for first in (0..PANEL).step_by(QUAD) {
+            let half = combine(isa, self.square, |c, v| self.columns[c][first + v]);
+            let whole = combine(isa, self.rows, |r, v| half[v][r]);
+            let quad = |row: usize| Stored(std::array::from_fn(|v| whole[v].as_chunks().0[row]));
+            self.quads.extend([quad(0), quad(1), quad(2), quad(3)]);
+        }
+    }
+}
+
+/// Four combinations of the columns of a square.
+#[inline(always)]
+fn combine<I: Isa>(_: I, square: &Square, weight: impl Fn(usize, usize) -> f64) -> [[f64; PANEL]; QUAD] {
+    let (mut combined, lanes) = ([[0.0; PANEL]; QUAD], I::Double::LANES);
+    for lane in (0..PANEL).step_by(2 * lanes) {
+        // SAFETY: the first argument proves the features, and two vectors divide a panel.
+        unsafe {
+            let mut sums = [[I::Double::zero(); 2]; QUAD];
+            for (c, column) in square.iter().enumerate() {
+                let start = column.as_ptr().add(lane);
+                let column = [I::Double::load(start), I::Double::load(start.add(lanes))];
+                for (v, sums) in sums.iter_mut().enumerate() {
+                    let weight = I::Double::splat(weight(c, v));
+                    *sums = [column[0].mul_add(weight, sums[0]), column[1].mul_add(weight, sums[1])];
+                }
+            }
+            for (column, sums) in combined.iter_mut().zip(sums) {
+                sums[0].store(column.as_mut_ptr().add(lane));
+                sums[1].store(column.as_mut_ptr().add(lane + lanes));
+            }
+        }
+    }
+    combined
+}
+
+struct SquaredProduct<'a> {
+    quads: &'a [Stored],
+    row: &'a [QuadId],
+    weights: &'a [Quad],
+}
+
+impl Job for SquaredProduct<'_> {
+    type Output = [f64; QUAD];
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) -> Self::Output {
+        let mut sums = [[[0.0; QUAD]; QUAD]; 2];
+        for (id, weights) in self.row.iter().zip(self.weights) {
+            let quad = &self.quads[id.0 as usize / 2].0;
+            if id.0 & 1 == 0 {
+                for (c, r) in (0..QUAD * QUAD).map(|entry| (entry / QUAD, entry % QUAD)) {
+                    sums[c % 2][r] = isa.add_multiple(sums[c % 2][r], weights[c], quad[c][r]);
+                }
+            } else {
+                for (c, r) in (0..QUAD * QUAD).map(|entry| (entry / QUAD, entry % QUAD)) {
+                    sums[c % 2][r] = isa.add_multiple(sums[c % 2][r], weights[c], quad[r][c]);
+                }
+            }
+        }
+        let [even, odd] = &sums;
+        std::array::from_fn(|r| even[r].iter().zip(odd[r]).map(|(even, odd)| (even + odd).powi(2)).sum())
+    }
+}
