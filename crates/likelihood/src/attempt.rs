@@ -54,7 +54,16 @@ impl Request {
     /// The likelihood with a zero mean, and every choice left to Cholla.
     pub fn at(parameters: Parameters) -> Self {
         let (precision, mean) = Default::default();
-        Self { parameters, precision, method: None, tile: None, trace: false, mean, restricted: false, predict: None }
+        Self {
+            parameters,
+            precision,
+            method: None,
+            tile: None,
+            trace: false,
+            mean,
+            restricted: false,
+            predict: None,
+        }
     }
 
     pub(crate) fn new_sites(&self) -> usize {

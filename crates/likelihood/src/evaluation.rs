@@ -11,7 +11,6 @@ use rand_distr::StandardNormal;
 use crate::attempt::Care;
 use crate::check::{self, Checked, NORM_MARGIN, Sums, TOLERANCE, VARIANCE_TOLERANCE};
 use crate::graph::{Ending, Failure, LikelihoodGraph};
-use crate::multiscale::{Prototype, Stencils};
 use crate::pilot::Pilot;
 use crate::problem::Ordered;
 use crate::statistics::Targets;
@@ -51,8 +50,8 @@ pub struct Evaluation {
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
-    /// For the multiscale method.
-    pub(crate) stencils: Option<(Prototype, Stencils)>,
+    /// What the multiscale method aims to keep `|F|^2` below.
+    pub(crate) defect_budget: f64,
     pub(crate) attempt: Attempt,
 }
 
@@ -67,8 +66,7 @@ impl Evaluation {
         let exponent = ((given.variance + given.nugget).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);
         let (variance, nugget) = (given.variance * scale * scale, given.nugget * scale * scale);
-        let parameters = Parameters { variance, nugget, ..given };
-        let matern = Arc::new(Matern::new(&parameters));
+        let matern = Arc::new(Matern::new(&Parameters { variance, nugget, ..given }));
         let layout = Layout::choose(problem.dataset().len(), &attempt, gang.nodes);
         let value = |row: u32| design.vectors()[0][row as usize] * scale;
         let budget = match attempt.care {
@@ -77,18 +75,13 @@ impl Evaluation {
             Care::Budget(budget) => budget,
             Care::Double => 0.0,
         };
-        let (data, tile_budget, stencils) = match layout.multiscale {
-            None => (problem.coarse_to_fine(layout.tile), budget, None),
-            Some(shape) => {
-                let data = problem.in_cells(shape.levels);
-                let is_last = attempt.number + 1 >= MIXED_ATTEMPTS;
-                let prototype =
-                    if is_last { Prototype { parameters, budget } } else { Prototype::near(&parameters, budget, &data) };
-                (data, 0.0, Some((prototype, problem.stencils.stencils(prototype, shape.patches()))))
-            }
+        let (data, tile_budget, defect_budget) = match layout.multiscale {
+            None => (problem.coarse_to_fine(layout.tile), budget, 0.0),
+            Some(shape) => (problem.in_cells(shape.levels), 0.0, budget),
         };
-        let graph = Arc::new(LikelihoodGraph { layout, rule: Rule::new(layout.tile, tile_budget, gang.fast_bf16) });
-        Ok(Self { graph, data, design, targets, matern, exponent, stencils, attempt })
+        let graph =
+            Arc::new(LikelihoodGraph { layout, rule: Rule::new(layout.tile, tile_budget, gang.fast_bf16) });
+        Ok(Self { graph, data, design, targets, matern, exponent, defect_budget, attempt })
     }
 
     /// The graph to run.
@@ -180,15 +173,18 @@ impl Evaluation {
     /// The next attempt, with the budget multiplied by `factor`. If no budget would do, the multiscale method
     /// gives way to the whole factor, and that to all double.
     fn tightened(&self, factor: f64, spent: Tally) -> Verdict {
-        let budget = self.stencils.as_ref().map_or(self.graph.rule.budget(), |(prototype, _)| prototype.budget) * factor;
+        let budget = self.graph.rule.budget().max(self.defect_budget) * factor;
         let hopeful = self.attempt.number + 1 < MIXED_ATTEMPTS && budget > f64::EPSILON;
         Verdict::Again(match self.attempt.method {
             Method::Cholesky if hopeful => self.next(Care::Budget(budget), spent),
             Method::Cholesky => self.next(Care::Double, spent),
             Method::Multiscale if hopeful && factor > LEAST_FACTOR => self.next(Care::Budget(budget), spent),
-            Method::Multiscale => {
-                Attempt { method: Method::Cholesky, number: 0, roominess: 1.0, ..self.next(Care::Predicted, spent) }
-            }
+            Method::Multiscale => Attempt {
+                method: Method::Cholesky,
+                number: 0,
+                roominess: 1.0,
+                ..self.next(Care::Predicted, spent)
+            },
         })
     }
 
@@ -218,7 +214,8 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
     let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
     if let Some(shape) = layout.multiscale {
-        return crate::multiscale::knob("BOLD", 0.4) * check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
+        return crate::multiscale::knob("BOLD", 0.9)
+            * check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
     }
     let for_variances = if layout.new_sites > 0 { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
     let tolerated = check::tolerated_norm(per_site * layout.n as f64).min(for_variances);

@@ -64,7 +64,10 @@ impl Layout {
         let tile = attempt.request.tile.unwrap_or(if order < 5_000 { 128 } else { 256 });
         let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(tile::PANEL);
         let working = (order / tile / COARSE_TILES_A_NODE).pow(2).clamp(1, nodes);
-        Self { multiscale: Some(shape), ..Self::of_factor(order, tile, grid(working), Care::Double, attempt, nodes) }
+        Self {
+            multiscale: Some(shape),
+            ..Self::of_factor(order, tile, grid(working), Care::Double, attempt, nodes)
+        }
     }
 
     fn of_factor(n: usize, tile: usize, grid: Grid, care: Care, attempt: &Attempt, nodes: usize) -> Self {
@@ -77,8 +80,7 @@ impl Layout {
             Care::Predicted | Care::Budget(_) => (side, side),
         };
         let stride = (STRIDE_BYTES / ((patch_rows + patch_cols) * 8 * tile * tile)).max(1);
-        let scouted_from =
-            (care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
+        let scouted_from = (care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
         Self {
             n,
             tile,

@@ -28,7 +28,11 @@ pub(crate) struct Pilot {
 
 impl Pilot {
     /// Nothing if even a block cannot be factored. `value` gives that of a row of the dataset.
-    pub fn run((sample, sampled): (&[u32], &Sites), matern: &Matern, value: impl Fn(u32) -> f64) -> Option<Self> {
+    pub fn run(
+        (sample, sampled): (&[u32], &Sites),
+        matern: &Matern,
+        value: impl Fn(u32) -> f64,
+    ) -> Option<Self> {
         let (mut precision, mut deviance, mut settled) = (0.0, 0.0, 0_u32);
         for (block, rows) in sample.chunks(BLOCK).enumerate() {
             let (size, sites) = (rows.len(), block * BLOCK..block * BLOCK + rows.len());
@@ -43,9 +47,6 @@ impl Pilot {
                 settled += 1;
             }
         }
-        Some(Self {
-            precision: precision / sample.len() as f64,
-            deviance: deviance / f64::from(settled),
-        })
+        Some(Self { precision: precision / sample.len() as f64, deviance: deviance / f64::from(settled) })
     }
 }

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, OnceLock};
 use covariance::{Dataset, Design, Hierarchy, Level, Mean, MeanError, Sites};
 use itertools::Itertools;
 
-use crate::multiscale::Remembered;
 use crate::pilot;
 use crate::sample::Sample;
 
@@ -25,8 +24,6 @@ pub(crate) struct Ordered {
     /// How often the commonest distance between consecutive sites occurs: once if they are scattered, and
     /// about as often as there are sites on a lattice.
     pub recurrence: usize,
-    /// The median distance between consecutive sites that differ.
-    pub spacing: f64,
 }
 
 /// A dataset that is ready to be evaluated on.
@@ -36,15 +33,14 @@ pub struct Problem {
     /// For the tile size used last; a dataset rarely sees two.
     ordered: Mutex<Option<(usize, Arc<Ordered>)>>,
     hierarchy: OnceLock<Arc<Ordered>>,
-    pub(crate) stencils: Remembered,
     designs: Mutex<VecDeque<Arc<Design>>>,
 }
 
 impl Problem {
     /// Cheap: the sites are ordered when first needed.
     pub fn new(dataset: Dataset) -> Self {
-        let (sample, ordered, hierarchy, stencils, designs) = Default::default();
-        Self { dataset, sample, ordered, hierarchy, stencils, designs }
+        let (sample, ordered, hierarchy, designs) = Default::default();
+        Self { dataset, sample, ordered, hierarchy, designs }
     }
 
     /// The data, as uploaded.
@@ -101,13 +97,13 @@ impl Problem {
 
 impl Ordered {
     fn new(sites: Sites, rows: Vec<u32>) -> Self {
-        // Zero does not count: its covariance is exact.
-        let squares = (1..sites.len()).map(|site| sites.squared_distance(site - 1, site));
-        let squares = squares.filter(|&square| square > 0.0).sorted_unstable_by(f64::total_cmp).collect_vec();
-        // Distances that agree to ten digits count as one.
-        let repeats = squares.iter().map(|square| square.to_bits() >> 20).dedup_with_count();
-        let recurrence = repeats.map(|(count, _)| count).max().unwrap_or(1);
-        let spacing = squares.get(squares.len() / 2).map_or(1.0, |square| square.sqrt());
-        Self { recurrence, spacing, sites, rows, samples: Vec::new(), levels: Vec::new() }
+        Self { recurrence: recurrence(&sites), sites, rows, samples: Vec::new(), levels: Vec::new() }
     }
+}
+
+/// Distances that agree to ten digits count as one. Zero does not count: its covariance is exact.
+fn recurrence(sites: &Sites) -> usize {
+    let distances = (1..sites.len()).map(|site| sites.squared_distance(site - 1, site));
+    let classes = distances.filter(|&distance| distance > 0.0).map(|distance| distance.to_bits() >> 20);
+    classes.sorted_unstable().dedup_with_count().map(|(count, _)| count).max().unwrap_or(1)
 }

@@ -23,7 +23,10 @@ pub struct Bytes {
 impl Bytes {
     /// Counts one copy of a tile.
     pub fn count(&mut self, tile: Tile, precision: Precision, bytes: u64) {
-        *match (matches!(tile, Tile::Factor { .. } | Tile::Sample { .. } | Tile::Multiscale(Coarse { .. })), precision) {
+        *match (
+            matches!(tile, Tile::Factor { .. } | Tile::Sample { .. } | Tile::Multiscale(Coarse { .. })),
+            precision,
+        ) {
             (true, Precision::F64) => &mut self.f64,
             (true, Precision::F32) => &mut self.f32,
             (true, Precision::F16 | Precision::Bf16) => &mut self.f16,

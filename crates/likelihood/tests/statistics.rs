@@ -18,14 +18,17 @@ use tile::Original;
 fn attempt(precision: Mode) -> Attempt {
     let column = |step: f64| (0..140).map(|site| (f64::from(site) * step).fract()).collect();
     let new_sites = Columns([("x".into(), column(0.618)), ("y".into(), column(0.0071))].into());
-    Attempt::first(Request {
-        precision,
-        tile: Some(32),
-        mean: Mean { intercept: true, covariates: vec!["x".into(), "y".into()] },
-        restricted: true,
-        predict: Some(Arc::new(new_sites)),
-        ..Request::at(Case::Medium.parameters())
-    })
+    Attempt::first(
+        Request {
+            precision,
+            tile: Some(32),
+            mean: Mean { intercept: true, covariates: vec!["x".into(), "y".into()] },
+            restricted: true,
+            predict: Some(Arc::new(new_sites)),
+            ..Request::at(Case::Medium.parameters())
+        },
+        0,
+    )
 }
 
 /// Whether every figure of an answer is within its stated bound, and that of the `truth`.

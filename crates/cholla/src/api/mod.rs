@@ -261,7 +261,16 @@ pub struct NewEvaluation {
 impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
     pub fn new(parameters: Parameters, mean: Option<Mean>, precision: Precision) -> Self {
-        Self { parameters, precision, method: None, tile: None, nodes: None, trace: false, mean, predict: None }
+        Self {
+            parameters,
+            precision,
+            method: None,
+            tile: None,
+            nodes: None,
+            trace: false,
+            mean,
+            predict: None,
+        }
     }
 }
 

@@ -70,8 +70,10 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     };
     // The model knows only the size: it takes every matrix to be like the benchmark cases.
     let precision = if matches!(options.precision, Precision::Double) { Mode::Double } else { Mode::Mixed };
-    let attempt =
-        Attempt::first(Request { precision, ..Request::at(covariance::simulate::Case::Medium.parameters()) }, sites);
+    let attempt = Attempt::first(
+        Request { precision, ..Request::at(covariance::simulate::Case::Medium.parameters()) },
+        sites,
+    );
     let (flops, network) = (f64::from(options.gflops) * 1e9, options.network_rate as f64);
     let forecast =
         Forecast::new(sites, &attempt, Machine { threads: options.threads.into(), flops, network });

@@ -95,7 +95,8 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
     mean.validate(n).map_err(|error| api::Error::new(Code::InvalidInput, error))?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
     let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
-    let first = Attempt::first(Request { parameters, precision, method, tile, trace, mean, restricted, predict }, n);
+    let first =
+        Attempt::first(Request { parameters, precision, method, tile, trace, mean, restricted, predict }, n);
     let (attempt, demand) = price(&first, n, machine);
     let asked = Asked { request: NewEvaluation { predict: None, ..request.clone() }, new_sites };
     Ok(Submission { request: encode(&asked), attempt, demand, nodes, seq: None })

@@ -24,7 +24,8 @@ pub(super) fn moments(points: &[[f64; 3]], children: Option<(usize, &[Weights])>
     for (site, point) in points.iter().enumerate() {
         let [xs, ys, zs] = [0, 1, 2].map(|axis| {
             let (mut powers, offset) = ([1.0; DEGREE as usize + 1], (point[axis] - centre[axis]) / radius);
-            (1..powers.len()).for_each(|power| powers[power] = powers[power - 1] * offset / (power as f64).sqrt());
+            (1..powers.len())
+                .for_each(|power| powers[power] = powers[power - 1] * offset / (power as f64).sqrt());
             powers
         });
         for (moments, &(x, y, z)) in moments.iter_mut().zip(&exponents) {
@@ -49,7 +50,8 @@ pub(super) fn rotation(mut moments: Vec<[f64; PANEL]>) -> Square {
     let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
     for k in 0..PANEL.min(moments.len()) {
         let squares = moments.iter().map(|column| dot(&column[k..], &column[k..]));
-        let (largest, square) = squares.enumerate().max_by(|a, b| a.1.total_cmp(&b.1)).expect("there is a column");
+        let (largest, square) =
+            squares.enumerate().max_by(|a, b| a.1.total_cmp(&b.1)).expect("there is a column");
         if square < 1e-24 {
             break;
         }

@@ -62,7 +62,8 @@ impl Hierarchy {
         let mut filled = rows.clone();
         filled.resize(rows.len().next_multiple_of(unit), rows[rows.len() - 1]);
         let mut weights = vec![[0.0; QUAD]; rows.len()];
-        let levels = (0..levels).map(|level| Level::new(level, &points, filled.len(), &mut weights)).collect();
+        let levels =
+            (0..levels).map(|level| Level::new(level, &points, filled.len(), &mut weights)).collect();
         Self { rows, sites: sites.select(&filled), levels }
     }
 }

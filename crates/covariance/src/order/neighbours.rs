@@ -61,8 +61,11 @@ fn by_distance<'a>(own: &'a Bounds, tiers: &'a [Vec<Bounds>]) -> impl Iterator<I
             let Reverse((_, tier, index)) = heap.pop()?;
             let Some(tier) = tier.checked_sub(1) else { return Some(index) };
             for (half, bounds) in tiers[tier].iter().enumerate().skip(2 * index).take(2) {
-                let to_centre =
-                    if tier == 0 { squared_distance(centre, bounds.centre()) } else { bounds.squared_distance_to(centre) };
+                let to_centre = if tier == 0 {
+                    squared_distance(centre, bounds.centre())
+                } else {
+                    bounds.squared_distance_to(centre)
+                };
                 let distance = own.squared_gap(bounds).sqrt() + CENTRES * to_centre.sqrt();
                 heap.push(Reverse((distance.to_bits(), tier, half)));
             }

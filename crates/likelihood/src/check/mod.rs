@@ -149,9 +149,22 @@ impl Checked {
                 let norm = NORM_MARGIN * defect;
                 (norm, 1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), 1.0)
             }
-            Some(f) => (f.largest, f.largest, -f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, ROTATED_ROUNDINGS),
+            Some(f) => (
+                f.largest,
+                f.largest,
+                -f.squared_norm / 2.0,
+                COARSE_MARGIN * defect + f.error,
+                ROTATED_ROUNDINGS,
+            ),
         };
-        if crate::multiscale::knob("SAY", 0.0) > 0.0 { eprintln!("T/n {:.2e} excess {:.2} cc {:.1e}", -2.0 * second_term / sites, -logdet_error / second_term, defect); }
+        if crate::multiscale::knob("SAY", 0.0) > 0.0 {
+            eprintln!(
+                "T/n {:.2e} excess {:.2} cc {:.1e}",
+                -2.0 * second_term / sites,
+                -logdet_error / second_term,
+                defect
+            );
+        }
         let (grams, remainder) = (&grams, remainder / (1.0 - norm));
         let entry_roundings = 16.0 + 4.0 * ((recurrence - 1) as f64).sqrt();
         let defects = Defects { norm, remainder, precision: sums.precision / probes, entry_roundings, sites };
@@ -167,8 +180,9 @@ impl Checked {
         let (mut factor, mut rounding) = defects.error(grams, &residual, &residual);
         factor += logdet_error;
         factor += coupling * coupling / (1.0 - basis_error);
-        rounding +=
-            roundings * ROUNDOFF * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + sums.log_pivots.abs()));
+        rounding += roundings
+            * ROUNDOFF
+            * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + sums.log_pivots.abs()));
 
         // The basis is triangular in the terms.
         let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);

@@ -84,7 +84,8 @@ impl Moments {
         let of_square = OVERLAP_MARGIN * over_pairs(&squares);
         let (above, largest) = (SQUARE_MARGIN * of_square, of_square.sqrt());
         let damage = DAMAGE_MARGIN * over_pairs(&|a, b| across(a, b) - across(b, a));
-        let second = above.max((2.0 * above).min(squared_norm)) + damage * (2.0 * squared_norm.sqrt() + damage);
+        let second =
+            above.max((2.0 * above).min(squared_norm)) + damage * (2.0 * squared_norm.sqrt() + damage);
         let third = largest * (squared_norm + second) / (3.0 * (1.0 - largest));
         Some(SecondOrder { squared_norm, error: second / 2.0 + third, largest })
     }

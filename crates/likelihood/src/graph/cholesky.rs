@@ -75,7 +75,9 @@ pub(super) fn plan(rule: &Rule, i: Index, j: Index, step: u32, inputs: &[&Summar
         (Class::Generate, [Summary::Nothing]) => {
             return Plan::Conclude(super::Task::Announce(Summary::Nothing));
         }
-        (Class::Generate, &[&Summary::Sealed(seal)]) => (Task::Load(seal), Some((Coarse { i, j }.into(), Form::Whole))),
+        (Class::Generate, &[&Summary::Sealed(seal)]) => {
+            (Task::Load(seal), Some((Coarse { i, j }.into(), Form::Whole)))
+        }
         (Class::Generate, _) => (Task::Generate, None),
         (Class::Update { k }, _) => return update(rule, [l(i, k), l(j, k)], inputs),
         (Class::Potrf, _) => (Task::Potrf, None),

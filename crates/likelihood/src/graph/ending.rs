@@ -37,7 +37,9 @@ pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
 
 /// How many tiles have sums, besides those of the Check sweep.
 fn measured_besides(layout: &Layout) -> usize {
-    layout.multiscale.map_or(layout.batches().into(), |shape| shape.spans() + shape.patches() + layout.tiles())
+    layout
+        .multiscale
+        .map_or(layout.batches().into(), |shape| shape.spans() + shape.patches() + layout.tiles())
 }
 
 fn measured(layout: &Layout, nth: Index) -> Tile {

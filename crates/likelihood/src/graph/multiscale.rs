@@ -156,7 +156,8 @@ fn shares_in(shape: &Shape, node: usize, span: usize) -> bool {
 
 /// The coarse blocks that overlap a span.
 fn blocks_of(layout: &Layout, span: Index) -> Range<usize> {
-    let (sites, size) = (layout.shape().sites(span.into()), layout.shape().sites_in_coarse_variable() * layout.tile);
+    let (sites, size) =
+        (layout.shape().sites(span.into()), layout.shape().sites_in_coarse_variable() * layout.tile);
     sites.start / size..sites.end.div_ceil(size)
 }
 
@@ -182,19 +183,21 @@ fn sources<'a>(layout: &'a Layout, tile: Tile) -> Box<dyn Iterator<Item = Source
     let ((rows, columns), grid) = (shape.products(), shape.grid);
     match tile {
         Tile::Patch { .. } | Tile::Reach { .. } | Tile::Coarse { .. } => Box::new(std::iter::empty()),
-        Tile::Probes { span } => {
-            Box::new((0..shape.patches()).map(Source::Reach).chain(blocks_of(layout, span).map(Source::Solved)))
+        Tile::Probes { span } => Box::new(
+            (0..shape.patches()).map(Source::Reach).chain(blocks_of(layout, span).map(Source::Solved)),
+        ),
+        Tile::Product { row, column } => {
+            Box::new(shape.pairs(row.into(), column.into()).map(|(i, j)| Source::Pair(i, j)))
         }
-        Tile::Product { row, column } => Box::new(shape.pairs(row.into(), column.into()).map(|(i, j)| Source::Pair(i, j))),
         Tile::Share { span, node } => {
             let ((r, c), span) = (grid.position(node.into()).expect("it is on the grid"), usize::from(span));
             let own = itertools::iproduct!((r..rows).step_by(grid.rows), (c..columns).step_by(grid.cols));
             let own = own.filter(move |&(row, column)| row == span % rows || column == span % columns);
             Box::new(own.map(|(row, column)| Source::Product(row, column)))
         }
-        Tile::Image { span } => {
-            Box::new((0..grid.nodes()).filter(move |&node| shares_in(shape, node, span.into())).map(Source::Share))
-        }
+        Tile::Image { span } => Box::new(
+            (0..grid.nodes()).filter(move |&node| shares_in(shape, node, span.into())).map(Source::Share),
+        ),
         Tile::Top { t } => Box::new(spans_of(layout, t).map(Source::Image)),
         Tile::Defect { .. } => Box::new((0..shape.spans()).map(Source::Image)),
     }
@@ -216,13 +219,20 @@ pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
 
 pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
     let own = |tiles: &[Tile]| tiles.iter().map(|&tile| tile.into()).collect();
-    let (probes, image) = (|span| Tile::Probes { span: span as Index }, |span| Tile::Image { span: span as Index });
+    let (probes, image) =
+        (|span| Tile::Probes { span: span as Index }, |span| Tile::Image { span: span as Index });
     match (tile, source(layout, tile, step)) {
         (_, Some(Source::Reach(patch))) => own(&[Tile::Reach { patch: patch as Index }]),
-        (_, Some(Source::Solved(t))) => [super::Tile::Solved { sweep: Sweep::Back, t: t as Index }].into_iter().collect(),
+        (_, Some(Source::Solved(t))) => {
+            [super::Tile::Solved { sweep: Sweep::Back, t: t as Index }].into_iter().collect()
+        }
         (_, Some(Source::Pair(i, j))) => own(&[probes(i), probes(j)]),
-        (_, Some(Source::Product(row, column))) => own(&[Tile::Product { row: row as Index, column: column as Index }]),
-        (Tile::Image { span }, Some(Source::Share(node))) => own(&[Tile::Share { span, node: node as Index }]),
+        (_, Some(Source::Product(row, column))) => {
+            own(&[Tile::Product { row: row as Index, column: column as Index }])
+        }
+        (Tile::Image { span }, Some(Source::Share(node))) => {
+            own(&[Tile::Share { span, node: node as Index }])
+        }
         (Tile::Defect { patch }, Some(Source::Image(span))) => own(&[image(span), Tile::Patch { patch }]),
         (_, Some(Source::Image(span))) => own(&[image(span)]),
         (Tile::Reach { patch } | Tile::Defect { patch }, _) => own(&[Tile::Patch { patch }]),
@@ -233,7 +243,8 @@ pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<Likelihoo
 
 pub(super) fn plan(layout: &Layout, tile: Tile, step: u32, summaries: &[&Summary]) -> Plan<LikelihoodGraph> {
     let shape = layout.shape();
-    let touches = |cells: &[u32], level: usize, span: usize| !within(cells, shape.cells(level, span)).is_empty();
+    let touches =
+        |cells: &[u32], level: usize, span: usize| !within(cells, shape.cells(level, span)).is_empty();
     let level = |patch: usize| shape.patch(patch).0;
     let task = match (tile, source(layout, tile, step), summaries) {
         (_, _, [Summary::Nothing]) => return Plan::Skip,
@@ -245,7 +256,9 @@ pub(super) fn plan(layout: &Layout, tile: Tile, step: u32, summaries: &[&Summary
         }
         (_, Some(Source::Solved(t)), _) => Task::SpreadCoarse(t as Index),
         (_, Some(Source::Pair(i, j)), _) => Task::Multiply(i as Index, j as Index),
-        (Tile::Share { span, .. }, _, [Summary::Listed(spans)]) if spans.contains(&span.into()) => Task::Take(spans.clone()),
+        (Tile::Share { span, .. }, _, [Summary::Listed(spans)]) if spans.contains(&span.into()) => {
+            Task::Take(spans.clone())
+        }
         (_, Some(Source::Product(..)), _) => return Plan::Skip,
         (_, Some(Source::Share(_)), _) => Task::Add,
         (Tile::Defect { patch }, Some(Source::Image(span)), [_, Summary::Patch(regressed)]) => {

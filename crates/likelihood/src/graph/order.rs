@@ -36,8 +36,9 @@ fn key(stage: Stage, major: usize, minor: usize, least: usize) -> u64 {
 }
 
 pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
-    let in_row =
-        |i: Index, j: Index, nth| key(Stage::Factor, usize::from(j) / layout.window, i.into(), 3 * usize::from(j) + nth);
+    let in_row = |i: Index, j: Index, nth| {
+        key(Stage::Factor, usize::from(j) / layout.window, i.into(), 3 * usize::from(j) + nth)
+    };
     let (sweep, t, place) = match tile {
         Tile::Scout { i, j } => return in_row(i, j, 0),
         Tile::Factor { i, j } => return in_row(i, j, 1),
@@ -112,12 +113,13 @@ pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
 pub(super) fn tiles(layout: Layout, node: usize) -> impl Iterator<Item = Tile> + Send {
     let on_grid = layout.grid.position(node).into_iter().flat_map(move |(r, c)| tiles_at(layout, r, c));
     let if_first = move |tile| (node == 0).then_some(tile);
-    let tiles: Box<dyn Iterator<Item = Tile> + Send> = match layout.multiscale {
-        None => Box::new(on_grid),
-        Some(_) => Box::new(on_grid.merge_by(multiscale::tiles(&layout, node), move |&a, &b| {
-            rank(&layout, a) < rank(&layout, b)
-        })),
-    };
+    let tiles: Box<dyn Iterator<Item = Tile> + Send> =
+        match layout.multiscale {
+            None => Box::new(on_grid),
+            Some(_) => Box::new(on_grid.merge_by(multiscale::tiles(&layout, node), move |&a, &b| {
+                rank(&layout, a) < rank(&layout, b)
+            })),
+        };
     tiles
         .chain(if_first(Tile::Total))
         .chain([Tile::Tally { node: node as Index }])

@@ -51,7 +51,9 @@ pub enum Task {
 
 pub(super) fn partial_home(layout: &Layout, sweep: Sweep, t: Index, lane: Index) -> Home {
     match sweep {
-        Sweep::Whiten | Sweep::Check | Sweep::Defect | Sweep::Krige(_) => layout.grid.home(t.into(), lane.into()),
+        Sweep::Whiten | Sweep::Check | Sweep::Defect | Sweep::Krige(_) => {
+            layout.grid.home(t.into(), lane.into())
+        }
         Sweep::Back => Home { strand: t.into(), ..layout.grid.home(lane.into(), t.into()) },
     }
 }
@@ -77,7 +79,9 @@ pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
             let (products, eliminations) = counts(layout, sweep, t, lane);
             products + eliminations + 1
         }
-        Tile::Solved { sweep, .. } => lanes(layout, sweep) + 2 + usize::from(matches!(sweep, Sweep::Check | Sweep::Defect)),
+        Tile::Solved { sweep, .. } => {
+            lanes(layout, sweep) + 2 + usize::from(matches!(sweep, Sweep::Check | Sweep::Defect))
+        }
         _ => unreachable!("not a block of vectors"),
     };
     steps as u32

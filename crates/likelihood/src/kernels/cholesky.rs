@@ -17,10 +17,12 @@ impl Kernels {
         let open = if i == j { Accumulator::lower } else { Accumulator::new };
         let mut accumulator = match (run.state, &run.steps[0]) {
             (Some(Work::Factor(accumulator)), _) => accumulator,
-            (_, Step { task: graph::Task::Cholesky(Task::Load(seal)), operands, .. }) => match operands[0].numbers() {
-                tile if tile.checksum() == *seal => open(tile.to_dense()),
-                _ => return failed(Failure::Damaged),
-            },
+            (_, Step { task: graph::Task::Cholesky(Task::Load(seal)), operands, .. }) => {
+                match operands[0].numbers() {
+                    tile if tile.checksum() == *seal => open(tile.to_dense()),
+                    _ => return failed(Failure::Damaged),
+                }
+            }
             _ if matches!(run.tile, Tile::Scout { .. }) => open(self.generate_sample(i, j)),
             _ => open(self.generate(i, j)),
         };

@@ -106,7 +106,8 @@ impl Kernels {
                 }
                 (Task::Measure { .. }, Sweep::Defect) => {
                     let (g, data) = (self.with_probes(t, operand(0)), operand(0).rows());
-                    let sums = Sums { moments: Moments::of(&g, block.vectors.clone(), data), ..Sums::default() };
+                    let sums =
+                        Sums { moments: Moments::of(&g, block.vectors.clone(), data), ..Sums::default() };
                     let z = Held::Whole(Arc::new(Original::new(block.vectors, Precision::F64)));
                     return Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(z));
                 }
@@ -142,7 +143,8 @@ impl Kernels {
 
     /// The check's sums over block `t`, from the results of the three sweeps.
     fn measure(&self, t: usize, whitened: &Cast, x: &Cast, z: &Dense) -> Sums {
-        let (layout, g, data) = (&self.evaluation.graph.layout, self.with_probes(t, whitened), whitened.rows());
+        let (layout, g, data) =
+            (&self.evaluation.graph.layout, self.with_probes(t, whitened), whitened.rows());
         // Of the coarse matrix only the trace is wanted. The rest is measured on the whole.
         let is_whole = layout.multiscale.is_none();
         let mut sums = if is_whole { self.measure_sites(layout.sites(t), x) } else { Sums::default() };

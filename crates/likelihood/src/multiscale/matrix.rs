@@ -28,7 +28,12 @@ impl Matrix {
     pub fn new(data: Arc<Ordered>, matern: Arc<Matern>) -> Self {
         let rows = |level: &Level| level.rotations.iter().map(|_| Mutex::default()).collect();
         let remembered = data.levels.iter().skip(1).map(rows).collect();
-        Self { data, matern, remembered, squares_left: AtomicUsize::new(Self::MOST_BYTES / size_of::<Square>()) }
+        Self {
+            data,
+            matern,
+            remembered,
+            squares_left: AtomicUsize::new(Self::MOST_BYTES / size_of::<Square>()),
+        }
     }
 
     pub fn levels(&self) -> &[Level] {
@@ -69,7 +74,10 @@ impl Matrix {
             }
             for (c, child) in children[..count].iter().enumerate() {
                 let quad = tile::project(child, &rotations[a], &rotations[first + c]);
-                square[c * QUAD..].iter_mut().zip(quad).for_each(|(column, part)| column.as_chunks_mut().0[r] = part);
+                square[c * QUAD..]
+                    .iter_mut()
+                    .zip(quad)
+                    .for_each(|(column, part)| column.as_chunks_mut().0[r] = part);
             }
         }
         if a == b {
@@ -82,7 +90,8 @@ impl Matrix {
         self.between(level, a, b, square);
         if let Some(rows) = level.checked_sub(1).map(|below| &self.remembered[below]) {
             let mut row = rows[a].lock().expect("a look-up does not panic");
-            let has_room = || self.squares_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
+            let has_room =
+                || self.squares_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
             if !row.contains_key(&(b as u32)) && has_room() {
                 row.insert(b as u32, Box::new(*square));
             }

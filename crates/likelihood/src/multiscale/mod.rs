@@ -13,12 +13,10 @@ mod nearby;
 mod regression;
 mod selection;
 mod shape;
-mod stencils;
 pub(crate) mod wavelets;
 
 pub(crate) use matrix::Matrix;
 pub(crate) use regression::{QUADS_IN_PANEL, Regression, Regressor};
-pub(crate) use stencils::{Prototype, Remembered, Stencil, Stencils};
 pub use shape::Shape;
 
 pub fn knob(name: &str, default: f64) -> f64 {

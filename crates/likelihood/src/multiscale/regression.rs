@@ -7,6 +7,7 @@ use tile::{BLANK, Bordered, PANEL, Pivot, QUAD, QuadId, Quads, Square, TARGET_PA
 
 use super::Matrix;
 use super::nearby::{Member, Nearby};
+use super::selection::select;
 
 pub(crate) const QUADS_IN_PANEL: usize = PANEL / QUAD;
 /// The quads of a block.
@@ -30,6 +31,8 @@ pub(crate) struct Regression {
     pub weights: Vec<Square>,
     /// The block's share of `tr F - 2 log det U`: the log-determinant, to first order.
     pub logdet: f64,
+    /// A guess at its share of `|F|^2`.
+    pub unexplained: f64,
 }
 
 /// Works on the blocks of one patch, one after another.
@@ -50,21 +53,13 @@ impl Regressor<'_> {
         })
     }
 
-    /// The `predictors` are numbers of quads, and fill whole panels.
-    pub fn regress(&mut self, block: usize, predictors: &[u32]) -> Result<Regression, Pivot> {
+    /// Aims to add no more than `budget` to `|F|^2`.
+    pub fn regress(&mut self, block: usize, budget: f64) -> Result<Regression, Pivot> {
         self.begin(block);
-        for &number in predictors {
-            let member = self.nearby.member(number / QUADS_IN_PANEL as u32, number as u8 % QUADS_IN_PANEL as u8);
-            // Or `U` would not be triangular, and its diagonal would say nothing of its determinant.
-            assert!(member.quad == 0 || (member.cell as usize) < block * SIBLINGS, "a predictor comes earlier");
-            self.push(member, Vec::new());
-        }
-        self.factor()?;
-        Ok(self.finish())
-    }
-
-    /// The regression on the predictors that are in the factor.
-    pub fn finish(&mut self) -> Regression {
+        let unexplained = select(self, block, budget)?;
+        // Or `U` would not be triangular, and its diagonal would say nothing of its determinant.
+        let is_earlier = |member: &Member| member.quad == 0 || (member.cell as usize) < block * SIBLINGS;
+        assert!(self.members[TARGETS..].iter().all(is_earlier));
         let panels = self.members.len() / QUADS_IN_PANEL;
         let (mut weights, mut logdet) = (vec![BLANK; TARGET_PANELS * panels], 0.0);
         for (t, panel) in weights.chunks_mut(panels).enumerate() {
@@ -74,11 +69,16 @@ impl Regressor<'_> {
         }
         // From the weights and the matrix alone, so that the factorization is not trusted.
         logdet += tile::trace_of_form(&weights, self.nearby.quads, &self.rows);
-        Regression { quads: self.members.iter().map(Member::number).collect(), weights, logdet }
+        Ok(Regression {
+            quads: self.members.iter().map(Member::number).collect(),
+            weights,
+            logdet,
+            unexplained,
+        })
     }
 
     /// Starts on a block, with no predictors.
-    pub(super) fn begin(&mut self, block: usize) {
+    fn begin(&mut self, block: usize) {
         if self.nearby.quads.bytes() > MOST_NEARBY_BYTES {
             self.nearby.forget();
         }

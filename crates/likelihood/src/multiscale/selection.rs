@@ -37,20 +37,13 @@ struct Selection<'r, 'a> {
     met: FxHashSet<u32>,
 }
 
-impl Regressor<'_> {
-    /// A block's predictors, as numbers of quads, and a guess at what they leave of `|F|^2`. It aims at `budget`.
-    pub fn select(&mut self, block: usize, budget: f64) -> Result<(Box<[u32]>, f64), Pivot> {
-        self.begin(block);
-        let (neighbours, first) = (self.nearby.neighbours(), (block * SIBLINGS) as u32);
-        let mut selection =
-            Selection { regressor: self, neighbours, first, candidates: Vec::new(), met: FxHashSet::default() };
-        selection.admit_nearest();
-        let unexplained = selection.grow(budget)?;
-        let mut predictors: Box<[u32]> = self.members[TARGETS..].iter().map(Member::number).collect();
-        // The quads of a cell are stored together.
-        predictors.sort_unstable();
-        Ok((predictors, unexplained))
-    }
+/// Takes a block's predictors into its factor. Returns a guess at what they leave of `|F|^2`.
+pub(super) fn select(regressor: &mut Regressor, block: usize, budget: f64) -> Result<f64, Pivot> {
+    let (neighbours, first) = (regressor.nearby.neighbours(), (block * SIBLINGS) as u32);
+    let mut selection =
+        Selection { regressor, neighbours, first, candidates: Vec::new(), met: FxHashSet::default() };
+    selection.admit_nearest();
+    selection.grow(budget)
 }
 
 impl Selection<'_, '_> {
@@ -72,7 +65,6 @@ impl Selection<'_, '_> {
             if expected > 0.0 {
                 trust = (2.0 * (before - logdet) / expected).clamp(k!("LO", 0.3), k!("HI", 30.));
             }
-            let budget = budget * (self.regressor.members.len() as f64 / 112.0).powf(k!("POW", 0.));
             let unexplained = trust * self.weigh_candidates();
             let wanted = self.candidates.iter().scan(unexplained, |left, candidate| {
                 let is_wanted = *left > k!("UNDER", 0.3) * budget;
@@ -86,7 +78,9 @@ impl Selection<'_, '_> {
                 return Ok(unexplained);
             }
             expected = self.candidates[..count].iter().map(|candidate| candidate.gain).sum();
-            let kept = self.candidates.partition_point(|candidate| trust * candidate.gain > k!("DROP", 0.005) * budget);
+            let kept = self
+                .candidates
+                .partition_point(|candidate| trust * candidate.gain > k!("DROP", 0.005) * budget);
             self.candidates.truncate(kept.max(count));
             self.admit(count, k!("BEHIND", 0.15) * budget / trust);
         }
@@ -131,11 +125,13 @@ impl Selection<'_, '_> {
         }
         bordered.express(&mut panel);
         let weights = panel.as_flattened().chunks(QUAD);
-        let weights: Vec<Quad> = weights.map(|columns| std::array::from_fn(|c| columns[c].as_chunks().0[0])).collect();
+        let weights: Vec<Quad> =
+            weights.map(|columns| std::array::from_fn(|c| columns[c].as_chunks().0[0])).collect();
         for Candidate { member, row, variances, gain } in &mut self.candidates {
             nearby.extend(*member, row, members);
             let squares = nearby.quads.squared_product(row, &weights);
-            *gain = 2.0 * squares.iter().zip(variances).map(|(square, variance)| square / *variance).sum::<f64>();
+            *gain =
+                2.0 * squares.iter().zip(variances).map(|(square, variance)| square / *variance).sum::<f64>();
         }
         self.candidates.sort_by(|a, b| b.gain.total_cmp(&a.gain));
         self.candidates.iter().map(|candidate| candidate.gain).sum()

@@ -69,7 +69,8 @@ impl Shape {
 
     /// Where a cell is among a span's squares in the wavelet basis, which has each level in turn.
     pub(crate) fn place(&self, level: usize, span: usize, cell: usize) -> usize {
-        (0..level).map(|below| self.cells(below, span).len()).sum::<usize>() + cell - self.cells(level, span).start
+        (0..level).map(|below| self.cells(below, span).len()).sum::<usize>() + cell
+            - self.cells(level, span).start
     }
 
     /// How many blocks there are, at all levels.
@@ -79,13 +80,17 @@ impl Shape {
 
     /// How many patches there are, at all levels.
     pub fn patches(&self) -> usize {
-        (0..self.levels).map(|level| 1 << self.cuts(level)).sum()
+        (0..self.levels).map(|level| self.patches_in(level)).sum()
+    }
+
+    pub(crate) fn patches_in(&self, level: usize) -> usize {
+        1 << self.cuts(level)
     }
 
     /// The level of a patch, and its blocks.
     pub(crate) fn patch(&self, mut patch: usize) -> (usize, Range<usize>) {
         let mut level = 0;
-        while let Some(later) = patch.checked_sub(1 << self.cuts(level)) {
+        while let Some(later) = patch.checked_sub(self.patches_in(level)) {
             (level, patch) = (level + 1, later);
         }
         let sites = Hierarchy::part(self.n, self.levels, self.cuts(level), patch);

@@ -31,7 +31,7 @@ pub fn drawn(case: Case, parameters: Parameters, sites: usize) -> Problem {
 }
 
 pub fn attempt(parameters: Parameters, precision: Mode, tile: usize) -> Attempt {
-    Attempt::first(Request { precision, tile: Some(tile), ..Request::at(parameters) })
+    Attempt::first(Request { precision, tile: Some(tile), ..Request::at(parameters) }, 0)
 }
 
 /// Stands between the engine and the real kernels, to watch or to meddle.

@@ -120,7 +120,9 @@ impl<K: Kernel> Engine<K> {
         let mut steps = Vec::new();
         while let Some(planned) = chain.planned.pop_front_if(|planned| self.copies.have_come(&planned.pins)) {
             let operand = |&read| self.store.get(read).or_else(|| self.copies.get(read)).cloned();
-            let operands = planned.reads.iter().map(|read| operand(read).unwrap_or_else(|| panic!("{tile:?} reads {read:?}, which has no data")));
+            let operands = planned.reads.iter().map(|read| {
+                operand(read).unwrap_or_else(|| panic!("{tile:?} reads {read:?}, which has no data"))
+            });
             steps.push(Step { index: planned.index, task: planned.task, operands: operands.collect() });
             chain.applied = planned.index + 1;
             chain.pins_in_use.extend(planned.pins);

@@ -75,8 +75,12 @@ impl Job for Extend<'_> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Self::Output {
-        let Self { factor: Bordered { squares, reciprocals, remainder, capacity, panels: done }, quads, rows, panels } =
-            self;
+        let Self {
+            factor: Bordered { squares, reciprocals, remainder, capacity, panels: done },
+            quads,
+            rows,
+            panels,
+        } = self;
         let (side, capacity, idle) = (*capacity + TARGET_PANELS, *capacity, &mut Ahead::default());
         let (predictors, targets) = squares.entries_mut::<Square>().split_at_mut(capacity * side);
         let mut square = BLANK;
@@ -149,7 +153,8 @@ impl Job for Express<'_> {
                     let column = (&l[*capacity * side + j..], side);
                     multiply::<I, false>(isa, (&mut predictors[j], -1.0), targets, column, idle);
                 }
-                let (square, after) = if is_corner { &mut *targets } else { &mut *predictors }.split_at_mut(j + 1);
+                let (square, after) =
+                    if is_corner { &mut *targets } else { &mut *predictors }.split_at_mut(j + 1);
                 let diagonal = (first + j) * (side + 1);
                 let below = (l.get(diagonal + side..).unwrap_or_default(), side);
                 multiply::<I, false>(isa, (&mut square[j], -1.0), after, below, idle);

@@ -15,8 +15,8 @@ mod prefetch;
 pub(crate) mod product;
 pub(crate) mod quads;
 mod simd;
-pub(crate) mod squares;
 pub(crate) mod single_solve;
+pub(crate) mod squares;
 pub(crate) mod triangular;
 pub(crate) mod update;
 #[cfg(target_arch = "x86_64")]

@@ -1,10 +1,10 @@
 //! Products of single squares, for callers that lay out their own.
 
+use super::SQUARE;
 use super::block::{self, Operand, Run, Target};
 use super::family::{Family, Job};
 use super::prefetch::Ahead;
 use super::simd::Isa;
-use super::SQUARE;
 use crate::Square;
 
 /// `sum += a[k] b[k]'`, over all of `a`.

@@ -114,7 +114,12 @@ fn subtract<I: Isa, const TRANSPOSED: bool>(
 
 /// Solves one square against the lower half of `l`, given the reciprocals of its diagonal.
 #[inline(always)]
-pub(super) fn substitute<I: Isa, const TRANSPOSED: bool>(_: I, x: &mut Square, l: &Square, reciprocals: &[f64; PANEL]) {
+pub(super) fn substitute<I: Isa, const TRANSPOSED: bool>(
+    _: I,
+    x: &mut Square,
+    l: &Square,
+    reciprocals: &[f64; PANEL],
+) {
     // SAFETY: the first argument proves the features.
     unsafe { substitute_lanes::<I::Double, TRANSPOSED>(x, l, reciprocals) };
     // Far entries decay from one square to the next, and would end as subnormals.

@@ -22,8 +22,6 @@ use crate::multiscale::{Matrix, wavelets};
 /// What one node's tasks share.
 pub(super) struct Shared {
     matrix: Matrix,
-    /// The prototype's, if a stencil has to be chosen.
-    prototype: OnceLock<Matrix>,
     /// By vector, then by level.
     data: OnceLock<Vec<Vec<Vec<f64>>>>,
     /// Set when a patch has failed, so that the others need not be tried.
@@ -33,7 +31,7 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(evaluation: &Evaluation) -> Self {
         let matrix = Matrix::new(evaluation.data.clone(), evaluation.matern.clone());
-        Self { matrix, prototype: OnceLock::new(), data: OnceLock::new(), is_hopeless: false.into() }
+        Self { matrix, data: OnceLock::new(), is_hopeless: false.into() }
     }
 }
 
@@ -52,13 +50,17 @@ impl Kernels {
             _ => None,
         };
         for step in &run.steps {
-            let graph::Task::Multiscale(task) = &step.task else { unreachable!("a chain keeps to one class") };
+            let graph::Task::Multiscale(task) = &step.task else {
+                unreachable!("a chain keeps to one class")
+            };
             let operand = |index: usize| step.operands[index].numbers();
             match (tile, task) {
                 (Tile::Patch { patch }, _) => return self.regress(patch.into()),
                 (Tile::Coarse { i, j }, _) => return self.generate_coarse(i.into(), j.into()),
                 (Tile::Reach { .. }, Task::Apply(patch)) => return self.reach(patch, operand(0)),
-                (Tile::Defect { .. }, Task::Apply(patch)) => return self.defect(patch, operand(0), &closed(open)),
+                (Tile::Defect { .. }, Task::Apply(patch)) => {
+                    return self.defect(patch, operand(0), &closed(open));
+                }
                 (Tile::Probes { span }, Task::Spread { level, cells }) => {
                     self.spread(span.into(), *level, cells, operand(0), &mut open);
                 }
@@ -66,12 +68,18 @@ impl Kernels {
                     self.spread_coarse(span.into(), t.into(), operand(0), &mut open);
                 }
                 (Tile::Probes { span }, _) => return self.synthesize(span.into(), &closed(open)),
-                (_, &Task::Multiply(i, j)) => self.multiply([i, j].map(usize::from), [operand(0), operand(1)], &mut open),
+                (_, &Task::Multiply(i, j)) => {
+                    self.multiply([i, j].map(usize::from), [operand(0), operand(1)], &mut open)
+                }
                 (Tile::Product { .. }, _) => return self.close_product(open),
-                (Tile::Share { span, .. }, Task::Take(spans)) => self.take(span.into(), spans, operand(0), &mut open),
+                (Tile::Share { span, .. }, Task::Take(spans)) => {
+                    self.take(span.into(), spans, operand(0), &mut open)
+                }
                 (_, Task::Add) => self.vectors(&mut open, operand(0).cols() / PANEL).add(operand(0)),
                 (Tile::Image { span }, _) => return self.analyse(span.into(), operand(0), closed(open)),
-                (Tile::Top { t }, &Task::Copy(span, _)) => self.copy_coarse(t.into(), span.into(), operand(0), &mut open),
+                (Tile::Top { t }, &Task::Copy(span, _)) => {
+                    self.copy_coarse(t.into(), span.into(), operand(0), &mut open)
+                }
                 (Tile::Defect { patch }, Task::Copy(span, Some(cells))) => {
                     self.copy_cells(patch.into(), cells, (*span).into(), operand(0), &mut open);
                 }
@@ -90,8 +98,11 @@ impl Kernels {
     fn wavelet_data(&self) -> &[Vec<Vec<f64>>] {
         self.shared.data.get_or_init(|| {
             let (evaluation, layout) = (&self.evaluation, &self.evaluation.graph.layout);
-            let sites = |vector| (0..layout.shape().filled()).map(|site| evaluation.value(vector, site)).collect();
-            (0..layout.data_vectors).map(|vector| wavelets::analyse_vector(&evaluation.data.levels, sites(vector))).collect()
+            let sites =
+                |vector| (0..layout.shape().filled()).map(|site| evaluation.value(vector, site)).collect();
+            (0..layout.data_vectors)
+                .map(|vector| wavelets::analyse_vector(&evaluation.data.levels, sites(vector)))
+                .collect()
         })
     }
 

@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use covariance::Matern;
 use itertools::Itertools;
 use ptg::Outcome;
 use tile::{BLANK, Cast, Dense, PANEL, Precision, QUAD, Square, TARGET_PANELS};
@@ -14,7 +13,7 @@ use super::{Kernels, Open, failed};
 use crate::check::{Moments, Sums};
 use crate::graph::multiscale::{Patch, within};
 use crate::graph::{Failure, Summary};
-use crate::multiscale::{Matrix, Prototype, QUADS_IN_PANEL, Regression, Regressor, Stencil, wavelets};
+use crate::multiscale::{QUADS_IN_PANEL, Regression, Regressor, wavelets};
 
 /// A patch gives up if its blocks, as large as they may be, leave this many times the whole matrix's budget.
 const HOPELESS: f64 = 4.0;
@@ -34,35 +33,24 @@ impl Kernels {
         self.shared.is_hopeless.load(Relaxed)
     }
 
-    /// The predictors of a patch's blocks.
-    fn choose(&self, patch: usize, prototype: &Prototype) -> Stencil {
-        let shape = self.evaluation.graph.layout.shape();
-        let matern = || Arc::new(Matern::new(&prototype.parameters));
-        let matrix = self.shared.prototype.get_or_init(|| Matrix::new(self.evaluation.data.clone(), matern()));
-        let ((level, blocks), mut unexplained) = (shape.patch(patch), 0.0);
-        Regressor::with(matrix, level, |regressor| {
-            let select = |block| {
-                let (predictors, left) = regressor.select(block, prototype.budget / shape.blocks() as f64).ok()?;
-                unexplained += left;
-                if crate::multiscale::knob("V", 0.) > 0. { eprintln!("B {level} {} 0 0 {left:e}", predictors.len() * 4); }
-                (unexplained <= HOPELESS * prototype.budget).then_some(predictors)
-            };
-            blocks.map(select).collect()
-        })
-    }
-
     pub(super) fn regress(&self, patch: usize) -> Outcome<Self> {
-        let (level, blocks) = self.evaluation.graph.layout.shape().patch(patch);
-        let (prototype, stencils) = self.evaluation.stencils.as_ref().expect("the method is multiscale");
-        if self.is_hopeless() {
-            return failed(Failure::Crowded);
-        }
-        let adapt = crate::multiscale::knob("ADAPT", 0.) > 0.;
-        let stencil = stencils[patch].get_or_init(|| if adapt { Some(vec![Box::default(); blocks.len()]) } else { self.choose(patch, prototype) });
-        let (mut squares, mut quads, mut logdet) = (Vec::new(), Vec::new(), 0.0);
+        let (shape, budget) = (self.evaluation.graph.layout.shape(), self.evaluation.defect_budget);
+        let (level, blocks) = shape.patch(patch);
+        let (mut squares, mut quads, mut logdet, mut unexplained) = (Vec::new(), Vec::new(), 0.0, 0.0);
         let regressed = Regressor::with(&self.shared.matrix, level, |regressor| {
-            for (block, predictors) in blocks.zip(stencil.as_ref()?) {
-                let regression = if adapt { regressor.select(block, prototype.budget / self.evaluation.graph.layout.shape().blocks() as f64).ok()?; regressor.finish() } else { regressor.regress(block, predictors).ok()? };
+            for block in blocks {
+                let regression = regressor.regress(block, budget / shape.blocks() as f64).ok()?;
+                unexplained += regression.unexplained;
+                if crate::multiscale::knob("V", 0.) > 0. {
+                    eprintln!(
+                        "B {level} {} 0 0 {:e}",
+                        regression.quads.len() * 4 - 48,
+                        regression.unexplained
+                    );
+                }
+                if self.is_hopeless() || unexplained > HOPELESS * budget {
+                    return None;
+                }
                 self.count_flops(&regression);
                 squares.extend_from_slice(&regression.weights);
                 squares.extend(self.whiten_and_draw(level, block, &regression));
@@ -75,7 +63,13 @@ impl Kernels {
             self.shared.is_hopeless.store(true, Relaxed);
             return failed(Failure::Crowded);
         }
-        let cells = quads.iter().flatten().map(|quad| quad / QUADS_IN_PANEL as u32).sorted_unstable().dedup().collect();
+        let cells = quads
+            .iter()
+            .flatten()
+            .map(|quad| quad / QUADS_IN_PANEL as u32)
+            .sorted_unstable()
+            .dedup()
+            .collect();
         self.hold(Summary::Patch(Arc::new(Patch { quads, cells, logdet })), Dense::carrying(&squares))
     }
 
@@ -96,7 +90,10 @@ impl Kernels {
                 let entries = match data.get(vector) {
                     None => std::array::from_fn(|_| draw()),
                     Some(levels) => {
-                        let values = regression.quads.iter().flat_map(|&quad| &levels[level][quad as usize * QUAD..][..QUAD]);
+                        let values = regression
+                            .quads
+                            .iter()
+                            .flat_map(|&quad| &levels[level][quad as usize * QUAD..][..QUAD]);
                         values.zip(weights.as_flattened()).fold([0.0; PANEL], |sums, (value, weights)| {
                             std::array::from_fn(|lane| sums[lane] + value * weights[lane])
                         })
@@ -116,8 +113,13 @@ impl Kernels {
                 let cell = patch.cells.binary_search(&(quad / QUADS_IN_PANEL as u32)).expect("it is listed");
                 cell * QUADS_IN_PANEL + quad as usize % QUADS_IN_PANEL
             };
-            let mut take = |count| squares.split_off(..count * TARGET_PANELS).expect("the tile has every block");
-            Block { places: quads.iter().map(place).collect(), weights: take(quads.len() / QUADS_IN_PANEL), probes: take(panels) }
+            let mut take =
+                |count| squares.split_off(..count * TARGET_PANELS).expect("the tile has every block");
+            Block {
+                places: quads.iter().map(place).collect(),
+                weights: take(quads.len() / QUADS_IN_PANEL),
+                probes: take(panels),
+            }
         })
     }
 
@@ -140,12 +142,20 @@ impl Kernels {
     }
 
     /// Copies those of a patch's cells that are in a span out of its image.
-    pub(super) fn copy_cells(&self, patch: usize, cells: &[u32], span: usize, image: &Cast, open: &mut Option<Open>) {
+    pub(super) fn copy_cells(
+        &self,
+        patch: usize,
+        cells: &[u32],
+        span: usize,
+        image: &Cast,
+        open: &mut Option<Open>,
+    ) {
         let shape = self.evaluation.graph.layout.shape();
         let (level, copies) = (shape.patch(patch).0, self.vectors(open, cells.len()));
         for panel in 0..self.panels_of_vectors() {
             for place in within(cells, shape.cells(level, span)) {
-                copies.squares_mut(panel)[place] = image.squares(panel)[shape.place(level, span, cells[place] as usize)];
+                copies.squares_mut(panel)[place] =
+                    image.squares(panel)[shape.place(level, span, cells[place] as usize)];
             }
         }
     }

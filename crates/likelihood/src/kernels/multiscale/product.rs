@@ -13,7 +13,9 @@ impl Kernels {
     /// Adds `Sigma_ij X_j` to span `i` and, unless they are one, `Sigma_ji X_i` to span `j`.
     pub(super) fn multiply(&self, [i, j]: [usize; 2], [x_i, x_j]: [&Cast; 2], open: &mut Option<Open>) {
         let shape = self.evaluation.graph.layout.shape();
-        let Open::Spans(spans) = open.get_or_insert(Open::Spans(Vec::new())) else { unreachable!("a product has spans") };
+        let Open::Spans(spans) = open.get_or_insert(Open::Spans(Vec::new())) else {
+            unreachable!("a product has spans")
+        };
         for span in [i, j] {
             if let Err(place) = spans.binary_search_by_key(&(span as u32), |entry| entry.0) {
                 spans.insert(place, (span as u32, self.zeros(shape.cells(0, span).len())));
@@ -26,14 +28,19 @@ impl Kernels {
                 let (height, width) = (SIDE.min(rows.len() - r), SIDE.min(columns.len() - c));
                 for (row, squares) in (r..r + height).zip(block.chunks_mut(SIDE)) {
                     let squares = &mut squares[..width];
-                    self.shared.matrix.generate((rows.start + row) * PANEL, (columns.start + c) * PANEL, squares);
+                    self.shared.matrix.generate(
+                        (rows.start + row) * PANEL,
+                        (columns.start + c) * PANEL,
+                        squares,
+                    );
                     for panel in 0..self.panels_of_vectors() {
                         let sum = &mut spans[y_i].1.squares_mut(panel)[row];
                         tile::add_products_transposed(sum, &x_j.squares(panel)[c..c + width], squares);
                     }
                 }
                 for panel in (0..self.panels_of_vectors()).filter(|_| (i, r) != (j, c)) {
-                    for (column, sum) in spans[y_j].1.squares_mut(panel)[c..c + width].iter_mut().enumerate() {
+                    for (column, sum) in spans[y_j].1.squares_mut(panel)[c..c + width].iter_mut().enumerate()
+                    {
                         tile::add_products(sum, &x_i.squares(panel)[r..r + height], &block[column..], SIDE);
                     }
                 }
@@ -46,7 +53,9 @@ impl Kernels {
         let Some(Open::Spans(spans)) = open else { return Outcome::Finished(Summary::Nothing, None) };
         let cells = self.evaluation.graph.layout.shape().span / PANEL;
         let mut product = self.zeros(spans.len() * cells);
-        for (panel, (place, (_, part))) in itertools::iproduct!(0..self.panels_of_vectors(), spans.iter().enumerate()) {
+        for (panel, (place, (_, part))) in
+            itertools::iproduct!(0..self.panels_of_vectors(), spans.iter().enumerate())
+        {
             let part = part.squares(panel);
             product.squares_mut(panel)[place * cells..][..part.len()].copy_from_slice(part);
         }

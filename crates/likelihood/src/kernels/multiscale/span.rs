@@ -15,7 +15,14 @@ use crate::multiscale::{Shape, wavelets};
 
 impl Kernels {
     /// Adds what a patch gives to those of its cells that are in the span.
-    pub(super) fn spread(&self, span: usize, level: usize, cells: &[u32], reach: &Cast, open: &mut Option<Open>) {
+    pub(super) fn spread(
+        &self,
+        span: usize,
+        level: usize,
+        cells: &[u32],
+        reach: &Cast,
+        open: &mut Option<Open>,
+    ) {
         let shape = self.evaluation.graph.layout.shape();
         let sums = self.vectors(open, places(shape, shape.levels, span).end);
         for panel in 0..self.panels_of_vectors() {
@@ -28,7 +35,8 @@ impl Kernels {
 
     pub(super) fn spread_coarse(&self, span: usize, t: usize, block: &Cast, open: &mut Option<Open>) {
         let layout = &self.evaluation.graph.layout;
-        let cells: Vec<_> = layout.sites(t).step_by(PANEL).map(|variable| (variable / PANEL) as u32).collect();
+        let cells: Vec<_> =
+            layout.sites(t).step_by(PANEL).map(|variable| (variable / PANEL) as u32).collect();
         self.spread(span, layout.shape().levels, &cells, block, open);
     }
 
@@ -38,7 +46,8 @@ impl Kernels {
         let cells = shape.cells(0, span);
         let mut x = self.zeros(cells.len());
         for panel in 0..self.panels_of_vectors() {
-            let levels = (0..=shape.levels).map(|level| sums.squares(panel)[places(shape, level, span)].to_vec());
+            let levels =
+                (0..=shape.levels).map(|level| sums.squares(panel)[places(shape, level, span)].to_vec());
             let sites = wavelets::synthesize(&self.evaluation.data.levels, cells.start, levels.collect());
             x.squares_mut(panel).copy_from_slice(&sites);
         }
@@ -48,12 +57,17 @@ impl Kernels {
     /// Finishes a span's image from `Sigma X`, and takes the check's sums over its sites.
     pub(super) fn analyse(&self, span: usize, x: &Cast, mut product: Dense) -> Outcome<Self> {
         let (layout, shape) = (&self.evaluation.graph.layout, self.evaluation.graph.layout.shape());
-        for (vector, (c, site)) in itertools::iproduct!(0..layout.data_vectors, shape.sites(span).enumerate()) {
+        for (vector, (c, site)) in itertools::iproduct!(0..layout.data_vectors, shape.sites(span).enumerate())
+        {
             product.set(vector, c, product.get(vector, c) - self.evaluation.value(vector, site));
         }
         let mut image = self.zeros(places(shape, shape.levels, span).end);
         for panel in 0..self.panels_of_vectors() {
-            let levels = wavelets::analyse(&self.evaluation.data.levels, shape.cells(0, span).start, product.squares(panel));
+            let levels = wavelets::analyse(
+                &self.evaluation.data.levels,
+                shape.cells(0, span).start,
+                product.squares(panel),
+            );
             for (level, cells) in levels.iter().enumerate() {
                 image.squares_mut(panel)[places(shape, level, span)].copy_from_slice(cells);
             }
@@ -68,7 +82,8 @@ impl Kernels {
         let copies = self.vectors(open, own.len());
         for panel in 0..self.panels_of_vectors() {
             for cell in shape.cells(shape.levels, span).filter(|cell| own.contains(cell)) {
-                copies.squares_mut(panel)[cell - own.start] = image.squares(panel)[shape.place(shape.levels, span, cell)];
+                copies.squares_mut(panel)[cell - own.start] =
+                    image.squares(panel)[shape.place(shape.levels, span, cell)];
             }
         }
     }

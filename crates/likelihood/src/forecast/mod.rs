@@ -3,10 +3,13 @@
 //! The constants are fitted to the benchmark cases (`journal/scale.md`). A denser factor costs more than this
 //! says; a node then stops it before it runs out of memory, and the next attempt asks for more.
 
+mod multiscale;
+
 use serde::{Deserialize, Serialize};
 
 use crate::attempt::Care;
-use crate::{Attempt, Layout};
+use crate::layout::grid;
+use crate::{Attempt, Layout, Method};
 
 /// A tile in double with a copy in every narrower format.
 const MOST_BYTES_PER_ENTRY: f64 = 16.0;
@@ -62,53 +65,69 @@ impl<'a> Forecast<'a> {
     /// What to ask admission for.
     pub fn demand(&self) -> Demand {
         let layout = self.layout(1);
-        let (entries, vectors) = (entries(&layout), (self.n * layout.vectors() * 8) as f64);
-        let kriging = (3 * self.n * layout.new_sites * 8) as f64 * self.attempt.roominess;
-        let kept = (self.by_care(8.0, 5.0, 0.6) * self.attempt.roominess).min(MOST_BYTES_PER_ENTRY);
-        let open_tiles = (64 * 12 * layout.tile * layout.tile) as f64;
+        let (bytes, bytes_per_node) = match layout.multiscale {
+            Some(_) => multiscale::memory(&layout, self.attempt.roominess),
+            None => self.memory(&layout),
+        };
         let widths = std::iter::successors(Some(1), |&nodes| Some(nodes + 1 + nodes / 8));
         let price = |&nodes: &usize| self.seconds(nodes) * WORTHWHILE.powf((nodes as f64).log2());
         let useful =
             widths.take_while(|&nodes| nodes <= WIDEST_GANG).min_by(|a, b| price(a).total_cmp(&price(b)));
-        Demand {
-            bytes: (entries * kept + 4.0 * vectors + kriging) as u64,
-            bytes_per_node: (vectors + open_tiles.min(12.0 * entries)) as u64,
-            useful_nodes: useful.map_or(1, |nodes| self.layout(nodes).grid.nodes()),
-        }
+        let useful_nodes = useful.map_or(1, |nodes| grid(nodes).nodes());
+        Demand { bytes: bytes as u64, bytes_per_node: bytes_per_node as u64, useful_nodes }
     }
 
-    /// Bytes sent in a gang of `nodes`. In mixed precision a tile's readers want less of it the more they are.
+    /// Over the whole gang, and on each node besides.
+    fn memory(&self, layout: &Layout) -> (f64, f64) {
+        let (entries, vectors) = (entries(layout), (self.n * layout.vectors() * 8) as f64);
+        let kriging = (3 * self.n * layout.new_sites * 8) as f64 * self.attempt.roominess;
+        let kept = (self.by_care(8.0, 5.0, 0.6) * self.attempt.roominess).min(MOST_BYTES_PER_ENTRY);
+        let open_tiles = (64 * 12 * layout.tile * layout.tile) as f64;
+        (entries * kept + 4.0 * vectors + kriging, vectors + open_tiles.min(12.0 * entries))
+    }
+
+    /// Bytes sent in a gang of `nodes`.
     pub fn bytes_moved(&self, nodes: usize) -> f64 {
         let layout = self.layout(nodes);
-        let readers = layout.grid.readers() as f64;
-        entries(&layout) * self.by_care(8.0 * readers, 2.0 * readers.powf(0.75), 0.45)
+        self.factor_bytes(&layout) + layout.multiscale.map_or(0.0, |_| multiscale::bytes_moved(&layout))
     }
 
-    /// From start to verdict, on a gang of `nodes`: its share of the arithmetic and of the traffic, and then
-    /// the chain of columns, which no number of nodes shortens.
+    /// In mixed precision a tile's readers want less of it the more they are.
+    fn factor_bytes(&self, layout: &Layout) -> f64 {
+        let readers = layout.grid.readers() as f64;
+        entries(layout) * self.by_care(8.0 * readers, 2.0 * readers.powf(0.75), 0.45)
+    }
+
+    /// From start to verdict, on a gang of `nodes`.
     pub fn seconds(&self, nodes: usize) -> f64 {
-        let (layout, Machine { threads, flops, network }) = (self.layout(nodes), self.machine);
+        let layout = self.layout(nodes);
+        self.factor_seconds(&layout)
+            + layout.multiscale.map_or(0.0, |_| multiscale::seconds(&layout, self.machine))
+    }
+
+    /// A node's share of the arithmetic and of the traffic, and then the chain of columns, which no number of
+    /// nodes shortens.
+    fn factor_seconds(&self, layout: &Layout) -> f64 {
+        let Machine { threads, flops, network } = self.machine;
         let (tile, working) = (layout.tile as f64, layout.grid.nodes() as f64);
         let legs = 0.46 * (layout.grid.readers() as f64).powf(0.8);
-        let arithmetic = if nodes * threads > 1 { 2.0 * tile.powi(3) / flops } else { 0.0 };
+        let arithmetic = if layout.nodes * threads > 1 { 2.0 * tile.powi(3) / flops } else { 0.0 };
         let column = arithmetic + legs * (LEG_SECONDS + 8.0 * tile * tile / network);
-        (self.core_seconds(&layout) / threads as f64 + self.bytes_moved(nodes) / network) / working
+        (self.core_seconds(layout) / threads as f64 + self.factor_bytes(layout) / network) / working
             + layout.tiles() as f64 * column
     }
 
     fn core_seconds(&self, layout: &Layout) -> f64 {
-        let factor = self.by_care(0.72 * self.n as f64, 670.0, 0.35);
+        let factor = self.by_care(0.72 * layout.n as f64, 670.0, 0.35);
         let check = 200.0 + 8.0 * layout.vectors() as f64;
         entries(layout) * (factor + check + 2.0 * layout.new_sites as f64) / self.machine.flops
     }
 
     /// A cost for each entry. In mixed precision it falls with size, as more of the factor vanishes.
     fn by_care(&self, double: f64, mixed: f64, power: f64) -> f64 {
-        match self.attempt.care {
-            Care::Double => double,
-            Care::Predicted | Care::Budget(_) => {
-                (mixed * (ANCHOR / self.n as f64).powf(power)).min(2.0 * double)
-            }
+        match (self.attempt.method, self.attempt.care) {
+            (Method::Multiscale, _) | (_, Care::Double) => double,
+            _ => (mixed * (ANCHOR / self.n as f64).powf(power)).min(2.0 * double),
         }
     }
 
