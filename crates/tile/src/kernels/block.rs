@@ -66,26 +66,27 @@ pub(super) unsafe fn multiply<V: AddTo<T>, T: Copy, const TRANSPOSED: bool>(
     runs: &[Run],
     ahead: &mut Ahead,
 ) {
-    for part in 0..band::<V>() * PANEL / (2 * V::LANES) {
-        let (r, c) = (i * PANEL + part * 2 * V::LANES, j * PANEL);
-        // SAFETY: the blocks lie within the squares that the caller vouches for.
-        unsafe {
-            match V::COLUMNS {
-                8 => {
-                    for half in 0..2 {
-                        block::<V, T, 8, TRANSPOSED>(target, (r, c + 8 * half), runs, ahead);
-                    }
+    let parts = 0..band::<V>() * PANEL / (2 * V::LANES);
+    let (rows, c) = (parts.map(|part| i * PANEL + part * 2 * V::LANES), j * PANEL);
+    // SAFETY: the blocks lie within the squares that the caller vouches for.
+    unsafe {
+        if V::COLUMNS == 6 {
+            // Not 6, 6 and 4: eight sums are only just enough to hide the latency of a multiply-add.
+            for r in rows.clone() {
+                block::<V, T, 6, TRANSPOSED>(target, (r, c), runs, ahead);
+            }
+            for c in [c + 6, c + 11] {
+                for r in rows.clone() {
+                    block::<V, T, 5, TRANSPOSED>(target, (r, c), runs, ahead);
                 }
-                6 => {
-                    for third in 0..2 {
-                        block::<V, T, 6, TRANSPOSED>(target, (r, c + 6 * third), runs, ahead);
-                    }
-                    block::<V, T, 4, TRANSPOSED>(target, (r, c + 12), runs, ahead);
-                }
-                _ => {
-                    for quarter in 0..4 {
-                        block::<V, T, 4, TRANSPOSED>(target, (r, c + 4 * quarter), runs, ahead);
-                    }
+            }
+            return;
+        }
+        for r in rows {
+            for c in (0..PANEL / V::COLUMNS).map(|part| c + part * V::COLUMNS) {
+                match V::COLUMNS {
+                    8 => block::<V, T, 8, TRANSPOSED>(target, (r, c), runs, ahead),
+                    _ => block::<V, T, 4, TRANSPOSED>(target, (r, c), runs, ahead),
                 }
             }
         }

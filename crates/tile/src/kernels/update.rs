@@ -18,6 +18,8 @@ use crate::{Cast, PANEL, Precision, STRIP, Term};
 
 /// The most columns in a batch. A band of A, this deep, stays in the first-level cache while B streams past.
 const DEPTH: usize = 128;
+/// CPUs without AVX-512 have small second-level caches, so in double a batch takes B this many panels at a time.
+const SLICE_PANELS: usize = 4;
 
 /// The entries of a tile that matter.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -139,7 +141,7 @@ impl<'a, T: Copy> Update<'a, T> {
             .take_while(|(batch, _)| !batch.is_empty())
     }
 
-    /// Adds the runs of a batch, a band at a time, and meanwhile fetches the next batch.
+    /// Adds the runs of a batch, a band at a time, and meanwhile fetches the next slice or batch.
     ///
     /// # Safety
     /// The CPU has the features of `V`. The runs hold its words, in a panel for each of the padded tile's.
@@ -150,21 +152,30 @@ impl<'a, T: Copy> Update<'a, T> {
         // Widening reads all of A before the first band. Otherwise A comes just in time, to spare the cache.
         let is_widened =
             |batch: &[Term]| batch.first().is_some_and(|term| term.a.precision() == Precision::F16);
-        for i in (0..panels).step_by(band) {
-            wanted.clear();
-            if !is_widened(batch) {
-                want(wanted, batch, |term| term.a, i + band..i + 2 * band);
-            }
-            if is_widened(next) {
-                want(wanted, next, |term| term.a, i..i + band);
-            } else if i + band >= panels {
-                want(wanted, next, |term| term.a, 0..STRIP / PANEL);
-            }
-            want(wanted, next, |term| term.b, i..i + band);
-            let mut ahead = wanted.ahead();
-            for j in 0..if self.part == Part::Lower { across.min(i + band) } else { across } {
-                // SAFETY: a band is at most a strip high, and tiles are padded to strips.
-                unsafe { block::multiply::<V, T, true>(self.target, (i, j), runs, &mut ahead) };
+        let is_avx2_double = V::LANES == 4 && size_of::<V::Word>() == size_of::<f64>();
+        let width =
+            if is_avx2_double { SLICE_PANELS } else { panels.max(across).next_multiple_of(band).max(1) };
+        let top = |left: usize| if self.part == Part::Lower { left } else { 0 };
+        for left in (0..across).step_by(width) {
+            let right = across.min(left + width);
+            let (then, then_left) = if right < across { (batch, right) } else { (next, 0) };
+            for i in (top(left)..panels).step_by(band) {
+                wanted.clear();
+                if !is_widened(batch) {
+                    want(wanted, batch, |term| term.a, i + band..i + 2 * band);
+                }
+                if is_widened(then) {
+                    want(wanted, then, |term| term.a, i..i + band);
+                } else if i + band >= panels {
+                    want(wanted, then, |term| term.a, top(then_left)..top(then_left) + STRIP / PANEL);
+                }
+                let coming = then_left + i - top(left);
+                want(wanted, then, |term| term.b, coming..(coming + band).min(then_left + width));
+                let mut ahead = wanted.ahead();
+                for j in left..if self.part == Part::Lower { right.min(i + band) } else { right } {
+                    // SAFETY: a band is at most a strip high, and tiles are padded to strips.
+                    unsafe { block::multiply::<V, T, true>(self.target, (i, j), runs, &mut ahead) };
+                }
             }
         }
     }
