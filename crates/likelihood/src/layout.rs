@@ -43,6 +43,8 @@ pub struct Layout {
     pub patch_rows: usize,
     /// The updates that a tile of a patch takes at a turn.
     pub stride: usize,
+    /// A column is finished this many steps ahead of the updates of later ones.
+    pub look_ahead: usize,
     /// The first column whose tiles are scouted before they are computed, if any are: the finest level.
     pub scouted_from: Option<usize>,
     /// The values, and one more for each term of the mean.
@@ -79,7 +81,8 @@ impl Layout {
             Care::Double => (tiles.div_ceil(grid.rows), tiles.div_ceil(grid.cols)),
             Care::Predicted | Care::Budget(_) => (side, side),
         };
-        let stride = (STRIDE_BYTES / ((patch_rows + patch_cols) * 8 * tile * tile)).max(1);
+        let (stride, look_ahead) =
+            pace((patch_rows + patch_cols) * 8 * tile * tile, care == Care::Double && grid.cols > 1);
         let scouted_from = (care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
         Self {
             n,
@@ -89,6 +92,7 @@ impl Layout {
             window: grid.cols * patch_cols,
             patch_rows,
             stride,
+            look_ahead,
             scouted_from,
             data_vectors: 1 + attempt.request.mean.terms(),
             new_sites: attempt.request.new_sites(),
@@ -160,6 +164,16 @@ impl Layout {
         let size = |precision| Cast::size(rows, self.tile, precision) as u64;
         2 * Precision::ALL.into_iter().map(size).sum::<u64>()
     }
+}
+
+/// The stride and the look-ahead, for a patch that reads `step_bytes` at each step.
+fn pace(step_bytes: usize, is_right_looking: bool) -> (usize, usize) {
+    if !is_right_looking {
+        return ((STRIDE_BYTES / step_bytes).max(1), 3);
+    }
+    // Each visit brings a tile from memory, so it should find several columns finished, with more on their way.
+    let stride = (4 * STRIDE_BYTES / step_bytes).clamp(1, 4);
+    (stride, (2 * stride).max(3))
 }
 
 /// Does not depend on the gang, so that neither do the factor's bits.

@@ -13,8 +13,6 @@ use crate::Layout;
 
 /// Tiles this near the diagonal are on the critical path.
 const CRITICAL_BAND: Index = 1;
-/// A column is finished this many steps ahead of the updates of later ones.
-const LOOK_AHEAD: Index = 3;
 /// Sorts after every tile column.
 const AFTER_ROW: usize = 1 << 20;
 
@@ -80,7 +78,8 @@ fn multiscale_rank(tile: multiscale::Tile) -> u64 {
 /// a patch the oldest step, so that its tiles want the same copies at the same time.
 pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
     let patch = layout.patch_rows * layout.grid.rows;
-    let turn = |j: Index| (step as usize).min(j.saturating_sub(LOOK_AHEAD).into()) / layout.stride;
+    let turn =
+        |j: Index| (step as usize).min(usize::from(j).saturating_sub(layout.look_ahead)) / layout.stride;
     let in_patch = |i: Index, j: Index, turn| {
         ROUTINE + key(Stage::Factor, usize::from(j) / layout.window, usize::from(i) / patch * patch, turn)
     };
