@@ -38,8 +38,10 @@ fn main() {
             let mut panel = Panel([[0.0; PANEL]; WIDEST]);
             let mut generate = |&(i, j): &(usize, usize)| {
                 for left in (j..=j + tile - width).step_by(width) {
-                    let fill = matern.panels(&sites, i..i + tile, left..left + width);
-                    (0..tile / PANEL).for_each(|p| fill(p, black_box(&mut panel.0[..width])));
+                    for top in (i..i + tile).step_by(PANEL) {
+                        let fill = matern.panels(&sites, top..top + PANEL, left..left + width);
+                        fill(0, black_box(&mut panel.0[..width]));
+                    }
                 }
             };
             let best =

@@ -25,6 +25,8 @@ pub struct Matern {
     parameters: Parameters,
     octaves: Box<[OnceLock<Box<Octave>>; OCTAVES]>,
     table: Table,
+    /// By the parts of a site that are used.
+    kernels: [Kernel; PARTS + 1],
 }
 
 impl Matern {
@@ -34,6 +36,7 @@ impl Matern {
             parameters: *parameters,
             octaves: Box::new([const { OnceLock::new() }; OCTAVES]),
             table: Table::new(parameters.range),
+            kernels: std::array::from_fn(|used| Kernel::new(tile::arithmetic(), used)),
         }
     }
 
@@ -49,6 +52,7 @@ impl Matern {
     }
 
     /// Writes any panel of such a [tile](Self::tile), for a reader that does not need to keep it.
+    #[inline]
     pub fn panels(
         &self,
         sites: &Sites,
@@ -71,6 +75,7 @@ impl Matern {
         Dense::from_panels(rows.1.len(), cols.1.len(), self.panels_between(rows, cols))
     }
 
+    #[inline]
     fn panels_between(
         &self,
         (row_sites, rows): (&Sites, Range<usize>),
@@ -78,7 +83,7 @@ impl Matern {
     ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
         let row_parts = row_sites.parts().map(|part| &part[rows.clone()]);
         let columns = col_sites.parts().map(|part| &part[cols.clone()]);
-        let kernel = Kernel::new(tile::arithmetic(), row_sites.parts_used().max(col_sites.parts_used()));
+        let kernel = self.kernels[row_sites.parts_used().max(col_sites.parts_used())];
         move |index, panel| {
             let (first, last) = (index * PANEL, rows.len() - 1);
             if first + PANEL <= rows.len() {

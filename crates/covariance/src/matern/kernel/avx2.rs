@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::table::{OFFSET_MASK, OFFSET_SHIFT};
-use super::{Column, Columns, Offsets, PARTS, Rows, in_blocks};
+use super::{Column, Columns, Offsets, PARTS, Rows, in_blocks, parts};
 use crate::Matern;
 use crate::matern::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
 
@@ -30,8 +30,7 @@ fn measure<const USED: usize>(
     block: &mut [Column],
     offsets: &mut [Offsets],
 ) -> (u32, u32) {
-    let rows: [[__m256d; 4]; USED] = std::array::from_fn(|part| bytemuck::cast(*rows[part]));
-    let columns: [&[f64]; USED] = std::array::from_fn(|part| &columns[part][first..][..block.len()]);
+    let (rows, columns) = parts::<[__m256d; 4], USED>(rows, columns, first, block.len());
     let (mut least, mut most) = (_mm256_set1_epi32(-1), _mm256_setzero_si256());
     for (index, (column, offsets)) in block.iter_mut().zip(offsets).enumerate() {
         let square = |quarter: usize| {
@@ -53,8 +52,12 @@ fn measure<const USED: usize>(
         offsets.write(bytemuck::cast([offset(squares[0], squares[1]), offset(squares[2], squares[3])]));
         *column = bytemuck::cast(squares);
     }
-    let [least, most]: [[u32; 8]; 2] = bytemuck::cast([least, most]);
-    (least.into_iter().fold(u32::MAX, u32::min), most.into_iter().fold(0, u32::max))
+    // The least is the complement of the most among the complements, so one reduction finds both.
+    let least = _mm256_xor_si256(least, _mm256_set1_epi32(-1));
+    let both = _mm256_max_epu32(_mm256_unpacklo_epi32(least, most), _mm256_unpackhi_epi32(least, most));
+    let both = _mm_max_epu32(_mm256_castsi256_si128(both), _mm256_extracti128_si256::<1>(both));
+    let both = _mm_cvtsi128_si64(_mm_max_epu32(both, _mm_unpackhi_epi64(both, both)));
+    (!(both as u32), (both >> 32) as u32)
 }
 
 /// Replaces squared distances by covariances.

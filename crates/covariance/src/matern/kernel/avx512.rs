@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::table::{OFFSET_MASK, OFFSET_SHIFT};
-use super::{Column, Columns, Offsets, PARTS, Rows, in_blocks};
+use super::{Column, Columns, Offsets, PARTS, Rows, in_blocks, parts};
 use crate::Matern;
 use crate::matern::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
 
@@ -29,8 +29,7 @@ fn measure<const USED: usize>(
     block: &mut [Column],
     offsets: &mut [Offsets],
 ) -> (u32, u32) {
-    let rows: [[__m512d; 2]; USED] = std::array::from_fn(|part| bytemuck::cast(*rows[part]));
-    let columns: [&[f64]; USED] = std::array::from_fn(|part| &columns[part][first..][..block.len()]);
+    let (rows, columns) = parts::<[__m512d; 2], USED>(rows, columns, first, block.len());
     let odd = _mm512_setr_epi32(1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31);
     let (mut least, mut most) = (_mm512_set1_epi32(-1), _mm512_setzero_si512());
     for (index, (column, offsets)) in block.iter_mut().zip(offsets).enumerate() {

@@ -87,6 +87,22 @@ fn in_blocks(
     }
 }
 
+/// The parts that are used: the rows' as vectors, and those of `count` columns from `first`.
+#[inline(always)]
+fn parts<'a, V: bytemuck::Pod, const USED: usize>(
+    rows: &Rows,
+    columns: &Columns<'a>,
+    first: usize,
+    count: usize,
+) -> ([V; USED], [&'a [f64]; USED]) {
+    // A loop, as `array::from_fn` is not inlined into code with other features.
+    let mut used = ([V::zeroed(); USED], [&[][..]; USED]);
+    for part in 0..USED {
+        (used.0[part], used.1[part]) = (bytemuck::cast(*rows[part]), &columns[part][first..][..count]);
+    }
+    used
+}
+
 fn one_by_one(matern: &Matern, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
     for (index, column) in panel.iter_mut().enumerate() {
         let site = columns.map(|part| part[index]);
