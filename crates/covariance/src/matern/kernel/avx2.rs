@@ -69,19 +69,22 @@ fn measure<const USED: usize>(
 unsafe fn evaluate(table: *const u8, block: &mut [Column], offsets: &[Offsets]) {
     for (column, offsets) in block.iter_mut().zip(offsets) {
         for (quarter, entries) in column.as_chunks_mut::<WIDTH>().0.iter_mut().enumerate() {
-            // Two adjacent coefficients, of the entries `lane` and `lane + 2`.
-            // SAFETY: the caller vouches for the offsets, and a piece is two such pairs long.
-            let pairs = |lane: usize, pair: usize| unsafe {
+            // The first two coefficients of the entries `lane` and `lane + 2`, and their last two.
+            // SAFETY: the caller vouches for the offsets, and these loads stay within a piece.
+            let pairs = |lane: usize| unsafe {
                 let at = |slot: usize| {
                     let offset = offsets.assume_init_ref()[quarter / 2 * 8 + quarter % 2 * 2 + slot];
-                    table.add(offset as usize).cast::<f64>().add(2 * pair)
+                    table.add(offset as usize).cast::<f64>()
                 };
-                _mm256_loadu2_m128d(at(lane + 4), at(lane))
+                let (near, far) = (at(lane), at(lane + 4));
+                let last = _mm256_castpd128_pd256(_mm_loadu_pd(near.add(2)));
+                (_mm256_loadu2_m128d(far, near), _mm256_blend_pd::<0b1100>(last, _mm256_loadu_pd(far)))
             };
             let square: __m256d = bytemuck::cast(*entries);
             let tail = _mm256_and_pd(square, _mm256_set1_pd(f64::from_bits(ARGUMENT_BITS)));
             let x = _mm256_sub_pd(_mm256_or_pd(tail, _mm256_set1_pd(1.0)), _mm256_set1_pd(1.0 + HALF_WIDTH));
-            let (low, high) = ([pairs(0, 0), pairs(1, 0)], [pairs(0, 1), pairs(1, 1)]);
+            let (even, odd) = (pairs(0), pairs(1));
+            let (low, high) = ([even.0, odd.0], [even.1, odd.1]);
             let cubic = _mm256_unpackhi_pd(high[0], high[1]);
             let quartic = _mm256_slli_epi64::<{ CUBIC_BITS as i32 }>(_mm256_castpd_si256(cubic));
             let sum = _mm256_fmadd_pd(_mm256_castsi256_pd(quartic), x, cubic);
