@@ -214,8 +214,7 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
     let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
     if let Some(shape) = layout.multiscale {
-        return crate::multiscale::knob("BOLD", 0.9)
-            * check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
+        return check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
     }
     let for_variances = if layout.new_sites > 0 { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
     let tolerated = check::tolerated_norm(per_site * layout.n as f64).min(for_variances);

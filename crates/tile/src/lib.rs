@@ -46,3 +46,8 @@ pub const STRIP: usize = 32;
 pub type Square = [[f64; PANEL]; PANEL];
 /// A square of zeros.
 pub const BLANK: Square = [[0.0; PANEL]; PANEL];
+
+/// Starts on a cache line. Vectors that straddle two take twice as long to load.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub struct Aligned<T>(pub T);

@@ -60,13 +60,27 @@ impl Matern {
         cols: Range<usize>,
     ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
         let fill = self.panels_between((sites, rows.clone()), (sites, cols.clone()));
-        let Parameters { variance, nugget, .. } = self.parameters;
         move |p, panel| {
             fill(p, panel);
             let first = rows.start + p * PANEL;
-            for index in first.max(cols.start)..(first + PANEL).min(rows.end).min(cols.end) {
-                panel[index - cols.start][index - first] = variance + nugget;
-            }
+            self.add_nugget(first..rows.end.min(first + PANEL), cols.clone(), panel);
+        }
+    }
+
+    /// One whole panel from this row and column on, for a reader that wants only a few columns at a time.
+    pub fn panel(&self, sites: &Sites, row: usize, column: usize, panel: &mut [[f64; PANEL]]) {
+        let (mut rows, mut columns, cols) =
+            ([&[0.0; PANEL]; PARTS], sites.parts(), column..column + panel.len());
+        for (lanes, part) in rows.iter_mut().zip(&mut columns) {
+            (*lanes, *part) = (part[row..].first_chunk().expect("the panel is whole"), &part[cols.clone()]);
+        }
+        Kernel::new(tile::arithmetic(), sites.parts_used()).fill(self, &rows, &columns, panel);
+        self.add_nugget(row..row + PANEL, cols, panel);
+    }
+
+    fn add_nugget(&self, rows: Range<usize>, cols: Range<usize>, panel: &mut [[f64; PANEL]]) {
+        for index in rows.start.max(cols.start)..rows.end.min(cols.end) {
+            panel[index - cols.start][index - rows.start] = self.parameters.variance + self.parameters.nugget;
         }
     }
 

@@ -47,7 +47,6 @@ pub(super) fn moments(points: &[[f64; 3]], children: Option<(usize, &[Weights])>
 pub(super) fn rotation(mut moments: Vec<[f64; PANEL]>) -> Square {
     let mut rotation = BLANK;
     (0..PANEL).for_each(|r| rotation[r][r] = 1.0);
-    let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
     for k in 0..PANEL.min(moments.len()) {
         let squares = moments.iter().map(|column| dot(&column[k..], &column[k..]));
         let (largest, square) =
@@ -64,5 +63,21 @@ pub(super) fn rotation(mut moments: Vec<[f64; PANEL]>) -> Square {
             vector.iter_mut().zip(mirror).for_each(|(entry, mirror)| *entry -= along * mirror);
         }
     }
-    rotation
+    polished(&rotation)
+}
+
+/// One step of Newton's towards the nearest orthogonal matrix. The log-determinant counts on its being 1 in size.
+fn polished(rotation: &Square) -> Square {
+    let excess: Square =
+        std::array::from_fn(|a| std::array::from_fn(|b| dot(&rotation[a], &rotation[b]) - f64::from(a == b)));
+    std::array::from_fn(|r| {
+        let shares = excess[r].iter().zip(rotation);
+        let change =
+            shares.fold([0.0; PANEL], |sums, (share, row)| std::array::from_fn(|v| sums[v] + share * row[v]));
+        std::array::from_fn(|v| rotation[r][v] - change[v] / 2.0)
+    })
+}
+
+fn dot(a: &[f64], b: &[f64]) -> f64 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum()
 }

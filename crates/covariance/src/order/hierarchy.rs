@@ -9,7 +9,7 @@ use tile::{PANEL, QUAD, Square};
 
 use super::basis::{self, Weights};
 use super::bisection::{Site, bisect};
-use super::neighbours::neighbours;
+use super::neighbours::{landmarks, neighbours};
 use crate::Sites;
 use crate::sites::Bounds;
 
@@ -32,6 +32,8 @@ pub struct Level {
     pub rotations: Vec<Square>,
     /// The nearest first. A cell of mere filling has none.
     pub neighbours: Vec<Box<[u32]>>,
+    /// For each cell of the next level, a few cells of this one at ever greater distances from it.
+    pub landmarks: Vec<Box<[u32]>>,
 }
 
 impl Hierarchy {
@@ -88,7 +90,9 @@ impl Level {
         let bounds: Vec<_> = points.chunks(size).map(|cell| Bounds::of(cell.iter().copied())).collect();
         let mut neighbours = neighbours(&bounds);
         neighbours.resize(cells, Box::default());
-        Self { rotations, neighbours }
+        let mut landmarks = landmarks(&bounds, SIBLINGS);
+        landmarks.resize(cells / SIBLINGS, Box::default());
+        Self { rotations, neighbours, landmarks }
     }
 }
 
@@ -109,7 +113,7 @@ mod tests {
             for rotation in hierarchy.levels.iter().flat_map(|level| &level.rotations) {
                 for (a, b) in itertools::iproduct!(0..PANEL, 0..PANEL) {
                     let product: f64 = rotation.iter().map(|row| row[a] * row[b]).sum();
-                    prop_assert!((product - f64::from(a == b)).abs() < 4e-15);
+                    prop_assert!((product - f64::from(a == b)).abs() < 2e-15);
                 }
             }
         }

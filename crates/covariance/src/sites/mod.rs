@@ -80,7 +80,8 @@ impl Sites {
     }
 
     pub(crate) fn parts(&self) -> [&[f64]; PARTS] {
-        self.parts.each_ref().map(Vec::as_slice)
+        let [a, b, c, d, e, f] = &self.parts;
+        [a, b, c, d, e, f]
     }
 
     pub(crate) fn parts_used(&self) -> usize {

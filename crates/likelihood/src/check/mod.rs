@@ -157,14 +157,6 @@ impl Checked {
                 ROTATED_ROUNDINGS,
             ),
         };
-        if crate::multiscale::knob("SAY", 0.0) > 0.0 {
-            eprintln!(
-                "T/n {:.2e} excess {:.2} cc {:.1e}",
-                -2.0 * second_term / sites,
-                -logdet_error / second_term,
-                defect
-            );
-        }
         let (grams, remainder) = (&grams, remainder / (1.0 - norm));
         let entry_roundings = 16.0 + 4.0 * ((recurrence - 1) as f64).sqrt();
         let defects = Defects { norm, remainder, precision: sums.precision / probes, entry_roundings, sites };
@@ -226,7 +218,7 @@ pub(crate) fn tolerated_norm(loglik: f64) -> f64 {
 /// The largest `|F|^2` that is expected to pass the check of second order. Its margin narrows as more sites
 /// spread `F` over more directions.
 pub(crate) fn tolerated_squared_norm(loglik: f64, n: usize) -> f64 {
-    let margin = (crate::multiscale::knob("EXC", 300.0) / (n as f64).sqrt()).max(1.0);
+    let margin = (300.0 / (n as f64).sqrt()).max(1.0);
     4.0 * TOLERANCE * loglik.abs() / margin
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use covariance::{Level, Matern, SIBLINGS};
 use rustc_hash::FxHashMap;
-use tile::{BLANK, PANEL, QUAD, Square};
+use tile::{Aligned, BLANK, PANEL, QUAD, Square};
 
 use crate::problem::Ordered;
 
@@ -45,7 +45,7 @@ impl Matrix {
         let Self { data, matern, .. } = self;
         let (panel, n) = (squares.as_flattened_mut(), data.rows.len());
         let (rows, columns) = (row..row + PANEL, column..column + panel.len());
-        matern.panels(&data.sites, rows.clone(), columns.clone())(0, panel);
+        matern.panel(&data.sites, row, column, panel);
         if rows.end.max(columns.end) > n {
             for (j, entries) in columns.zip(panel) {
                 let filling = rows.clone().zip(entries).filter(|&(i, _)| i.max(j) >= n);
@@ -64,7 +64,8 @@ impl Matrix {
             return *square = **known;
         }
         drop(row);
-        let (rotations, mut children) = (&self.levels()[below].rotations, [BLANK; SIBLINGS]);
+        let (rotations, Aligned(children)) =
+            (&self.levels()[below].rotations, &mut Aligned([BLANK; SIBLINGS]));
         for (r, a) in (a * SIBLINGS..).take(SIBLINGS).enumerate() {
             let (first, count) = (b * SIBLINGS, SIBLINGS.min(a + 1 - b * SIBLINGS));
             if below == 0 {

@@ -18,7 +18,3 @@ pub(crate) mod wavelets;
 pub(crate) use matrix::Matrix;
 pub(crate) use regression::{QUADS_IN_PANEL, Regression, Regressor};
 pub use shape::Shape;
-
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(format!("K_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}

@@ -1,7 +1,8 @@
 //! The rotated covariances that the blocks of one patch share, each made when it is first wanted.
 
+use covariance::Level;
 use rustc_hash::FxHashMap;
-use tile::{BLANK, QuadId, Quads, Square};
+use tile::{Aligned, BLANK, QuadId, Quads, Square};
 
 use super::{Matrix, QUADS_IN_PANEL};
 
@@ -38,17 +39,17 @@ pub(super) struct Nearby<'a> {
     slots: FxHashMap<u32, u32>,
     /// By the slots of the row and of the column.
     known: Vec<Vec<Known>>,
-    square: Square,
+    square: Aligned<Square>,
 }
 
 impl<'a> Nearby<'a> {
     pub fn new(matrix: &'a Matrix, level: usize, quads: &'a mut Quads) -> Self {
         quads.clear();
-        Self { matrix, level, quads, slots: FxHashMap::default(), known: Vec::new(), square: BLANK }
+        Self { matrix, level, quads, slots: FxHashMap::default(), known: Vec::new(), square: Aligned(BLANK) }
     }
 
-    pub fn neighbours(&self) -> &'a [Box<[u32]>] {
-        &self.matrix.levels()[self.level].neighbours
+    pub fn cells(&self) -> &'a Level {
+        &self.matrix.levels()[self.level]
     }
 
     /// Starts afresh. No member outlives this.
@@ -93,12 +94,12 @@ impl<'a> Nearby<'a> {
 
     #[inline(never)]
     fn make(&mut self, a: Member, b: Member, is_smooth: bool) -> QuadId {
-        self.matrix.remember(self.level, a.cell as usize, b.cell as usize, &mut self.square);
+        self.matrix.remember(self.level, a.cell as usize, b.cell as usize, &mut self.square.0);
         let rotations = &self.matrix.levels()[self.level].rotations;
         let (rows, columns) = (&rotations[a.cell as usize], &rotations[b.cell as usize]);
         let (first, known): (_, fn(_) -> _) = match is_smooth {
-            true => (self.quads.push(tile::project(&self.square, rows, columns)), Known::Smooth),
-            false => (self.quads.push_rotated(&self.square, rows, columns), Known::All),
+            true => (self.quads.push(tile::project(&self.square.0, rows, columns)), Known::Smooth),
+            false => (self.quads.push_rotated(&self.square.0, rows, columns), Known::All),
         };
         let slots = self.known.len();
         for (row, column, first) in [(b, a, first.transposed()), (a, b, first)] {

@@ -11,12 +11,21 @@ use tile::{BLANK, Pivot, QUAD, Quad, QuadId, TARGET_PANELS};
 use super::nearby::Member;
 use super::regression::{MOST_PREDICTORS, QUADS_IN_PANEL, Regressor, TARGETS};
 
-macro_rules! k {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| super::knob($n, $d));
-        *V
-    }};
-}
+/// The quads of neighbours, and then of their details, that are taken in unasked.
+const NEAREST: usize = 24;
+/// The most quads that a round takes in. More would be chosen less well, and fewer take more rounds.
+const ROUND: usize = 16;
+/// The quads of a usual regression. The gains in sight are less of the whole in one that is larger.
+const USUAL: f64 = 112.0;
+
+// These are in budgets.
+
+/// What a round aims to leave.
+const AIM: f64 = 0.5;
+/// A candidate that would gain less is dropped.
+const NEGLIGIBLE: f64 = 0.01;
+/// What lies behind a predictor that gained less is not looked at.
+const WORTH_FOLLOWING: f64 = 0.15;
 
 struct Candidate {
     member: Member,
@@ -39,10 +48,12 @@ struct Selection<'r, 'a> {
 
 /// Takes a block's predictors into its factor. Returns a guess at what they leave of `|F|^2`.
 pub(super) fn select(regressor: &mut Regressor, block: usize, budget: f64) -> Result<f64, Pivot> {
-    let (neighbours, first) = (regressor.nearby.neighbours(), (block * SIBLINGS) as u32);
-    let mut selection =
-        Selection { regressor, neighbours, first, candidates: Vec::new(), met: FxHashSet::default() };
+    let (cells, first) = (regressor.nearby.cells(), (block * SIBLINGS) as u32);
+    let (neighbours, candidates, met) = (&cells.neighbours[..], Vec::new(), FxHashSet::default());
+    let mut selection = Selection { regressor, neighbours, first, candidates, met };
     selection.admit_nearest();
+    // What every block misses of a long-range field adds up in a few directions, which the check must fear.
+    cells.landmarks[block].iter().for_each(|&cell| selection.meet(cell));
     selection.grow(budget)
 }
 
@@ -51,10 +62,10 @@ impl Selection<'_, '_> {
     fn admit_nearest(&mut self) {
         (self.first..).take(SIBLINGS).for_each(|cell| self.meet(cell));
         self.admit(SIBLINGS, 0.0);
-        self.admit(whole_panels(self.candidates.len().min(k!("RING", 16.) as usize)), 0.0);
+        self.admit(whole_panels(self.candidates.len().min(NEAREST)), 0.0);
         self.candidates.sort_by_key(|candidate| candidate.member.quad == 0);
         let details = self.candidates.partition_point(|candidate| candidate.member.quad > 0);
-        self.admit(whole_panels(details.min(k!("DET", 16.) as usize)), 0.0);
+        self.admit(whole_panels(details.min(NEAREST)), 0.0);
     }
 
     fn grow(&mut self, budget: f64) -> Result<f64, Pivot> {
@@ -63,26 +74,26 @@ impl Selection<'_, '_> {
         loop {
             let before = std::mem::replace(&mut logdet, self.regressor.factor()?);
             if expected > 0.0 {
-                trust = (2.0 * (before - logdet) / expected).clamp(k!("LO", 0.3), k!("HI", 30.));
+                trust = (2.0 * (before - logdet) / expected).clamp(0.3, 30.0);
             }
             let unexplained = trust * self.weigh_candidates();
+            let budget = budget * USUAL / self.regressor.members.len() as f64;
             let wanted = self.candidates.iter().scan(unexplained, |left, candidate| {
-                let is_wanted = *left > k!("UNDER", 0.3) * budget;
+                let is_wanted = *left > AIM * budget;
                 *left -= trust * candidate.gain;
                 is_wanted.then_some(())
             });
-            let wanted = wanted.take(k!("ROUND", 16.) as usize).count().next_multiple_of(QUADS_IN_PANEL);
+            let wanted = wanted.take(ROUND).count().next_multiple_of(QUADS_IN_PANEL);
             let room = TARGETS + MOST_PREDICTORS - self.regressor.members.len();
             let count = whole_panels(wanted.min(room).min(self.candidates.len()));
             if unexplained <= budget || count == 0 {
                 return Ok(unexplained);
             }
             expected = self.candidates[..count].iter().map(|candidate| candidate.gain).sum();
-            let kept = self
-                .candidates
-                .partition_point(|candidate| trust * candidate.gain > k!("DROP", 0.005) * budget);
+            let kept =
+                self.candidates.partition_point(|candidate| trust * candidate.gain > NEGLIGIBLE * budget);
             self.candidates.truncate(kept.max(count));
-            self.admit(count, k!("BEHIND", 0.15) * budget / trust);
+            self.admit(count, WORTH_FOLLOWING * budget / trust);
         }
     }
 

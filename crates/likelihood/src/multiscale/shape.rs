@@ -6,7 +6,7 @@ use covariance::{Hierarchy, SIBLINGS};
 use ptg::Grid;
 
 /// The coarse matrix takes a cube of its order, and another level takes four times the generating of the last.
-const MOST_SITES: [usize; 3] = [5_000, 100_000, 1_500_000];
+const MOST_SITES: [usize; 3] = [10_000, 100_000, 1_500_000];
 /// About this many variables make a patch. Fewer would generate their surroundings too many times over.
 const PATCH: usize = 2_048;
 /// A product generates at most about this many entries, which takes a second or two.

@@ -10,7 +10,7 @@ use super::simd::Isa;
 use super::squares::multiply;
 use super::triangular::{factor, substitute};
 use crate::buffer::Scratch;
-use crate::{BLANK, PANEL, Pivot, Square};
+use crate::{Aligned, BLANK, PANEL, Pivot, Square};
 
 /// The targets fill this many panels.
 pub const TARGET_PANELS: usize = 3;
@@ -83,7 +83,7 @@ impl Job for Extend<'_> {
         } = self;
         let (side, capacity, idle) = (*capacity + TARGET_PANELS, *capacity, &mut Ahead::default());
         let (predictors, targets) = squares.entries_mut::<Square>().split_at_mut(capacity * side);
-        let mut square = BLANK;
+        let Aligned(square) = &mut Aligned(BLANK);
         for i in *done..panels {
             let rows = &rows[(TARGET_PANELS + i) * ACROSS..];
             let (earlier, panel) = predictors.split_at_mut(i * side);
@@ -96,7 +96,7 @@ impl Job for Extend<'_> {
             multiply::<I, true>(isa, (&mut rest[0], -1.0), before, (before, 1), idle);
             reciprocals[i] = factor(&mut rest[0], PANEL).map_err(|row| Pivot { index: i * PANEL + row })?;
             for (t, target) in targets.chunks_mut(side).enumerate() {
-                quads.gather(rows, t, &mut square);
+                quads.gather(rows, t, square);
                 target[i] = std::array::from_fn(|c| std::array::from_fn(|r| square[r][c]));
                 eliminate(isa, target, i, panel, &reciprocals[i]);
             }
@@ -190,8 +190,8 @@ impl Job for Trace<'_> {
             }
             lower[i].as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);
             for u in self.u.chunks(panels) {
-                let mut product = BLANK;
-                multiply::<I, true>(isa, (&mut product, 1.0), &u[..=i], (lower, 1), &mut Ahead::default());
+                let Aligned(product) = &mut Aligned(BLANK);
+                multiply::<I, true>(isa, (product, 1.0), &u[..=i], (lower, 1), &mut Ahead::default());
                 for (product, u) in product.iter().zip(&u[i]) {
                     for lane in 0..PANEL {
                         sums[lane] += product[lane] * u[lane];

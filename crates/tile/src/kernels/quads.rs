@@ -4,7 +4,7 @@ use super::family::{Family, Job};
 use super::prefetch;
 use super::simd::{Isa, Solving, Vector};
 use crate::buffer::LINE;
-use crate::{PANEL, Square};
+use crate::{Aligned, PANEL, Square};
 
 /// Variables that are taken or left together.
 pub const QUAD: usize = 4;
@@ -29,9 +29,7 @@ impl QuadId {
     }
 }
 
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-struct Stored(Quad);
+type Stored = Aligned<Quad>;
 
 /// Quads, in the order in which they were made.
 ///
@@ -52,7 +50,7 @@ impl Quads {
 
     /// Stores one quad.
     pub fn push(&mut self, quad: Quad) -> QuadId {
-        self.0.push(Stored(quad));
+        self.0.push(Aligned(quad));
         QuadId(2 * (self.0.len() - 1) as u32)
     }
 
@@ -112,10 +110,10 @@ impl Job for Project<'_> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Quad {
-        let half = combine(isa, self.square, |c, v| self.columns[c][v]);
+        let Aligned(half) = &combine(isa, self.square, |c, v| self.columns[c][v]);
         let mut quad = [[0.0; QUAD]; QUAD];
         for (r, weights) in self.rows.iter().enumerate() {
-            for (sums, half) in quad.iter_mut().zip(&half) {
+            for (sums, half) in quad.iter_mut().zip(half) {
                 *sums = isa.add_multiple(*sums, weights.as_chunks().0[0], half[r]);
             }
         }
@@ -136,9 +134,9 @@ impl Job for Rotate<'_> {
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) {
         for first in (0..PANEL).step_by(QUAD) {
-            let half = combine(isa, self.square, |c, v| self.columns[c][first + v]);
-            let whole = combine(isa, self.rows, |r, v| half[v][r]);
-            let quad = |row: usize| Stored(std::array::from_fn(|v| whole[v].as_chunks().0[row]));
+            let Aligned(half) = &combine(isa, self.square, |c, v| self.columns[c][first + v]);
+            let Aligned(whole) = &combine(isa, self.rows, |r, v| half[v][r]);
+            let quad = |row: usize| Aligned(std::array::from_fn(|v| whole[v].as_chunks().0[row]));
             self.quads.extend([quad(0), quad(1), quad(2), quad(3)]);
         }
     }
@@ -146,8 +144,12 @@ impl Job for Rotate<'_> {
 
 /// Four combinations of the columns of a square.
 #[inline(always)]
-fn combine<I: Isa>(_: I, square: &Square, weight: impl Fn(usize, usize) -> f64) -> [[f64; PANEL]; QUAD] {
-    let (mut combined, lanes) = ([[0.0; PANEL]; QUAD], I::Double::LANES);
+fn combine<I: Isa>(
+    _: I,
+    square: &Square,
+    weight: impl Fn(usize, usize) -> f64,
+) -> Aligned<[[f64; PANEL]; QUAD]> {
+    let (mut combined, lanes) = (Aligned([[0.0; PANEL]; QUAD]), I::Double::LANES);
     for lane in (0..PANEL).step_by(2 * lanes) {
         // SAFETY: the first argument proves the features, and two vectors divide a panel.
         unsafe {
@@ -160,7 +162,7 @@ fn combine<I: Isa>(_: I, square: &Square, weight: impl Fn(usize, usize) -> f64) 
                     *sums = [column[0].mul_add(weight, sums[0]), column[1].mul_add(weight, sums[1])];
                 }
             }
-            for (column, sums) in combined.iter_mut().zip(sums) {
+            for (column, sums) in combined.0.iter_mut().zip(sums) {
                 sums[0].store(column.as_mut_ptr().add(lane));
                 sums[1].store(column.as_mut_ptr().add(lane + lanes));
             }

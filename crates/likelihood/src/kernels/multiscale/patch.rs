@@ -41,13 +41,6 @@ impl Kernels {
             for block in blocks {
                 let regression = regressor.regress(block, budget / shape.blocks() as f64).ok()?;
                 unexplained += regression.unexplained;
-                if crate::multiscale::knob("V", 0.) > 0. {
-                    eprintln!(
-                        "B {level} {} 0 0 {:e}",
-                        regression.quads.len() * 4 - 48,
-                        regression.unexplained
-                    );
-                }
                 if self.is_hopeless() || unexplained > HOPELESS * budget {
                     return None;
                 }
