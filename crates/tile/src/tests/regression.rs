@@ -1,0 +1,147 @@
+//! Products of squares, rotated quads, and the bordered factor.
+
+use std::array::from_fn;
+
+use super::*;
+use crate::{BLANK, Bordered, PANEL, QUAD, QuadId, Quads, Square, TARGET_PANELS};
+
+fn squares(count: usize, seed: usize) -> Vec<Square> {
+    let numbers = random(PANEL, count.max(1) * PANEL, seed);
+    (0..count).map(|k| from_fn(|c| from_fn(|r| numbers.get(r, k * PANEL + c)))).collect()
+}
+
+fn pairs(side: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..side * side).map(move |at| (at / side, at % side))
+}
+
+fn sum(count: usize, term: impl Fn(usize) -> f64) -> f64 {
+    (0..count).map(term).sum()
+}
+
+#[track_caller]
+fn assert_near(found: f64, expected: f64) {
+    assert!((found - expected).abs() <= 1e-12 * (1.0 + expected.abs()), "{found} is not {expected}");
+}
+
+#[test]
+fn products_of_squares_match_plain_sums() {
+    for_each_family(|| {
+        for (count, step) in [(0, 1), (1, 1), (2, 8), (7, 3), (90, 1)] {
+            let (a, b, start) = (squares(count, 1), squares(count * step, 2), squares(1, 3)[0]);
+            let (mut plain, mut transposed) = (start, start);
+            crate::add_products(&mut plain, &a, &b, step);
+            crate::add_products_transposed(&mut transposed, &a, &b);
+            for (r, c) in pairs(PANEL) {
+                let with = |b: &dyn Fn(usize, usize) -> f64| {
+                    start[c][r] + sum(count, |k| sum(PANEL, |m| a[k][m][r] * b(k, m)))
+                };
+                assert_near(plain[c][r], with(&|k, m| b[k * step][c][m]));
+                assert_near(transposed[c][r], with(&|k, m| b[k][m][c]));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_rotated_square_matches_plain_sums_and_starts_with_its_projection() {
+    for_each_family(|| {
+        let ([square, rows, columns], mut quads) = (squares(3, 4).try_into().unwrap(), Quads::default());
+        quads.push([[0.0; QUAD]; QUAD]);
+        let first = quads.push_rotated(&square, &rows, &columns);
+        for (v, w) in pairs(PANEL) {
+            let expected = sum(PANEL, |r| sum(PANEL, |c| rows[r][v] * square[c][r] * columns[c][w]));
+            let id = first.at(v / QUAD, w / QUAD);
+            assert_near(quads.get(id)[w % QUAD][v % QUAD], expected);
+            assert_near(quads.get(id.transposed())[v % QUAD][w % QUAD], expected);
+        }
+        assert_eq!(crate::project(&square, &rows, &columns), quads.get(first));
+    });
+}
+
+/// A positive definite matrix, whole and as rows of quads. Those above the diagonal are transposes.
+fn matrix(panels: usize) -> (Dense, Quads, Vec<Vec<QuadId>>) {
+    let (order, mut quads) = (panels * PANEL, Quads::default());
+    let root = random(order, order, panels);
+    let entry = |r, c| sum(order, |k| root.get(r, k) * root.get(c, k)) / order as f64 + f64::from(r == c);
+    let (whole, mut rows) = (Dense::from_fn(order, order, entry), vec![Vec::new(); order / QUAD]);
+    for (i, j) in pairs(order / QUAD).filter(|(i, j)| i >= j) {
+        let id = quads.push(from_fn(|c| from_fn(|r| whole.get(i * QUAD + r, j * QUAD + c))));
+        rows[i].push(id);
+        rows[j].extend((i > j).then_some(id.transposed()));
+    }
+    (whole, quads, rows)
+}
+
+#[test]
+fn a_squared_product_matches_plain_sums() {
+    for_each_family(|| {
+        let ((whole, quads, rows), weights) = (matrix(2), random(QUAD, 2 * PANEL, 5));
+        let in_quads: Vec<_> =
+            (0..rows.len()).map(|k| from_fn(|c| from_fn(|v| weights.get(v, k * QUAD + c)))).collect();
+        for (i, row) in rows.iter().enumerate() {
+            for (r, found) in quads.squared_product(row, &in_quads).into_iter().enumerate() {
+                let product = |v| sum(2 * PANEL, |c| whole.get(i * QUAD + r, c) * weights.get(v, c));
+                assert_near(found, sum(QUAD, |v| product(v).powi(2)));
+            }
+        }
+    });
+}
+
+/// Entry `c` of row `r`, of panels that lie one after another.
+fn entry(u: &[Square], r: usize, c: usize) -> f64 {
+    u[r / PANEL * (u.len() / TARGET_PANELS) + c / PANEL][c % PANEL][r % PANEL]
+}
+
+#[test]
+fn the_trace_of_a_form_matches_plain_sums() {
+    for_each_family(|| {
+        for panels in [1, 4, 9] {
+            let ((whole, quads, rows), u) = (matrix(panels), squares(TARGET_PANELS * panels, 6));
+            let form = |t| {
+                pairs(whole.rows()).map(|(r, c)| entry(&u, t, r) * whole.get(r, c) * entry(&u, t, c)).sum()
+            };
+            assert_near(crate::trace_of_form(&u, &quads, &rows), sum(TARGET_PANELS * PANEL, form));
+        }
+    });
+}
+
+#[test]
+fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
+    const TARGETS: usize = TARGET_PANELS * PANEL;
+    for_each_family(|| {
+        let ((whole, quads, rows), mut bordered) = (matrix(TARGET_PANELS + 6), Bordered::new(6));
+        for growth in [&[6][..], &[1, 2, 5, 6], &[3]] {
+            bordered.reset();
+            for panels in growth.iter().map(|predictors| TARGET_PANELS + predictors) {
+                bordered.extend(&quads, &rows[..panels * PANEL / QUAD]).unwrap();
+                let (order, mut u) = (panels * PANEL, vec![BLANK; TARGET_PANELS * panels]);
+                for (t, panel) in u.chunks_mut(panels).enumerate() {
+                    (0..PANEL).for_each(|d| panel[t][d][d] = 1.0);
+                    bordered.express(panel);
+                }
+                let image =
+                    Dense::from_fn(TARGETS, order, |t, c| sum(order, |r| entry(&u, t, r) * whole.get(r, c)));
+                for (t, s) in pairs(TARGETS) {
+                    assert_near(sum(order, |c| image.get(t, c) * entry(&u, s, c)), f64::from(t == s));
+                    // Exactly, or the diagonal would not give the determinant.
+                    assert!(s <= t || entry(&u, t, s) == 0.0);
+                }
+                positions(&image)
+                    .filter(|&(_, c)| c >= TARGETS)
+                    .for_each(|(t, c)| assert_near(image.get(t, c), 0.0));
+                assert_near(bordered.logdet(), sum(TARGETS, |t| -2.0 * entry(&u, t, t).ln()));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_bordered_factor_refuses_what_is_not_positive_definite() {
+    for_each_family(|| {
+        for (quad, bad) in [(0, -1.0), (11, f64::NAN), (12, 0.0), (19, f64::NAN)] {
+            let (_, mut quads, mut rows) = matrix(TARGET_PANELS + 2);
+            rows[quad][quad] = quads.push([[bad; QUAD]; QUAD]);
+            assert!(Bordered::new(2).extend(&quads, &rows).is_err());
+        }
+    });
+}
