@@ -94,6 +94,9 @@ pub struct Attempt {
     pub(crate) roominess: f64,
     /// What the earlier attempts cost.
     pub(crate) spent: Tally,
+    /// See [`Self::with_levels`].
+    #[serde(skip)]
+    pub(crate) levels: Option<usize>,
 }
 
 impl Attempt {
@@ -109,7 +112,12 @@ impl Attempt {
             None if n >= FEWEST_FOR_MULTISCALE && request.tile.is_none() => Method::Multiscale,
             None => Method::Cholesky,
         };
-        Self { request, method, number: 0, care, roominess: 1.0, spent: Tally::default() }
+        Self { request, method, number: 0, care, roominess: 1.0, spent: Tally::default(), levels: None }
+    }
+
+    /// Gives a small problem the levels of a large one, for the simulator. This does not travel between nodes.
+    pub fn with_levels(self, levels: usize) -> Self {
+        Self { levels: Some(levels), ..self }
     }
 
     /// What was asked for.

@@ -61,7 +61,7 @@ impl Layout {
         if attempt.method == Method::Cholesky {
             return Self::of_factor(n, tile_size(n, attempt), grid(nodes), attempt.care, attempt, nodes);
         }
-        let shape = Shape::choose(n, grid(nodes));
+        let shape = Shape::choose(n, grid(nodes), attempt.levels);
         let order = shape.coarse();
         let tile = attempt.request.tile.unwrap_or(if order < 5_000 { 128 } else { 256 });
         let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(tile::PANEL);
@@ -158,11 +158,13 @@ impl Layout {
     }
 
     /// The receive budget below which one task's inputs may not fit: two tiles in every format, which is
-    /// about four in double.
+    /// about four in double, or the multiscale method's widest vectors.
     pub fn least_receive_bytes(&self) -> u64 {
         let rows = self.tile.max(self.vectors()).max(self.batch(0).len());
         let size = |precision| Cast::size(rows, self.tile, precision) as u64;
-        2 * Precision::ALL.into_iter().map(size).sum::<u64>()
+        let widest =
+            self.multiscale.map_or(0, |shape| Cast::size(self.vectors(), shape.most_read(), Precision::F64));
+        (2 * Precision::ALL.into_iter().map(size).sum::<u64>()).max(widest as u64)
     }
 }
 

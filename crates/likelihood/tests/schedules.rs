@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use common::{Spy, Trial, attempt, problem};
+use common::{Spy, Trial, attempt, multiscale, problem};
 use covariance::simulate::Case;
 use likelihood::graph::Tile;
-use likelihood::{Answer, Kernels, Layout, Mode, Problem, Verdict};
+use likelihood::{Answer, Attempt, Kernels, Layout, Mode, Problem, Request, Verdict};
 use ptg::sim::{Faults, Measures};
 use ptg::{Node, Outcome, Run};
 use rand::seq::IndexedRandom;
@@ -48,23 +48,26 @@ impl Spy for Witness {
 
 type Record = (Answer, Measures, BTreeMap<(Tile, Node), Life>);
 
-fn record(trial: &Trial, case: Case, problem: &Problem, tile: usize) -> Result<Record, String> {
+fn record(trial: &Trial, problem: &Problem, attempt: &Attempt) -> Result<Record, String> {
     let witness = Witness::default();
-    match trial.run(problem, attempt(case.parameters(), Mode::Mixed, tile), witness.clone())? {
+    match trial.run(problem, attempt.clone(), witness.clone())? {
         (Verdict::Answer(answer), measures) => Ok((answer, measures, witness.0.take())),
         (other, _) => Err(format!("no answer: {other:?}")),
     }
 }
 
+/// A problem, and its attempt with tiles of any size.
+type Subject = (Problem, Box<dyn Fn(usize) -> Attempt + Sync>);
+
 /// Returns whether a lost node's tiles were made again.
-fn survives(seed: u64, problems: &[(Case, Problem)]) -> Result<bool, String> {
+fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
-    let (case, problem) = problems.choose(rng).unwrap();
+    let (problem, attempt) = subjects.choose(rng).unwrap();
     let (nodes, tile) = (*[2, 3, 4, 5, 7, 9, 12, 16].choose(rng).unwrap(), rng.random_range(20..=32));
     // Now and then, tiles so small and many that they are scouted.
     let tile = if seed.is_multiple_of(25) { (problem.dataset().len() / 64).max(1) } else { tile };
-    let layout =
-        Layout::choose(problem.dataset().len(), &attempt(case.parameters(), Mode::Mixed, tile), nodes);
+    let attempt = attempt(tile);
+    let layout = Layout::choose(problem.dataset().len(), &attempt, nodes);
     let mut trial = Trial::on(nodes);
     trial.gang.fast_bf16 = rng.random();
     trial.cluster.workers = rng.random_range(1..=3);
@@ -72,12 +75,12 @@ fn survives(seed: u64, problems: &[(Case, Problem)]) -> Result<bool, String> {
     limits.receive_bytes = layout.least_receive_bytes() << rng.random_range(0..6);
     (limits.open_tiles, limits.run_length) = (1 << rng.random_range(0..6), 1 << rng.random_range(0..5));
     limits.fan_out = rng.random_range(1..=3);
-    let (expected, calm, lives) = record(&trial, *case, problem, tile)?;
+    let (expected, calm, lives) = record(&trial, problem, &attempt)?;
     let expected_lives: BTreeMap<_, _> =
         lives.into_iter().map(|((tile, node), life)| (tile, (node, life))).collect();
 
     trial.faults = Faults::draw(seed, nodes, calm.elapsed);
-    let (answer, measures, lives) = record(&trial, *case, problem, tile)?;
+    let (answer, measures, lives) = record(&trial, problem, &attempt)?;
     let lost = trial.faults.loss.map(|loss| loss.node);
     let mut makers = BTreeMap::<Tile, Vec<Node>>::new();
     for ((tile, node), life) in lives {
@@ -107,8 +110,8 @@ fn survives(seed: u64, problems: &[(Case, Problem)]) -> Result<bool, String> {
     }
 }
 
-fn seeds() -> Range<u64> {
-    let range = std::env::var("CHOLLA_SEEDS").unwrap_or_else(|_| "0..400".into());
+fn seeds(usual: &str) -> Range<u64> {
+    let range = std::env::var("CHOLLA_SEEDS").unwrap_or_else(|_| usual.into());
     let (start, end) = range.split_once("..").expect("CHOLLA_SEEDS is START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }
@@ -116,8 +119,28 @@ fn seeds() -> Range<u64> {
 #[test]
 fn faults_change_no_bit_and_each_update_is_applied_once() {
     let problems = [(Case::Medium, 90), (Case::Strong, 300), (Case::Cities, 450)];
-    let problems = problems.map(|(case, sites)| (case, problem(case, sites)));
-    let (seeds, repairs) = (seeds(), AtomicU64::new(0));
+    let subjects = problems.map(|(case, sites)| -> Subject {
+        (problem(case, sites), Box::new(move |tile| attempt(case.parameters(), Mode::Mixed, tile)))
+    });
+    all_survive(seeds("0..400"), &subjects);
+}
+
+#[test]
+fn nor_do_they_by_the_multiscale_method() {
+    let problems = [
+        (Case::Medium, 120, 1),
+        (Case::Strong, 1_100, 1),
+        (Case::Cities, 1_530, 2),
+        (Case::Medium, 2_040, 3),
+    ];
+    let subjects = problems.map(|(case, sites, levels)| -> Subject {
+        (problem(case, sites), Box::new(move |tile| multiscale(Request::at(case.parameters()), levels, tile)))
+    });
+    all_survive(seeds("0..48"), &subjects);
+}
+
+fn all_survive(seeds: Range<u64>, subjects: &[Subject]) {
+    let repairs = AtomicU64::new(0);
     let next = AtomicU64::new(seeds.start);
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().unwrap().get() {
@@ -126,7 +149,7 @@ fn faults_change_no_bit_and_each_update_is_applied_once() {
                     std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end)
                 {
                     let repaired =
-                        survives(seed, &problems).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+                        survives(seed, subjects).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
                     repairs.fetch_add(repaired.into(), Relaxed);
                 }
             });

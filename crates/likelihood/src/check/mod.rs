@@ -81,6 +81,8 @@ struct Defects {
     /// lattice the same rounding recurs n times, and data with a pattern can line those up.
     entry_roundings: f64,
     sites: f64,
+    /// Whether a factor that passes leaves so small a correction to the quadratic form that it can bound damage.
+    corrects_little: bool,
 }
 
 impl Defects {
@@ -94,8 +96,8 @@ impl Defects {
         let by_asymmetry = both_ways(|a, b| a.z_error * b.quadratic.abs().sqrt());
         let correction = form(&grams.correction, &a.weights, &b.weights).abs();
         let correction = correction.max(by_asymmetry / self.sites.sqrt());
-        let damage =
-            if a.has_values() && b.has_values() { correction.min(by_asymmetry) } else { by_asymmetry };
+        let has_slack = self.corrects_little && a.has_values() && b.has_values();
+        let damage = if has_slack { correction.min(by_asymmetry) } else { by_asymmetry };
         let roundings = self.entry_roundings * both_ways(|a, b| a.solution * b.reach.solution)
             + 2.0 * both_ways(|a, b| a.solution * b.reach.data)
             + 4.0 * a.reach.whitened * b.reach.whitened;
@@ -144,7 +146,9 @@ impl Checked {
     ) -> Self {
         let (mut grams, probes, sites) = (sums.grams.clone(), PROBES as f64, n as f64);
         let defect = (sums.defect / probes).sqrt();
-        let (norm, remainder, second_term, logdet_error, roundings) = match sums.moments.judge(&mut grams) {
+        let second_order = sums.moments.judge(&mut grams);
+        let corrects_little = second_order.is_none();
+        let (norm, remainder, second_term, logdet_error, roundings) = match second_order {
             None => {
                 let norm = NORM_MARGIN * defect;
                 (norm, 1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), 1.0)
@@ -159,7 +163,14 @@ impl Checked {
         };
         let (grams, remainder) = (&grams, remainder / (1.0 - norm));
         let entry_roundings = 16.0 + 4.0 * ((recurrence - 1) as f64).sqrt();
-        let defects = Defects { norm, remainder, precision: sums.precision / probes, entry_roundings, sites };
+        let defects = Defects {
+            norm,
+            remainder,
+            precision: sums.precision / probes,
+            entry_roundings,
+            sites,
+            corrects_little,
+        };
         let regression = grams.regress();
         let is_usable = regression.is_some() && norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
@@ -234,6 +245,12 @@ mod tests {
         for r in [1.0 / NORM_MARGIN, 2.09] {
             assert!(k * (r * r - 1.0 - 2.0 * r.ln()) >= t);
             assert!(t / (k * u * r) + r * (u.exp() - 1.0 - u) / u <= TRACE_MARGIN);
+        }
+        // The same four for the coarse trace, with a chance that counts for nothing beside those.
+        let (t, u) = (40.0, 2.0_f64);
+        for r in [0.15, 2.5_f64] {
+            assert!(k * (r * r - 1.0 - 2.0 * r.ln()) >= t);
+            assert!(t / (k * u * r) + r * (u.exp() - 1.0 - u) / u <= COARSE_MARGIN);
         }
     }
 

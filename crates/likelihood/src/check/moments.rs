@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tile::{Dense, PANEL};
 
-use super::{Grams, PROBES};
+use super::{Grams, PROBES, TRACE_MARGIN};
 
 /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes.
 const OVERLAP_MARGIN: f64 = 18.5;
@@ -87,13 +87,56 @@ impl Moments {
         let second =
             above.max((2.0 * above).min(squared_norm)) + damage * (2.0 * squared_norm.sqrt() + damage);
         let third = largest * (squared_norm + second) / (3.0 * (1.0 - largest));
-        Some(SecondOrder { squared_norm, error: second / 2.0 + third, largest })
+        // Regressions leave no trace but for rounding. If the probes prove one, they were given another matrix.
+        let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / PROBES as f64;
+        let surplus = if trace.abs() <= TRACE_MARGIN * squared_norm.sqrt() { 0.0 } else { trace.abs() };
+        Some(SecondOrder { squared_norm, error: second / 2.0 + third + surplus, largest })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_distr::StandardNormal;
+
     use super::*;
+
+    /// What the probes measure of a diagonal `F`, with one vector of data.
+    fn measured(eigenvalues: &[f64], seed: u64) -> Moments {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let g = Dense::from_fn(1 + PROBES, eigenvalues.len(), |_, _| rng.sample(StandardNormal));
+        let z = Dense::from_fn(g.rows(), g.cols(), |r, c| (f64::from(r > 0) + eigenvalues[c]) * g.get(r, c));
+        Moments::of(&g, z, 1)
+    }
+
+    fn judged(moments: &Moments) -> SecondOrder {
+        moments.judge(&mut Grams::zeros(1)).unwrap()
+    }
+
+    #[test]
+    fn the_bounds_hold_whether_the_defect_is_spread_or_in_one_direction() {
+        for (rank, spike, seed) in itertools::iproduct!([0, 1, 20, 1_000], [0.0, 1e-4, 0.03], 0..20) {
+            let eigenvalues = [[1e-4, -1e-4].repeat(rank), vec![spike]].concat();
+            let f = judged(&measured(&eigenvalues, seed));
+            let beyond_trace: f64 = eigenvalues.iter().map(|f| f.ln_1p() - f).sum();
+            assert!((beyond_trace + f.squared_norm / 2.0).abs() <= f.error && f.largest >= spike);
+        }
+    }
+
+    #[test]
+    fn a_trace_that_the_probes_prove_counts_as_an_error() {
+        assert!(judged(&measured(&[1e-5; 1_000], 1)).error > 0.9e-2);
+    }
+
+    #[test]
+    fn what_is_not_a_number_leaves_no_bound() {
+        for (bad, row, column) in itertools::iproduct!([f64::NAN, f64::INFINITY], [3, 9], [1, 3]) {
+            let (mut across, mut squares) = (measured(&[1e-6, -1e-6], 1), measured(&[1e-6, -1e-6], 1));
+            across.across[row * (1 + PROBES) + column] = bad;
+            squares.squares[row * (1 + PROBES) + column] = bad;
+            assert!(!judged(&across).error.is_finite() && !judged(&squares).error.is_finite());
+        }
+    }
 
     #[test]
     fn the_margins_have_the_stated_confidence() {

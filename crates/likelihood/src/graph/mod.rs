@@ -104,7 +104,7 @@ pub enum Failure {
     Memory,
     /// The multiscale method cannot do: a block needs too many predictors, or a regression is singular.
     Crowded,
-    /// A tile is not what it was when it was finished.
+    /// A tile is not what it was when it was finished, or has not taken each of its steps once.
     Damaged,
 }
 

@@ -48,6 +48,8 @@ pub struct Patch {
     pub(crate) cells: Arc<[u32]>,
     /// Its share of the log-determinant, to first order.
     pub(crate) logdet: f64,
+    /// The checksum of the columns that this was computed from.
+    pub(crate) seal: u64,
 }
 
 /// A task on one of these tiles.

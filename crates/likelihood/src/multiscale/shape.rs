@@ -30,8 +30,8 @@ pub struct Shape {
 }
 
 impl Shape {
-    pub(crate) fn choose(n: usize, grid: Grid) -> Self {
-        let levels = 1 + MOST_SITES.iter().filter(|&&most| n > most).count();
+    pub(crate) fn choose(n: usize, grid: Grid, levels: Option<usize>) -> Self {
+        let levels = levels.unwrap_or(1 + MOST_SITES.iter().filter(|&&most| n > most).count());
         let span = (n / 256).next_power_of_two().clamp(512, 4_096).max(Hierarchy::sites_in_cell(levels));
         let products = ((n as f64).powi(2) / 2.0 / PRODUCT_ENTRIES).max(FEWEST_PRODUCTS as f64);
         let parts = (products / grid.nodes() as f64).sqrt().ceil() as usize;
@@ -108,6 +108,13 @@ impl Shape {
         (self.grid.rows * self.parts, self.grid.cols * self.parts)
     }
 
+    /// The most sites on which one step reads vectors: those of a product, of two spans, or about a patch's reach.
+    pub(crate) fn most_read(&self) -> usize {
+        let (spans, (rows, columns)) = (self.spans(), self.products());
+        let in_product = (spans.div_ceil(rows) + spans.div_ceil(columns)).min(spans);
+        (in_product.max(3) * self.span).max(self.filled().min(4 * PATCH))
+    }
+
     /// The pairs of spans of a product. Of `(i, j)` and `(j, i)` just one is in any: each span takes the half
     /// that follow it round a ring, so that every product has about as many.
     pub(crate) fn pairs(&self, row: usize, column: usize) -> impl Iterator<Item = (usize, usize)> + use<> {
@@ -129,7 +136,7 @@ mod tests {
     #[test]
     fn every_pair_and_every_block_is_taken_once() {
         for (n, (rows, cols)) in iproduct!([1, 700, 5_001, 33_000, 210_000], [(1, 1), (3, 1), (5, 4)]) {
-            let shape = Shape::choose(n, Grid { rows, cols });
+            let shape = Shape::choose(n, Grid { rows, cols }, None);
             let products = iproduct!(0..shape.products().0, 0..shape.products().1);
             let pairs = products.flat_map(|(r, c)| shape.pairs(r, c)).map(|(i, j)| (i.max(j), i.min(j)));
             assert!(pairs.sorted().eq((0..shape.spans()).flat_map(|i| (0..=i).map(move |j| (i, j)))));

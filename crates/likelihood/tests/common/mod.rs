@@ -9,7 +9,7 @@ use covariance::simulate::{Case, Simulation as Draw};
 use covariance::{Dataset, Parameters};
 use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
-use likelihood::{Answer, Verdict, Work};
+use likelihood::{Answer, Method, Verdict, Work};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
 use ptg::{Kernel, Limits, Node, Outcome, Read, Run, Step};
 
@@ -32,6 +32,12 @@ pub fn drawn(case: Case, parameters: Parameters, sites: usize) -> Problem {
 
 pub fn attempt(parameters: Parameters, precision: Mode, tile: usize) -> Attempt {
     Attempt::first(Request { precision, tile: Some(tile), ..Request::at(parameters) }, 0)
+}
+
+/// By the multiscale method, whose coarse matrix has tiles of this size.
+pub fn multiscale(request: Request, levels: usize, tile: usize) -> Attempt {
+    Attempt::first(Request { method: Some(Method::Multiscale), tile: Some(tile), ..request }, 0)
+        .with_levels(levels)
 }
 
 /// Stands between the engine and the real kernels, to watch or to meddle.
@@ -121,6 +127,15 @@ impl Trial {
         match summary {
             Summary::Ending(ending) => Ok((evaluation.verdict(&ending), measures)),
             other => Err(format!("the graph ended in {other:?}")),
+        }
+    }
+
+    /// The attempt that gives the answer, which must be by the multiscale method.
+    pub fn last_multiscale_attempt(&self, problem: &Problem, attempt: Attempt) -> Attempt {
+        match self.run(problem, attempt.clone(), ()).unwrap().0 {
+            Verdict::Again(next) => self.last_multiscale_attempt(problem, next),
+            Verdict::Answer(answer) if answer.report.method == Method::Multiscale => attempt,
+            other => panic!("the multiscale method gave way: {other:?}"),
         }
     }
 

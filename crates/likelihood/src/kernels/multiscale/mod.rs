@@ -39,8 +39,8 @@ impl Shared {
 pub enum Open {
     /// Vectors on some cells.
     Vectors(Dense),
-    /// Vectors on each of some spans, in order.
-    Spans(Vec<(u32, Dense)>),
+    /// Vectors on each of some spans, in order, and the pairs of spans that have gone into them.
+    Spans(Vec<(u32, Dense)>, Vec<(usize, usize)>),
 }
 
 impl Kernels {
@@ -71,7 +71,9 @@ impl Kernels {
                 (_, &Task::Multiply(i, j)) => {
                     self.multiply([i, j].map(usize::from), [operand(0), operand(1)], &mut open)
                 }
-                (Tile::Product { .. }, _) => return self.close_product(open),
+                (Tile::Product { row, column }, _) => {
+                    return self.close_product(row.into(), column.into(), open);
+                }
                 (Tile::Share { span, .. }, Task::Take(spans)) => {
                     self.take(span.into(), spans, operand(0), &mut open)
                 }
@@ -123,11 +125,7 @@ impl Kernels {
                 }
             }
         }
-        let mut outcome = self.hold(Summary::Nothing, tile);
-        if let Outcome::Finished(summary, Some(held)) = &mut outcome {
-            *summary = Summary::Sealed(held.numbers().checksum());
-        }
-        outcome
+        self.hold_sealed(tile, Summary::Sealed)
     }
 
     /// How many panels the vectors take.
@@ -139,7 +137,7 @@ impl Kernels {
     fn vectors<'a>(&self, open: &'a mut Option<Open>, cells: usize) -> &'a mut Dense {
         match open.get_or_insert_with(|| Open::Vectors(self.zeros(cells))) {
             Open::Vectors(vectors) => vectors,
-            Open::Spans(_) => unreachable!("only a product has spans"),
+            Open::Spans(..) => unreachable!("only a product has spans"),
         }
     }
 
@@ -153,6 +151,16 @@ impl Kernels {
             return failed(Failure::Memory);
         }
         Outcome::Finished(summary, Some(Held::Whole(Arc::new(tile))))
+    }
+
+    /// As [`Self::hold`], with a summary that has the tile's checksum.
+    fn hold_sealed(&self, tile: Dense, summary: impl FnOnce(u64) -> Summary) -> Outcome<Self> {
+        match self.hold(Summary::Nothing, tile) {
+            Outcome::Finished(_, Some(held)) => {
+                Outcome::Finished(summary(held.numbers().checksum()), Some(held))
+            }
+            failure => failure,
+        }
     }
 }
 

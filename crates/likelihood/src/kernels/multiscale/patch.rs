@@ -63,7 +63,9 @@ impl Kernels {
             .sorted_unstable()
             .dedup()
             .collect();
-        self.hold(Summary::Patch(Arc::new(Patch { quads, cells, logdet })), Dense::carrying(&squares))
+        self.hold_sealed(Dense::carrying(&squares), |seal| {
+            Summary::Patch(Arc::new(Patch { quads, cells, logdet, seal }))
+        })
     }
 
     /// Counts a regression as the strips of updates that would take as many flops.
@@ -156,6 +158,9 @@ impl Kernels {
     /// The check's sums over the patch's variables.
     pub(super) fn defect(&self, patch: &Patch, tile: &Cast, image: &Dense) -> Outcome<Self> {
         let layout = &self.evaluation.graph.layout;
+        if tile.checksum() != patch.seal {
+            return failed(Failure::Damaged);
+        }
         let cells = patch.quads.len() * TARGET_PANELS;
         let (mut g, mut z, mut gathered) = (self.zeros(cells), self.zeros(cells), Vec::new());
         for (nth, Block { places, weights, probes }) in self.blocks(patch, tile).enumerate() {
@@ -171,8 +176,8 @@ impl Kernels {
                 g.squares_mut(panel)[nth * TARGET_PANELS..][..TARGET_PANELS].copy_from_slice(probes);
             }
         }
-        let (moments, checksum) = (Moments::of(&g, z, layout.data_vectors), tile.checksum());
-        let sums = Sums { log_pivots: patch.logdet, moments, checksum, ..Sums::default() };
+        let moments = Moments::of(&g, z, layout.data_vectors);
+        let sums = Sums { log_pivots: patch.logdet, moments, checksum: patch.seal, ..Sums::default() };
         Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
     }
 }

@@ -3,8 +3,8 @@
 use ptg::Outcome;
 use tile::{BLANK, Cast, PANEL};
 
-use super::{Kernels, Open, add};
-use crate::graph::Summary;
+use super::{Kernels, Open, add, failed};
+use crate::graph::{Failure, Summary};
 
 /// The cells along a side of what is generated at once. It stays in the second-level cache.
 const SIDE: usize = 8;
@@ -13,9 +13,10 @@ impl Kernels {
     /// Adds `Sigma_ij X_j` to span `i` and, unless they are one, `Sigma_ji X_i` to span `j`.
     pub(super) fn multiply(&self, [i, j]: [usize; 2], [x_i, x_j]: [&Cast; 2], open: &mut Option<Open>) {
         let shape = self.evaluation.graph.layout.shape();
-        let Open::Spans(spans) = open.get_or_insert(Open::Spans(Vec::new())) else {
+        let Open::Spans(spans, pairs) = open.get_or_insert(Open::Spans(Vec::new(), Vec::new())) else {
             unreachable!("a product has spans")
         };
+        pairs.push((i, j));
         for span in [i, j] {
             if let Err(place) = spans.binary_search_by_key(&(span as u32), |entry| entry.0) {
                 spans.insert(place, (span as u32, self.zeros(shape.cells(0, span).len())));
@@ -49,9 +50,18 @@ impl Kernels {
     }
 
     /// Puts a product's spans side by side.
-    pub(super) fn close_product(&self, open: Option<Open>) -> Outcome<Self> {
-        let Some(Open::Spans(spans)) = open else { return Outcome::Finished(Summary::Nothing, None) };
-        let cells = self.evaluation.graph.layout.shape().span / PANEL;
+    pub(super) fn close_product(&self, row: usize, column: usize, open: Option<Open>) -> Outcome<Self> {
+        let shape = self.evaluation.graph.layout.shape();
+        let (spans, pairs) =
+            if let Some(Open::Spans(spans, pairs)) = open { (spans, pairs) } else { Default::default() };
+        // A pair that is lost or doubled is so both ways, and leaves no asymmetry for the probes to see.
+        if !shape.pairs(row, column).eq(pairs) {
+            return failed(Failure::Damaged);
+        }
+        if spans.is_empty() {
+            return Outcome::Finished(Summary::Nothing, None);
+        }
+        let cells = shape.span / PANEL;
         let mut product = self.zeros(spans.len() * cells);
         for (panel, (place, (_, part))) in
             itertools::iproduct!(0..self.panels_of_vectors(), spans.iter().enumerate())

@@ -1,0 +1,197 @@
+//! The check of second order catches what the runtime is built never to do, in every class of tile.
+
+mod common;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use common::{Spy, Trial, multiscale, problem};
+use covariance::simulate::{Case, Simulation};
+use covariance::{Dataset, Mean};
+use itertools::{Itertools, iproduct};
+use likelihood::graph::multiscale::{self as class, Task::Multiply};
+use likelihood::graph::{Task, Tile};
+use likelihood::{Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
+use ptg::{Node, Outcome, Run, Step};
+use tile::{Original, Precision};
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    LostStep(u32),
+    DoubledStep(u32),
+    /// Narrowed, then widened again and passed off as the tile itself.
+    Narrowed(Precision),
+    /// In the largest entry of this row.
+    FlippedBit {
+        row: usize,
+        bit: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Tamper(Tile, Harm);
+
+impl Spy for Tamper {
+    fn before(&self, _: Node, run: &mut Run<Kernels>) {
+        let (Harm::LostStep(step) | Harm::DoubledStep(step)) = self.1 else { return };
+        let at = run.steps.iter().position(|it| it.index == step);
+        let Some(at) = at.filter(|_| run.tile == self.0) else { return };
+        let Step { index, task, operands } = &run.steps[at];
+        let again = Step { index: *index, task: task.clone(), operands: operands.clone() };
+        match self.1 {
+            Harm::DoubledStep(_) => run.steps.insert(at, again),
+            // A run cannot be empty.
+            _ if run.steps.len() > 1 => drop(run.steps.remove(at)),
+            _ => {}
+        }
+    }
+
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        let (Outcome::Finished(_, Some(held)), true) = (outcome, tile == self.0) else { return };
+        let mut numbers = held.numbers().to_dense();
+        match self.1 {
+            Harm::LostStep(_) | Harm::DoubledStep(_) => return,
+            Harm::Narrowed(precision) => numbers = Original::new(numbers, precision).whole().to_dense(),
+            Harm::FlippedBit { row, bit } => {
+                let row = row % numbers.rows();
+                let column =
+                    (0..numbers.cols()).max_by_key(|&c| numbers.get(row, c).abs().to_bits()).unwrap();
+                numbers.set(row, column, f64::from_bits(numbers.get(row, column).to_bits() ^ 1 << bit));
+            }
+        }
+        *held = Held::Whole(Arc::new(Original::new(numbers, Precision::F64)));
+    }
+}
+
+/// Notes the tiles that end with data, and the steps of each that have operands.
+#[derive(Clone, Default)]
+struct Census {
+    steps: Rc<RefCell<BTreeMap<Tile, Vec<(u32, Task)>>>>,
+    held: Rc<RefCell<Vec<Tile>>>,
+}
+
+impl Spy for Census {
+    fn before(&self, _: Node, run: &mut Run<Kernels>) {
+        let steps = run.steps.iter().map(|step| (step.index, step.task.clone()));
+        self.steps.borrow_mut().entry(run.tile).or_default().extend(steps);
+    }
+
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if matches!(outcome, Outcome::Finished(_, Some(_))) {
+            self.held.borrow_mut().push(tile);
+        }
+    }
+}
+
+/// An evaluation that passes at once if it is left alone.
+struct Victim {
+    problem: Problem,
+    attempt: Attempt,
+    truth: f64,
+    census: Census,
+}
+
+impl Victim {
+    fn new(problem: Problem, request: Request, levels: usize) -> Self {
+        let double = Attempt::first(Request { precision: Mode::Double, ..request.clone() }, 0);
+        let truth = Trial::on(1).answer(&problem, double).loglik;
+        let attempt = Trial::on(2).last_multiscale_attempt(&problem, multiscale(request, levels, 16));
+        let census = Census::default();
+        assert!(matches!(
+            Trial::on(2).run(&problem, attempt.clone(), census.clone()).unwrap().0,
+            Verdict::Answer(_)
+        ));
+        Self { problem, attempt, truth, census }
+    }
+
+    /// No answer may be off by more than its bound.
+    fn stops(&self, tamper: Tamper) -> bool {
+        let Verdict::Answer(answer) =
+            Trial::on(2).run(&self.problem, self.attempt.clone(), tamper).unwrap().0
+        else {
+            return true;
+        };
+        let (error, bound) = ((answer.loglik / self.truth - 1.0).abs(), answer.error_bound);
+        assert!(
+            error <= bound + 1e-13,
+            "{tamper:?} passed with an error of {error:e}, and a bound of {bound:e}"
+        );
+        false
+    }
+}
+
+fn usual_victim() -> Victim {
+    let mean = Mean { intercept: true, covariates: vec!["x".into()] };
+    let request = Request { mean, restricted: true, ..Request::at(Case::Medium.parameters()) };
+    Victim::new(problem(Case::Medium, 760), request, 2)
+}
+
+/// The middle one of each class, and of each sweep.
+fn one_of_each<T>(all: impl IntoIterator<Item = (Tile, T)>) -> BTreeMap<String, (Tile, T)> {
+    let classes = all.into_iter().into_group_map_by(|it| format!("{:?}", it.0).replace(char::is_numeric, ""));
+    classes.into_iter().map(|(class, mut tiles)| (class, tiles.swap_remove(tiles.len() / 2))).collect()
+}
+
+#[test]
+fn damage_to_any_class_of_tile_is_caught_or_bounded() {
+    let victim = usual_victim();
+    let classes = one_of_each(victim.census.held.take().into_iter().sorted().map(|tile| (tile, ())));
+    assert_eq!(classes.len(), 17, "{classes:?}");
+    for (tile, ()) in classes.into_values() {
+        // A row of the values, one of the mean's terms, and a probe.
+        let flips =
+            iproduct!([0, 2, 9], [30, 35, 40, 45, 51, 62]).map(|(row, bit)| Harm::FlippedBit { row, bit });
+        let harms = flips.chain([Precision::F32, Precision::F16].map(Harm::Narrowed));
+        let stopped = harms.filter(|&harm| victim.stops(Tamper(tile, harm))).count();
+        // These are kept for kriging, which this method does not do.
+        let is_unread = matches!(tile, Tile::Solved { sweep: likelihood::graph::sweeps::Sweep::Check, .. });
+        assert!(stopped > 0 || is_unread, "{tile} never mattered, so this shows nothing");
+    }
+}
+
+#[test]
+fn a_lost_or_doubled_step_in_any_class_of_tile_is_caught_or_bounded() {
+    let victim = usual_victim();
+    let chains = victim.census.steps.take().into_iter().filter(|(_, steps)| steps.len() > 2);
+    let adding = chains.filter(|(tile, _)| !matches!(tile, Tile::Ending | Tile::Total));
+    let mut stopped = 0;
+    for (tile, steps) in one_of_each(adding).into_values() {
+        for &(step, _) in &steps[usize::from(matches!(tile, Tile::Factor { .. }))..steps.len() - 1] {
+            let harms = [Harm::LostStep(step), Harm::DoubledStep(step)];
+            stopped += harms.into_iter().filter(|&harm| victim.stops(Tamper(tile, harm))).count();
+        }
+    }
+    assert!(stopped > 20, "only {stopped} mattered");
+}
+
+/// Two towns of a span each, this far apart.
+fn towns(gap: f64) -> Problem {
+    let (case, mut csv) = (Case::Medium, String::from("x,y,value\n"));
+    for seed in 0..2 {
+        let town = Simulation { layout: case.layout(), parameters: case.parameters(), sites: 512, seed };
+        for line in String::from_utf8(town.draw().unwrap().to_csv().into()).unwrap().lines().skip(1) {
+            let (x, rest) = line.split_once(',').unwrap();
+            writeln!(csv, "{},{rest}", x.parse::<f64>().unwrap() + seed as f64 * (1.0 + gap)).unwrap();
+        }
+    }
+    Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
+}
+
+/// The product is taken both ways, so its loss leaves no asymmetry, and the probes see only its square.
+#[test]
+fn a_lost_or_doubled_product_of_distant_spans_is_caught() {
+    let parameters = Case::Medium.parameters();
+    for ranges in [2.0, 6.0, 8.0, 10.0] {
+        let victim = Victim::new(towns(ranges * parameters.range), Request::at(parameters), 1);
+        let (tile, steps) = (victim.census.steps.take().into_iter())
+            .find(|(_, steps)| matches!(steps[0].1, Task::Multiscale(Multiply(i, j)) if i != j))
+            .unwrap();
+        assert!(matches!(tile, Tile::Multiscale(class::Tile::Product { .. })));
+        for harm in [Harm::LostStep(steps[0].0), Harm::DoubledStep(steps[0].0)] {
+            assert!(victim.stops(Tamper(tile, harm)));
+        }
+    }
+}
