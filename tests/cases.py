@@ -70,7 +70,7 @@ def rescale_values(case, scale):
         case.parameters[name] *= scale**2
 
 
-def make(kind, seed, index):
+def make(kind, seed, index, large=False):
     """Varied cases are what users do. Hostile ones push every dial further, often several at once."""
     hostile = kind == "hostile"
     rng = np.random.default_rng([seed, index, hostile])
@@ -82,6 +82,7 @@ def make(kind, seed, index):
         return drawn
 
     n = int(rng.integers(1, 70) if has("tiny", 0.05) else rng.integers(300, 1100))
+    n = int(log_uniform(rng, 1500, 8000)) if large else n
     axes, coordinates, size = scatter(layout, n, rng)
     if axes[0] == "x" and has("scaled", 0.3):
         size = log_uniform(rng, 1e-6, 1e9)

@@ -89,6 +89,7 @@ def judge(outcomes):
         worst = max(o.share_of_bound(o.truth) for o in suspects)
         print(f"worst error {max(o.error for o in saved):.1e}; true error / bound at most {worst:.2g} where it looked worst")
         print("attempts:", dict(sorted(Counter(o.evaluation["report"]["attempts"] for o in saved).items())))
+        print("answered by:", dict(Counter(o.evaluation["report"]["method"] for o in saved)))
         print("updates:", ", ".join(f"{name} {count / max(updates.total(), 1):.1%}" for name, count in updates.items()))
     faults = [fault for outcome in outcomes if (fault := outcome.fault())]
     if faults:
@@ -96,19 +97,41 @@ def judge(outcomes):
     return updates
 
 
-@pytest.mark.parametrize("kind, option", [("varied", "--cases"), ("hostile", "--hostile")], ids=["varied", "hostile"])
-def test_cases_agree_with_the_reference(cluster, pytestconfig, kind, option):
-    count, seed = pytestconfig.getoption(option), pytestconfig.getoption("--case-seed")
+def count_and_seed(config, kind):
+    count, seed = config.getoption({"varied": "--cases", "hostile": "--hostile"}[kind]), config.getoption("--case-seed")
     seed = secrets.randbits(32) if seed == "fresh" else int(seed)
     print(f"\n{kind} cases from seed {seed}")
+    return count, seed
+
+
+@pytest.mark.parametrize("kind", ["varied", "hostile"])
+def test_cases_agree_with_the_reference(cluster, pytestconfig, kind):
+    count, seed = count_and_seed(pytestconfig, kind)
 
     def run(index):
         precision = "double" if index % 11 == 10 else "mixed"
-        return compare(cluster, cases.make(kind, seed, index), nodes=1 + index % 3, precision=precision)
+        return compare(cluster, cases.make(kind, seed, index), nodes=1 + index % 3, precision=precision, method="cholesky")
 
     with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
         updates = judge(list(pool.map(run, range(count))))
     assert count < 20 or all(updates[name] > 0 for name in ("f64", "f32", "f16")), "a precision went untested"
+
+
+@pytest.mark.parametrize("kind", ["varied", "hostile"])
+def test_the_multiscale_method_agrees_with_the_reference(cluster, pytestconfig, kind):
+    """Some cases are large, because in a small one a block is regressed on nearly everything."""
+    count, seed = count_and_seed(pytestconfig, kind)
+    every = pytestconfig.getoption("--large-every")
+
+    def run(index):
+        case = cases.make(kind, seed, index, large=index % every == every - 1)
+        return compare(cluster, case, nodes=1 + index % 3, method="multiscale")
+
+    with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
+        outcomes = list(pool.map(run, range(count)))
+    judge(outcomes)
+    kept = sum(outcome.saved and outcome.evaluation["report"]["method"] == "multiscale" for outcome in outcomes)
+    assert count < 20 or kept > count / 3, "the method gave way so often that it went untested"
 
 
 def clustered(n):
@@ -118,18 +141,19 @@ def clustered(n):
     return cases.Case("cities", axes, points, cases.draw((points, False), parameters, rng), parameters, tile=64)
 
 
-def test_sizes_round_the_edges_of_a_tile(cluster):
-    judge([compare(cluster, clustered(n), nodes=3) for n in (1, 2, 3, 16, 17, 63, 64, 65, 128, 129)])
+@pytest.mark.parametrize("method", ["cholesky", "multiscale"])
+def test_sizes_round_the_edges_of_a_tile(cluster, method):
+    judge([compare(cluster, clustered(n), nodes=3, method=method) for n in (1, 2, 3, 16, 17, 63, 64, 65, 128, 129)])
 
 
 def test_the_factor_has_the_same_bits_on_1_4_and_7_nodes(tmp_path):
     case = clustered(2000)
     with Cluster(7, tmp_path) as cluster:
-        for precision in ("mixed", "double"):
-            outcomes = [compare(cluster, case, nodes=nodes, precision=precision) for nodes in (1, 4, 7)]
+        for precision, method in [("mixed", "multiscale"), ("mixed", "cholesky"), ("double", "cholesky")]:
+            outcomes = [compare(cluster, case, nodes=nodes, precision=precision, method=method) for nodes in (1, 4, 7)]
             judge(outcomes)
             reports = [outcome.evaluation["report"] for outcome in outcomes]
-            assert [report["nodes"] for report in reports] == [1, 4, 7]
+            assert [(report["nodes"], report["method"]) for report in reports] == [(1, method), (4, method), (7, method)]
             assert len({report["checksum"] for report in reports}) == 1
         nudged = case.parameters | {"range": 0.05 + 1e-15}
         other = cluster.evaluate(cluster.new_fit(cluster.upload(case.csv())), nudged, tile=64, precision="double")
@@ -168,4 +192,4 @@ def test_real_data_sets_agree_with_the_reference(pytestconfig, tmp_path):
     with Cluster(4, tmp_path, threads=2) as cluster:
         for path in paths:
             print(f"\n{path.name}", end="")
-            judge([compare(cluster, real_case(path))])
+            judge([compare(cluster, real_case(path), method=method) for method in ("cholesky", "multiscale")])
