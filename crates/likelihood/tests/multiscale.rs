@@ -76,10 +76,11 @@ fn with_covariates(sites: usize, count: usize) -> Problem {
     let case = Case::Medium;
     let sample = Simulation { layout: case.layout(), parameters: case.parameters(), sites, seed: 2 };
     let mut csv = format!("x,y,value,{}\n", (0..count).map(|k| format!("c{k}")).join(","));
-    for line in String::from_utf8(sample.draw().unwrap().to_csv().into()).unwrap().lines().skip(1) {
+    for line in String::from_utf8(sample.draw().unwrap().to_csv()).unwrap().lines().skip(1) {
         let (x, y, value) =
             line.split(',').map(|field| field.parse::<f64>().unwrap()).collect_tuple().unwrap();
-        let covariate = |k: usize| (1.6_f64.powi(k as i32 + 1) * if k % 2 == 0 { x } else { x + y }).sin();
+        let covariate =
+            |k: usize| (1.6_f64.powi(k as i32 + 1) * if k.is_multiple_of(2) { x } else { x + y }).sin();
         writeln!(
             csv,
             "{x},{y},{},{}",

@@ -66,10 +66,12 @@ impl Spy for Tamper {
     }
 }
 
-/// Notes the tiles that end with data, and the steps of each that have operands.
+type Chain = Vec<(u32, Task)>;
+
+/// Notes the steps of each tile, and the tiles that end with data.
 #[derive(Clone, Default)]
 struct Census {
-    steps: Rc<RefCell<BTreeMap<Tile, Vec<(u32, Task)>>>>,
+    steps: Rc<RefCell<BTreeMap<Tile, Chain>>>,
     held: Rc<RefCell<Vec<Tile>>>,
 }
 
@@ -172,7 +174,7 @@ fn towns(gap: f64) -> Problem {
     let (case, mut csv) = (Case::Medium, String::from("x,y,value\n"));
     for seed in 0..2 {
         let town = Simulation { layout: case.layout(), parameters: case.parameters(), sites: 512, seed };
-        for line in String::from_utf8(town.draw().unwrap().to_csv().into()).unwrap().lines().skip(1) {
+        for line in String::from_utf8(town.draw().unwrap().to_csv()).unwrap().lines().skip(1) {
             let (x, rest) = line.split_once(',').unwrap();
             writeln!(csv, "{},{rest}", x.parse::<f64>().unwrap() + seed as f64 * (1.0 + gap)).unwrap();
         }
