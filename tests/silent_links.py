@@ -33,7 +33,7 @@ class Scene:
         self.workers = [node for node in lab.nodes if node not in (self.leader, *self.followers)]
         self.fit = self.api.new_fit(self.api.upload(workload.csv(options.sites, options.seed)))
         # On one node, so that it opens no link.
-        self.truth = self.api.evaluate(self.fit, POINT, self.leader, nodes=1, tile=TILE)
+        self.truth = self.api.evaluate(self.fit, POINT, self.leader, nodes=1, tile=TILE, method=options.method)
 
     def cut(self, one, others):
         self.lab.network.cut([one], others)
@@ -55,13 +55,14 @@ class Scene:
 
     def evaluate(self, label, meanwhile=lambda: None, whole=True):
         began = time.monotonic()
-        seq = self.api.submit(self.fit, POINT, self.leader, nodes=len(self.lab.nodes), tile=TILE)
+        seq = self.api.submit(self.fit, POINT, self.leader, nodes=len(self.lab.nodes), tile=TILE, method=self.options.method)
         meanwhile()
         ended = self.api.result(self.fit, seq, self.leader, seconds=200)
         assert ended["state"] == "saved", ended
         report = ended["report"]
         print(f"{label}: {time.monotonic() - began:.1f} s on {report['nodes']} nodes", flush=True)
         assert math.isclose(ended["loglik"], self.truth["loglik"], rel_tol=1e-8) and not report["nodes_lost"], ended
+        assert report["method"] == self.options.method, ended
         assert report["checksum"] == self.truth["report"]["checksum"], ended
         assert not whole or (report["nodes"] == len(self.lab.nodes) and not self.exclusions()), ended
 
@@ -117,6 +118,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=9)
     parser.add_argument("--cuts", type=int, default=6)
     parser.add_argument("--sites", type=int, default=6000)
+    parser.add_argument("--method", default="cholesky", choices=["cholesky", "multiscale"])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--out", default=None, help="folder for the logs and the disks")
     parser.add_argument("scenes", nargs="*", default=list(SCENES), help=", ".join(SCENES))

@@ -9,8 +9,9 @@ import pytest
 from cluster import BINARY
 
 
-def test_gangs_go_round_cut_links_and_are_never_refused(tmp_path):
-    command = [sys.executable, Path(__file__).with_name("silent_links.py"), "--out", tmp_path]
+@pytest.mark.parametrize("method", ["cholesky", "multiscale"])
+def test_gangs_go_round_cut_links_and_are_never_refused(tmp_path, method):
+    command = [sys.executable, Path(__file__).with_name("silent_links.py"), "--method", method, "--out", tmp_path]
     environment = os.environ | {"CHOLLA_BIN": str(Path(BINARY).resolve())}
     done = subprocess.run(command, capture_output=True, text=True, env=environment)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -43,6 +43,10 @@ def coverage(history):
         "faults": len(history.faults),
         "saved": len(saved),
         "survived_a_loss": sum(view.evaluation["report"]["nodes_lost"] > 0 for view in saved),
+        "multiscale_survived_a_loss": sum(
+            report["nodes_lost"] > 0 and report.get("method") == "multiscale"
+            for report in (view.evaluation["report"] for view in saved)
+        ),
         "twins": sum("twin" in write.first for write in history.submissions.values()),
         **collections.Counter(view.evaluation["error"]["code"] for view in history.outcomes("failed")),
         "unavailable": sum(exchange["status"] == 503 for exchange in history.exchanges),

@@ -1,4 +1,4 @@
-"""Twelve clients and a probe of each node work on a cluster, and record all that they see.
+"""Thirteen clients and a probe of each node work on a cluster, and record all that they see.
 
 Standard library only. The token is read from CHOLLA_TOKEN.
 """
@@ -18,7 +18,7 @@ from . import record, workload
 from .client import Client, Denied, GaveUp, is_success, new_key
 
 SHARED_SITES = [40, 300, 700, 1200]
-ORDINARY_CLIENTS, WIDE_CLIENTS = 9, 2  # The twelfth has the cluster optimize its fits.
+ORDINARY_CLIENTS, WIDE_CLIENTS = 9, 2  # One more is wide and multiscale, and one has the cluster optimize its fits.
 MOST_PROBES = 32
 HANG_SECONDS = 30
 MOST_TWINS = 6
@@ -52,6 +52,7 @@ class Run:
         wide = setup.upload("wide.csv", workload.csv(self.wide_sites, self.seed))
         jobs = [(ordinary_client, f"ordinary-{i}", shared) for i in range(ORDINARY_CLIENTS)]
         jobs += [(wide_client, f"wide-{i}", wide) for i in range(WIDE_CLIENTS)]
+        jobs += [(wide_client, "multiscale", wide, workload.wide_multiscale)]
         jobs += [(optimizing_client, "optimizing", shared[1])]
         probed = range(min(len(self.urls), MOST_PROBES))
         jobs += [(probe, f"probe-{node}", node, setup.open_fit(shared[0])) for node in probed]
@@ -97,10 +98,10 @@ def ordinary_client(client, shared):
                 time.sleep(rng.uniform(0, 0.6))
 
 
-def wide_client(client, dataset):
+def wide_client(client, dataset, draw=workload.wide):
     fit, rng = client.open_fit(dataset), client.rng
     for _ in rounds(client):
-        requests = [workload.wide(rng, len(client.run.urls))]
+        requests = [draw(rng, len(client.run.urls))]
         if rng.random() < 0.3:
             requests.append(workload.quick(rng))
         with contextlib.suppress(Denied):
@@ -172,10 +173,11 @@ def use_every_dataset(client):
 
 def repeat_calmly(client, wide, optimized):
     """Fault-free twins of evaluations that lost a node, and of the optimized fits."""
-    survivors = client.run.survivors
-    for request in client.rng.sample(survivors, min(len(survivors), MOST_TWINS)):
-        fit = client.open_fit(wide)
-        client.outcome(fit, client.submit(fit, request, twin=True))
+    for is_multiscale in (False, True):
+        survivors = [it for it in client.run.survivors if (it.get("method") == "multiscale") == is_multiscale]
+        for request in client.rng.sample(survivors, min(len(survivors), MOST_TWINS)):
+            fit = client.open_fit(wide)
+            client.outcome(fit, client.submit(fit, request, twin=True))
     client.follow(client.open_fit(optimized, optimize={}))
 
 

@@ -32,6 +32,7 @@ def check(folder, *faults):
 def test_promises_hold_under_faults(tmp_path):
     covered = check(tmp_path, "wipe", "isolate", "old_disk", "kill_two", "kill_all")
     assert covered["survived_a_loss"] and covered["nodes_lost"], f"the faults hit nothing: {covered}"
+    assert covered["multiscale_survived_a_loss"], f"the faults hit only one method: {covered}"
 
 
 @pytest.fixture(scope="module")

@@ -56,9 +56,17 @@ def wide(rng, nodes):
     }
 
 
+def wide_multiscale(rng, nodes):
+    """Spans the cluster too. Now and then it is singular, and must give way to the other method to say so."""
+    request = {"parameters": parameters(rng, SHAPES[:2]), "method": "multiscale", "nodes": nodes}
+    if rng.random() < 0.03:
+        request["parameters"]["nugget"] = 0.0
+    return request
+
+
 def quick(rng):
     """So weakly correlated that it overtakes a wide evaluation, which must not show."""
-    return {"parameters": parameters(rng, [(0.002, 0.5, 0.1)]), "nodes": 3}
+    return {"parameters": parameters(rng, [(0.002, 0.5, 0.1)]), "method": "cholesky", "nodes": 3}
 
 
 def is_singular(parameters):
