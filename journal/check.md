@@ -77,7 +77,65 @@ single tile passed through single precision be stopped on the medium case, where
 pass. That demand is now made of an ill-conditioned case. An independent review accepted the change, and noted that a
 double cast is stopped for being narrow, not for being double; the types are what rule it out.
 
-## Its cost
+## The check of second order
+
+The multiscale method has an orthogonal basis `W` and a triangular `U`. With `F = U' W' Sigma W U - I`,
+
+    logdet Sigma = -2 log det U + tr F - |F|^2 / 2 + r,    |r| <= m |F|^2 / (3 (1 - m))
+
+where `m` bounds the eigenvalues of `F` in size. The sites that fill the last cells have variance 1 and the value 0, and add
+nothing to either side. The details' part of `tr F` is computed from the weights and the matrix. The coarse part is left to the
+check above, with four times its margin, which fails with a chance below `4 exp(-40)`. That leaves `|F|^2 = tr A`, for `A = F^2`.
+The probes give `H = G'AG`. They are drawn from the parameters and the attempt's number, and the choice of predictors never sees them.
+
+**The norm of `A`.** Split the probes into `G1` and `G2`, of 15 each. Given `G1`, `|G1'AG2|^2` is a sum of chi-squareds with 15
+degrees of freedom, whose weights add up to `|A G1|^2`. A product of `1 + x` is at least one plus the sum, so
+
+    E exp(-a |G1'AG2|^2) <= E (1 + 2a |A G1|^2)^(-7.5) <= E (1 + 2a |A|^2 c)^(-7.5)
+
+for one such chi-squared `c`: `|A G1|^2 / |A|^2` is a weighted mean of them, and the function is convex. The mean of `|G1'AG2|^2`
+over all splits is 225 times the mean square of `H` off its diagonal, and obeys the same bound, again by convexity. By Markov's
+inequality with `a |A|^2 = 10.5`, `|A|` is at most 18.5 times that root mean square, but for `exp(-28.3)`. And `m^2 <= |A|`.
+
+**Its trace.** By Laurent and Massart's inequality, the mean of the diagonal of `H` is at most `2 sqrt(t/30) |A|` below `tr A`, and
+at most `(2 sqrt(t/30) + 2t/30) |A|` above, but for `exp(-t)` each. At `t = 28.3` these are within 1.95 and 3.9. The more directions
+`F` is spread over, the smaller `|A|` is beside `tr A`, and the narrower the bound.
+
+That is three tails where the first check has four, 1.5e-12 an attempt, and the same one more for damage to `z`. An evaluation may
+make three such attempts before it gives way to the whole factor.
+
+**The quadratic form** now counts `z'z`, which leaves at most `m |z|^2 / (1 - m)`. Here the correction `w'z` is far above the tolerance,
+so it cannot stand in for the measured damage to `z`, and that is always charged in full. A mean needs nothing new: `mean-model.md`
+uses only these bounds between pairs of vectors.
+
+### What it trusts, that the first check does not
+
+The first check passes only if `|F|` is about the tolerance, so any fault that could matter shows. This one passes if `|F|^2` is.
+**A fault that keeps `F` symmetric can therefore move the answer at first order, and the bound only at second.** A fault that does not
+shows in `G'FG`, and is charged at 100 times its asymmetry (a margin, not a theorem).
+
+| Symmetric fault | What stops it |
+|---|---|
+| The product of two spans, which is used both ways, is lost or doubled | **At first nothing.** With two towns of 512 sites some ranges apart, a lost one was accepted 2.2e-7 off, under a bound of 6.0e-10. A product now fails unless it took exactly its pairs. |
+| A patch's weights change after their trace was taken | A checksum, compared after their last use |
+| A tile of the coarse matrix changes | A checksum, compared when the factor loads it |
+| The regressions are given a slightly wrong matrix all over | The probes' own estimate of `tr F`, if that is more than 4.62 times `rms|Fg|` |
+| An entry is wrong as it is generated, or goes bad in a node's caches (`Matrix`, `Nearby`) | **Nothing, if it is small.** |
+
+The last is open. The entries behind the exact trace are generated once, and so are those of the product. An error `e` in one direction
+is charged some tens of `e^2`, so at a tolerance of 1e-4 one of about 1e-3 could pass. No such entry crosses the network or outlives
+a fault of the runtime; it would take bad memory or a bug in the kernels. One more vector, with coarse variables only, would compare
+the two generations to rounding. It was not built: with an intercept it would be the 33rd, and cost a third panel.
+
+### What is tested
+
+`tests/multiscale_tampering.rs` flips bits in, and narrows, one tile of each of the 17 classes that hold numbers, and loses and doubles
+steps. `tests/multiscale.rs` and `tests/schedules.rs` run one to three levels under the simulator.
+
+The allowance for rounding is still a model, and ten times the first in the log-determinant. `test_rounding.py` tries to line roundings
+up against it, on lattices with ranges up to 1e9 times their length: of 70 answers the worst was off by 0.10 of its bound, against long double.
+
+## The cost of the first check
 
 About 30% of the CPU at 16,000 sites and more above, half of it generating `Sigma` twice over. `real-mix.md` has an idea for
 using only the lower half.

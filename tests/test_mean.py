@@ -30,11 +30,12 @@ def agree(found, dense):
 def test_likelihood_and_coefficients_match(cluster, table, mean, reml):
     fit, mean = open_fit(cluster, table), mean | {"reml": reml}
     dense = Dense(table, PARAMETERS, mean)
-    for options in {"tile": 64, "nodes": 3}, {"precision": "double"}:
+    for options in {"tile": 64, "nodes": 3}, {"precision": "double"}, {"method": "multiscale", "nodes": 3}:
         agree(cluster.evaluate(fit, PARAMETERS, mean=mean, **options), dense)
 
 
-def test_varied_models_match(cluster):
+@pytest.mark.parametrize("method", ["cholesky", "multiscale"])
+def test_varied_models_match(cluster, method):
     rng = np.random.default_rng(7)
     for seed in range(25):
         variance = 10 ** rng.uniform(-6, 6)
@@ -43,16 +44,18 @@ def test_varied_models_match(cluster):
         table = draw(int(rng.integers(30, 700)), seed, parameters)
         extra = {f"c{index}": rng.normal(0, 10.0**index, len(table)) for index in range(-11, int(rng.integers(-11, 12)))}
         table, mean = table.assign(**extra), {"covariates": ["height", "year", *extra], "reml": bool(seed % 2)}
-        found = cluster.evaluate(open_fit(cluster, table), parameters, mean=mean, tile=int(rng.integers(20, 200)))
+        tile = int(rng.integers(20, 200))
+        found = cluster.evaluate(open_fit(cluster, table), parameters, mean=mean, tile=tile, method=method)
         agree(found, Dense(table, parameters, mean))
 
 
-def test_a_huge_mean_costs_no_digits(cluster, table):
+@pytest.mark.parametrize("method", ["cholesky", "multiscale"])
+def test_a_huge_mean_costs_no_digits(cluster, table, method):
     """The shifts are exact, so the likelihood is the same. Dense NumPy would not get it from the shifted data."""
     table = table.assign(value=np.round(table["value"] * 256) / 256, year=np.round(table["year"]))
     shifted = table.assign(year=table["year"] + 2.0**26, value=table["value"] + 2.0**43 + 2.0**30 * table["year"])
     for mean in BOTH, BOTH | {"reml": True}:
-        found = cluster.evaluate(open_fit(cluster, shifted), PARAMETERS, mean=mean, tile=64)
+        found = cluster.evaluate(open_fit(cluster, shifted), PARAMETERS, mean=mean, tile=64, method=method)
         assert found["loglik"] == pytest.approx(Dense(table, PARAMETERS, mean).loglik, rel=found["error_bound"] + 1e-11)
 
 
