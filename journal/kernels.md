@@ -10,7 +10,7 @@ thread is in use. Figures are median calls, gathered from several runs. *Cold* o
 
 A BLAS repacks both operands on every call. Here a finished tile is read hundreds of times, often only a strip or two of
 it, and often in a format that no BLAS multiplies. So a tile is stored once, in panels of 16 rows, and that layout serves
-as either operand and as the wire format. One micro-kernel (two vectors by eight columns; by six with AVX2) is written
+as either operand and as the wire format. One micro-kernel (two vectors by eight columns; by six or five with AVX2) is written
 against a small trait and does the updates, the products, and nearly all of the solves and the factor.
 
 | | Hot | Cold | Cold, one strip | AVX2, hot | Portable, hot | OpenBLAS, hot |
@@ -27,7 +27,7 @@ OpenBLAS is 0.3.30 (SkylakeX kernels), called through `scipy.linalg.blas` on one
 2,048. In the worst run, at a load average of 20, our cold double update fell to 49. Casts take 10 us (to single), 20
 (bfloat16) and 31 (binary16); norms 9, the checksum 12. The solve that comes before them takes 200.
 
-**Not measured: any AMD CPU.** The `vdpbf16ps` kernel is tested here for correctness, and its loop has no spills. On
+**Not measured here: any AMD CPU** (Zen 3 is below). The `vdpbf16ps` kernel is tested here for correctness, and its loop has no spills. On
 this Xeon it runs at 103, slower than widening to single, so it is chosen only on AMD.
 
 ## Bits that do not depend on timing
@@ -52,6 +52,28 @@ and AMX cannot add to doubles.
   variant spread from 435 to 827. Batches of 8 strips beat 16 on cold one-strip terms (463 to 360) and lose hot (1,214 to 1,352).
 - **Inverting the diagonal squares** for the solve was not tried: substitution is backward stable, and is within 3% of
   the product's rate already.
+
+## The double product on Zen 3
+
+**Problem.** On 16 cores of a Zen 3 VM, `rates --threads 16` gave 441 to 626 Gflop/s, and OpenBLAS up to 709.
+
+I took that for a slow kernel. Much of it is the host: with 16 threads some run at half speed, probably two to a core. A loop of nothing but
+multiply-adds gave 51 alone and a mean of 41 to 46 with 16. NumPy's `dgemm` of order 2,048, in 16 processes, gave 22 to 43 each, with means of 36 to 40.
+
+So variants were timed in turn, 15 ms at a time, in a C++ copy of the kernel. Mean Gflop/s a thread for a tile of 256, in each of three runs:
+
+| Columns of a square | One thread | 16 threads | 16, with B in slices of 64 columns |
+|---|---|---|---|
+| 6, 6, 4; upper rows, then lower (as it was) | 43.1, 43.0, 41.0 | 30.9, 31.0, 34.7 | 34.7, 35.6, 37.7 |
+| **6, 5, 5; all rows for each** | 44.7, 43.4, 42.3 | 32.6, 32.6, 36.5 | **33.9, 36.2, 38.8** |
+| the same, prefetching the next panel of B into the first level | 45.6, 45.5, 43.0 | 34.4, 34.4, 38.2 | 33.9, 36.0, 39.0 |
+
+Eight sums only just cover the latency of two multiply-add units, so four columns stall at any delay. And a batch of B is 256 KiB, half of Zen 3's
+second-level cache, which the result streams through as well. Slices cure that, and the prefetch then adds nothing, so it was left out. No sum changed its order.
+Blocks of 16 rows by 3 columns were no better than 6, 5, 5, and 8% worse on runs of 16 squares. Huge pages helped without slices, and little with them.
+
+`rates`, alternating in one VM: one thread went from 41.9, 42.4, 43.5 to 43.0, 44.1, 44.7. Sixteen went from 539, 639, 523, 578, 531, 593
+to 583, 623, 564, 549, 588, 640: 4% in the mean, and within the noise. OpenBLAS gave 701 and 660 in other VMs, so a gap of perhaps a tenth remains.
 
 ## Memory
 
