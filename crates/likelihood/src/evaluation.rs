@@ -24,6 +24,8 @@ const AIM: f64 = 0.4;
 const LEAST_FACTOR: f64 = 1e-4;
 /// The predicted budget is stretched by this, to where the bound is about a third of the tolerance and seldom all.
 const BOLDNESS: f64 = 1.4;
+/// Likewise. A tighter budget costs the multiscale method little more than the cube root of the ratio.
+const MULTISCALE_BOLDNESS: f64 = 0.8;
 /// How far the pilot's log-likelihood may be off, for each site.
 const PILOT_DOUBT: f64 = 0.05;
 /// The log-likelihood for each site that is assumed when the pilot cannot tell it from zero.
@@ -214,7 +216,7 @@ fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
     // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
     let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
     if let Some(shape) = layout.multiscale {
-        return check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
+        return MULTISCALE_BOLDNESS * check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
     }
     let for_variances = if layout.new_sites > 0 { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
     let tolerated = check::tolerated_norm(per_site * layout.n as f64).min(for_variances);

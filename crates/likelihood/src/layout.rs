@@ -61,7 +61,7 @@ impl Layout {
         if attempt.method == Method::Cholesky {
             return Self::of_factor(n, tile_size(n, attempt), grid(nodes), attempt.care, attempt, nodes);
         }
-        let shape = Shape::choose(n, grid(nodes), attempt.levels);
+        let shape = Shape::choose(n, nodes, attempt.levels);
         let order = shape.coarse();
         let tile = attempt.request.tile.unwrap_or(if order < 5_000 { 128 } else { 256 });
         let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(tile::PANEL);

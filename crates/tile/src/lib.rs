@@ -31,7 +31,7 @@ pub use dense::{Dense, Pivot};
 pub use kernels::bordered::{Bordered, TARGET_PANELS, trace_of_form};
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::quads::{QUAD, Quad, QuadId, Quads, project};
-pub use kernels::squares::{add_products, add_products_transposed};
+pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use original::{Original, Widening};
 pub use precision::Precision;
 pub use singles::Singles;

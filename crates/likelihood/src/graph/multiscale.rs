@@ -118,13 +118,11 @@ pub(super) fn home(layout: &Layout, tile: Tile) -> Home {
     let dealt = |nth: usize| Home { node: nth % layout.nodes, strand: nth / layout.nodes };
     let (shape, wide) = (layout.shape(), usize::from);
     match tile {
-        // From the other end, so that the nodes with one more patch are not those with one more coarse tile.
         Tile::Patch { patch } | Tile::Reach { patch } | Tile::Defect { patch } => {
-            let home = dealt(shape.patches() - 1 - wide(patch));
-            Home { node: layout.nodes - 1 - home.node, ..home }
+            shape.home_of_patch(patch.into())
         }
         Tile::Coarse { i, j } => dealt(wide(i) * (wide(i) + 1) / 2 + wide(j)),
-        Tile::Probes { span } | Tile::Image { span } => dealt(span.into()),
+        Tile::Probes { span } | Tile::Image { span } => shape.home_of_span(span.into()),
         Tile::Product { row, column } => {
             let home = shape.grid.home(row.into(), column.into());
             Home { strand: home.strand * shape.parts + wide(column) / shape.grid.cols, ..home }

@@ -3,12 +3,17 @@
 use std::ops::Range;
 
 use covariance::{Hierarchy, SIBLINGS};
-use ptg::Grid;
+use ptg::{Grid, Home};
+use tile::PANEL;
+
+use crate::layout::grid;
 
 /// The coarse matrix takes a cube of its order, and another level takes four times the generating of the last.
 const MOST_SITES: [usize; 3] = [10_000, 100_000, 1_500_000];
-/// About this many variables make a patch. Fewer would generate their surroundings too many times over.
+/// At most this many variables make a patch.
 const PATCH: usize = 2_048;
+/// A smaller patch would take hardly less time, as it has much the same surroundings to generate.
+const FEWEST_BLOCKS: usize = 3;
 /// A product generates at most about this many entries, which takes a second or two.
 const PRODUCT_ENTRIES: f64 = 6e8;
 /// With fewer products than this, a node with many workers could not keep them busy.
@@ -19,6 +24,8 @@ const FEWEST_PRODUCTS: usize = 64;
 pub struct Shape {
     /// Sites, without the filling.
     pub n: usize,
+    /// Nodes in the gang.
+    pub nodes: usize,
     /// Levels of details.
     pub levels: usize,
     /// Sites in a *span*: what a tile is to the check.
@@ -30,12 +37,13 @@ pub struct Shape {
 }
 
 impl Shape {
-    pub(crate) fn choose(n: usize, grid: Grid, levels: Option<usize>) -> Self {
+    pub(crate) fn choose(n: usize, nodes: usize, levels: Option<usize>) -> Self {
+        let grid = grid(nodes);
         let levels = levels.unwrap_or(1 + MOST_SITES.iter().filter(|&&most| n > most).count());
         let span = (n / 256).next_power_of_two().clamp(512, 4_096).max(Hierarchy::sites_in_cell(levels));
         let products = ((n as f64).powi(2) / 2.0 / PRODUCT_ENTRIES).max(FEWEST_PRODUCTS as f64);
         let parts = (products / grid.nodes() as f64).sqrt().ceil() as usize;
-        Self { n, levels, span, grid, parts: parts.clamp(1, n.div_ceil(span * grid.cols)) }
+        Self { n, nodes, levels, span, grid, parts: parts.clamp(1, n.div_ceil(span * grid.cols)) }
     }
 
     /// Sites, with the filling.
@@ -83,24 +91,46 @@ impl Shape {
         (0..self.levels).map(|level| self.patches_in(level)).sum()
     }
 
+    /// As many for each node, where there are enough blocks. No bit of the factor depends on this.
     pub(crate) fn patches_in(&self, level: usize) -> usize {
-        1 << self.cuts(level)
+        let blocks = self.filled() / Hierarchy::sites_in_cell(level + 1);
+        // In a gang the upper levels are dear to generate twice. One node remembers them, and may have many workers.
+        let most = if self.nodes == 1 { PATCH >> level.saturating_sub(1) } else { PATCH };
+        let each = (blocks * SIBLINGS * PANEL).div_ceil(most * self.nodes).next_power_of_two();
+        (each * self.nodes).min(blocks / FEWEST_BLOCKS).clamp(1, 1 << self.cuts())
     }
 
-    /// The level of a patch, and its blocks.
-    pub(crate) fn patch(&self, mut patch: usize) -> (usize, Range<usize>) {
+    /// The level of a patch, and its place among those of that level.
+    fn level_of(&self, mut patch: usize) -> (usize, usize) {
         let mut level = 0;
         while let Some(later) = patch.checked_sub(self.patches_in(level)) {
             (level, patch) = (level + 1, later);
         }
-        let sites = Hierarchy::part(self.n, self.levels, self.cuts(level), patch);
-        let size = Hierarchy::sites_in_cell(level + 1);
-        (level, sites.start / size..sites.end / size)
+        (level, patch)
     }
 
-    fn cuts(&self, level: usize) -> u32 {
-        let patches = (self.filled() / SIBLINGS.pow(level as u32)).div_ceil(PATCH).next_power_of_two();
-        patches.ilog2().min((self.filled() / Hierarchy::sites_in_cell(self.levels)).ilog2())
+    /// The level of a patch, and its blocks.
+    pub(crate) fn patch(&self, patch: usize) -> (usize, Range<usize>) {
+        let (level, nth) = self.level_of(patch);
+        let part = |index| Hierarchy::part(self.n, self.levels, self.cuts(), index);
+        let first = |nth: usize| (nth << self.cuts()) / self.patches_in(level);
+        let size = Hierarchy::sites_in_cell(level + 1);
+        (level, part(first(nth)).start / size..part(first(nth + 1) - 1).end / size)
+    }
+
+    /// A node has a stretch of each level, and of the spans, so that most of what it reaches is its own.
+    pub(crate) fn home_of_patch(&self, patch: usize) -> Home {
+        let (level, nth) = self.level_of(patch);
+        Home { node: nth * self.nodes / self.patches_in(level), strand: patch + level }
+    }
+
+    pub(crate) fn home_of_span(&self, span: usize) -> Home {
+        Home { node: span * self.nodes / self.spans(), strand: span }
+    }
+
+    /// How often the sites can be cut in two, in whole cells above the top level.
+    fn cuts(&self) -> u32 {
+        (self.filled() / Hierarchy::sites_in_cell(self.levels)).ilog2()
     }
 
     /// The products, counted over the whole grid, along its rows and along its columns.
@@ -135,8 +165,8 @@ mod tests {
 
     #[test]
     fn every_pair_and_every_block_is_taken_once() {
-        for (n, (rows, cols)) in iproduct!([1, 700, 5_001, 33_000, 210_000], [(1, 1), (3, 1), (5, 4)]) {
-            let shape = Shape::choose(n, Grid { rows, cols }, None);
+        for (n, nodes) in iproduct!([1, 700, 5_001, 33_000, 210_000], [1, 3, 21, 300]) {
+            let shape = Shape::choose(n, nodes, None);
             let products = iproduct!(0..shape.products().0, 0..shape.products().1);
             let pairs = products.flat_map(|(r, c)| shape.pairs(r, c)).map(|(i, j)| (i.max(j), i.min(j)));
             assert!(pairs.sorted().eq((0..shape.spans()).flat_map(|i| (0..=i).map(move |j| (i, j)))));

@@ -17,6 +17,11 @@ pub fn add_products(sum: &mut Square, a: &[Square], b: &[Square], step: usize) {
     Family::current().run(Products::<false> { sum, a, b, step });
 }
 
+/// A hash of every bit.
+pub fn checksum(squares: &[Square]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(bytemuck::cast_slice(squares))
+}
+
 struct Products<'a, const TRANSPOSED: bool> {
     sum: &'a mut Square,
     a: &'a [Square],

@@ -162,6 +162,9 @@ impl Kernels {
             return failed(Failure::Damaged);
         }
         let cells = patch.quads.len() * TARGET_PANELS;
+        let checksum = self
+            .blocks(patch, tile)
+            .fold(0, |sum: u64, block| sum.wrapping_add(tile::checksum(block.weights)));
         let (mut g, mut z, mut gathered) = (self.zeros(cells), self.zeros(cells), Vec::new());
         for (nth, Block { places, weights, probes }) in self.blocks(patch, tile).enumerate() {
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
@@ -177,7 +180,7 @@ impl Kernels {
             }
         }
         let moments = Moments::of(&g, z, layout.data_vectors);
-        let sums = Sums { log_pivots: patch.logdet, moments, checksum: patch.seal, ..Sums::default() };
+        let sums = Sums { log_pivots: patch.logdet, moments, checksum, ..Sums::default() };
         Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
     }
 }
