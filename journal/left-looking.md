@@ -23,7 +23,30 @@ node's rows, as at 51,200 sites on 16 nodes, nothing is fetched twice anyway.
 
 **In all double it is free, and I missed that.** An open tile is no larger than a finished one. Left-looking, 100,000 sites in
 double on 64 one-core machines had not finished after 360 s, and was stopped. All double on a two-dimensional grid is now
-right-looking, with a look-ahead of three columns: one patch that covers the matrix. Its times are in `scale.md`.
+right-looking: one patch that covers the matrix. Its times are in `scale.md`.
+
+## The pace of all double
+
+**Problem.** 51,200 sites on 16 one-thread nodes took 109 s, 0.58 of the dense limit (63.1 s), and the aim is 0.75. A tile came from
+memory for one update at a time, and a look-ahead of three columns left little to do while a slow node caught up.
+
+`bench/single.py --precision double` on Zen 3. At 20,000 sites, tile, stride and look-ahead could not be told apart: 256, 1, 3 took 8.6, 7.8,
+8.1 and 7.3 s; 256, 2, 4 took 9.4 and 7.0; 256, 4, 8 took 6.7 and 8.1; 192, 4, 8 took 6.5 and 7.4; 384, 1, 3 took 7.6 and 7.5. So the tile stayed.
+At 51,200, with the faster generator and product (`matern.md`, `kernels.md`), and 24 or 30 GiB touched beforehand; a row is one VM:
+
+| Stride 4, look-ahead 8 | Beside it |
+|---|---|
+| 78.1 s, 6% idle | stride 2, look-ahead 6: 89.3 s, 12% idle (it ran first) |
+| 86.5 s, 7% idle (it ran first) | stride 1, look-ahead 3, as it was: 89.5 s, 7% idle |
+| 82.9 s, 8% idle | ScaLAPACK, 2 x 8, block 128: 93.4 s |
+| 93.7 s, 12% idle | ScaLAPACK, 2 x 8, block 192: 108.5 s |
+
+**Chosen:** up to four updates at a visit, as far as 256 MiB of operands allow, and a look-ahead of two strides. Bytes moved and bits are the same.
+The median is 84.7 s, or 0.745 of the limit. After the first row I credited the stride with most of the gain; the second gives it 3%, which is
+within the noise. The kernels explain some of the rest, and a quieter host may explain more: the old code was not run again beside the new.
+
+What is left: the workers are busy for 73 to 82 s, where the product alone needs 70 to 81 s at the rates that `rates` gave. The idle time is
+probably from cores of unequal speed, which a fixed placement cannot follow. The system, with page faults and sockets, took 4 to 6% of the processor time.
 
 ## The shape of the grid
 
