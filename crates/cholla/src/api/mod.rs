@@ -150,7 +150,7 @@ pub struct NewFit {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Optimize {
-    /// Where to start; the rest is guessed from the data.
+    /// Where to start; the rest is guessed from the data. The first steps are taken on a quick approximation.
     pub start: SomeParameters,
     /// Parameters to hold at these values.
     pub fixed: SomeParameters,
@@ -158,6 +158,9 @@ pub struct Optimize {
     pub max_evaluations: Option<u32>,
     /// For every evaluation.
     pub precision: Precision,
+    /// For every evaluation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub method: Option<Method>,
     /// For every evaluation.
     pub tile: Option<usize>,
     /// Zero unless given.

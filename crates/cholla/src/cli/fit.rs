@@ -31,6 +31,10 @@ pub struct Options {
     #[arg(long, value_enum, default_value_t)]
     precision: api::Precision,
 
+    /// What to try first [default: multiscale for a large dataset, unless --tile is given]
+    #[arg(long, value_enum)]
+    method: Option<api::Method>,
+
     /// Sites along a tile's side [default: chosen from the data]
     #[arg(long, value_name = "B")]
     tile: Option<usize>,
@@ -56,6 +60,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         fixed: settings(&options.fix)?,
         max_evaluations: options.max_evaluations,
         precision: options.precision,
+        method: options.method,
         tile: options.tile,
         mean: options.mean.mean(),
         standard_errors: !options.no_standard_errors,

@@ -66,7 +66,10 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
         }
     };
     let mut driver = Driver { node, drive, spec: spec.clone(), next_seq: 0 };
-    let mut search = blocking(move || Search::new(problem.dataset(), &spec)).await?;
+    let threads = node.machine.threads;
+    let begin =
+        move || Search::new(problem.dataset(), &spec).map(|new| new.rehearse(problem.dataset(), threads));
+    let mut search = blocking(begin).await?;
     loop {
         match search.ask() {
             Step::Evaluate(points) => {
@@ -112,8 +115,8 @@ impl Driver<'_> {
     }
 
     async fn submit(&mut self, parameters: Parameters) -> Result<ledger::Evaluation, Halt> {
-        let Optimize { precision, tile, mean, .. } = self.spec.clone();
-        let request = NewEvaluation { tile, ..NewEvaluation::new(parameters, mean, precision) };
+        let Optimize { precision, method, tile, mean, .. } = self.spec.clone();
+        let request = NewEvaluation { method, tile, ..NewEvaluation::new(parameters, mean, precision) };
         let mut submission = records::submission(&request, self.drive.dataset.n, self.node.machine)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;

@@ -21,8 +21,20 @@ pub fn stencil(centre: &[f64], axes: &[usize]) -> Vec<Vec<f64>> {
     pairs(axes.len()).flat_map(|pair| [point(pair, STEP), point(pair, -STEP)]).collect()
 }
 
-fn pairs(axes: usize) -> impl Iterator<Item = (usize, usize)> {
+pub fn pairs(axes: usize) -> impl Iterator<Item = (usize, usize)> {
     (0..axes).flat_map(|a| (0..=a).map(move |b| (a, b)))
+}
+
+fn ends(stencil: &[Peak], a: usize, b: usize) -> &[Peak] {
+    &stencil[a * (a + 1) + 2 * b..][..2]
+}
+
+/// Minus the log-likelihood's second derivative along two of the stencil's axes.
+pub fn information(centre: Peak, stencil: &[Peak], a: usize, b: usize) -> f64 {
+    let drop = |a, b| ends(stencil, a, b).iter().map(|end| centre.loglik - end.loglik).sum::<f64>();
+    let bend = |a, b| drop(a, b) / (STEP * STEP);
+    let (a, b) = (a.max(b), a.min(b));
+    if a == b { bend(a, a) } else { (bend(a, b) - bend(a, a) - bend(b, b)) / 2.0 }
 }
 
 /// The parameters that are `reported`, given the values on the stencil. If the variance is profiled, it is so
@@ -34,23 +46,14 @@ pub fn uncertainty(
     reported: [bool; 4],
 ) -> Option<Estimates> {
     let axes = stencil.len().isqrt();
-    let ends = |a: usize, b: usize| &stencil[a * (a + 1) + 2 * b..][..2];
-    let bend = |a, b| ends(a, b).iter().map(|end| centre.loglik - end.loglik).sum::<f64>() / (STEP * STEP);
     let slope = |axis, parameter: usize| {
-        let [up, down] = [0, 1].map(|end| listed(ends(axis, axis)[end].parameters)[parameter]);
+        let [up, down] = [0, 1].map(|end| listed(ends(stencil, axis, axis)[end].parameters)[parameter]);
         (up - down) / (2.0 * STEP)
     };
     // Independent errors of unit variance, as what each does to the parameters.
     let mut errors: Vec<[f64; 4]> = Vec::new();
     if axes > 0 {
-        let mut information = Dense::zeros(axes, axes);
-        for (a, b) in pairs(axes) {
-            information.set(
-                a,
-                b,
-                if a == b { bend(a, a) } else { (bend(a, b) - bend(a, a) - bend(b, b)) / 2.0 },
-            );
-        }
+        let mut information = Dense::from_fn(axes, axes, |a, b| information(centre, stencil, a, b));
         information.cholesky().ok()?;
         let mut slopes = Dense::from_fn(4, axes, |parameter, axis| slope(axis, parameter));
         slopes.solve_transposed(Original::new(information, Precision::F64).whole());

@@ -4,11 +4,15 @@
 //! node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
 
 mod curvature;
+mod elimination;
 mod ending;
+mod frame;
+mod rehearsal;
 mod space;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod vecchia;
 
 use std::collections::VecDeque;
 
@@ -16,13 +20,13 @@ use bobyqa::{Bobyqa, Config, Status};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Code, Error, Estimates, Inference, Mean, Optimize, Parameters};
+use frame::Frame;
 use space::Space;
 use survey::Survey;
 pub use survey::unbounded;
 
 const DEFAULT_EVALUATIONS: u32 = 150;
 const MOST_EVALUATIONS: u32 = 1000;
-const FIRST_RADIUS: f64 = 0.5;
 /// A cost that meets BOBYQA's target, and so halts it at a point that has yet to be evaluated.
 const STOP: f64 = -1e29;
 /// Evaluating at this multiple of the best variance lowers the log-likelihood by about 1 a site.
@@ -76,6 +80,9 @@ pub struct Search {
     /// Why the likelihood has no maximum, if the data show that.
     unbounded: Option<String>,
     space: Space,
+    frame: Frame,
+    /// The peak of a rehearsal, if the frame is from one.
+    expected: Option<Peak>,
     budget: usize,
     told: usize,
     asked: VecDeque<Query>,
@@ -145,10 +152,24 @@ impl Search {
         let design = covariance::Design::new(dataset, &Mean::model(options.mean.as_ref()));
         let survey = Survey::of(dataset, &design.map_err(|error| Error::new(Code::InvalidInput, error))?);
         let space = Space::new(&survey, options)?;
-        let (asked, trials, confirmation, stencil) = Default::default();
+        let frame = Frame::plain(space.limits().0, survey.sites);
+        let (expected, asked, trials, confirmation, stencil) = Default::default();
         let unbounded = unbounded(dataset, options);
         let (options, budget) = (options.clone(), budget as usize);
-        Ok(Self { options, survey, unbounded, space, budget, told: 0, asked, trials, confirmation, stencil })
+        Ok(Self {
+            options,
+            survey,
+            unbounded,
+            space,
+            frame,
+            expected,
+            budget,
+            told: 0,
+            asked,
+            trials,
+            confirmation,
+            stencil,
+        })
     }
 
     /// The next step. Asking again before telling gives the same one.
@@ -159,10 +180,20 @@ impl Search {
                 return Step::Failed(error.clone());
             }
             if let (None, Some(error)) = (self.best(), refusals.next()) {
+                // Small blocks can be factored where the whole matrix cannot.
+                if self.room() > 0 && self.expected.is_some() {
+                    self.forget_the_rehearsal(self.space.limits().0);
+                    self.trials.clear();
+                    return self.ask();
+                }
                 let message = format!("every starting point was refused; the first because {error}");
                 return Step::Failed(Error { message, ..error.clone() });
             }
             let (wanted, converged) = self.replay();
+            if converged && let Some(best) = self.far_from_the_rehearsal() {
+                self.forget_the_rehearsal(best);
+                return self.ask();
+            }
             let variance = self.trial_variance();
             let queries = wanted.into_iter().take(self.room()).map(|x| Query {
                 parameters: self.space.parameters(&x, variance),
@@ -214,41 +245,47 @@ impl Search {
     /// Any variance gives the same profile. But the tolerance is relative to the log-likelihood, so one
     /// near zero is slow or refused, and the search steps aside from it.
     fn trial_variance(&self) -> f64 {
-        match self.best() {
+        match self.best().map(|(_, peak)| peak).or(self.expected) {
             None => self.space.first_variance(),
-            Some((_, peak)) if peak.loglik.abs() < 0.5 * self.survey.sites => {
+            Some(peak) if peak.loglik.abs() < 0.5 * self.survey.sites => {
                 peak.parameters.variance * AWAY_FROM_ZERO
             }
-            Some((_, peak)) => peak.parameters.variance,
+            Some(peak) => peak.parameters.variance,
         }
     }
 
     /// Runs BOBYQA from its start over the known trials. Returns the points that it wants next, and
     /// whether it converged instead.
     fn replay(&self) -> (Vec<Vec<f64>>, bool) {
-        let (mut x, lower, upper) = self.space.limits();
-        let dimensions = x.len();
+        let (lower, upper) = self.frame.limits(&self.space);
+        let dimensions = lower.len();
+        let mut y = vec![0.0; dimensions];
         if dimensions == 0 {
-            return if self.trials.is_empty() { (vec![x], false) } else { (Vec::new(), true) };
+            return if self.trials.is_empty() { (vec![y], false) } else { (Vec::new(), true) };
         }
         let mut config = Config::new(dimensions);
-        // A full quadratic model: the parameters are too entangled for a diagonal one.
-        config.npt = (dimensions + 1) * (dimensions + 2) / 2;
-        config.prima_parity = false;
-        config.rho_begin = FIRST_RADIUS;
-        // The peak narrows as the root of the number of sites.
-        config.rho_end = (0.1 / self.survey.sites.sqrt()).min(2e-3);
-        config.max_fun = 2 * MOST_EVALUATIONS as usize;
-        config.f_target = STOP;
         // The start and its neighbours along each axis do not depend on any value.
         let opening = 2 * dimensions + 1;
+        // Parameters that are entangled need a full quadratic model.
+        config.npt = (dimensions + 1) * (dimensions + 2) / 2;
+        config.prima_parity = false;
+        (config.rho_begin, config.rho_end) = self.frame.radii;
+        match self.expected {
+            Some(_) if self.is_as_rehearsed(opening) => config.npt = opening,
+            // The frame's units may be far too short along a ridge.
+            Some(_) => config.rho_end /= 4.0,
+            None => {}
+        }
+        config.max_fun = 2 * MOST_EVALUATIONS as usize;
+        config.f_target = STOP;
         let (mut wanted, mut costs) = (Vec::new(), Vec::new());
-        let cost = |x: &[f64]| {
+        let cost = |y: &[f64]| {
+            let (x, outside) = self.frame.point(&self.space, y);
             let cost = match self.trials.iter().find(|trial| trial.x == x).map(|trial| &trial.outcome) {
-                Some(Ok(peak)) => -peak.loglik,
+                Some(Ok(peak)) => outside - peak.loglik,
                 Some(Err(_)) => self.penalty(&costs, opening),
                 None => {
-                    wanted.push(x.to_vec());
+                    wanted.push(x);
                     if costs.len() + 1 < opening { 0.0 } else { STOP }
                 }
             };
@@ -256,7 +293,7 @@ impl Search {
             cost
         };
         let status = Bobyqa::new(dimensions, config)
-            .map_or_else(|status| status, |mut solver| solver.minimize(cost, &mut x, &lower, &upper).status);
+            .map_or_else(|status| status, |mut solver| solver.minimize(cost, &mut y, &lower, &upper).status);
         let converged = wanted.is_empty() && status == Status::Converged;
         (wanted, converged)
     }

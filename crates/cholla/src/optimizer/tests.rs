@@ -35,7 +35,14 @@ fn search(
     options: &Optimize,
     objective: impl Fn(Parameters) -> Result<Value, Error>,
 ) -> (Result<Estimate, Error>, Vec<Parameters>) {
-    let (mut search, mut path) = (Search::new(dataset, options).unwrap(), Vec::new());
+    run(Search::new(dataset, options).unwrap().rehearse(dataset, 1), objective)
+}
+
+fn run(
+    mut search: Search,
+    objective: impl Fn(Parameters) -> Result<Value, Error>,
+) -> (Result<Estimate, Error>, Vec<Parameters>) {
+    let mut path = Vec::new();
     loop {
         let step = search.ask();
         assert_eq!(step, search.ask());
@@ -71,6 +78,36 @@ fn the_estimate_is_a_peak_and_was_itself_evaluated() {
         ] {
             assert!(evaluate(&data, neighbour).unwrap().loglik < loglik);
         }
+    }
+}
+
+#[test]
+fn a_rehearsal_saves_evaluations_and_ends_on_the_same_peak() {
+    let data = dataset(1e6);
+    let objective = |point| evaluate(&data, point);
+    let (cold, long) = run(Search::new(&data, &Optimize::default()).unwrap(), objective);
+    let (warm, short) = search(&data, &Optimize::default(), objective);
+    assert!((cold.unwrap().loglik - warm.unwrap().loglik).abs() < 2e-3);
+    assert!(3 * short.len() < 2 * long.len(), "{} against {}", short.len(), long.len());
+}
+
+#[test]
+fn a_rehearsal_does_not_depend_on_the_threads() {
+    let data = dataset(1.0);
+    let opening = |threads| Search::new(&data, &Optimize::default()).unwrap().rehearse(&data, threads).ask();
+    assert_eq!(opening(1), opening(3));
+}
+
+#[test]
+fn a_misleading_rehearsal_costs_only_evaluations() {
+    let data = dataset(1.0);
+    for (range, smoothness, nugget) in [(0.01, 0.3, 0.0), (2.0, 4.0, 1.0), (0.3, 2.5, 1e-3)] {
+        let parameters = covariance::Parameters { variance: 1.0, range, smoothness, nugget };
+        let other = Simulation { layout: Case::Medium.layout(), parameters, sites: SITES, seed: 2 };
+        let other = Dataset::from_csv(&other.draw().unwrap().to_csv()).unwrap();
+        let misled = Search::new(&data, &Optimize::default()).unwrap().rehearse(&other, 1);
+        let estimate = run(misled, |point| evaluate(&data, point)).0.unwrap();
+        assert!(estimate.converged && (estimate.loglik - maximum(&data).loglik).abs() < 0.01, "{estimate:?}");
     }
 }
 
@@ -140,7 +177,7 @@ fn a_maximum_of_zero_is_found_though_nothing_near_zero_is_answered() {
 #[test]
 fn the_budget_is_kept() {
     let data = dataset(1.0);
-    for budget in [2, 5, 15] {
+    for budget in [2, 5, 9] {
         let options = Optimize { max_evaluations: Some(budget), ..Optimize::default() };
         let (estimate, path) = search(&data, &options, |point| evaluate(&data, point));
         assert_eq!((estimate.unwrap().converged, path.len()), (false, budget as usize));
@@ -152,6 +189,6 @@ fn a_hopeless_search_ends_with_the_reason() {
     for code in [Code::TooLarge, Code::NotPositiveDefinite, Code::Inaccurate] {
         let (end, path) = search(&dataset(1.0), &Optimize::default(), |_| Err(Error::new(code, "no")));
         assert_eq!(end.unwrap_err().code, code);
-        assert!(path.len() <= 14);
+        assert!(path.len() <= 28);
     }
 }
