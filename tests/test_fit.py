@@ -134,3 +134,32 @@ def test_a_maximum_near_zero_is_reached(tmp_path):
     pd.DataFrame({"x": points[:, 0], "y": points[:, 1], "value": values}).to_csv(tmp_path / "zero.csv", index=False)
     result = fit(tmp_path / "zero.csv")
     assert result["converged"] and abs(result["loglik"]) < 0.01
+
+
+def test_a_fit_takes_the_same_path_on_any_cpu(tmp_path):
+    simulate(tmp_path / "data.csv", 1000)
+
+    def first_point(kernels):
+        flags = "--max-evaluations", 2, "--fix", "variance=1", "--json"
+        done = cholla("fit", tmp_path / "data.csv", *flags, env={"CHOLLA_KERNELS": kernels} if kernels else {})
+        return json.loads(done.stdout)["parameters"]
+
+    assert first_point("portable") == first_point(None)
+
+
+def test_a_large_fit_is_multiscale_and_its_prediction_is_not(cluster, tmp_path):
+    data, saved = tmp_path / "data.csv", tmp_path / "fit.json"
+    simulate(data, 6000)
+
+    def methods(*arguments):
+        done = cholla(*arguments, "--server", cluster.urls[0], "--json", env={"CHOLLA_TOKEN": cluster.token})
+        assert done.returncode == 0, done.stderr
+        saved.write_text(done.stdout)
+        last = cluster.request("GET", "/v1/fits")["fits"][-1]["id"]
+        return {row.split(",")[-1] for row in cluster.request("GET", f"/v1/fits/{last}/history").splitlines()[1:]}
+
+    assert methods("fit", data, "--max-evaluations", 2, "--method", "cholesky") == {"cholesky"}
+    assert methods("fit", data, "--max-evaluations", 2) == {"multiscale"}
+    assert methods("predict", data, "--fit", saved, "--grid", 3) == {"cholesky"}
+    for flags, method in ((), "multiscale"), (("--method", "cholesky"), "cholesky"):
+        assert json.loads(cholla("plan", data, "--nodes", 2, *flags, "--json").stdout)["method"] == method

@@ -76,6 +76,16 @@ def test_a_fit_is_seen_to_converge(browser, cluster):
     assert browser.get_log("browser") == []
 
 
+def test_a_multiscale_map_is_said_to_be_of_the_coarse_matrix(browser, cluster):
+    sign_in(browser, cluster.urls[0], cluster.token)
+    fit = cluster.new_fit(cluster.upload(sites(30_000)))
+    for step in range(40):
+        cluster.submit(fit, POINT | {"variance": 1 + step / 100})
+    await_text(browser, "#run-note", "only the coarse matrix")
+    assert "multiscale" in text(browser, "#runs")
+    cluster.request("POST", f"/v1/fits/{fit}/cancel")
+
+
 def test_the_tile_map_advances_and_a_lost_node_shows(browser, tmp_path):
     with Cluster(3, tmp_path) as cluster:
         sign_in(browser, cluster.urls[0], cluster.token)
@@ -93,7 +103,8 @@ def test_the_tile_map_advances_and_a_lost_node_shows(browser, tmp_path):
         await_text(browser, "#run-title", f"fit {fit}, evaluation {seq}, on 3 nodes")
         wait_until(lambda: browser.execute_script(COLOURS) >= 2, "finished and unfinished tiles on the canvas")
         wait_until(lambda: finished() > first, "more finished tiles")
-        assert "12,000" in text(browser, "#runs")
+        assert "12,000" in text(browser, "#runs") and "cholesky" in text(browser, "#runs")
+        assert "whole Cholesky factor" in text(browser, "#run-note")
         cluster.request("POST", f"/v1/fits/{fit}/cancel")
         await_text(browser, "#runs", "Nothing is running")
 

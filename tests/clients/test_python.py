@@ -153,3 +153,16 @@ def test_the_wheel_brings_its_program_and_a_killed_session_leaves_nothing(run, t
     assert Path(source).is_relative_to(prefix) and np.isfinite(loglik) and files
     # The folder goes only once every node has.
     wait_until(lambda: not any(scratch.iterdir()), "the cluster to vanish")
+
+
+def test_either_method_gives_the_same_fit_which_predicts_after_it_is_deleted(survey, fit, connection):
+    model = cholla.Model(survey, covariates=["height", "slope"], method="multiscale", cluster=connection)
+    evaluation = model.evaluate(fit.parameters)
+    assert evaluation.report["method"] == "multiscale" and evaluation.loglik == pytest.approx(fit.loglik, rel=2e-8)
+    other = model.fit(fixed={"smoothness": 0.5})
+    assert other.loglik == pytest.approx(fit.loglik, abs=0.01)
+    assert connection.request("GET", f"/v1/fits/{other.id}/evaluations/0")["report"]["method"] == "multiscale"
+    other.delete()
+    with pytest.raises(cholla.ChollaError, match="fit"):
+        other.history()
+    assert other.predict(survey[:3]).mean == pytest.approx(fit.predict(survey[:3]).mean, abs=0.01)

@@ -16,6 +16,8 @@
 #' @param standard_errors Also find standard errors for the covariance parameters, with up to 20 more evaluations.
 #' @param max_evaluations Give up after this many.
 #' @param precision Both keep the log-likelihood to 1e-8, but `"double"` suits finite differences better.
+#' @param method What to try first, `"cholesky"` or `"multiscale"`; by default the latter for a large dataset. Both keep
+#'   the log-likelihood to 1e-8. Prediction and `precision = "double"` always use the whole Cholesky factor.
 #' @param cluster See [cholla_connect()].
 #' @param progress Show how the work advances.
 #' @return An object of class `cholla`, with [methods][summary.cholla] and a [predict()][predict.cholla] method. It
@@ -27,11 +29,12 @@
 #' @export
 cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE, fixed = NULL, start = NULL,
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
-                   cluster = NULL, progress = interactive()) {
+                   cluster = NULL, progress = interactive(), method = NULL) {
   model <- new_model(formula, data, coords, geographic, reml)
   optimize <- list(
     mean = model[["mean"]], fixed = some_parameters(fixed), start = some_parameters(start),
-    standard_errors = standard_errors, max_evaluations = max_evaluations, precision = match.arg(precision)
+    standard_errors = standard_errors, max_evaluations = max_evaluations, precision = match.arg(precision),
+    method = as_method(method)
   )
   if (is.null(cluster)) cluster <- default_cluster()
   fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = optimize))
@@ -43,9 +46,27 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     parameters = unlist(fit$parameters)[PARAMETERS] + 0, coefficients = mean$estimates,
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
     loglik = fit$loglik, df = fit$degrees_of_freedom, reml = reml, converged = fit$converged,
-    evaluations = fit$evaluations, warnings = as.character(fit$warnings), cluster = remember(cluster)
+    evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster)
   ))
 }
+
+#' Remove a fit from its cluster
+#'
+#' The cluster forgets the fit and every evaluation of it. The object keeps its estimates, and can still predict.
+#'
+#' @param object A fit from [cholla()].
+#' @param cluster The cluster that ran it, which must be given if the fit was saved in another session.
+#' @return `object`, invisibly.
+#' @export
+cholla_delete <- function(object, cluster = NULL) {
+  # Not the default cluster, where the same id may be another fit's.
+  if (is.null(cluster)) cluster <- session$clusters[[object$cluster]]
+  if (is.null(cluster)) invalid("give the cluster that ran this fit")
+  request(cluster, "DELETE", paste0("/v1/fits/", object[["id"]]))
+  invisible(object)
+}
+
+as_method <- function(method) if (!is.null(method)) match.arg(method, c("cholesky", "multiscale"))
 
 follow <- function(cluster, fit, progress) {
   path <- paste0("/v1/fits/", fit$id)

@@ -17,7 +17,8 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' exp(optim(log(c(5e4, 500, 2000)), profile, control = list(fnscale = -1, reltol = 1e-4))$par)
 #' @export
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
-                              precision = c("mixed", "double"), cluster = NULL) {
+                              precision = c("mixed", "double"), cluster = NULL, method = NULL) {
+  method <- as_method(method)
   precision <- match.arg(precision)
   model <- new_model(formula, data, coords, geographic, reml)
   if (is.null(cluster)) cluster <- default_cluster()
@@ -26,7 +27,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
     points <- as_points(parameters)
     inside <- which(strict | in_domain(points))
     requests <- lapply(inside, function(row) {
-      list(parameters = as.list(points[row, ]), mean = model[["mean"]], precision = precision)
+      list(parameters = as.list(points[row, ]), mean = model[["mean"]], precision = precision, method = method)
     })
     value <- function(evaluation) {
       singular <- isTRUE(evaluation[["error"]]$code %in% c("not_positive_definite", "inaccurate"))

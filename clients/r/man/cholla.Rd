@@ -16,7 +16,8 @@ cholla(
   max_evaluations = NULL,
   precision = c("mixed", "double"),
   cluster = NULL,
-  progress = interactive()
+  progress = interactive(),
+  method = NULL
 )
 }
 \arguments{
@@ -42,6 +43,9 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 \item{cluster}{See \code{\link[=cholla_connect]{cholla_connect()}}.}
 
 \item{progress}{Show how the work advances.}
+
+\item{method}{What to try first, \code{"cholesky"} or \code{"multiscale"}; by default the latter for a large dataset. Both keep
+the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always use the whole Cholesky factor.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It

@@ -11,7 +11,8 @@ cholla_likelihood(
   geographic = NULL,
   reml = FALSE,
   precision = c("mixed", "double"),
-  cluster = NULL
+  cluster = NULL,
+  method = NULL
 )
 }
 \arguments{
@@ -29,6 +30,9 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 \item{precision}{Both keep the log-likelihood to 1e-8, but \code{"double"} suits finite differences better.}
 
 \item{cluster}{See \code{\link[=cholla_connect]{cholla_connect()}}.}
+
+\item{method}{What to try first, \code{"cholesky"} or \code{"multiscale"}; by default the latter for a large dataset. Both keep
+the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always use the whole Cholesky factor.}
 }
 \value{
 A function of \code{c(variance, range, smoothness, nugget)}, by name or in that order, or of a matrix or data

@@ -120,6 +120,11 @@ impl Attempt {
         Self { levels: Some(levels), ..self }
     }
 
+    /// How this try factors the matrix.
+    pub fn method(&self) -> Method {
+        self.method
+    }
+
     /// What was asked for.
     pub fn request(&self) -> &Request {
         &self.request

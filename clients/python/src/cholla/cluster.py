@@ -131,6 +131,10 @@ class Cluster:
         """The nodes, the queue and the active fits."""
         return self.request("GET", "/v1/status")
 
+    def delete_fit(self, fit: str) -> None:
+        """Removes a fit and all its results for good. One that is at work is refused."""
+        self.request("DELETE", f"/v1/fits/{fit}")
+
     def request(self, method: str, path: str, body: Any = None) -> Any:
         """Any request of the HTTP API. Bytes are sent as CSV, and other bodies as JSON.
 

@@ -77,6 +77,10 @@ class Fit:
         evaluations = self.model.cluster.request("GET", f"/v1/fits/{self.id}/evaluations")["evaluations"]
         return pd.DataFrame([each["parameters"] | {"loglik": each.get("loglik")} for each in evaluations])
 
+    def delete(self) -> None:
+        """Removes the fit and its `history` from the cluster. The estimates here stay, and can still predict."""
+        self.model.cluster.delete_fit(self.id)
+
     def plot_convergence(self, ax: "Axes | None" = None) -> "Axes":
         """Shows how the search approached the maximum."""
         from . import plots

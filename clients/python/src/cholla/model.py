@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import errors
 from .cluster import Cluster, default_cluster
 from .fit import Fit
-from .records import Estimates, Evaluation, Parameters, Point, Precision, Prediction, as_parameters
+from .records import Estimates, Evaluation, Method, Parameters, Point, Precision, Prediction, as_parameters
 from .series import Series, progress_bar
 from .table import EUCLIDEAN, GEOGRAPHIC, Columns, Table, as_frame, numeric
 
@@ -37,6 +37,8 @@ class Model:
         intercept: Without it and without covariates, the mean is zero.
         reml: Use the restricted likelihood.
         precision: Both keep the log-likelihood to 1e-8, but "double" suits finite differences better.
+        method: What to try first; by default "multiscale" for a large dataset. Both keep the log-likelihood to 1e-8.
+            Prediction and `precision="double"` always use "cholesky", the whole factor, which is much slower there.
         cluster: By default the one in $CHOLLA_SERVER, or else one started on this machine.
     """
 
@@ -51,6 +53,7 @@ class Model:
         intercept: bool = True,
         reml: bool = False,
         precision: Precision = "mixed",
+        method: Method | None = None,
         cluster: Cluster | None = None,
     ) -> None:
         frame = as_frame(data)
@@ -59,6 +62,7 @@ class Model:
         csv = self._columns.select(frame).assign(value=self._values).to_csv(index=False).encode()
         self._value, self._sites = value, frame[list(self._columns.coordinates)].copy()
         self.n, self.geographic, self.reml, self.precision = len(frame), self._columns.geographic, reml, precision
+        self.method = method
         self.coefficient_names = ["intercept"] * intercept + list(self._columns.covariates)
         mean = {"intercept": intercept, "covariates": self._columns.sent_covariates, "reml": reml}
         self._mean = {"mean": mean} if self.coefficient_names else {}
@@ -154,6 +158,7 @@ class Model:
             "standard_errors": standard_errors,
             "max_evaluations": max_evaluations,
             "precision": self.precision,
+            "method": self.method,
         }
         return str(self.cluster.request("POST", "/v1/fits", {"dataset": self.dataset, "optimize": optimize})["id"])
 
@@ -188,7 +193,10 @@ class Model:
         precision: Precision = "mixed",
         progress: bool | None = None,
     ) -> Prediction:
-        """Kriging at new sites: a table with the model's coordinates and covariates, or an array of each."""
+        """Kriging at new sites: a table with the model's coordinates and covariates, or an array of each.
+
+        It needs the whole Cholesky factor, so on a large dataset it takes far longer than a log-likelihood.
+        """
         if isinstance(sites, pd.DataFrame | Mapping | str | PathLike):
             frame = as_frame(sites)
         else:
@@ -232,7 +240,8 @@ class Model:
         return Series(self.cluster, self.dataset)
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
-        return {"parameters": as_parameters(parameters)._asdict(), "precision": precision, **self._mean}
+        point = as_parameters(parameters)._asdict()
+        return {"parameters": point, "precision": precision, "method": self.method, **self._mean}
 
 
 def _in_domain(point: Parameters) -> bool:

@@ -13,6 +13,7 @@ from .errors import InvalidInput
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
+Method: TypeAlias = Literal["cholesky", "multiscale"]
 Precision: TypeAlias = Literal["mixed", "double"]
 
 

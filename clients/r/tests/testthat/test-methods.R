@@ -79,3 +79,16 @@ test_that("errors have classes", {
   expect_error(cholla_connect(cluster$urls, "wrong"), class = "cholla_unauthorized")
   expect_error(cholla_connect("127.0.0.1:1", "token", patience = 0), class = "cholla_unavailable")
 })
+
+test_that("either method gives the same fit, which predicts after it is deleted", {
+  other <- cholla(formula, gappy, fixed = c(smoothness = 0.5), cluster = cluster, method = "multiscale")
+  expect_equal(c(logLik(other)), c(logLik(fit)), tolerance = 1e-5)
+  path <- paste0("/v1/fits/", other$id, "/evaluations/0")
+  expect_equal(request(cluster, "GET", path)$report$method, "multiscale")
+  loglik <- cholla_likelihood(formula, gappy, cluster = cluster, method = "multiscale")
+  expect_equal(loglik(coef(fit, "covariance")), c(logLik(fit)), tolerance = 2e-8)
+  expect_error(cholla(formula, gappy, cluster = cluster, method = "guess"))
+  cholla_delete(other)
+  expect_error(request(cluster, "GET", path), class = "cholla_not_found")
+  expect_equal(predict(other, survey[1:3, ])$mean, predict(fit, survey[1:3, ])$mean, tolerance = 0.01)
+})

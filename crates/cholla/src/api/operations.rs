@@ -54,13 +54,15 @@ pub struct Run {
     pub seq: u64,
     /// The number of sites.
     pub n: u64,
+    /// That of its present attempt.
+    pub method: Option<super::Method>,
     /// The size of its gang.
     pub nodes: u64,
     /// One of those was lost, and the rest are rebuilding its tiles.
     pub recovering: bool,
 }
 
-/// The finished tiles of a factor that is being made.
+/// The finished tiles of a factor that is being made. Under the multiscale method, it is the coarse matrix's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct TileMap {
     /// Tiles along one side of the matrix; 0 unless the evaluation is computing.

@@ -49,7 +49,7 @@ enum Command {
     Fit(fit::Options),
     /// Evaluate one log-likelihood
     Loglik(loglik::Options),
-    /// Krige at new sites or on a grid, to CSV and as a map
+    /// Krige at new sites or on a grid, to CSV and as a map; always by the whole Cholesky factor
     Predict(predict::Options),
     /// Forecast the time, traffic and memory of one evaluation
     Plan(plan::Options),

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::output::{self, Output, count, rough};
 use super::{cannot, invalid};
-use crate::api::{Error, Precision};
+use crate::api::{Error, Method, Precision};
 use crate::node::parse_size;
 
 #[derive(clap::Args)]
@@ -48,11 +48,16 @@ pub struct Options {
     /// The arithmetic
     #[arg(long, value_enum, default_value_t)]
     precision: Precision,
+
+    /// How the matrix is factored [default: multiscale for a large dataset]
+    #[arg(long, value_enum)]
+    method: Option<Method>,
 }
 
 #[derive(Serialize)]
 struct Plan {
     sites: usize,
+    method: Method,
     nodes: usize,
     seconds: f64,
     bytes_moved: u64,
@@ -71,7 +76,11 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     // The model knows only the size: it takes every matrix to be like the benchmark cases.
     let precision = if matches!(options.precision, Precision::Double) { Mode::Double } else { Mode::Mixed };
     let attempt = Attempt::first(
-        Request { precision, ..Request::at(covariance::simulate::Case::Medium.parameters()) },
+        Request {
+            precision,
+            method: options.method.map(Into::into),
+            ..Request::at(covariance::simulate::Case::Medium.parameters())
+        },
         sites,
     );
     let (flops, network) = (f64::from(options.gflops) * 1e9, options.network_rate as f64);
@@ -83,6 +92,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let nodes = (least..most).find(|&nodes| memory(nodes) <= options.memory).unwrap_or(most);
     let plan = Plan {
         sites,
+        method: attempt.method().into(),
         nodes,
         seconds: forecast.seconds(nodes),
         bytes_moved: forecast.bytes_moved(nodes) as u64,
@@ -92,6 +102,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     output.result(&plan, |plan| {
         let too_much = if plan.fits_in_memory { "" } else { ", which is too much: add nodes" };
         let rows = [
+            ["method".into(), format!("{:?}", plan.method).to_lowercase()],
             ["gang".into(), count(plan.nodes as u64, "node")],
             ["time".into(), format!("{} s", rough(plan.seconds))],
             ["bytes moved".into(), HumanBytes(plan.bytes_moved).to_string()],

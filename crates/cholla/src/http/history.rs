@@ -12,10 +12,10 @@ use super::{App, evaluations, fits};
 use crate::api::{Code, Error, Evaluation, Optimize, Parameters, Report};
 use crate::node::records;
 
-const COLUMNS: [[&str; 6]; 3] = [
-    ["seq", "state", "variance", "range", "smoothness", "nugget"],
-    ["loglik", "profile_loglik", "logdet", "quadratic", "error_bound", "error"],
-    ["seconds", "nodes", "attempts", "nodes_lost", "idle_fraction", "bytes_moved"],
+const COLUMNS: [&[&str]; 3] = [
+    &["seq", "state", "variance", "range", "smoothness", "nugget"],
+    &["loglik", "profile_loglik", "logdet", "quadratic", "error_bound", "error"],
+    &["seconds", "nodes", "attempts", "nodes_lost", "idle_fraction", "bytes_moved", "method"],
 ];
 
 /// A fit's final evaluations as CSV, one to a row. What an evaluation lacks is left empty.
@@ -38,7 +38,7 @@ pub async fn history(
 
 fn table(mut rows: impl Iterator<Item = impl serde::Serialize>) -> csv::Result<Vec<u8>> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-    writer.write_record(COLUMNS.as_flattened())?;
+    writer.write_record(COLUMNS.concat())?;
     rows.try_for_each(|row| writer.serialize(row))?;
     Ok(writer.into_inner().map_err(|error| error.into_error())?)
 }
@@ -61,5 +61,6 @@ fn row(it: &Evaluation, profile: Option<f64>) -> impl serde::Serialize {
         ),
         (report.map(|report| report.seconds), count(|report| report.nodes), count(|report| report.attempts)),
         (count(|report| report.nodes_lost), report.map(|report| report.idle_fraction), bytes),
+        report.map(|report| report.method),
     )
 }

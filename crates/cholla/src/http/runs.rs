@@ -12,6 +12,7 @@ use super::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Path};
 use crate::api::{Run, Runs, TileMap};
+use crate::node::records;
 
 /// List your evaluations that have a gang, or all of them for an operator.
 #[utoipa::path(get, path = "/v1/runs", tag = "cluster", responses((status = OK, body = Runs)))]
@@ -21,6 +22,7 @@ pub async fn list_runs(State(app): State<App>, Bearer(caller): Bearer) -> Reply<
         fit: run.fit.to_string(),
         seq: run.seq,
         n: run.dataset.n as u64,
+        method: records::attempt(&run.attempt).ok().map(|attempt| attempt.method().into()),
         nodes: run.gang.len() as u64,
         recovering: run.lost.is_some(),
     });

@@ -59,6 +59,24 @@ pub fn attempt(record: &[u8]) -> Result<Attempt, api::Error> {
     postcard::from_bytes(record).map_err(unreadable)
 }
 
+impl From<api::Method> for Method {
+    fn from(method: api::Method) -> Self {
+        match method {
+            api::Method::Cholesky => Self::Cholesky,
+            api::Method::Multiscale => Self::Multiscale,
+        }
+    }
+}
+
+impl From<Method> for api::Method {
+    fn from(method: Method) -> Self {
+        match method {
+            Method::Cholesky => Self::Cholesky,
+            Method::Multiscale => Self::Multiscale,
+        }
+    }
+}
+
 fn unreadable(error: impl std::fmt::Display) -> api::Error {
     let message = format!("a record cannot be read ({error}); run the same version on every node");
     api::Error::new(Code::Internal, message)
@@ -87,10 +105,7 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
         Precision::Mixed => Mode::Mixed,
         Precision::Double => Mode::Double,
     };
-    let method = method.map(|method| match method {
-        api::Method::Cholesky => Method::Cholesky,
-        api::Method::Multiscale => Method::Multiscale,
-    });
+    let method = method.map(Method::from);
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(|error| api::Error::new(Code::InvalidInput, error))?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
@@ -175,10 +190,7 @@ fn report(answer: &likelihood::Answer) -> api::Report {
         updates: api::Updates { f64, f32, f16, skipped },
         peak_receive_bytes: report.peak_receive_bytes,
         peak_rss_bytes: report.peak_rss_bytes,
-        method: match report.method {
-            Method::Cholesky => api::Method::Cholesky,
-            Method::Multiscale => api::Method::Multiscale,
-        },
+        method: report.method.into(),
         tile: report.tile as u64,
         checksum: format!("{:016x}", answer.checksum),
         ..api::Report::default()

@@ -4,12 +4,18 @@ import { $, bar, count, element, fillTable, get, mark, percent, whole } from "./
 
 /** By the API's letters. Each has a colour of that name in the style sheet. */
 const KINDS = [["d", "double"], ["s", "single"], ["h", "half"], ["b", "bfloat"], ["0", "dropped"], [".", "unfinished"]];
+/** What the map is of, by the method. */
+const SUBJECTS = {
+  cholesky: "The whole Cholesky factor: ",
+  multiscale: "The multiscale method. Most of its work is on the finer levels, which are not shown. This is only the coarse matrix: ",
+};
 /** Only so many runs are asked for their progress. */
 const MOST_ASKED = 6;
 
 /** The map stays with a fit, from one of its evaluations to the next. */
 let followed = {};
-let drawn = false;
+/** What the canvas shows, once it shows anything. */
+let drawn = "";
 
 export async function refreshTiles() {
   const { runs } = await get("runs");
@@ -24,21 +30,22 @@ export async function refreshTiles() {
   ]);
 
   const row = (run) => ({
-    cells: [run.fit, run.seq, whole(run.n), run.nodes, progress(run)],
+    cells: [run.fit, run.seq, whole(run.n), run.method ?? "", run.nodes, progress(run)],
     chosen: run === shown,
     choose: () => (followed = run),
   });
-  fillTable($("runs"), ["Fit", "Evaluation", "Sites", "Nodes", "Progress"], runs.map(row), "Nothing is running.");
+  fillTable($("runs"), ["Fit", "Evaluation", "Sites", "Method", "Nodes", "Progress"], runs.map(row), "Nothing is running.");
   if (map?.tiles) {
     draw(map.rows);
-    drawn = true;
+    drawn = shown.method === "multiscale" ? "its coarse matrix" : "it";
     const sampled = map.rows.length < map.tiles ? `, sampled to ${map.rows.length}` : "";
     const waiting = shown.now.waiting_for ? ` Waiting for ${shown.now.waiting_for}.` : "";
     $("run-title").textContent = `fit ${shown.fit}, evaluation ${shown.seq}, on ${count(shown.nodes, "node")}`;
-    $("run-note").textContent = `${count(map.tiles, "tile")} a side${sampled}, by the precision each is kept in.${waiting}`;
+    const side = `${count(map.tiles, "tile")} a side${sampled}, by the precision each is kept in.`;
+    $("run-note").textContent = `${SUBJECTS[shown.method] ?? ""}${side}${waiting}`;
   } else if (!shown) {
     if (!drawn) draw(Array.from({ length: 24 }, (_, row) => ".".repeat(row + 1)));
-    $("run-note").textContent = drawn ? "It has ended; this was the last look at it." : "Tiles appear as they are finished.";
+    $("run-note").textContent = drawn ? `It has ended; this was the last look at ${drawn}.` : "Tiles appear as they are finished.";
   }
   return shown ? 0.4 : 1;
 }
