@@ -58,9 +58,8 @@ impl Search {
     /// The stencil and the estimates themselves, as one batch, unless they are known.
     fn ask_for_the_last(&mut self, x: &[f64], peak: Peak, wants_errors: bool) {
         if wants_errors && self.stencil.is_empty() {
-            let variance = self.trial_variance();
             for point in curvature::stencil(x, &self.space.interior(x, STEP).0) {
-                let parameters = self.space.parameters(&point, variance);
+                let parameters = self.trial(&point);
                 self.asked.push_back(Query { purpose: Purpose::Curvature, parameters });
             }
         }

@@ -194,11 +194,10 @@ impl Search {
                 self.forget_the_rehearsal(best);
                 return self.ask();
             }
-            let variance = self.trial_variance();
-            let queries = wanted.into_iter().take(self.room()).map(|x| Query {
-                parameters: self.space.parameters(&x, variance),
-                purpose: Purpose::Trial(x),
-            });
+            let queries = wanted
+                .into_iter()
+                .take(self.room())
+                .map(|x| Query { parameters: self.trial(&x), purpose: Purpose::Trial(x) });
             self.asked = queries.collect();
             if self.asked.is_empty()
                 && let Some(end) = self.conclude(converged)
@@ -244,14 +243,12 @@ impl Search {
 
     /// Any variance gives the same profile. But the tolerance is relative to the log-likelihood, so one
     /// near zero is slow or refused, and the search steps aside from it.
-    fn trial_variance(&self) -> f64 {
-        match self.best().map(|(_, peak)| peak).or(self.expected) {
-            None => self.space.first_variance(),
-            Some(peak) if peak.loglik.abs() < 0.5 * self.survey.sites => {
-                peak.parameters.variance * AWAY_FROM_ZERO
-            }
-            Some(peak) => peak.parameters.variance,
-        }
+    fn trial(&self, x: &[f64]) -> Parameters {
+        let Some(peak) = self.best().map(|(_, peak)| peak).or(self.expected) else {
+            return self.space.parameters(x, self.space.first_variance());
+        };
+        let aside = if peak.loglik.abs() < 0.5 * self.survey.sites { AWAY_FROM_ZERO } else { 1.0 };
+        self.space.parameters(x, aside * self.space.variance_like(x, peak.parameters))
     }
 
     /// Runs BOBYQA from its start over the known trials. Returns the points that it wants next, and

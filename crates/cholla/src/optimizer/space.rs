@@ -123,6 +123,15 @@ impl Space {
         Parameters { variance, range, smoothness, nugget: self.fixed.nugget.unwrap_or(variance * ratio) }
     }
 
+    /// The variance at `x` that leaves neighbouring sites about as far apart in value as they are under `like`.
+    /// The best variance swings along the ridge, and one far below it makes an evaluation dear.
+    pub fn variance_like(&self, x: &[f64], like: Parameters) -> f64 {
+        let roughness = |at: Parameters| {
+            at.nugget + at.variance * self.density(at.range.max(2.0 * self.spacing), at.smoothness)
+        };
+        roughness(like) / roughness(self.parameters(x, 1.0))
+    }
+
     /// Under a fixed nugget the noise sets the variance, and no noise is nowhere worth reaching.
     fn noise_offset(&self) -> f64 {
         if self.fixed.nugget.is_some() { 1e-9 } else { NOISE_OFFSET }
