@@ -74,3 +74,60 @@ repeats rows, so the nugget falls to its floor of 1e-8 of the variance. CO2 has 
 | Evaluations | 70 | 97 | 142 |
 
 The cure for that is an intercept, not a wider bound.
+
+## A rehearsal
+
+**Problem.** The start was a guess (a fifteenth of the diameter, smoothness 0.7), and BOBYQA spent 30 to 90 evaluations finding
+the peak and learning its shape. Its detours were also the dearest points: very smooth fields with little noise.
+
+**What is done.** The driver first runs the same search on a block Vecchia likelihood: blocks of 32 sites, coarse to fine, each
+given 64 near, 32 coarse and 16 coarser earlier sites; 384 blocks at first, then up to 8,192. Its peak is the start. Its curvature
+gives the units, so the exact likelihood is nearly a round bowl, with radii from 2 down to 0.05 standard errors. If the first seven
+points show that bowl, a diagonal model will do. If not, the model is the full one and the last radius a quarter as long.
+
+`cholla fit --no-standard-errors`, with an intercept, on random samples; simulated with seed 1. Evaluations before and after:
+
+| Sites | medium | strong | cities | Argo | NO2 | CO2 | CO2, zero mean |
+|---|---|---|---|---|---|---|---|
+| 2,000 | 31, 15 | 38, 16 | 38, 14 | 55, 16 | 47, 14 | 63, 21 | 150 (not converged), 25 |
+| 8,000 | 33, 15 | 45, 15 | 49, 15 | 59, 16 | 45, 14 | 90, 18 | 79, 18 |
+| 25,000 | 41, 15 | 59, 17 | 44, 15 | 59, 16 | | | |
+
+The maxima agree to 0.0005. Standard errors take 12 more, and are now nearly half of a fit. On 2,000 sites nothing is gained in
+time: the rehearsal costs what it saves. The table predates the last item below; five of its cases run again took 16, 18, 16, 14
+and 15 where they had taken 18, 18, 16, 14 and 15.
+
+**What was tried**, at 2,000 sites unless it says otherwise:
+
+| | Evaluations, seven cases | Worst miss |
+|---|---|---|
+| radius 1 to 0.05, diagonal model | 115 | 0.008 |
+| 1 to 0.1 | 92 | 0.017 |
+| 2 to 0.1 | 117 | 0.0004 |
+| 2 to 0.05 (kept) | 119 | 0.0001 |
+| 1 to 0.05, full model | 134 | 0.0001 |
+
+- Those had 40, 16 and 8 neighbours. Noise hides the long scales from near neighbours, and CO2 at 8,000 sites took 22 to 28
+  evaluations with them, 19 with 32, 32, 32, and 17 with 64, 32, 16. With a zero mean at 2,000 it went the other way: 15 to 19, 28, 26.
+- **A wrong guess:** that measuring the noise at the scale where it drowns the field would straighten CO2's ridge. It took 27 or 28
+  evaluations at 8,000 sites against 22, and was dropped.
+- **A false convergence.** Rehearsed on *other* data, as a test now does, the search stalled on a ridge and said that it had converged. So one
+  that has moved a whole unit of the space and gained 8 goes on from there as if there had been no rehearsal.
+- **The tile kernels cannot be used.** With them the start differed in the eighth digit between the portable and the AVX2 family, so a node
+  that took over would have repeated every evaluation. The rehearsal has its own small Cholesky, and sums its terms in one order.
+- **The trial's variance.** Any variance gives the same profile, but not at the same price. At an eighth of its best variance, one
+  point of CO2 with a zero mean took five attempts and the whole factor (14.7 core-seconds). Trials now keep the nugget plus the
+  field's density at the sites' spacing as they are at the best point. That point then took two attempts and 3.7 core-seconds.
+
+## All of CO2
+
+`cholla fit co2_airs.csv.gz --nodes 1 --threads 16`, 209,631 sites, on a 32-core machine with a load of 25 to 40. **It converged in 10 minutes
+2 seconds** (134 core-minutes) and 42 evaluations, 12 of them for the standard errors. The first came after 46 s, rehearsal included, and was
+3.0 below the maximum of -544282.344. This too was before trials chose their variance.
+
+| intercept | variance | range | smoothness | nugget |
+|---|---|---|---|---|
+| 375.6 ± 0.6 | 3.3 ± 0.7 | 3,000 ± 830 km | 0.508 ± 0.036 | 10.25 ± 0.03 |
+
+By the 15th evaluation it was within 0.01 of the maximum, and the search took 14 more to be sure of that. A rule that stops on the gain that
+the model predicts, and not on the radius, might save those; it has not been tried.

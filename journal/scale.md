@@ -89,3 +89,4 @@ update once for its scout, and that will limit nodes with many cores.
 On 4 nodes of 4 threads the same points then took 20 to 26 s, at 21 to 37% idle. **The fit did not finish:** it was stopped after 24
 evaluations and 25 minutes on a shared machine. It had started from a poor guess (variance 1,590), and was reaching points where the nugget is
 most of the variance. There the factor is nearly dense, and an evaluation took 44 to 293 s; two needed a second attempt.
+With the multiscale method and a rehearsed start it takes ten minutes: see [optimizer](optimizer.md#all-of-co2).
