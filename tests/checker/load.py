@@ -52,7 +52,7 @@ class Run:
         wide = setup.upload("wide.csv", workload.csv(self.wide_sites, self.seed))
         jobs = [(ordinary_client, f"ordinary-{i}", shared) for i in range(ORDINARY_CLIENTS)]
         jobs += [(wide_client, f"wide-{i}", wide) for i in range(WIDE_CLIENTS)]
-        jobs += [(wide_client, "multiscale", wide, workload.wide_multiscale)]
+        jobs += [(multiscale_client, "multiscale", wide)]
         jobs += [(optimizing_client, "optimizing", shared[1])]
         probed = range(min(len(self.urls), MOST_PROBES))
         jobs += [(probe, f"probe-{node}", node, setup.open_fit(shared[0])) for node in probed]
@@ -98,16 +98,27 @@ def ordinary_client(client, shared):
                 time.sleep(rng.uniform(0, 0.6))
 
 
-def wide_client(client, dataset, draw=workload.wide):
+def wide_client(client, dataset):
     fit, rng = client.open_fit(dataset), client.rng
     for _ in rounds(client):
-        requests = [draw(rng, len(client.run.urls))]
+        requests = [workload.wide(rng, len(client.run.urls))]
         if rng.random() < 0.3:
             requests.append(workload.quick(rng))
-        with contextlib.suppress(Denied):
-            for request, evaluation in run_batch(client, fit, requests):
-                if evaluation["state"] == "saved" and evaluation["report"]["nodes_lost"]:
-                    client.run.survivors.append(request)
+        note_survivors(client, fit, requests)
+
+
+def multiscale_client(client, dataset):
+    """These are over so soon that it takes a batch to have one running whenever a node fails."""
+    fit = client.open_fit(dataset)
+    for _ in rounds(client):
+        note_survivors(client, fit, [workload.wide_multiscale(client.rng, len(client.run.urls)) for _ in range(3)])
+
+
+def note_survivors(client, fit, requests):
+    with contextlib.suppress(Denied):
+        for request, evaluation in run_batch(client, fit, requests):
+            if evaluation["state"] == "saved" and evaluation["report"]["nodes_lost"]:
+                client.run.survivors.append(request)
 
 
 def run_batch(client, fit, requests):
