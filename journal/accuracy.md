@@ -62,3 +62,18 @@ The default run (200 varied and 40 hostile cases) passes. Fresh seeds, `--cases 
 These long runs still fail, on refusals alone: three log-likelihoods within 0.2 of zero, and six ill-conditioned matrices with
 repeated or nearly repeated sites. A tighter allowance gave a wrong answer, so refusing is the side that we err on. The real sets took
 one attempt each, with errors of 2.0e-11 (Argo), 1.9e-11 (CO2; both at 35ea12a) and 4.3e-11 (NO2).
+
+## The multiscale method
+
+`pytest tests/test_accuracy.py -s -k multiscale_method --large-every 7`, so that one case in seven has 1,500 to 8,000 sites. Seeds 11 and 12
+ran at 1d0108b, and 21 and 22 at dda2b25. The errors are over all answers, whichever method gave them.
+
+| | wrong | worst error | true error / bound | by this method | by the whole factor | refused | without cause |
+|---|---|---|---|---|---|---|---|
+| 360 varied, seeds 11 and 12 | 0 | 5.2e-10 | 0.17 | 228 | 110 | 22 | 0 |
+| 360 hostile, seeds 11 and 12 | 0 | 5.2e-10 | 0.37 | 235 | 53 | 72 | **3** |
+| 360 varied, seeds 21 and 22 | 0 | 4.1e-9 | 0.17 | 197 | 143 | 20 | 0 |
+| 300 hostile, seeds 21 and 22 | 0 | 4.2e-10 | 0.78 | 198 | 56 | 46 | 0 |
+
+Only all double ever refuses, and those three are of the kinds above: two log-likelihoods below 5e-4, and one pair of near-duplicates.
+The method gives way often here, but most of these cases are far smaller than any that it is chosen for.
