@@ -131,3 +131,8 @@ and 15 where they had taken 18, 18, 16, 14 and 15.
 
 By the 15th evaluation it was within 0.01 of the maximum, and the search took 14 more to be sure of that. A rule that stops on the gain that
 the model predicts, and not on the radius, might save those; it has not been tried.
+
+**With `--no-intercept` it did not finish.** The mean of 375 must then be explained by a variance of about 140,000 and a range of 2e8 km.
+The start took 25 s by the multiscale method, with a bound of 4.9e-9 and a profile of -544291.6. The next two points (variance 342,676, range
+5.79e8, smoothness 0.480; and 272,139, 2.08e8, 0.506; both with nugget 10.25) fell back to the whole factor, and were still running when the fit was stopped
+after six minutes. On 8,000 of the sites the same model converges in 16 evaluations.
