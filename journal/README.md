@@ -6,6 +6,7 @@ commit at which they were taken. Most come from shared machines, so trust ratios
 | Numerics | |
 |---|---|
 | [check](check.md) | the bound on every answer, its proof, and two holes that review found |
+| [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [precision-rule](precision-rule.md) | from the tolerance to the precision of each strip |
 | [scouting](scouting.md) | not computing the tiles that will vanish |

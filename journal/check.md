@@ -140,3 +140,7 @@ up against it, on lattices with ranges up to 1e9 times their length: of 70 answe
 About 30% of the CPU at 16,000 sites and more above, half of it generating `Sigma` twice over. `real-mix.md` has an idea for
 using only the lower half.
 
+
+**Rounding is not damage.** Charging the whole measured error in `z` as if it lined up with the data costs a factor `sqrt(n)`. On the CO2 data with
+no mean (variance 3e5, nugget 10) that alone failed the check of second order. That error was 6 to 23 times `u |x| sqrt(tr inv(Sigma))` on two real
+datasets. Up to 200 times that, it is now taken for rounding, and charged at twice what it would do unaligned. Above, it is charged in full.

@@ -63,7 +63,7 @@ impl Layout {
         }
         let shape = Shape::choose(n, nodes, attempt.levels);
         let order = shape.coarse();
-        let tile = attempt.request.tile.unwrap_or(if order < 5_000 { 128 } else { 256 });
+        let tile = attempt.request.tile.unwrap_or(if order < 2_000 { 128 } else { 256 });
         let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(tile::PANEL);
         let working = (order / tile / COARSE_TILES_A_NODE).pow(2).clamp(1, nodes);
         Self {

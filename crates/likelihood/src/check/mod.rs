@@ -31,6 +31,8 @@ pub(crate) const TOLERANCE: f64 = 5e-9;
 const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
 /// An entry in the wavelet basis has been through several rotations, each of which rounds.
 const ROTATED_ROUNDINGS: f64 = 10.0;
+/// Rounding leaves an error in `z` of up to this many roundoffs, times the sizes of `x` and of the inverse factor.
+const Z_ROUNDINGS: f64 = 200.0;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 
 /// What the sweeps measure, summed over sites.
@@ -94,10 +96,16 @@ impl Defects {
         // Damage could hide in the first by cancelling it, so it counts for no less than damage of the measured
         // size would do without lining up with the data. Only the quadratic form has the slack for that.
         let by_asymmetry = both_ways(|a, b| a.z_error * b.quadratic.abs().sqrt());
-        let correction = form(&grams.correction, &a.weights, &b.weights).abs();
-        let correction = correction.max(by_asymmetry / self.sites.sqrt());
-        let has_slack = self.corrects_little && a.has_values() && b.has_values();
-        let damage = if has_slack { correction.min(by_asymmetry) } else { by_asymmetry };
+        let (correction, unaligned) =
+            (form(&grams.correction, &a.weights, &b.weights), by_asymmetry / self.sites.sqrt());
+        // A large correction bounds nothing. But an error in z that rounding explains does not line up either.
+        let is_rounding =
+            |a: &Direction| a.z_error <= Z_ROUNDINGS * ROUNDOFF * a.solution * self.precision.sqrt();
+        let damage = match (a.has_values() && b.has_values(), self.corrects_little) {
+            (true, true) => correction.abs().max(unaligned).min(by_asymmetry),
+            (true, false) if is_rounding(a) && is_rounding(b) => (2.0 * unaligned).min(by_asymmetry),
+            _ => by_asymmetry,
+        };
         let roundings = self.entry_roundings * both_ways(|a, b| a.solution * b.reach.solution)
             + 2.0 * both_ways(|a, b| a.solution * b.reach.data)
             + 4.0 * a.reach.whitened * b.reach.whitened;

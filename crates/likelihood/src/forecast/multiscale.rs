@@ -7,17 +7,21 @@ use crate::Layout;
 use crate::multiscale::Matrix;
 
 /// The regressions of a level take as long as this many flops for each of its variables.
-const REGRESSING: f64 = 5e6;
+const REGRESSING: f64 = 2.2e6;
 /// They generate the covariances of each variable with about this many others.
-const NEARBY: f64 = 6_000.0;
+const NEARBY: f64 = 1_500.0;
+/// A patch also generates them for a border of this many variables, which its neighbours generate too.
+const BORDER: f64 = 20.0;
 /// Generating an entry and projecting it takes as long as this many flops.
-const GENERATING: f64 = 60.0;
+const GENERATING: f64 = 65.0;
+/// Each stage waits for its slowest node, which is slower by this share for each doubling of the gang.
+const STRAGGLING: f64 = 0.05;
 /// The columns of the inverse factor, for each site, when they are on the long side.
 const FACTOR_BYTES: f64 = 6_000.0;
 /// A worker's covariances and factor.
 const WORKSPACE_BYTES: f64 = 128e6;
-/// Each stage waits for the slowest node of the last.
-const STAGE_SECONDS: f64 = 0.004;
+/// What the stages' notes take, for each other node.
+const NOTE_SECONDS: f64 = 0.002;
 
 /// One copy of the vectors on all sites.
 fn vectors(layout: &Layout) -> f64 {
@@ -34,26 +38,32 @@ pub(super) fn memory(layout: &Layout, roominess: f64) -> (f64, f64) {
     (shared * roominess, 2.0 * vectors(layout) + remembered + WORKSPACE_BYTES.min(40e3 * n))
 }
 
-/// Each span's probes go along a row and a column of the grid, and its shares come back.
+/// Each span's probes go along a row and a column of the grid, and its shares come back. At each level a node's
+/// patches also reach into some spans of other nodes.
 pub(super) fn bytes_moved(layout: &Layout) -> f64 {
-    let elsewhere = 1.0 - 1.0 / layout.nodes as f64;
-    let copies = 2.0 * (layout.shape().grid.readers() + 1) as f64 + 12.0;
-    elsewhere * (copies * vectors(layout) + 16.0 * entries(layout))
+    let (shape, nodes) = (layout.shape(), layout.nodes as f64);
+    let copies = 2.0 * shape.grid.readers() as f64 + 1.0;
+    let borders = (nodes * shape.levels as f64 * 40.0 / shape.spans() as f64).min(nodes * 1.5);
+    (1.0 - 1.0 / nodes) * ((copies + borders) * vectors(layout) + 16.0 * entries(layout))
 }
 
 pub(super) fn seconds(layout: &Layout, Machine { threads, flops, network }: Machine) -> f64 {
     let (shape, nodes) = (layout.shape(), layout.nodes as f64);
-    let (n, workers) = (shape.n as f64, nodes * threads as f64);
-    let (mut regressing, mut longest) = (0.0, 0.0_f64);
-    for level in 0..shape.levels {
-        let sites = SIBLINGS.pow(level as u32) as f64;
-        let work = n / sites * (REGRESSING + GENERATING * (NEARBY * sites).min(n) * sites);
-        (regressing, longest) = (regressing + work, longest.max(work / shape.patches_in(level) as f64));
-    }
-    let coarse = GENERATING * n * n / 2.0;
-    let products = (GENERATING + 5.0 * layout.vectors().next_multiple_of(tile::PANEL) as f64) * n * n / 2.0;
-    let first =
-        ((regressing + coarse) / workers + if workers > 1.0 { longest / 2.0 } else { 0.0 }).max(longest);
-    let arithmetic = first + products / (shape.grid.nodes() * threads).min(shape.spans().pow(2)) as f64;
-    arithmetic / flops + bytes_moved(layout) / network / nodes + STAGE_SECONDS * (nodes - 1.0)
+    let (n, workers) = (shape.n as f64, layout.nodes * threads);
+    let regressing = |level: usize| {
+        let (sites, patches) = (SIBLINGS.pow(level as u32) as f64, shape.patches_in(level));
+        let variables = n / sites / patches as f64;
+        // A lone node keeps what it generates for the upper levels, and takes it off the coarse matrix's work.
+        let is_kept = level > 0 && layout.nodes == 1;
+        let nearby =
+            if is_kept { 0.0 } else { (NEARBY * (1.0 + BORDER / variables.sqrt()).powi(2)).min(n / sites) };
+        patches.div_ceil(workers) as f64 * variables * (REGRESSING + GENERATING * nearby * sites * sites)
+    };
+    let multiplying = GENERATING + 3.0 * layout.vectors().next_multiple_of(tile::PANEL) as f64;
+    let in_products = (shape.grid.nodes() * threads).min(shape.spans().pow(2));
+    let quadratic = n * n / 2.0 * (GENERATING / workers as f64 + multiplying / in_products as f64);
+    let arithmetic = ((0..shape.levels).map(regressing).sum::<f64>() + quadratic) / flops;
+    arithmetic * (1.0 + STRAGGLING * nodes.log2())
+        + bytes_moved(layout) / network / nodes
+        + NOTE_SECONDS * (nodes - 1.0)
 }

@@ -1,0 +1,82 @@
+# The multiscale method
+
+**Problem.** Twelve analysts got 1.7 times the baseline, with every worker busy. An evaluation at 800,000 sites moved
+1.7 TB, and took 223 s of 225 machines. A fit of the CO2 data never finished, because under a large nugget the factor is
+nearly dense. No kernel was going to mend those.
+
+## The idea
+
+The check of a tile factor must find `tr F` by probes, so its error is of *first* order: `|F|` has to be below about 1e-5.
+For a sparse *inverse* factor, whose columns are regressions on earlier variables, `tr F` is zero by construction and can be
+computed exactly. The error is then `|F|^2 / 2`, and the probes need only measure that. `|F|` may be 1e-2. This is Vecchia's
+approximation, made accurate enough to keep the promise and then checked against every entry of the matrix ([check](check.md)).
+
+What is left is work in proportion to `n`, and two passes over the matrix that keep and send none of it.
+
+## Which variables to regress on
+
+NumPy, 16,000 sites or so, sampled blocks against a dense factor. Figures are `|F|^2 / n`; about 2e-9 is needed. An *oracle*
+picks the variables with the largest true coefficients.
+
+| Variables | Picked by | Predictors | medium | strong | cities |
+|---|---|---|---|---|---|
+| sites, coarse to fine | distance | 800 | 1e-8 | 1e-7 | 6e-9 |
+| | oracle | 800 | 9e-10 | 2e-8 | 9e-10 |
+| wavelets of all levels | distance and size | 800 | 3e-9 | | 1e-7 |
+| | marginal correlation | 800 | 2e-9 | | 2e-7 |
+| wavelets of one level (the finest) | the best of nine rules | 800 | 1e-9 | | 1e-7 |
+| | oracle | 400 | 1e-10 | | 1e-8 |
+| | **greedily, by residual covariance** | 390 to 430 | 1e-9 | 3e-9 | 8e-10 |
+| | by neighbours' coefficients | 460 to 510 | 2e-9 | 3e-9 | 2e-9 |
+
+A regression costs the cube of its predictors. Plain sites need twice as many, and ever more as the nugget grows: a far site is a
+noisy witness, where a cell's mean is not. Cells of 16 with 4 smooth variables beat 32 with 8 and 64 with 16.
+
+*Wrong guess:* that geometry would do, as it does for ordering. On uneven sites every rule was a hundred times worse than the
+oracle or more. Growing each set from the numbers also finds its size, so there is no pilot for that.
+
+## Remembering the predictors lost
+
+A fit evaluates nearby points again and again, so I expected to choose once and reuse. Commit b884374 chooses for the nearest
+model on a lattice of parameters, which keeps the bits independent of history. Microseconds of regression a site, 16,000 sites,
+16 points within a factor 1.5 of the truth, side by side on a shared Xeon, on the finest lattice tried:
+
+| | medium | strong | cities | Second attempts |
+|---|---|---|---|---|
+| remembered | 65 | 127 | 70 | 4 of 48 |
+| chosen for a new lattice point (a third of the time) | 133 | 286 | 186 | |
+| **chosen afresh every time** | 74 | 146 | 100 | 2 of 48 |
+
+Predictors chosen for half the range leave seven times the error, so remembered ones need slack, and the slack costs what the
+choosing did. The choosing shares the factor and the generated entries with the regression itself.
+
+## What went wrong
+
+- **Adding up the candidates' gains** overstated what was left, by a factor that varied with the case. One took 1,100 µs a site.
+  Each round now measures how much of its forecast came true, and candidates that gain next to nothing are dropped.
+- **With a long range every block misses the same thing.** `F` then has a few large eigenvalues, and the check's margin on Argo was
+  9 times `|F|^2` where it is usually 1.5. Offering each block some far *landmark* cells cured it, and a second attempt with it.
+- **A lost product of two distant spans passed the check,** 2.2e-7 off. Review found it; see [check](check.md).
+- **Charging rounding in `z` as if it lined up with the data** sent a zero-mean fit of CO2 to the whole factor.
+- **Dealing patches round the gang** left the upper levels' few dear patches on a few nodes: 11.7 s against a mean of 4.2 at
+  800,000 sites on 64 machines. Each node now has a stretch of each level (8.8 against 4.5), which also halved the bytes at 150,000 on 16.
+
+Round size, the first ring and the thresholds for dropping were each varied, and moved the time by less than this machine's noise.
+
+## What it costs
+
+One thread of the shared Xeon, µs a site, taken minutes apart: 84, 154, 256 and 173 for medium 8,000, cities 16,000, strong 24,000 and
+medium 40,000. The whole factor took 186, 219, 885 and 426. [scale](scale.md) has the gangs.
+
+Up to about 50,000 sites the regressions are most of it, and above that the two passes. It gains least on smooth fields, since the
+details cancel only planes: smoothness 2.5 took 800 to 1,200 µs a site at 16,000. Near a log-likelihood of zero, on an
+ill-conditioned matrix, or where a block would need over 1,280 predictors, it gives way to the whole factor. Prediction always uses that.
+
+## Not built
+
+- *Regressions in single.* The trace is taken from the finished weights, so it would be sound. But a cell's mean has a thousand times
+  its conditional variance, and by our estimate the rounding would use up the budget. So this method is all in double, and its
+  only other precision is *nothing*.
+- *Interpolating the far entries* in the two passes. It would make the whole nearly linear, and gain perhaps five times at 800,000 sites.
+  The check would then rest on an error bound for the interpolation, and no longer on the entries themselves.
+- *Fifteen probes.* They would halve the products, and need about seven times the accuracy.
