@@ -12,6 +12,7 @@ import os
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 import urllib.parse
 import uuid
@@ -159,11 +160,31 @@ def _await_description(up, path, log):
     raise Refused(f"the cluster did not start:\n{log.read_text()[-2000:]}")
 
 
-def simulate(binary, case, sites, seed):
+@contextlib.contextmanager
+def resident_bytes(cluster):
+    """Yields a list that gains the total memory of the started nodes five times a second."""
+    samples, stop = [], threading.Event()
+
+    def sample():
+        while cluster.pids and not stop.wait(0.2):
+            lines = (Path(f"/proc/{pid}/statm").read_text() for pid in cluster.pids.values())
+            samples.append(sum(int(line.split()[1]) for line in lines) * os.sysconf("SC_PAGE_SIZE"))
+
+    sampler = threading.Thread(target=sample)
+    sampler.start()
+    try:
+        yield samples
+    finally:
+        stop.set()
+        sampler.join()
+
+
+def simulate(binary, case, sites, seed, changes=()):
     with tempfile.TemporaryDirectory(prefix="cholla-data-") as folder:
         path = Path(folder, "data.csv")
         command = [binary, "simulate", "--case", case, "--sites", str(sites)]
         command += ["--seed", str(seed), "--output", str(path)]
+        command += [f"--{name}={value}" for name, value in changes]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         return path.read_bytes()
 

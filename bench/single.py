@@ -2,6 +2,7 @@
 """Times whole evaluations, one at a time, on a warm cluster and on new data each time."""
 
 import argparse
+import itertools
 import random
 import statistics
 import sys
@@ -9,15 +10,15 @@ import time
 
 import harness
 
-WARMUP_SITES = 4000
 
-
-def evaluate(cluster, options, sites, seed, kill_after=None):
+def evaluate(cluster, options, seed, kill_after=None):
     """One evaluation, timed from its submission until the client sees it saved."""
-    client = cluster.client()
-    fit = client.open_fit(client.upload(harness.simulate(options.binary, options.case, sites, seed)))
-    parameters = harness.CASES[options.case]
-    request = {"precision": options.precision, "tile": options.tile, "nodes": options.gang}
+    client, sites = cluster.client(), options.sites
+    csv = harness.simulate(options.binary, options.case, sites, seed, options.set)
+    fit = client.open_fit(client.upload(csv))
+    parameters = harness.CASES[options.case] | dict(options.set)
+    request = {name: getattr(options, name) for name in ("precision", "method", "tile")}
+    request["nodes"] = options.gang
     began = time.monotonic()
     seq = client.submit(fit, parameters, **{k: v for k, v in request.items() if v is not None})
     if kill_after is not None:
@@ -38,12 +39,18 @@ def describe(run):
     total = sum(report["updates"].values()) or 1
     shares = " ".join(f"{name} {count / total:.0%}" for name, count in report["updates"].items())
     return (
-        f"{run['seconds']:.3f} s, {report['nodes']} nodes, {report['nodes_lost']} lost,"
+        f"{run['seconds']:.3f} s, {report['method']},"
+        f" {report['nodes']} nodes, {report['nodes_lost']} lost,"
         f" {report['attempts']} attempts, idle {report['idle_fraction']:.0%},"
         f" moved {sum(report['bytes_moved'].values()) / 1e9:.2f} GB,"
         f" peak {report['peak_rss_bytes'] / 1e6:.0f} MB,"
         f" bound {run['evaluation']['error_bound']:.1e}, updates {shares}"
     )
+
+
+def assignment(text):
+    name, value = text.split("=")
+    return name, float(value)
 
 
 def parse_arguments():
@@ -52,8 +59,14 @@ def parse_arguments():
     parser.add_argument("--case", choices=harness.CASES, default="medium")
     parser.add_argument("--sites", type=int, default=51_200)
     parser.add_argument("--precision", choices=["mixed", "double"], default="mixed")
+    parser.add_argument("--method", choices=["multiscale", "cholesky"], help="default: by size")
+    parser.add_argument(
+        "--set", type=assignment, nargs="+", default=[], metavar="NAME=VALUE",
+        help="parameters to draw and evaluate with, in place of the case's",
+    )
     parser.add_argument("--tile", type=int, help="default: the cluster chooses")
     parser.add_argument("--gang", type=int, help="nodes in the gang; default: the cluster chooses")
+    parser.add_argument("--warmups", type=int, default=1, help="untimed evaluations of the same size")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--kill", action="store_true", help="one more run, losing a node half way")
     parser.add_argument("--gflops", type=float, help="double product rate of all cores together")
@@ -65,19 +78,21 @@ def parse_arguments():
 
 def main():
     options = parse_arguments()
-    runs, figures = (
-        [],
-        {"case": options.case, "sites": options.sites, "precision": options.precision},
-    )
+    figures = {"case": options.case, "sites": options.sites, "precision": options.precision}
+    runs, seeds = [], itertools.count(options.seed)
     with harness.cluster_from(options) as cluster:
-        evaluate(cluster, options, min(options.sites, WARMUP_SITES), options.seed)
-        for repeat in range(options.repeats):
-            runs.append(evaluate(cluster, options, options.sites, options.seed + 1 + repeat))
-            print(describe(runs[-1]), flush=True)
+        for _ in range(options.warmups):
+            print(f"warming: {describe(evaluate(cluster, options, next(seeds)))}", flush=True)
+        with harness.resident_bytes(cluster) as samples:
+            for _ in range(options.repeats):
+                runs.append(evaluate(cluster, options, next(seeds)))
+                print(describe(runs[-1]), flush=True)
+        if samples:
+            figures["peak_total_bytes"] = max(samples)
+            print(f"all nodes together peaked at {max(samples) / 1e9:.1f} GB")
         median = statistics.median(run["seconds"] for run in runs)
         if options.kill:
-            seed = options.seed + 1 + options.repeats
-            run = figures["with_loss"] = evaluate(cluster, options, options.sites, seed, median / 2)
+            run = figures["with_loss"] = evaluate(cluster, options, next(seeds), median / 2)
             print(f"with a loss: {describe(run)}; allowed {1.3 * median + 10:.1f} s")
     figures.update(runs=runs, median_seconds=median)
     if options.gflops:
