@@ -10,7 +10,7 @@ from pathlib import Path
 from . import nemesis, network
 from .judge import judge_folder
 from .lab import Lab, default_binary
-from .load import Run
+from .load import ANALYST_HELP, Run
 
 
 def parse_arguments():
@@ -18,8 +18,10 @@ def parse_arguments():
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=7)
-    parser.add_argument("--faults", help=f"in order, with commas; default: all of {known}")
+    parser.add_argument("--faults", type=lambda names: names.split(","), help=f"in order, with commas; default: all of {known}")
     parser.add_argument("--wide-sites", type=int, default=8000, help="size of the cluster-wide evaluations")
+    parser.add_argument("--analyst-sites", type=int, default=0, help=ANALYST_HELP)
+    parser.add_argument("--minutes", type=float, help="draw faults for this long, and not each once")
     parser.add_argument("--binary", default=default_binary())
     parser.add_argument("--out", type=Path, help="new folder for the record, the logs and the disks")
     parser.add_argument("flags", nargs="*", help="after --: more flags for every node")
@@ -30,10 +32,10 @@ def main():
     options = parse_arguments()
     wiring = network.isolate(options.nodes)
     folder = options.out or Path(tempfile.mkdtemp(prefix="cholla-checker-"))
-    faults = options.faults.split(",") if options.faults else nemesis.schedule(options.seed, options.nodes)
+    faults = options.faults or nemesis.schedule(options.seed, options.nodes, options.minutes)
     print(f"seed {options.seed}, record in {folder}", flush=True)
     with Lab(options.binary, folder, wiring, options.flags) as lab, ThreadPoolExecutor(1) as pool:
-        run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites)
+        run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites, analyst_sites=options.analyst_sites)
         harm = nemesis.Nemesis(lab, options.seed, folder / "faults.jsonl")
         run.gone = harm.gone
         working = pool.submit(run.work)

@@ -11,6 +11,7 @@ from .record import now
 
 FAILOVER_SECONDS = 4
 ECHO_SHARE = 0.15
+DELETIONS = ("delete_fit", "delete_dataset")
 
 
 class GaveUp(Exception):
@@ -34,9 +35,10 @@ class Client:
         connection = http.client.HTTPConnection(
             urllib.parse.urlsplit(self.run.urls[node]).netloc, timeout=timeout
         )
+        verb = "DELETE" if op in DELETIONS else "GET" if body is None else "POST"
         status, sent = None, now()
         try:
-            connection.request("GET" if body is None else "POST", path, body, headers)
+            connection.request(verb, path, body, headers)
             response = connection.getresponse()
             text = response.read()
             status, answer = response.status, _decode(text)
@@ -63,9 +65,9 @@ class Client:
             timeout += 1
         raise GaveUp
 
-    def write(self, op, path, body, **about):
+    def write(self, op, path, body, key=None, **about):
         """A POST under one idempotency key, sometimes sent again to another node after success."""
-        key = new_key()
+        key = key or new_key()
         answer = self.insist(op, path, body, key=key, **about)
         if answer is not None and self.rng.random() < ECHO_SHARE:
             self.hop()
@@ -81,8 +83,8 @@ class Client:
         self.run.datasets.append(dataset)
         return dataset
 
-    def open_fit(self, dataset, **options):
-        fit = _needed(self.write("open", "/v1/fits", {"dataset": dataset, **options}))["id"]
+    def open_fit(self, dataset, key=None, **options):
+        fit = _needed(self.write("open", "/v1/fits", {"dataset": dataset, **options}, key=key))["id"]
         self.run.fits.append(fit)
         return fit
 

@@ -6,7 +6,7 @@ import json
 import math
 
 from . import record
-from .client import is_final, is_success
+from .client import DELETIONS, is_final, is_success
 
 # A fault still counts for this long after it is healed, and a dead node for this long after it dies.
 SETTLE_SECONDS = 5
@@ -94,6 +94,10 @@ class History:
             for write in self.writes_of("submit")
             for ack in write.acks
         }
+        self.deletions = collections.defaultdict(list)
+        for exchange in self.exchanges:
+            if exchange["op"] in DELETIONS:
+                self.deletions[_subjects(exchange)[0]].append(exchange)
         self.views = [view for exchange in self.exchanges for view in _views(exchange)]
         self.first_seen, self.first_final = {}, {}
         for view in self.views:
@@ -121,6 +125,21 @@ class History:
     def is_optimized(self, fit):
         return "optimize" in self.fits[fit]["request"]
 
+    def request_of(self, view):
+        """None for an optimizer's evaluation, and for a probe's that was never acknowledged."""
+        write = self.submissions.get(view.place)
+        return write and write.first["request"]
+
+    def deletions_of(self, exchange):
+        return [deletion for subject in _subjects(exchange) for deletion in self.deletions.get(subject, [])]
+
+    def may_be_deleted(self, exchange):
+        """Whether another exchange had asked, and had not been refused, to delete what this one names."""
+        return any(
+            deletion is not exchange and deletion["sent"] < exchange["done"] and deletion["status"] not in (404, 409)
+            for deletion in self.deletions_of(exchange)
+        )
+
     def life(self, view):
         """A span that surely holds the whole life of an evaluation that has ended."""
         write = self.submissions.get(view.place)
@@ -140,10 +159,16 @@ class History:
         )
 
 
+def _subjects(exchange):
+    """The fit and the dataset that an exchange needs to exist, as far as the client noted them."""
+    named = [("fit", exchange.get("fit") or exchange.get("reopens")), ("dataset", exchange.get("dataset"))]
+    return [subject for subject in named if subject[1]]
+
+
 def _views(exchange):
     if not is_success(exchange["status"]):
         return []
-    if exchange["op"] == "list":
+    if exchange["op"] in ("list", "tail"):
         return [View(exchange["fit"], each, exchange) for each in exchange["answer"]["evaluations"]]
     if exchange["op"] in ("submit", "read", "cancel"):
         return [View(exchange["fit"], exchange["answer"], exchange)]

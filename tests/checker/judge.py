@@ -16,12 +16,14 @@ def judge(history, reference):
     """The violations of each promise, by its name in README.md."""
     found = {
         "right_number": answers.right_number(history, reference),
+        "right_method": answers.right_method(history, reference),
         "exactly_once": answers.exactly_once(history),
         "deserved_error": answers.deserved_error(history),
         "optimizer_survives": answers.optimizer_survives(history, reference),
         "needs_token": answers.needs_token(history),
         "never_changes": ledger.never_changes(history),
         "never_vanishes": ledger.never_vanishes(history),
+        "stays_deleted": ledger.stays_deleted(history),
         "in_order": ledger.in_order(history),
         "once_for_each_key": ledger.once_for_each_key(history),
         "needs_quorum": ledger.needs_quorum(history),
@@ -38,10 +40,17 @@ def judge(history, reference):
 def coverage(history):
     """What the run put to the test. A pass means little where these are zero."""
     saved = history.outcomes("saved")
+    methods = collections.Counter(
+        ((history.request_of(view) or {}).get("method"), view.evaluation["report"]["method"]) for view in saved
+    )
     return {
         "exchanges": len(history.exchanges),
         "faults": len(history.faults),
         "saved": len(saved),
+        "multiscale_by_default": methods[None, "multiscale"],
+        "multiscale_as_asked": methods["multiscale", "multiscale"],
+        "fell_back": methods["multiscale", "cholesky"],
+        "deletions": len(history.deletions),
         "survived_a_loss": sum(view.evaluation["report"]["nodes_lost"] > 0 for view in saved),
         "multiscale_survived_a_loss": sum(
             report["nodes_lost"] > 0 and report.get("method") == "multiscale"

@@ -91,6 +91,17 @@ class IgnoredKey(Honest):
         return forward({**request, "headers": headers})
 
 
+class IgnoredDeletion(Honest):
+    def answer(self, request, forward):
+        return (200, {"id": request["path"].split("/")[-1]}) if request["method"] == "DELETE" else forward(request)
+
+
+class WrongMethod(Honest):
+    def alter(self, evaluation):
+        if evaluation["state"] == "saved":
+            evaluation["report"]["method"] = "multiscale"
+
+
 def is_listing(request):
     return request["method"] == "GET" and request["path"].endswith("/evaluations")
 
@@ -115,7 +126,7 @@ def proxy(url, lie):
                 self.end_headers()
                 self.wfile.write(json.dumps(answer).encode())
 
-        do_GET = do_POST = relay
+        do_GET = do_POST = do_DELETE = relay
 
         def log_message(self, *_):
             pass

@@ -1,4 +1,4 @@
-"""Thirteen clients and a probe of each node work on a cluster, and record all that they see.
+"""Clients, and a probe of each node, work on a cluster, and record all that they see.
 
 Standard library only. The token is read from CHOLLA_TOKEN.
 """
@@ -14,28 +14,32 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import record, workload
+from . import eraser, record, workload
 from .client import Client, Denied, GaveUp, is_success, new_key
 
 SHARED_SITES = [40, 300, 700, 1200]
 ORDINARY_CLIENTS, WIDE_CLIENTS = 9, 2  # One more is wide and multiscale, and one has the cluster optimize its fits.
+ANALYSTS, ANALYST_SIZES = 12, [1, 1.1, 1.25]
 MOST_PROBES = 32
 HANG_SECONDS = 30
 MOST_TWINS = 6
+STUBBORN_SITES = 3000
+ANALYST_HELP = "twelve analysts, with datasets at least this large, take the place of the nine small clients"
 
 
 class Run:
     """What the clients share."""
 
-    def __init__(self, urls, token, folder, seed, wide_sites=6000, patience=120):
+    def __init__(self, urls, token, folder, seed, wide_sites=6000, patience=120, analyst_sites=0):
         self.urls, self.token, self.folder, self.seed = urls, token, Path(folder), seed
-        self.wide_sites, self.patience = wide_sites, patience
+        self.wide_sites, self.patience, self.analyst_sites = wide_sites, patience, analyst_sites
         (self.folder / "datasets").mkdir(parents=True, exist_ok=True)
         (self.folder / "run.json").write_text(json.dumps({"urls": urls, "seed": seed}))
         self.log = record.Log(self.folder / "record.jsonl")
         self.started, self.stopping = threading.Event(), threading.Event()
         self.deadline = record.now() + patience
         self.datasets, self.fits, self.ended, self.survivors = [], [], [], []
+        self.erased = []
         self.gone = set()  # Nodes known to be destroyed, which the audit need not wait for.
 
     def is_out_of_patience(self):
@@ -50,10 +54,18 @@ class Run:
         setup = Client("setup", self)
         shared = [setup.upload(f"{n}.csv", workload.csv(n, self.seed + n)) for n in SHARED_SITES]
         wide = setup.upload("wide.csv", workload.csv(self.wide_sites, self.seed))
-        jobs = [(ordinary_client, f"ordinary-{i}", shared) for i in range(ORDINARY_CLIENTS)]
+        if self.analyst_sites:
+            sizes = [round(share * self.analyst_sites) for share in ANALYST_SIZES]
+            large = [setup.upload(f"large-{n}.csv", workload.csv(n, self.seed - n)) for n in sizes]
+            jobs = [(analyst_client, f"analyst-{i}", large) for i in range(ANALYSTS)]
+        else:
+            jobs = [(ordinary_client, f"ordinary-{i}", shared) for i in range(ORDINARY_CLIENTS)]
         jobs += [(wide_client, f"wide-{i}", wide) for i in range(WIDE_CLIENTS)]
         jobs += [(multiscale_client, "multiscale", wide)]
         jobs += [(optimizing_client, "optimizing", shared[1])]
+        faint = min(STUBBORN_SITES, self.wide_sites)
+        jobs += [(stubborn_client, "stubborn", setup.upload("faint.csv", workload.csv(faint, self.seed, 0.05)), faint)]
+        jobs += [(eraser.erase, "eraser"), (historian, "historian")]
         probed = range(min(len(self.urls), MOST_PROBES))
         jobs += [(probe, f"probe-{node}", node, setup.open_fit(shared[0])) for node in probed]
         self.deadline = math.inf
@@ -98,6 +110,39 @@ def ordinary_client(client, shared):
                 time.sleep(rng.uniform(0, 0.6))
 
 
+def analyst_client(client, large):
+    rng = client.rng
+    for _ in rounds(client):
+        with contextlib.suppress(Denied):
+            fit = client.open_fit(rng.choice(large))
+            for _ in itertools.islice(rounds(client), rng.randint(5, 50)):
+                run_batch(client, fit, [workload.analyst(rng) for _ in range(rng.randint(1, 3))])
+
+
+def stubborn_client(client, dataset, sites):
+    fit = client.open_fit(dataset)
+    first = {"parameters": workload.parameters(client.rng, workload.SHAPES[1:2])}
+    _, known = run_batch(client, fit, [first], cancels=0)[-1]
+    for _ in rounds(client):
+        with contextlib.suppress(Denied):
+            if known["state"] == "saved":
+                run_batch(client, fit, [workload.stubborn(client.rng, known, sites)])
+        client.run.stopping.wait(2)
+
+
+def historian(client):
+    """Reads results of any age from any node, since old ones are kept elsewhere than new ones."""
+    for turn in rounds(client):
+        if client.run.ended:
+            fit, seq = client.rng.choice(client.run.ended)
+            client.hop()
+            if turn % 40:
+                client.exchange(client.node, "read", f"/v1/fits/{fit}/evaluations/{seq}", fit=fit, seq=seq)
+            else:
+                client.exchange(client.node, "tail", f"/v1/fits/{fit}/evaluations?from={seq}", fit=fit, seq=seq)
+        time.sleep(0.1)
+
+
 def wide_client(client, dataset):
     fit, rng = client.open_fit(dataset), client.rng
     for _ in rounds(client):
@@ -121,13 +166,13 @@ def note_survivors(client, fit, requests):
                 client.run.survivors.append(request)
 
 
-def run_batch(client, fit, requests):
+def run_batch(client, fit, requests, cancels=0.12):
     """Keeps a batch in flight, and resubmits whatever is refused as retryable."""
     rng, ended = client.rng, []
     while requests:
         flying = [(client.submit(fit, request), request) for request in requests]
         flying = [(seq, request) for seq, request in flying if seq is not None]
-        if flying and rng.random() < 0.12:
+        if flying and rng.random() < cancels:
             client.cancel(fit, rng.choice(flying)[0])
         if rng.random() < 0.3:
             client.list(fit)
@@ -144,9 +189,9 @@ def run_batch(client, fit, requests):
 
 
 def optimizing_client(client, dataset):
-    for _ in rounds(client):
+    for turn in rounds(client):
         with contextlib.suppress(Denied):
-            client.follow(client.open_fit(dataset, optimize={}))
+            client.follow(client.open_fit(dataset, optimize={"method": "multiscale"} if turn % 3 == 2 else {}))
 
 
 def probe(client, node, fit):
@@ -194,7 +239,7 @@ def repeat_calmly(client, wide, optimized):
 
 def audit(client, node):
     """Reads every fit back from one node, unless it stays silent."""
-    reads = [("list", f"/v1/fits/{fit}/evaluations", {"fit": fit}) for fit in client.run.fits]
+    reads = [("list", f"/v1/fits/{fit}/evaluations", {"fit": fit}) for fit in client.run.fits + client.run.erased]
     for op, path, about in [*reads, ("fits", "/v1/fits", {})]:
         deadline = record.now() + HANG_SECONDS
         while True:
@@ -214,9 +259,10 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--wide-sites", type=int, default=6000, help="size of the cluster-wide evaluations")
     parser.add_argument("--patience", type=float, default=120, help="seconds for work to end afterwards")
+    parser.add_argument("--analyst-sites", type=int, default=0, help=ANALYST_HELP)
     options = parser.parse_args()
     urls, token = options.server.split(","), os.environ["CHOLLA_TOKEN"]
-    run = Run(urls, token, options.out, options.seed, options.wide_sites, options.patience)
+    run = Run(urls, token, options.out, options.seed, options.wide_sites, options.patience, options.analyst_sites)
     load_for(run, options.seconds)
     print(f"recorded {len(run.ended)} outcomes in {options.out}")
 

@@ -1,6 +1,7 @@
 """Does harm to a cluster, in an order drawn from a seed, and logs what it did and when."""
 
 import contextlib
+import itertools
 import random
 import time
 
@@ -13,19 +14,26 @@ ONE_NODE = ["kill", "restart", "leave", "flap", "pause", "blink", "stutter", "wi
 MANY_NODES = ["kill_two", "kill_all", "lone_survivor"]
 NEED_NAMESPACES = ["isolate", "deafen", "mute", "split", "split_one_way", "cut_link", "amnesia", "time_warp"]
 NEED_MOUNTS = ["full_disk", "power_loss", "blackout", "blackout_and_wipe", "blackout_and_replace", "storm"]
-NEED_MOUNTS += ["roll_back", "time_warp_unseen", "no_witness"]
+NEED_NAMESPACES += ["cut_links", "cut_leader", "kill_relay", "no_relay"]
+NEED_MOUNTS += ["roll_back", "time_warp_unseen", "no_witness", "late_count"]
 # Long enough that a fresh evaluation meets each fault alone, with no excuse from the last.
 CALM_SECONDS = SETTLE_SECONDS + 3
 
 
-def schedule(seed, nodes=7):
-    """Every fault once. Last, three nodes go for good, each well after the other."""
-    faults = ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS
-    random.Random(seed).shuffle(faults)
+def schedule(seed, nodes=7, minutes=None):
+    """Every fault once, or round after round for so long. Last, three nodes go for good, each well after the other."""
+    faults, rng = ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS, random.Random(seed)
+    shuffles = (rng.shuffle(faults) or list(faults) for _ in itertools.count())
+    if minutes is None:
+        yield from next(shuffles)
+    else:
+        end = time.monotonic() + 60 * minutes
+        yield from itertools.takewhile(lambda _: time.monotonic() < end, itertools.chain.from_iterable(shuffles))
     ending = ["destroy", "destroy"]
     # As late as it can come with five voters left.
-    ending.insert(nodes - 5 if nodes >= 5 else 2, "blackout_and_destroy")
-    return faults + ending
+    ending.insert(min(nodes - 5, 2) if nodes >= 5 else 2, "blackout_and_destroy")
+    # Nothing is promised of a last node.
+    yield from ending[: nodes - 2]
 
 
 class Nemesis:
@@ -269,9 +277,53 @@ class Nemesis:
         nodes = self.victims()
         self.partition(nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :], both_ways=False)
 
+    @contextlib.contextmanager
+    def links_cut(self, pairs, one_way=()):
+        """Every node still reaches a voter, so this fault names none, and excuses no loss."""
+        with self.fault("links", [], note=f"both ways {pairs}, one way {list(one_way)}"):
+            for sender, receiver in [*pairs, *(pair[::-1] for pair in pairs), *one_way]:
+                self.lab.network.cut([sender], [receiver])
+            yield
+            self.lab.network.heal()
+
     def cut_link(self):
+        with self.links_cut([self.victims()[:2]]):
+            self.outage()
+
+    def cut_links(self):
+        """Each node loses one link, but for the odd one out."""
         nodes = self.victims()
-        self.partition(nodes[:1], nodes[1:2], both_ways=True)
+        pairs = list(zip(nodes[::2], nodes[1::2]))
+        with self.links_cut(pairs[::2], one_way=pairs[1::2]):
+            self.outage()
+
+    def cut_leader(self):
+        """From as many voters as it can spare, and from all who do not vote."""
+        leader, *followers = self.lab.voters() or self.victims()[:1]
+        others = followers[: len(followers) // 2] + [node for node in self.living if node not in (leader, *followers)]
+        with self.links_cut([(leader, other) for other in others]):
+            self.outage()
+
+    def kill_relay(self):
+        """A node dies while a link is cut. It may be the one that carries that link's traffic."""
+        nodes = self.victims()
+        if len(nodes) < 5:
+            print("SKIPPED: kill_relay, on so few nodes", flush=True)
+            return
+        with self.links_cut([nodes[1:3]]):
+            time.sleep(5)
+            self.bounce("kill", nodes[:1], self.outage)
+
+    def no_relay(self):
+        """Two members each reach one voter and nobody else, for longer than a gang waits."""
+        voters = self.lab.voters()
+        members = [node for node in self.living if node not in voters][:2]
+        if len(members) < 2 or not voters:
+            print("SKIPPED: no_relay, on so few nodes", flush=True)
+            return
+        kept = zip(members, self.rng.sample(voters, 2))
+        with self.links_cut([(one, other) for one, voter in kept for other in self.living if other not in (one, voter)]):
+            time.sleep(24)
 
     def storm(self):
         """Overlapping faults, with no time to recover between them. No disk is lost."""
@@ -327,6 +379,23 @@ class Nemesis:
             self.revive(set(rest) - {forgetful})
         self.await_return(self.living)
 
+    def late_count(self):
+        """A voter forgets what it acknowledged while the leader, who is yet to count that, stands still."""
+        leader, forgetful, *others = self.lab.voters() or self.victims()[:3]
+        behind = others[len(others) // 2 :]
+        with self.fault("amnesia", self.living, note=f"roll_back {forgetful}, pause {leader}, spare {behind}"):
+            self.copy_disk(forgetful, Disk.snapshot)
+            self.lab.network.cut([node for node in self.living if node not in behind], behind)
+            time.sleep(0.5)
+            self.lab.pause(leader)
+            self.stop([forgetful])
+            self.lab.network.heal()
+            self.lab.disks[forgetful].roll_back()
+            self.lab.start(forgetful)
+            self.outage()
+            self.lab.resume(leader)
+        self.await_return(self.living)
+
     def forget(self, remember, how):
         """One disk forgets a bare majority's writes, then meets only voters who never saw them.
 
@@ -338,7 +407,8 @@ class Nemesis:
         behind = voters[majority:]
         with self.fault("amnesia", self.living, note=f"{how.__name__} {forgetful}, kill {witnesses}"):
             self.copy_disk(forgetful, remember)
-            self.lab.network.cut(voters[:majority], behind)
+            # From the other nodes too, or they would relay.
+            self.lab.network.cut([node for node in self.living if node not in behind], behind)
             time.sleep(2)
             self.stop(voters[:majority])
             self.lab.network.heal()

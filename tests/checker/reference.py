@@ -16,11 +16,12 @@ class Reference:
     def sites(self, file):
         return len(self._table(file))
 
-    def loglik(self, file, parameters):
+    def loglik(self, file, parameters, has_intercept=False):
         """Scaling the matrix by c adds n log c to logdet and divides the quadratic form by c."""
         n, variance = self.sites(file), parameters["variance"]
         share = float(f"{parameters['nugget'] / variance:.14e}")
-        logdet, quadratic = self._unit(file, parameters["range"], parameters["smoothness"], share)
+        logdet, about_zero, about_mean = self._unit(file, parameters["range"], parameters["smoothness"], share)
+        quadratic = about_mean if has_intercept else about_zero
         return -(n * math.log(2 * math.pi * variance) + logdet + quadratic / variance) / 2
 
     def _table(self, file):
@@ -37,7 +38,9 @@ class Reference:
         matrix[np.diag_indices(n)] += nugget
         upper = linalg.cholesky(matrix.T, overwrite_a=True, check_finite=False)
         whitened = linalg.solve_triangular(upper, table[:, 2], trans="T", check_finite=False)
-        return 2 * math.fsum(np.log(np.diag(upper))), math.fsum(whitened**2)
+        ones = linalg.solve_triangular(upper, np.ones(n), trans="T", check_finite=False)
+        residual = whitened - ones * (ones @ whitened) / (ones @ ones)
+        return 2 * math.fsum(np.log(np.diag(upper))), math.fsum(whitened**2), math.fsum(residual**2)
 
 
 def _correlation(h, smoothness):

@@ -57,6 +57,8 @@ def record_through(lie, lab, folder):
         (liar.SwappedOrder, "in_order"),
         (liar.IgnoredKey, "once_for_each_key"),
         (liar.NeedlessRefusal, "one_loss"),
+        (liar.IgnoredDeletion, "stays_deleted"),
+        (liar.WrongMethod, "right_method"),
     ],
 )
 def test_a_planted_bug_is_caught(lie, promise, lab, tmp_path):

@@ -12,7 +12,7 @@ SHAPES = [(0.1, 0.5, 0.05), (0.2, 1.5, 0.1), (0.05, 0.8, 0.2)]
 WIDE_TILE = 256
 
 
-def csv(sites, seed):
+def csv(sites, seed, scale=1):
     """A smooth field with noise. The last row repeats the first site, with another value."""
     rng = random.Random(seed)
     waves = [(rng.gauss(0, 12), rng.gauss(0, 12), rng.uniform(0, 6.3)) for _ in range(30)]
@@ -21,7 +21,7 @@ def csv(sites, seed):
     rows = ["x,y,value"]
     for x, y in points + points[:1]:
         value = sum(math.cos(a * x + b * y + phase) for a, b, phase in waves) + rng.gauss(0, 1.2)
-        rows.append(f"{x:.9f},{y:.9f},{value:.6f}")
+        rows.append(f"{x:.9f},{y:.9f},{scale * value:.6f}")
     return "\n".join(rows).encode() + b"\n"
 
 
@@ -62,6 +62,25 @@ def wide_multiscale(rng, nodes):
     if rng.random() < 0.03:
         request["parameters"]["nugget"] = 0.0
     return request
+
+
+def analyst(rng):
+    """Leaves the method and the gang to the cluster."""
+    request = {"parameters": parameters(rng)}
+    if rng.random() < 0.5:
+        request["mean"] = {"intercept": True}
+    return request
+
+
+def stubborn(rng, known, sites):
+    """Scales a saved evaluation until its log-likelihood is so near zero that multiscale may have to give way."""
+    target, low, high = -(10 ** rng.uniform(-1.3, 0)), known["quadratic"] / sites, 1e6
+    for _ in range(80):
+        scale = math.sqrt(low * high)
+        loglik = -(sites * math.log(2 * math.pi * scale) + known["logdet"] + known["quadratic"] / scale) / 2
+        low, high = (scale, high) if loglik > target else (low, scale)
+    scaled = {name: scale * known["parameters"][name] for name in ("variance", "nugget")}
+    return {"parameters": known["parameters"] | scaled, "method": "multiscale", "nodes": rng.choice([1, 3])}
 
 
 def quick(rng):

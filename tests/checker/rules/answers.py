@@ -9,12 +9,15 @@ from ..client import is_over, is_success
 TOLERANCE = 1e-8
 REFERENCE_ROUNDING = 1e-12
 OPTIMUM_GAP = 0.01
+MULTISCALE_SITES = 6000
 RETRYABLE = {
     "invalid_input": False,
     "not_positive_definite": False,
     "inaccurate": False,
     "too_large": False,
     "cancelled": False,
+    "not_found": False,
+    "conflict": False,
     "nodes_lost": True,
     "unavailable": True,
 }
@@ -30,7 +33,8 @@ def right_number(history, reference):
         if workload.is_singular(answer["parameters"]) or workload.is_invalid(answer["parameters"]):
             yield f"{where} has a number for {answer['parameters']}, which has none"
             continue
-        error = abs(answer["loglik"] / reference.loglik(file, answer["parameters"]) - 1)
+        has_intercept = "mean" in (history.request_of(view) or {})
+        error = abs(answer["loglik"] / reference.loglik(file, answer["parameters"], has_intercept) - 1)
         if not error <= TOLERANCE:
             yield f"{where} is off by {error:.2e}"
         elif not error - REFERENCE_ROUNDING <= answer["error_bound"] <= TOLERANCE:
@@ -38,6 +42,23 @@ def right_number(history, reference):
         parts = [reference.sites(file) * math.log(2 * math.pi), answer["logdet"], answer["quadratic"]]
         if not abs(answer["loglik"] + sum(parts) / 2) <= 1e-14 * sum(map(abs, parts)):
             yield f"{where} is not the sum of its parts"
+
+
+def right_method(history, reference):
+    """The method asked for is tried first, and only multiscale gives way to the other."""
+    for view in history.outcomes("saved"):
+        if request := history.request_of(view):
+            report = view.evaluation["report"]
+            first = first_method(request, reference.sites(history.file_of(view.fit)))
+            gave_way = (first, report["method"]) == ("multiscale", "cholesky") and report["attempts"] > 1
+            if report["method"] != first and not gave_way:
+                yield f"{view.place} was by {report['method']}, for {request} {history.cite(view.exchange)}"
+
+
+def first_method(request, sites):
+    if request.get("precision") == "double":
+        return "cholesky"
+    return request.get("method", "multiscale" if sites >= MULTISCALE_SITES and "tile" not in request else "cholesky")
 
 
 def exactly_once(history):
@@ -75,7 +96,8 @@ def deserved_error(history):
         if not is_success(exchange["status"]):
             error = exchange["answer"].get("error", {})
             expected = "invalid_input" if parameters and workload.is_invalid(parameters) else "unavailable"
-            if not _is_explicit(error) or error["code"] not in (expected, "unavailable"):
+            allowed = [expected, "unavailable"] + ["not_found", "conflict"] * history.may_be_deleted(exchange)
+            if not _is_explicit(error) or error["code"] not in allowed:
                 yield f"{history.cite(exchange)} got {exchange['status']} {exchange['answer']}"
 
 

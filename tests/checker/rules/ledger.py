@@ -24,13 +24,37 @@ def never_vanishes(history):
         seen[fit].append((view.exchange["done"], seq))
     for exchange in history.exchanges:
         # Clients only ever name datasets, fits and evaluations that were acknowledged to them.
-        if exchange["status"] == 404:
+        if exchange["status"] == 404 and not history.may_be_deleted(exchange):
             yield f"{history.cite(exchange)} got {exchange['answer']}"
     for listing in history.acks("list"):
         listed = {evaluation["seq"] for evaluation in listing["answer"]["evaluations"]}
         known = {seq for when, seq in seen[listing["fit"]] if when < listing["sent"]}
         if missing := known - listed:
             yield f"fit {listing['fit']} lacks {sorted(missing)} {history.cite(listing)}"
+
+
+def stays_deleted(history):
+    """A deletion is over once it is acknowledged, or its repeat finds nothing."""
+    over = {
+        subject: min((deletion["done"] for deletion in tries if deletion["status"] in (200, 404)), default=math.inf)
+        for subject, tries in history.deletions.items()
+    }
+    for exchange in history.exchanges:
+        if not is_success(exchange["status"]):
+            continue
+        if exchange["op"] == "fits":
+            shown = [("fit", fit["id"]) for fit in exchange["answer"]["fits"]]
+        elif exchange["op"] in ("read", "list", "submit"):
+            shown = [("fit", exchange["fit"]), ("dataset", exchange.get("dataset"))]
+        else:
+            continue
+        for subject in shown:
+            if over.get(subject, math.inf) < exchange["sent"]:
+                yield f"{subject} was deleted, and is still there {history.cite(exchange)}"
+    made = collections.Counter(write.acks[0]["answer"]["id"] for write in history.writes_of("open") if write.acks)
+    for fit, count in made.items():
+        if count > 1:
+            yield f"the id of fit {fit} was given out {count} times"
 
 
 def in_order(history):
@@ -50,6 +74,10 @@ def in_order(history):
             yield f"fit {listing['fit']} is not listed as 0, 1, ... {history.cite(listing)}"
         elif ended != sorted(ended, reverse=True):
             yield f"fit {listing['fit']} shows an outcome ahead of its turn {history.cite(listing)}"
+    for tail in history.acks("tail"):
+        seqs = [evaluation["seq"] for evaluation in tail["answer"]["evaluations"]]
+        if not seqs or seqs != list(range(tail["seq"], tail["seq"] + len(seqs))):
+            yield f"fit {tail['fit']} is not listed from {tail['seq']} on {history.cite(tail)}"
     finals = collections.defaultdict(list)
     for view in history.first_final.values():
         finals[view.fit].append(view)
