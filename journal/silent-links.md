@@ -36,6 +36,15 @@ Heartbeats already went through another voter, but the new test showed three hol
 | Members cut from the leader alone dropped out of new gangs after 20 s | the heartbeat itself tried the direct way again | try it on the side |
 | One eviction just after a heal | by its timing, the question went down the old connection, and was lost with it; three reruns did not repeat it | ask once more |
 
+**A voter must show that it reaches the leader.** The checker later cut the leader from two voters and both other members, and twice a member was
+evicted (seeds 101 and 104). Both had been restarted, so we suspected a stale list of voters. The code and the timing point elsewhere: a voter that is
+cut off still names the old leader, and so could win the question above. In seed 104 the member got through 5.9 s after the cut, which fits a 2 s timeout on
+the leader and one on each cut voter; the logs do not show whom it asked. Now a heartbeat unanswered after 1.5 s is itself sent through all the other
+voters at once, while the direct call goes on, and the first to bring back the leader's answer is kept. The leader hears the member after at most 2.5 s of its 4 s,
+however many voters are cut. The price is up to four more copies of each late heartbeat at a slow leader, not measured on a large cluster; joins are not copied.
+`python -m checker --analyst-sites 6000` then kept 18 of 18 rules with `--seed 104 --faults kill,cut_leader` and with
+`--seed 101 --faults cut_leader,cut_leader,cut_leader,cut_links`, one run each.
+
 ## Measured
 
 `tests/silent_links.py`: node processes in network namespaces, packets dropped by nftables, half of the cuts one way, every gang forced to all
@@ -67,6 +76,6 @@ work waiting, and each member of a gang is sent the whole gang's list.
 ## Known limits
 
 - One relay, not two in a row.
-- A member that loses the leader has about a second to spare in finding a voter. If those links are all slow too, it is evicted, and that is a loss.
+- A member that loses the leader has about 1.5 s to spare in finding a voter. If those links are all slow too, it is evicted, and that is a loss.
 - A run of one node that can reach no holder of its dataset is refused as `unavailable`.
 - Whoever holds the cluster's secret can have a node connect to any address.

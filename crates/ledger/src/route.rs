@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::future::FusedFuture;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Error;
 use crate::context::Context;
 use crate::state::Outcome;
-use crate::wire::{Answer, Call, Request, Service};
+use crate::wire::{Answer, Beat, Call, Request, Service};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 
@@ -112,8 +114,16 @@ impl Router {
         let call = Call { request: request.clone(), relay_to };
         let (mut proven, mut office) = (self.proven.subscribe(), self.context.office.subscribe());
         let before = *proven.borrow_and_update();
+        // A member's heartbeat that is overdue is sent by every other way, without giving up on this one.
+        let is_at_stake = matches!(request, Request::Beat(Beat { version: Some(_), .. }));
+        let hedge = async {
+            sleep(self.context.config.beat() * 3 / 2).await;
+            self.canvass(request, target, [&call.relay_to[..], &[target]].concat(), limit).await
+        };
+        let mut hedge = pin!(hedge.fuse());
         let answer = tokio::select! {
             answer = self.context.call(target, request.service(), &call, limit) => answer,
+            true = &mut hedge, if is_at_stake => return None,
             _ = proven.wait_for(|now| *now != before && *now != Some(target)) => return None,
             _ = office.wait_for(Option::is_some) => return None,
         };
@@ -130,9 +140,11 @@ impl Router {
             Err(error) if is_silence(&error) => {
                 self.guess.lock().shunned.insert(target);
                 self.retarget(target, None);
-                if matches!(request, Request::Beat(_)) {
+                if matches!(request, Request::Beat(_)) && !hedge.is_terminated() {
                     tokio::select! {
-                        () = self.canvass(request, target, limit) => {}
+                        _ = hedge, if is_at_stake => {}
+                        // A join can wait, so a slow leader is spared its copies.
+                        _ = self.canvass(request, target, Vec::new(), limit), if !is_at_stake => {}
                         _ = proven.changed() => {}
                         _ = office.wait_for(Option::is_some) => {}
                     }
@@ -153,10 +165,16 @@ impl Router {
         Some((guess.target?, guess.shunned.iter().copied().collect()))
     }
 
-    /// Asks all the other voters at once, and aims at the first that knows a leader. After one silent link a
-    /// heartbeat has no time to wait on a second. None of them passes this call on, so a slow leader is spared.
-    async fn canvass(&self, request: &Request, silent: SocketAddr, limit: Duration) {
-        let call = &Call { request: request.clone(), relay_to: Vec::new() };
+    /// Asks all the other voters at once, and aims at the first that reaches a leader in `relay_to`, or names
+    /// another. To name a silent leader is not enough: the voter may be cut off from it too.
+    async fn canvass(
+        &self,
+        request: &Request,
+        silent: SocketAddr,
+        relay_to: Vec<SocketAddr>,
+        limit: Duration,
+    ) -> bool {
+        let call = &Call { request: request.clone(), relay_to };
         let mut voters = self.context.directory.borrow().voters.clone();
         voters.retain(|&voter| voter != silent && voter != self.context.address);
         let once = |voter| self.context.call(voter, request.service(), call, limit);
@@ -167,12 +185,19 @@ impl Router {
         };
         let mut answers: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
         while let Some((voter, answer)) = answers.next().await {
-            if let Ok(Answer::Settled(_) | Answer::Elsewhere(Some(_))) = answer {
+            let leads_on = match answer {
+                Ok(Answer::Settled(_)) => true,
+                Ok(Answer::Elsewhere(Some(leader))) => !call.relay_to.contains(&leader),
+                _ => false,
+            };
+            if leads_on {
                 let mut guess = self.guess.lock();
+                guess.shunned.insert(silent);
                 (guess.target, guess.hearsay) = (Some(voter), false);
-                return;
+                return true;
             }
         }
+        false
     }
 
     fn prove(&self, target: SocketAddr) {
