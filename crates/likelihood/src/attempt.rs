@@ -76,6 +76,8 @@ impl Request {
 pub(crate) enum Care {
     /// From a pilot on a sample of the sites.
     Predicted,
+    /// From the pilot, but for a log-likelihood that is known to be at least this far from zero.
+    Informed(f64),
     /// From what the previous attempt measured.
     Budget(f64),
     /// There is none: all is in double.

@@ -20,8 +20,9 @@ use crate::{Answer, Attempt, Layout, Method, Problem, Refusal, Report, Rule, Tal
 const MIXED_ATTEMPTS: u32 = 3;
 /// The share of the tolerance that a retry aims to use. Time grows slowly with care, and failing doubles it.
 const AIM: f64 = 0.4;
-/// Regressions that must be made more accurate than this are missing something that more of them would not find.
-const LEAST_FACTOR: f64 = 1e-4;
+/// Regressions are made more accurate by at most a factor of one for this many sites. Beyond that the whole
+/// factor is the better bet, and the larger the matrix the worse a bet it is.
+const SITES_A_TIGHTENING: f64 = 200.0;
 /// The predicted budget is stretched by this, to where the bound is about a third of the tolerance and seldom all.
 const BOLDNESS: f64 = 1.4;
 /// Likewise. A tighter budget costs the multiscale method little more than the cube root of the ratio.
@@ -30,6 +31,8 @@ const MULTISCALE_BOLDNESS: f64 = 0.8;
 const PILOT_DOUBT: f64 = 0.05;
 /// The log-likelihood for each site that is assumed when the pilot cannot tell it from zero.
 const NEAR_ZERO: f64 = 0.02;
+/// Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
+const MOST_SIZE: f64 = 30.0;
 /// Asking for more than this many times the usual memory would not be asking for more.
 const MOST_ROOMINESS: f64 = 30.0;
 
@@ -72,8 +75,12 @@ impl Evaluation {
         let layout = Layout::choose(problem.dataset().len(), &attempt, gang.nodes);
         let value = |row: u32| design.vectors()[0][row as usize] * scale;
         let budget = match attempt.care {
-            Care::Predicted => Pilot::run(problem.sample(), &matern, value)
-                .map_or(0.0, |pilot| predict_budget(&pilot, &layout, log_scale(exponent))),
+            Care::Predicted => Pilot::run(problem.sample(), &matern, value).map_or(0.0, |pilot| {
+                predict_budget(&pilot, &layout, guess_size(&pilot, log_scale(exponent)))
+            }),
+            Care::Informed(size) => Pilot::run(problem.sample(), &matern, value).map_or(0.0, |pilot| {
+                predict_budget(&pilot, &layout, (size / layout.n as f64).min(MOST_SIZE))
+            }),
             Care::Budget(budget) => budget,
             Care::Double => 0.0,
         };
@@ -118,7 +125,11 @@ impl Evaluation {
         );
         if !checked.passes() {
             let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
-            return self.retry(AIM * allowed / checked.factor_error, refusal(&checked, n), spent);
+            let factor = AIM * allowed / checked.factor_error;
+            if self.attempt.method == Method::Multiscale && !self.may_regress_again(factor) {
+                return self.by_whole_factor(care_after(&checked), spent);
+            }
+            return self.retry(factor, refusal(&checked, n), spent);
         }
         let (coefficients, (prediction, excess)) =
             (self.coefficients(&checked), self.prediction(&checked, sums));
@@ -177,16 +188,29 @@ impl Evaluation {
     fn tightened(&self, factor: f64, spent: Tally) -> Verdict {
         let budget = self.graph.rule.budget().max(self.defect_budget) * factor;
         let hopeful = self.attempt.number + 1 < MIXED_ATTEMPTS && budget > f64::EPSILON;
-        Verdict::Again(match self.attempt.method {
-            Method::Cholesky if hopeful => self.next(Care::Budget(budget), spent),
-            Method::Cholesky => self.next(Care::Double, spent),
-            Method::Multiscale if hopeful && factor > LEAST_FACTOR => self.next(Care::Budget(budget), spent),
-            Method::Multiscale => Attempt {
-                method: Method::Cholesky,
-                number: 0,
-                roominess: 1.0,
-                ..self.next(Care::Predicted, spent)
-            },
+        let care = match self.attempt.method {
+            Method::Multiscale if !self.may_regress_again(factor) => {
+                return self.by_whole_factor(Care::Predicted, spent);
+            }
+            Method::Cholesky if !hopeful => Care::Double,
+            _ => Care::Budget(budget),
+        };
+        Verdict::Again(self.next(care, spent))
+    }
+
+    fn may_regress_again(&self, factor: f64) -> bool {
+        let most_tightening = (self.graph.layout.all_sites() as f64 / SITES_A_TIGHTENING).max(30.0);
+        self.attempt.number + 1 < MIXED_ATTEMPTS
+            && self.defect_budget * factor > f64::EPSILON
+            && factor * most_tightening > 1.0
+    }
+
+    fn by_whole_factor(&self, care: Care, spent: Tally) -> Verdict {
+        Verdict::Again(Attempt {
+            method: Method::Cholesky,
+            number: 0,
+            roominess: 1.0,
+            ..self.next(care, spent)
         })
     }
 
@@ -210,11 +234,28 @@ fn log_scale(exponent: i32) -> f64 {
     2.0 * f64::from(exponent) * LN_2
 }
 
-/// The error that each tile may have, if all `tiles^2` of them are to add up to what the check tolerates.
-fn predict_budget(pilot: &Pilot, layout: &Layout, log_scale: f64) -> f64 {
+/// How to take the whole factor, from what the multiscale method measured before it gave way.
+fn care_after(checked: &Checked) -> Care {
+    let size = checked.loglik.abs() - checked.error();
+    if !size.is_finite() || size <= 0.0 {
+        Care::Predicted
+    } else if TOLERANCE * size < checked.rounding_error / check::ROTATED_ROUNDINGS {
+        // Rounding alone will use up the tolerance.
+        Care::Double
+    } else {
+        Care::Informed(size)
+    }
+}
+
+/// A cautious guess at the size of the log-likelihood, for each site.
+fn guess_size(pilot: &Pilot, log_scale: f64) -> f64 {
     let per_site = (0.5 * (TAU.ln() + log_scale + pilot.deviance)).abs();
-    // Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
-    let per_site = (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, 30.0);
+    (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, MOST_SIZE)
+}
+
+/// The error that each tile may have, if all `tiles^2` of them are to add up to what the check tolerates. For the
+/// multiscale method it is `|F|^2` itself.
+fn predict_budget(pilot: &Pilot, layout: &Layout, per_site: f64) -> f64 {
     if let Some(shape) = layout.multiscale {
         return MULTISCALE_BOLDNESS * check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
     }

@@ -79,7 +79,7 @@ impl Layout {
             _ if grid.cols == 1 => (2 * side, 1),
             // In double an open tile is no larger than a finished one, so all may be open: right-looking.
             Care::Double => (tiles.div_ceil(grid.rows), tiles.div_ceil(grid.cols)),
-            Care::Predicted | Care::Budget(_) => (side, side),
+            Care::Predicted | Care::Informed(_) | Care::Budget(_) => (side, side),
         };
         let (stride, look_ahead) =
             pace((patch_rows + patch_cols) * 8 * tile * tile, care == Care::Double && grid.cols > 1);

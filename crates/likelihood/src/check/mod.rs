@@ -30,7 +30,7 @@ pub(crate) const TOLERANCE: f64 = 5e-9;
 /// mere rounding. So its margin can be widened until its chance of failing counts for nothing.
 const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
 /// An entry in the wavelet basis has been through several rotations, each of which rounds.
-const ROTATED_ROUNDINGS: f64 = 10.0;
+pub(crate) const ROTATED_ROUNDINGS: f64 = 10.0;
 /// Rounding leaves an error in `z` of up to this many roundoffs, times the sizes of `x` and of the inverse factor.
 const Z_ROUNDINGS: f64 = 200.0;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;

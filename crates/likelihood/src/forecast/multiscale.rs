@@ -15,13 +15,15 @@ const BORDER: f64 = 20.0;
 /// Generating an entry and projecting it takes as long as this many flops.
 const GENERATING: f64 = 65.0;
 /// Each stage waits for its slowest node, which is slower by this share for each doubling of the gang.
-const STRAGGLING: f64 = 0.05;
+const STRAGGLING: f64 = 0.1;
+/// Between the stages the gang waits as long as these bytes would take, for each doubling.
+const WAITING_BYTES: f64 = 4.5e6;
 /// The columns of the inverse factor, for each site, when they are on the long side.
 const FACTOR_BYTES: f64 = 6_000.0;
 /// A worker's covariances and factor.
 const WORKSPACE_BYTES: f64 = 128e6;
 /// What the stages' notes take, for each other node.
-const NOTE_SECONDS: f64 = 0.002;
+const NOTE_SECONDS: f64 = 0.003;
 
 /// One copy of the vectors on all sites.
 fn vectors(layout: &Layout) -> f64 {
@@ -64,6 +66,6 @@ pub(super) fn seconds(layout: &Layout, Machine { threads, flops, network }: Mach
     let quadratic = n * n / 2.0 * (GENERATING / workers as f64 + multiplying / in_products as f64);
     let arithmetic = ((0..shape.levels).map(regressing).sum::<f64>() + quadratic) / flops;
     arithmetic * (1.0 + STRAGGLING * nodes.log2())
-        + bytes_moved(layout) / network / nodes
+        + (bytes_moved(layout) / nodes + WAITING_BYTES * nodes.log2()) / network
         + NOTE_SECONDS * (nodes - 1.0)
 }
