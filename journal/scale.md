@@ -1,8 +1,10 @@
-# Separate machines, up to 473
+# Separate machines
+
+The first part is of the whole tile factor, on up to 473 machines. [The last](#with-the-multiscale-method) is of what came of it, on 512.
 
 One-core, 4 GiB virtual machines (AMD EPYC with AVX-512). Their traffic goes through tunnels that use that one core, and
 machines differ by up to a factor of two. Each figure is one run, some on fresh memory. The twelve fits are `bench/analysts.py
---server ... --sites 50000,50000,50000`; single evaluations were posted to the API by hand with `nodes` and `tile`, on `cholla simulate --seed 1`. Raw: `bench/results/separate-machines*`.
+--server ... --sites 50000,50000,50000`; single evaluations were posted to the API by hand with `nodes` and `tile`, on `cholla simulate --seed 1`. Raw: `bench/results/separate-machines-cholesky*`.
 
 **1,000 machines could not be had:** 473 started. They formed a cluster within a few seconds of their processes starting.
 
@@ -53,7 +55,7 @@ silent, and not to count a cut as a lost node. [That was built afterwards](silen
 
 ## The forecast
 
-`forecast.rs` adds a node's share of the arithmetic, its share of the bytes, and a chain of columns. It was fitted to runs of up
+`forecast/` adds a node's share of the arithmetic, its share of the bytes, and a chain of columns. It was fitted to runs of up
 to 400,000 sites on up to 72 machines. On runs that it was not fitted to:
 
 | Run | Forecast | Measured |
@@ -90,3 +92,22 @@ On 4 nodes of 4 threads the same points then took 20 to 26 s, at 21 to 37% idle.
 evaluations and 25 minutes on a shared machine. It had started from a poor guess (variance 1,590), and was reaching points where the nugget is
 most of the variance. There the factor is nearly dense, and an evaluation took 44 to 293 s; two needed a second attempt.
 With the multiscale method and a rehearsed start it takes ten minutes: see [optimizer](optimizer.md#all-of-co2).
+
+## With the multiscale method
+
+[The runs](../docs/scale.md). I had meant to cut the whole factor's bytes by half, in the three ways above. Not sending a factor at all
+([multiscale](multiscale.md)) cut them ninety times, so none of the three was built. With relays round silent links, no gang of 256 or 511 was refused.
+
+**The goal of an evaluation every 24 s from 512 machines is passed:** twelve at once take 43 s each, which is one every 3.6 s. That is from
+under three minutes of running, near the true parameters, and not from whole fits.
+
+Where the time goes, in a trace of 800,000 sites on 64 machines (seconds a node; the mean, and the slowest node):
+
+| Regressions | Coarse matrix | Its factor | Products of the check | Wall |
+|---|---|---|---|---|
+| 4.5, 8.8 | 4.0, 5.8 | 0.4, 1.8 | 9.5, 15.3 | 36.7 |
+
+Three quarters of the arithmetic is the two passes over the matrix. Half of the wall time in that run was waiting (28 to 31 s in others), mostly for the
+slowest machine at the end of each stage, since tasks are dealt before they start. Letting an idle node take another's products would pay most.
+
+The evaluation that lost a machine under load took 18.7 s, where 4 s of silence and 2 s of work would be expected. We did not find why.
