@@ -3,27 +3,33 @@
 One file for each decision: the problem, the options with their numbers, and the wrong guesses. Figures are true of the
 commit at which they were taken. Most come from shared machines, so trust ratios within a table and little else.
 
+*The brief* is the statement of what Cholla was to do; [its promises](../docs/promises.md) are what remains of it here. *The design*
+is the plan that was written before any code, and *the study* the experiments behind that plan. They are not in this repository.
+
+Entries marked † are about the whole tile factor. That was the only method until [multiscale](multiscale.md), which is now tried
+first from 6,000 sites.
+
 | Numerics | |
 |---|---|
-| [check](check.md) | the bound on every answer, its proof, and two holes that review found |
+| [check](check.md) | the two bounds, their proofs, and the holes that review found |
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
-| [precision-rule](precision-rule.md) | from the tolerance to the precision of each strip |
-| [scouting](scouting.md) | not computing the tiles that will vanish |
-| [ordering](ordering.md) | coarse to fine |
+| [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |
+| [scouting](scouting.md) † | not computing the tiles that will vanish |
+| [ordering](ordering.md) † | coarse to fine |
 | [matern](matern.md) | a Bessel function in a nanosecond |
-| [half-precision](half-precision.md) | rounding once |
-| [kernels](kernels.md), [real-mix](real-mix.md) | the products, alone and in an evaluation |
+| [half-precision](half-precision.md) † | rounding once |
+| [kernels](kernels.md), [real-mix](real-mix.md) † | the products, alone and in an evaluation |
 
 | Runtime | |
 |---|---|
 | [engine](engine.md) | who knows an edge, room without deadlock, and the 512-node simulation |
-| [left-looking](left-looking.md) | against right-looking; plain against symmetric grids |
-| [tile-size](tile-size.md) | 192 to 512, by the size of the matrix |
+| [left-looking](left-looking.md) † | against right-looking; plain against symmetric grids |
+| [tile-size](tile-size.md) † | 192 to 512, by the size of the matrix |
 | [admission](admission.md) | narrow gangs against wide |
 | [transport](transport.md), [silent-links](silent-links.md), [tls](tls.md) | the wire |
 | [baseline](baseline.md) | what speed is measured against |
-| [scale](scale.md) | up to 1,000 machines, and the forecast |
+| [scale](scale.md) | up to 512 machines, and the forecast |
 
 | Service | |
 |---|---|

@@ -105,8 +105,12 @@ That is three tails where the first check has four, 1.5e-12 an attempt, and the 
 make three such attempts before it gives way to the whole factor.
 
 **The quadratic form** now counts `z'z`, which leaves at most `m |z|^2 / (1 - m)`. Here the correction `w'z` is far above the tolerance,
-so it cannot stand in for the measured damage to `z`, and that is always charged in full. A mean needs nothing new: `mean-model.md`
+so it cannot stand in for the measured damage to `z`, and that is charged in full unless rounding explains it. A mean needs nothing new: `mean-model.md`
 uses only these bounds between pairs of vectors.
+
+**Rounding is not damage.** Charging the whole measured error in `z` as if it lined up with the data costs a factor `sqrt(n)`. On the CO2 data with
+no mean (variance 3e5, nugget 10) that alone failed the check of second order. That error was 6 to 23 times `u |x| sqrt(tr inv(Sigma))` on two real
+datasets. Up to 200 times that, it is now taken for rounding, and charged at twice what it would do unaligned. Above, it is charged in full.
 
 ### What it trusts, that the first check does not
 
@@ -139,8 +143,3 @@ up against it, on lattices with ranges up to 1e9 times their length: of 70 answe
 
 About 30% of the CPU at 16,000 sites and more above, half of it generating `Sigma` twice over. `real-mix.md` has an idea for
 using only the lower half.
-
-
-**Rounding is not damage.** Charging the whole measured error in `z` as if it lined up with the data costs a factor `sqrt(n)`. On the CO2 data with
-no mean (variance 3e5, nugget 10) that alone failed the check of second order. That error was 6 to 23 times `u |x| sqrt(tr inv(Sigma))` on two real
-datasets. Up to 200 times that, it is now taken for rounding, and charged at twice what it would do unaligned. Above, it is charged in full.

@@ -43,4 +43,4 @@ The tree was not timed against fetching from the holders alone: loopback would n
 ## Left
 
 A node forwards a file only when it has all of it, so the time grows with the tree's depth (6 levels for 1,000).
-Nothing deletes datasets. A copy that rots is noticed when its node restarts or reads it, not before.
+A copy that rots is noticed when its node restarts or reads it, not before. [Deletion](deletion.md) came later.

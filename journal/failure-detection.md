@@ -37,6 +37,7 @@ pardons its own loss, and the evaluation reports none.
 
 **A lost voter is replaced as soon as it is evicted,** or says that its disk has failed. With no spare it keeps its
 seat. Shrinking three voters to two would survive a later wipe, but not the first node's return followed by another's death.
+(It now keeps it for 16 s only: see [stale-disks](stale-disks.md#keeping-one-loss-from-leading-to-the-wait).)
 
 ## Measured
 

@@ -1,6 +1,6 @@
 # The optimizer
 
-**Problem.** An evaluation at full size takes minutes of a cluster, so the number of evaluations is all that matters.
+**Problem.** An evaluation at full size is dear (minutes of a cluster, when this was decided), so the number of evaluations is all that matters.
 There are no gradients. The search must survive refused points and the loss of the node that runs it.
 
 ## Which optimizer, in which coordinates

@@ -1,5 +1,7 @@
 # The kernels on a real evaluation
 
+Of the whole tile factor, when its check still had 63 probes.
+
 **Problem.** With scouting, the updates are no longer most of the work. `perf` on the medium case at 25,600 sites gave
 the products of the sweeps and the check 31% of all samples, the updates 28%, generation 12% and the solves 9%. Clearing,
 copying and passes over tiles took 14%. For cities at 40,000 the check alone took over 40% of the time.

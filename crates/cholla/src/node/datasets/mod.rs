@@ -26,7 +26,7 @@ use crate::api::{self, Code};
 
 /// What the cache may hold beside its newest entry.
 const CACHE_BYTES: usize = 192 << 20;
-/// A generous guess at a parsed site with its orderings.
+/// A parsed site with one ordering. The multiscale method's rotations, about 170 more, are not counted.
 const BYTES_PER_SITE: usize = 128;
 
 struct Cached {
