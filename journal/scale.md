@@ -96,7 +96,7 @@ With the multiscale method and a rehearsed start it takes ten minutes: see [opti
 ## With the multiscale method
 
 [The runs](../docs/scale.md). I had meant to cut the whole factor's bytes by half, in the three ways above. Not sending a factor at all
-([multiscale](multiscale.md)) cut them ninety times, so none of the three was built. With relays round silent links, no gang of 256 or 511 was refused.
+([multiscale](multiscale.md)) cut them from 1,672 GB on 225 machines to 18 GB on 42, so none of the three was built. With relays round silent links, no gang of 256 or 511 was refused.
 
 **The goal of an evaluation every 24 s from 512 machines is passed:** twelve at once take 43 s each, which is one every 3.6 s. That is from
 under three minutes of running, near the true parameters, and not from whole fits.
