@@ -312,8 +312,8 @@ fn observations(options: &Optimize, sites: f64) -> f64 {
     sites - Mean::model(options.mean.as_ref().filter(|mean| mean.reml)).terms() as f64
 }
 
-/// Whether other parameters are taken to fare no better. That is not always so of `TooLarge`: one point may
-/// need the whole factor where the others do not.
+/// Whether other parameters would fare no better. One point may need the whole factor, and its memory, where the
+/// others do not.
 fn ends_the_search(error: &Error) -> bool {
-    !matches!(error.code, Code::NotPositiveDefinite | Code::Inaccurate)
+    !matches!(error.code, Code::NotPositiveDefinite | Code::Inaccurate | Code::TooLarge)
 }

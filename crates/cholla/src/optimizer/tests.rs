@@ -175,6 +175,17 @@ fn a_maximum_of_zero_is_found_though_nothing_near_zero_is_answered() {
 }
 
 #[test]
+fn one_point_that_is_too_large_does_not_end_the_search() {
+    let (data, asked) = (dataset(1.0), std::cell::Cell::new(0));
+    let objective = |point| match asked.replace(asked.get() + 1) {
+        2 => Err(Error::new(Code::TooLarge, "the whole factor does not fit")),
+        _ => evaluate(&data, point),
+    };
+    let estimate = search(&data, &Optimize::default(), objective).0.unwrap();
+    assert!((estimate.loglik - maximum(&data).loglik).abs() < 0.05, "{estimate:?}");
+}
+
+#[test]
 fn the_budget_is_kept() {
     let data = dataset(1.0);
     for budget in [2, 5, 9] {
