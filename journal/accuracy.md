@@ -77,3 +77,23 @@ ran at 1d0108b, and 21 and 22 at dda2b25. The errors are over all answers, which
 
 Only all double ever refuses, and those three are of the kinds above: two log-likelihoods below 5e-4, and one pair of near-duplicates.
 The method gives way often here, but most of these cases are far smaller than any that it is chosen for.
+
+## Results at commit 02eb31a
+
+By [the auditor](../docs/audit.md): `pytest tests/test_accuracy.py -s --cases 1000 --hostile 1000 --case-seed fresh`. Every run is listed.
+
+| 1,000 cases | seed | method asked | wrong | worst error | true error / bound | refused | without cause | answered by multiscale |
+|---|---|---|---|---|---|---|---|---|
+| hostile | 2449188154 | cholesky | 0 | 6.5e-10 | 0.9996 | 222 | **11** | |
+| hostile | 2051206681 | multiscale | 0 | 7.7e-9 | 0.96 | 202 | **5** | 624 |
+| varied | 28015329 | cholesky | 0 | 8.2e-10 | 0.17 | 47 | 0 | |
+| varied | 2814077580 | multiscale | 0 | 2.8e-9 | 0.48 | 45 | 0 | 522 |
+| varied | 2224787264 | multiscale | 0 | 1.3e-9 | 0.19 | 47 | **1** | 563 |
+
+So 21.2% of hostile cases and 4.6% of varied ones were refused. **Three of the five runs fail, on those 17 refusals.** In six of them
+SciPy is itself more than 1e-8 from long double, though its two orderings agree. In the other eleven it is within 1e-8, and in eight of
+those within 1e-9, so an answer was possible.
+
+The error of 7.7e-9 (hostile 2051206681/223) is SciPy's: it is 7.8e-9 from long double, and Cholla 1.1e-10, under a bound of 4.0e-9.
+The five ratios above 0.98 all have log-likelihoods below -1e10 and bounds below 1e-10. The ratio is against long double, on the 1% of cases that
+looked worst; one multiscale case in 25 has 1,500 to 8,000 sites, and is held against SciPy alone.
