@@ -72,6 +72,15 @@ Up to about 50,000 sites the regressions are most of it, and above that the two 
 details cancel only planes: smoothness 2.5 took 800 to 1,200 µs a site at 16,000. Near a log-likelihood of zero, on an
 ill-conditioned matrix, or where a block would need over 1,280 predictors, it gives way to the whole factor. Prediction always uses that.
 
+## When to give way
+
+At first it was tried three times, and the whole factor then began from the pilot's guess again. A log-likelihood of 1 at 20,000 sites
+took five attempts and 13.4 s, against 7.5 s in all double. Now it is tried again only if the budget need shrink by less than 30, or `n / 200` if
+that is more, since the whole factor's cost grows faster. It hands on the log-likelihood that it measured, and goes straight to all double
+if rounding alone would use up the tolerance. [The runs](../bench/results/one-machine.md).
+
+The whole factor may not fit where this method does, so the optimizer now goes round a point that is `too_large`.
+
 ## Not built
 
 - *Regressions in single.* The trace is taken from the finished weights, so it would be sound. But a cell's mean has a thousand times
