@@ -1,4 +1,4 @@
-//! The statistical model: sites, their order, and the Matérn covariance between them.
+//! The statistical model: sites, their order and wavelet basis, and the Matérn covariance between them.
 //!
 //! Every result has the same bits on every CPU, because nodes that never compare notes must agree
 //! on the matrix. So elementary functions come from `libm`, not from the platform.

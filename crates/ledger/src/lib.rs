@@ -1,7 +1,7 @@
 //! The replicated record of a cluster: who is alive, what was submitted, who computes it, and the results.
 //! Knows nothing of tiles.
 //!
-//! Three or five nodes are *voters* and keep the record with Raft. The others only call its leader. Every
+//! Up to five nodes are *voters* and keep the record with Raft. The others only call its leader. Every
 //! node holds a [`Ledger`], which is the same on all of them.
 //!
 //! | Module | Subject |

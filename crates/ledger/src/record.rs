@@ -22,7 +22,7 @@ pub type MemberId = u64;
 pub type DiskId = u64;
 /// A cryptographic hash, of a dataset's file or of a token.
 pub type Digest = [u8; 32];
-/// Milliseconds since 1970 on the leader's clock. Never decreases, and decides nothing.
+/// Milliseconds since 1970 on the leader's clock. Never decreases, and nothing but a gang's width depends on it.
 pub type Stamp = u64;
 
 /// What a node offers to the cluster.

@@ -16,7 +16,7 @@ use crate::problem::Ordered;
 use crate::statistics::Targets;
 use crate::{Answer, Attempt, Layout, Method, Problem, Refusal, Report, Rule, Tally, Verdict};
 
-/// Attempts in mixed precision before all double is tried.
+/// Attempts by one method before it gives way: multiscale to the whole factor, and that to all double.
 const MIXED_ATTEMPTS: u32 = 3;
 /// The share of the tolerance that a retry aims to use. Time grows slowly with care, and failing doubles it.
 const AIM: f64 = 0.4;

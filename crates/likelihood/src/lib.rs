@@ -1,4 +1,4 @@
-//! The Gaussian log-likelihood as a task graph: factor in mixed precision, solve, and check the answer.
+//! The Gaussian log-likelihood as a task graph: factor by either [`Method`], solve, and check the answer.
 //!
 //! An [`Attempt`] on a [`Problem`] makes an [`Evaluation`]: the graph that every node of a gang runs with its
 //! [`Kernels`]. The graph's last tile says what was measured, and [`Evaluation::verdict`] judges that.

@@ -1,4 +1,4 @@
-//! Tiles of a matrix: their formats, the casts between them, and the kernels of a Cholesky factorization.
+//! Tiles of a matrix: their formats, the casts between them, and the kernels of factors and regressions.
 //!
 //! A tile starts as a [`Dense`], takes its updates in an [`Accumulator`], is factored or solved, and ends as an
 //! immutable [`Original`]. Readers take a [`Cast`] of it, in the [`Precision`] that they need.

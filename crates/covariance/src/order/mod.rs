@@ -2,6 +2,8 @@
 //!
 //! A few sites spread over the whole domain come first. Given those, distant later sites are nearly
 //! independent, so most of the factor is tiny. `journal/ordering.md` has the measurements.
+//!
+//! The multiscale method instead takes the sites cell by cell, in a [`Hierarchy`].
 
 mod basis;
 mod bisection;

@@ -20,7 +20,7 @@ const STRAGGLING: f64 = 0.1;
 const WAITING_BYTES: f64 = 4.5e6;
 /// The columns of the inverse factor, for each site, when they are on the long side.
 const FACTOR_BYTES: f64 = 6_000.0;
-/// A worker's covariances and factor.
+/// A worker's covariances and factor. Only one is counted, however many workers a node has.
 const WORKSPACE_BYTES: f64 = 128e6;
 /// What the stages' notes take, for each other node.
 const NOTE_SECONDS: f64 = 0.003;

@@ -113,7 +113,7 @@ pub enum Failure {
 pub enum Summary {
     /// It is zero, or as good as zero, and is neither kept nor sent.
     Nothing,
-    /// A scout cannot rule out that its tile matters, or there is no more to say.
+    /// A scout cannot rule out that its tile matters; or the tile has data, and there is no more to say.
     Something,
     /// A tile of the factor, or its sample.
     Factor(Norms),
