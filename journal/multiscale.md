@@ -32,7 +32,7 @@ picks the variables with the largest true coefficients.
 A regression costs the cube of its predictors. Plain sites need twice as many, and ever more as the nugget grows: a far site is a
 noisy witness, where a cell's mean is not. Cells of 16 with 4 smooth variables beat 32 with 8 and 64 with 16.
 
-*Wrong guess:* that geometry would do, as it does for ordering. On uneven sites every rule was a hundred times worse than the
+*Wrong guess:* that geometry would do, as it does for ordering. For wavelets on uneven sites every rule was a hundred times worse than the
 oracle or more. Growing each set from the numbers also finds its size, so there is no pilot for that.
 
 ## Remembering the predictors lost
