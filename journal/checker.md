@@ -56,3 +56,6 @@ One 32-core Xeon, shared with builds (load 30 to 75), one thread a node. No run 
 | 71, with pages | 5 | bad disks, blackouts, `blackout_and_destroy` first of the three losses | 13,764 | 14 | 0 | 16 |
 
 In runs 1 and 2, a fault on one node stopped acknowledgements for 3.1 s at most.
+
+**The ending on three or four nodes** stops with two nodes left. Review asked whether that was a weakening, so we destroyed two of three. The last node
+answered `unavailable`, as it must without a quorum, and the run failed on the rules that want work to end and nodes to serve. Those promise nothing of one node in three.
