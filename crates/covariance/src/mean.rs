@@ -5,6 +5,7 @@
 //! by an orthonormal basis, and by the residual of ordinary least squares. See `journal/mean-model.md`.
 
 use serde::{Deserialize, Serialize};
+use tile::CompensatedSum;
 
 use crate::{Columns, DataError, Dataset};
 
@@ -85,12 +86,12 @@ impl Design {
     pub fn new(dataset: &Dataset, mean: &Mean) -> Result<Self, MeanError> {
         mean.validate(dataset.len())?;
         let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
-        let lengths: Vec<f64> = terms.iter().map(|term| dot(term, term).sqrt()).collect();
+        let lengths: Vec<f64> = terms.iter().map(|term| precise_dot(term, term).sqrt()).collect();
         let mut design = Self { mean: mean.clone(), vectors: Vec::new(), weights: Vec::new() };
         for (index, name) in mean.names().into_iter().enumerate() {
             let unit = (0..terms.len()).map(|other| f64::from(other == index)).collect();
             let (mut weights, vector) = design.orthogonalize(&terms, unit, None);
-            let length = dot(&vector, &vector).sqrt();
+            let length = precise_dot(&vector, &vector).sqrt();
             let reach: f64 = weights.iter().zip(&lengths).map(|(weight, length)| weight.abs() * length).sum();
             if length * MOST_MAGNIFICATION <= reach {
                 return Err(MeanError::Collinear(name));
@@ -118,7 +119,7 @@ impl Design {
         for _ in 0..2 {
             let vector = combine(terms, &weights, values, rows);
             for (earlier, its_weights) in self.vectors.iter().zip(&self.weights) {
-                let overlap = dot(earlier, &vector);
+                let overlap = precise_dot(earlier, &vector);
                 weights.iter_mut().zip(its_weights).for_each(|(weight, its)| *weight -= overlap * its);
             }
         }
@@ -143,7 +144,7 @@ impl Design {
 
     /// The log-determinant of the basis's Gram matrix: zero, but for rounding.
     pub fn log_volume(&self) -> f64 {
-        self.vectors[1..].iter().map(|vector| libm::log(dot(vector, vector))).sum()
+        self.vectors[1..].iter().map(|vector| libm::log(precise_dot(vector, vector))).sum()
     }
 
     /// The vectors as they would be at new sites whose values were zero.
@@ -157,24 +158,11 @@ impl Design {
 fn combine(columns: &[Vec<f64>], weights: &[f64], plus: Option<&[f64]>, rows: usize) -> Vec<f64> {
     let entry = |row: usize| {
         let products = columns.iter().zip(weights).map(|(column, &weight)| (column[row], weight));
-        sum_of_products(products.chain(plus.map(|plus| (plus[row], 1.0))))
+        CompensatedSum::of_products(products.chain(plus.map(|plus| (plus[row], 1.0)))).value()
     };
     (0..rows).map(entry).collect()
 }
 
-fn dot(a: &[f64], b: &[f64]) -> f64 {
-    sum_of_products(a.iter().copied().zip(b.iter().copied()))
-}
-
-/// As if in twice the precision, and rounded once (Ogita, Rump and Oishi, 2005).
-fn sum_of_products(pairs: impl Iterator<Item = (f64, f64)>) -> f64 {
-    let (mut sum, mut lost) = (0.0, 0.0);
-    for (a, b) in pairs {
-        let product = a * b;
-        let next = sum + product;
-        let taken = next - sum;
-        lost += a.mul_add(b, -product) + ((sum - (next - taken)) + (product - taken));
-        sum = next;
-    }
-    sum + lost
+fn precise_dot(a: &[f64], b: &[f64]) -> f64 {
+    CompensatedSum::of_products(a.iter().copied().zip(b.iter().copied())).value()
 }

@@ -76,9 +76,9 @@ fn bad_shapes_are_named() {
 #[test]
 fn other_columns_matter_only_when_asked_for() {
     let data = Dataset::from_csv(b"x,y,value,height,age\n1,2,3,4,5\n6,7,8,9,NA\n").unwrap();
-    assert_eq!(data.column("height"), Ok(vec![4.0, 9.0]));
-    assert!(matches!(data.column("age"), Err(DataError::Cell { row: 2, .. })));
-    assert!(matches!(data.column("depth"), Err(DataError::MissingColumn { .. })));
+    assert_eq!(data.columns(&["height".into()]), Ok(vec![vec![4.0, 9.0]]));
+    assert!(matches!(data.columns(&["age".into()]), Err(DataError::Cell { row: 2, .. })));
+    assert!(matches!(data.columns(&["depth".into()]), Err(DataError::MissingColumn { .. })));
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod format;
 mod kernels;
 mod original;
 mod precision;
+mod scalar;
 mod singles;
 mod slab;
 #[cfg(test)]
@@ -34,6 +35,7 @@ pub use kernels::quads::{QUAD, Quad, QuadId, Quads, project};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use original::{Original, Widening};
 pub use precision::Precision;
+pub use scalar::{CompensatedSum, dot};
 pub use singles::Singles;
 pub use wire::WireError;
 

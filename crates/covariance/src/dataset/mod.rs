@@ -93,12 +93,7 @@ impl Dataset {
         Ok(sites(self.is_geographic(), points))
     }
 
-    /// Parses any column of the file, such as a covariate.
-    pub fn column(&self, name: &str) -> Result<Vec<f64>, DataError> {
-        Ok(self.columns(&[name.into()])?.remove(0))
-    }
-
-    /// Parses several columns in one pass.
+    /// Parses any columns of the file, such as covariates, in one pass.
     pub fn columns(&self, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
         columns::read(&self.source, names)
     }

@@ -6,6 +6,8 @@
 
 use std::f64::consts::LN_2;
 
+use tile::CompensatedSum;
+
 /// Nodes for each doubling of `u`. Four would leave an error of 1e-15 at smoothness 10.
 const DENSITY: i32 = 5;
 /// Nodes end at `u = 2^8`, where the Gamma density is below 1e-90.
@@ -41,12 +43,13 @@ impl Mixture {
             })
             .collect();
         let spent = weight_below(libm::scalbn(1.0, first_doubling), smoothness);
-        let total = nodes.iter().fold(Sum::from(spent), |sum, node| sum.plus(node.1)).value();
+        let total = nodes.iter().fold(CompensatedSum::from(spent), |sum, node| sum.plus(node.1)).value();
         Self { nodes, spent, total }
     }
 
     pub fn at(&self, t: f64) -> Correlation {
-        let (mut kept, mut lost, mut slope) = (Sum::from(0.0), Sum::from(self.spent), 0.0);
+        let (mut kept, mut lost, mut slope) =
+            (CompensatedSum::default(), CompensatedSum::from(self.spent), 0.0);
         for &(rate, weight) in &self.nodes {
             let exponent = t * rate;
             let (gaussian, complement) = if exponent < LN_2 {
@@ -71,35 +74,10 @@ impl Mixture {
 /// Expands `exp(-u)`, which turns the endless nodes below `u <= 1/8` into geometric series.
 fn weight_below(u: f64, smoothness: f64) -> f64 {
     let step = LN_2 / f64::from(DENSITY);
-    let (mut sum, mut term) = (Sum::from(0.0), libm::pow(u, smoothness));
+    let (mut sum, mut term) = (CompensatedSum::default(), libm::pow(u, smoothness));
     for power in (0..12).map(f64::from) {
         sum = sum.plus(term / libm::expm1(step * (smoothness + power)));
         term *= -u / (power + 1.0);
     }
     sum.value()
-}
-
-/// A sum that carries its own rounding error along.
-#[derive(Clone, Copy)]
-struct Sum {
-    rounded: f64,
-    error: f64,
-}
-
-impl From<f64> for Sum {
-    fn from(rounded: f64) -> Self {
-        Self { rounded, error: 0.0 }
-    }
-}
-
-impl Sum {
-    fn plus(self, term: f64) -> Self {
-        let rounded = self.rounded + term;
-        let taken = rounded - self.rounded;
-        Self { rounded, error: self.error + ((self.rounded - (rounded - taken)) + (term - taken)) }
-    }
-
-    fn value(self) -> f64 {
-        self.rounded + self.error
-    }
 }

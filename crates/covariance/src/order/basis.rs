@@ -1,6 +1,6 @@
 //! Rotations that split a cell's variables into smooth ones and details.
 
-use tile::{BLANK, PANEL, QUAD, Square};
+use tile::{BLANK, PANEL, QUAD, Square, dot};
 
 use crate::sites::Bounds;
 
@@ -76,8 +76,4 @@ fn polished(rotation: &Square) -> Square {
             shares.fold([0.0; PANEL], |sums, (share, row)| std::array::from_fn(|v| sums[v] + share * row[v]));
         std::array::from_fn(|v| rotation[r][v] - change[v] / 2.0)
     })
-}
-
-fn dot(a: &[f64], b: &[f64]) -> f64 {
-    a.iter().zip(b).map(|(a, b)| a * b).sum()
 }

@@ -49,11 +49,6 @@ impl Sites {
         self.len() == 0
     }
 
-    /// 2 if every last coordinate is zero, otherwise 3.
-    pub fn dimensions(&self) -> usize {
-        self.parts_used.min(3)
-    }
-
     /// The coordinates of one site; on the sphere, rounded.
     pub fn point(&self, index: usize) -> [f64; 3] {
         [0, 1, 2].map(|axis| self.parts[axis][index])

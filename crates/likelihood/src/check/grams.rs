@@ -3,7 +3,7 @@
 //! Every sweep is linear, so these also give what it would have measured of any combination of them.
 
 use serde::{Deserialize, Serialize};
-use tile::{Dense, Original, Precision};
+use tile::{Dense, Original, Precision, dot};
 
 use super::{NORM_MARGIN, PROBES};
 
@@ -133,8 +133,4 @@ impl Grams {
 pub(super) fn form(matrix: &[f64], a: &[f64], b: &[f64]) -> f64 {
     let one_way = |a: &[f64], b| matrix.chunks(a.len()).zip(a).map(|(row, a)| a * dot(b, row)).sum::<f64>();
     one_way(a, b) / 2.0 + one_way(b, a) / 2.0
-}
-
-pub(super) fn dot<'a>(a: &[f64], b: impl IntoIterator<Item = &'a f64>) -> f64 {
-    a.iter().zip(b).map(|(a, b)| a * b).sum()
 }

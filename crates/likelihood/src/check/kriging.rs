@@ -1,8 +1,9 @@
 //! Universal kriging from what the sweeps measured, and bounds on its errors. See `journal/kriging.md`.
 
 use serde::{Deserialize, Serialize};
+use tile::dot;
 
-use super::grams::{Direction, dot};
+use super::grams::Direction;
 use super::{Checked, Defects, ROUNDOFF};
 
 /// The error allowed in a prediction's variance, as a share of the variance before any data.
