@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 import urllib.error
@@ -27,6 +28,22 @@ def cholla(*arguments, env=None, timeout=600):
     """Runs the program to its end, and returns the finished process."""
     command = [BINARY, *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout, env=os.environ | (env or {}))
+
+
+def printed(*arguments, **options):
+    """What a command that must succeed prints under --json."""
+    done = cholla(*arguments, "--json", **options)
+    assert done.returncode == 0, done.stderr
+    return json.loads(done.stdout)
+
+
+def as_flags(parameters):
+    return [f"--{name}={value}" for name, value in parameters.items()]
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 def wait_until(condition, what, seconds=60):
@@ -144,3 +161,25 @@ class Cluster:
                 return self.request("GET", "/v1/ready", node=node, timeout=5)
 
         wait_until(ready, f"node {node} to rejoin")
+
+
+def refusal(call, *arguments, **keywords):
+    try:
+        answer = call(*arguments, **keywords)
+    except Refused as refused:
+        return refused
+    raise AssertionError(f"not refused, but answered with {answer}")
+
+
+def history(cluster, fit, node=0):
+    return cluster.request("GET", f"/v1/fits/{fit}/evaluations", node=node)["evaluations"]
+
+
+def members(cluster, node=0):
+    with contextlib.suppress(Refused):
+        return {member["url"]: member for member in cluster.request("GET", "/v1/status", node=node)["nodes"]}
+    return {}
+
+
+def copies(cluster):
+    return [list(Path(node["data"], "datasets").glob("?" * 64)) for node in cluster.nodes]

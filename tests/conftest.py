@@ -1,4 +1,7 @@
 import os
+import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 from cluster import Cluster
@@ -21,3 +24,24 @@ def cluster(tmp_path_factory):
     """Three nodes shared by a module's tests, which must leave them healthy."""
     with Cluster(3, tmp_path_factory.mktemp("cluster")) as running:
         yield running
+
+
+@pytest.fixture
+def real_data(pytestconfig):
+    """The paths of the real data sets."""
+    if not (folder := pytestconfig.getoption("--data")):
+        pytest.skip("needs --data FOLDER")
+    paths = sorted(Path(folder).glob("*.csv.gz"))
+    assert paths, f"no *.csv.gz in {folder}"
+    return paths
+
+
+@pytest.fixture
+def certificate(tmp_path):
+    """Made as docs/operations.md says."""
+    if not shutil.which("openssl"):
+        pytest.skip("needs openssl")
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=cholla -keyout key.pem"
+    command += " -out cert.pem -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+    return tmp_path / "cert.pem", tmp_path / "key.pem"

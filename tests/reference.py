@@ -39,7 +39,7 @@ def lower_covariance(points, geographic, parameters):
         x = distances(points[start : start + BLOCK], points[: start + BLOCK], geographic) / parameters["range"]
         sigma[start : start + BLOCK, : start + BLOCK] = parameters["variance"] * correlation(x, parameters["smoothness"])
 
-    with ThreadPoolExecutor(min(8, os.cpu_count())) as pool:
+    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
         list(pool.map(fill, range(0, len(points), BLOCK)))
     sigma[np.diag_indices_from(sigma)] += parameters["nugget"]
     return sigma

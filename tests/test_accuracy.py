@@ -6,20 +6,18 @@
 import csv
 import gzip
 import itertools
-import json
 import os
 import secrets
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cached_property
-from pathlib import Path
 
 import cases
 import numpy as np
 import pytest
 import reference
-from cluster import Cluster, cholla
+from cluster import Cluster, as_flags, printed
 
 TOLERANCE = 1e-8
 REFUSAL_GAP = 1e-11
@@ -112,7 +110,7 @@ def test_cases_agree_with_the_reference(cluster, pytestconfig, kind):
         precision = "double" if index % 11 == 10 else "mixed"
         return compare(cluster, cases.make(kind, seed, index), nodes=1 + index % 3, precision=precision, method="cholesky")
 
-    with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
+    with ThreadPoolExecutor(min(4, len(os.sched_getaffinity(0)))) as pool:
         updates = judge(list(pool.map(run, range(count))))
     assert count < 20 or all(updates[name] > 0 for name in ("f64", "f32", "f16")), "a precision went untested"
 
@@ -127,7 +125,7 @@ def test_the_multiscale_method_agrees_with_the_reference(cluster, pytestconfig, 
         case = cases.make(kind, seed, index, large=index % every == every - 1)
         return compare(cluster, case, nodes=1 + index % 3, method="multiscale")
 
-    with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
+    with ThreadPoolExecutor(min(4, len(os.sched_getaffinity(0)))) as pool:
         outcomes = list(pool.map(run, range(count)))
     judge(outcomes)
     kept = sum(outcome.saved and outcome.evaluation["report"]["method"] == "multiscale" for outcome in outcomes)
@@ -164,10 +162,7 @@ def test_the_factor_has_the_same_bits_on_1_4_and_7_nodes(tmp_path):
 def test_the_command_line_agrees_with_the_reference(tmp_path, nodes, threads):
     case, path = clustered(1500), tmp_path / "data.csv.gz"
     path.write_bytes(gzip.compress(case.csv().encode()))
-    flags = [f"--{name}={value}" for name, value in case.parameters.items()]
-    done = cholla("loglik", path, *flags, "--tile", 64, "--nodes", nodes, "--threads", threads, "--json")
-    assert done.returncode == 0, done.stderr
-    evaluation = json.loads(done.stdout)
+    evaluation = printed("loglik", path, *as_flags(case.parameters), "--tile", 64, "--nodes", nodes, "--threads", threads)
     assert evaluation["loglik"] == pytest.approx(reference.loglik(*case.sites, case.values, case.parameters), rel=TOLERANCE)
     parts = 1500 * np.log(2 * np.pi) + evaluation["logdet"] + evaluation["quadratic"]
     assert evaluation["loglik"] == pytest.approx(-parts / 2, rel=1e-12)
@@ -183,13 +178,9 @@ def real_case(path):
     return case
 
 
-def test_real_data_sets_agree_with_the_reference(pytestconfig, tmp_path):
+def test_real_data_sets_agree_with_the_reference(real_data, tmp_path):
     """The dense reference needs 15 GB of memory."""
-    if not (folder := pytestconfig.getoption("--data")):
-        pytest.skip("needs --data FOLDER")
-    paths = sorted(Path(folder).glob("*.csv.gz"))
-    assert paths, f"no *.csv.gz in {folder}"
     with Cluster(4, tmp_path, threads=2) as cluster:
-        for path in paths:
+        for path in real_data:
             print(f"\n{path.name}", end="")
             judge([compare(cluster, real_case(path), method=method) for method in ("cholesky", "multiscale")])

@@ -6,9 +6,9 @@ import re
 
 import numpy as np
 import pytest
-from cluster import Cluster, Refused, cholla
+from cluster import Cluster, Refused, as_flags, cholla
+from samples import POINT
 
-PARAMETERS = {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.05}
 GOOD = b"x,y,value\n0.1,0.2,1\n0.3,0.4,-1\n"
 BAD_FILES = {
     "NaN": (GOOD + b"0.5,0.6,NaN\n", "row 3, column `value`.*remove the row"),
@@ -36,8 +36,7 @@ def command_line_error(tmp_path, contents, parameters):
     path = tmp_path / "data.csv"
     if contents is not None:
         path.write_bytes(contents)
-    flags = [f"--{name}={value}" for name, value in parameters.items()]
-    done = cholla("loglik", path, *flags, "--nodes", 1, "--json", timeout=120)
+    done = cholla("loglik", path, *as_flags(parameters), "--nodes", 1, "--json", timeout=120)
     assert done.returncode > 0 and "panicked" not in done.stderr, done.stderr
     answer = json.loads(done.stdout)
     assert "loglik" not in answer
@@ -68,28 +67,28 @@ def uniform_csv(n):
 @pytest.mark.parametrize("name", BAD_FILES)
 def test_a_bad_file_is_named(cluster, tmp_path, name):
     contents, pattern = BAD_FILES[name]
-    check(api_error(cluster, contents, PARAMETERS), "invalid_input", pattern)
-    check(command_line_error(tmp_path, contents, PARAMETERS), "invalid_input", pattern)
+    check(api_error(cluster, contents, POINT), "invalid_input", pattern)
+    check(command_line_error(tmp_path, contents, POINT), "invalid_input", pattern)
 
 
 def test_a_missing_file_is_named(tmp_path):
-    check(command_line_error(tmp_path, None, PARAMETERS), "invalid_input", "data.csv")
+    check(command_line_error(tmp_path, None, POINT), "invalid_input", "data.csv")
 
 
 @pytest.mark.parametrize("name, value", BAD_PARAMETERS)
 def test_a_bad_parameter_is_named(cluster, tmp_path, name, value):
-    check(api_error(cluster, GOOD, PARAMETERS | {name: value}), "invalid_input", name)
-    check(command_line_error(tmp_path, GOOD, PARAMETERS | {name: value}), "invalid_input", name)
+    check(api_error(cluster, GOOD, POINT | {name: value}), "invalid_input", name)
+    check(command_line_error(tmp_path, GOOD, POINT | {name: value}), "invalid_input", name)
 
 
 @pytest.mark.parametrize("value", ["nan", "inf", "wide"])
 def test_a_parameter_that_is_no_number_is_named(tmp_path, value):
-    check(command_line_error(tmp_path, GOOD, PARAMETERS | {"range": value}), "invalid_input", "range")
+    check(command_line_error(tmp_path, GOOD, POINT | {"range": value}), "invalid_input", "range")
 
 
 @pytest.mark.parametrize("field, value", [("tile", 0), ("tile", 2**40), ("nodes", 0), ("precision", "half")])
 def test_a_bad_option_is_named(cluster, field, value):
-    check(api_error(cluster, GOOD, PARAMETERS, **{field: value}), "invalid_input", field)
+    check(api_error(cluster, GOOD, POINT, **{field: value}), "invalid_input", field)
 
 
 @pytest.mark.parametrize("n", [40, 300, 301, 500])
@@ -97,7 +96,7 @@ def test_a_repeated_site_without_a_nugget_is_named(cluster, tmp_path, n):
     """Rounding leaves the pivot on either side of zero, which must not change the error."""
     contents = uniform_csv(n)
     contents += contents.splitlines()[17].rsplit(b",", 1)[0] + b",0.25\n"
-    singular = PARAMETERS | {"nugget": 0}
+    singular = POINT | {"nugget": 0}
     for error in api_error(cluster, contents, singular, tile=32), command_line_error(tmp_path, contents, singular):
         check(error, "not_positive_definite", rf"\b(17|{n + 1})\b")
         assert "nugget" in error["message"]
@@ -105,6 +104,6 @@ def test_a_repeated_site_without_a_nugget_is_named(cluster, tmp_path, n):
 
 def test_a_matrix_too_large_is_refused_with_both_sizes(tmp_path):
     with Cluster(1, tmp_path) as cluster:
-        error = api_error(cluster, uniform_csv(1_500_000), PARAMETERS, precision="double")
+        error = api_error(cluster, uniform_csv(1_500_000), POINT, precision="double")
         check(error, "too_large", r"\d ?[KMGT]i?B.*\d ?[KMGT]i?B")
-        assert cluster.evaluate(cluster.new_fit(cluster.upload(GOOD)), PARAMETERS)["state"] == "saved"
+        assert cluster.evaluate(cluster.new_fit(cluster.upload(GOOD)), POINT)["state"] == "saved"

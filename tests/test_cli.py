@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import BINARY, Cluster, cholla, wait_until
+from cluster import BINARY, Cluster, cholla, printed, wait_until
 
 POINT = ["--variance", 1, "--range", 0.1, "--smoothness", 0.5, "--nugget", 0.05]
 
@@ -34,12 +34,6 @@ def access(cluster, nodes=slice(None)):
     return {"CHOLLA_SERVER": ",".join(cluster.urls[nodes]), "CHOLLA_TOKEN": cluster.token}
 
 
-def result(*arguments, env=None):
-    done = cholla(*arguments, "--json", env=env)
-    assert done.returncode == 0, done.stderr
-    return json.loads(done.stdout)
-
-
 def refusal(*arguments, env=None):
     done = cholla(*arguments, "--json", env=env)
     assert done.returncode != 0 and "error" in done.stderr
@@ -62,7 +56,7 @@ def processes_under(folder):
 
 
 def test_loglik_uses_every_node_and_leaves_nothing_behind(data, tmp_path):
-    evaluation = result("loglik", data, *POINT, "--nodes", 3, "--tile", 64, env={"TMPDIR": str(tmp_path)})
+    evaluation = printed("loglik", data, *POINT, "--nodes", 3, "--tile", 64, env={"TMPDIR": str(tmp_path)})
     assert (evaluation["state"], evaluation["report"]["nodes"]) == ("saved", 3)
     assert not processes_under(tmp_path) and not list(tmp_path.iterdir())
     assert f"{evaluation['loglik']:.3f}"[:-1] in cholla("loglik", data, *POINT).stdout
@@ -70,7 +64,7 @@ def test_loglik_uses_every_node_and_leaves_nothing_behind(data, tmp_path):
 
 def test_a_gang_may_be_smaller_and_traced(data, tmp_path):
     flags = ["--nodes", 3, "--gang", 2, "--tile", 64, "--receive-budget", "8MiB", "--trace", tmp_path / "trace.json"]
-    report = result("loglik", data, *POINT, *flags)["report"]
+    report = printed("loglik", data, *POINT, *flags)["report"]
     assert report["nodes"] == 2 and report["peak_receive_bytes"] <= 8 << 20
     assert json.loads((tmp_path / "trace.json").read_text())
 
@@ -113,29 +107,29 @@ def test_simulate_repeats_a_seed_and_completions_name_the_commands():
 
 
 def test_tokens_are_issued_listed_and_revoked(cluster):
-    token = result("token", "issue", "ada", env=access(cluster))
+    token = printed("token", "issue", "ada", env=access(cluster))
     ada = access(cluster) | {"CHOLLA_TOKEN": token["token"]}
-    assert result("fits", env=ada) == {"fits": []}
+    assert printed("fits", env=ada) == {"fits": []}
     assert refusal("token", "list", env=ada)["code"] == "forbidden"
     listing = cholla("token", "list", env=access(cluster)).stdout
     assert "ada" in listing and token["token"] not in listing
-    result("token", "revoke", token["id"], env=access(cluster))
+    printed("token", "revoke", token["id"], env=access(cluster))
     assert refusal("fits", env=ada)["code"] == "unauthorized"
 
 
 def test_a_fit_outlives_its_client_and_can_be_followed_or_cancelled(cluster, data, slow_data):
     env = access(cluster)
-    fit = result("fit", data, "--detach", env=env)["id"]
-    assert result("fits", "follow", fit, env=env)["converged"]
+    fit = printed("fit", data, "--detach", env=env)["id"]
+    assert printed("fits", "follow", fit, env=env)["converged"]
     assert "smoothness" in cholla("fits", "follow", fit, env=env).stdout
 
     command = start("fit", slow_data, "--json", env=env)
     command.stderr.readline()
     command.send_signal(signal.SIGINT)
     fit = json.loads(command.communicate(timeout=30)[0])["id"]
-    assert {listed["id"]: listed["state"] for listed in result("fits", "list", env=env)["fits"]}[fit] == "running"
+    assert {listed["id"]: listed["state"] for listed in printed("fits", "list", env=env)["fits"]}[fit] == "running"
     assert all(url in cholla("status", env=env).stdout for url in cluster.urls)
-    assert result("fits", "cancel", fit, env=env)["state"] == "cancelled"
+    assert printed("fits", "cancel", fit, env=env)["state"] == "cancelled"
     assert refusal("fits", "follow", fit, env=env)["code"] == "cancelled"
 
 
@@ -147,12 +141,12 @@ def test_the_client_survives_the_only_node_that_it_was_told_of(tmp_path):
         cluster.kill(0)
         output, errors = command.communicate(timeout=600)
         assert command.returncode == 0 and json.loads(output)["converged"], errors
-        assert result("loglik", data, *POINT, env=access(cluster))["state"] == "saved"
+        assert printed("loglik", data, *POINT, env=access(cluster))["state"] == "saved"
 
 
 def test_up_brings_the_same_cluster_back(data, tmp_path):
     with Cluster(3, tmp_path) as first:
-        fit = result("fit", data, env=access(first))
+        fit = printed("fit", data, env=access(first))
         assert refusal("up", "--nodes", 3, "--dir", tmp_path)["code"] == "conflict"
         for private in "cluster.json", "secret", "token":
             assert (tmp_path / private).stat().st_mode & 0o777 == 0o600
@@ -161,4 +155,4 @@ def test_up_brings_the_same_cluster_back(data, tmp_path):
     assert not any(Path(f"/proc/{node['pid']}").exists() for node in first.nodes)
     with Cluster(3, tmp_path) as second:
         assert (second.urls, second.token) == (first.urls, first.token)
-        assert result("fits", "follow", fit["id"], env=access(second)) == fit
+        assert printed("fits", "follow", fit["id"], env=access(second)) == fit

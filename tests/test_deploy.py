@@ -10,12 +10,12 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import BINARY, cholla, wait_until
-from test_operations import KEYS, lone_node
-from test_service import POINT, sites
+from cluster import BINARY, as_flags, cholla, wait_until
+from lone_node import KEYS, lone_node
+from samples import POINT, sites
 
 DEPLOY = Path(__file__).parents[1] / "deploy"
-FLAGS = [f"--{name}={value}" for name, value in POINT.items()]
+FLAGS = as_flags(POINT)
 
 # Three machines on this one, each with a loopback address of its own. Nothing here needs munge or cgroups.
 MACHINES = ["m2", "m3", "m4"]

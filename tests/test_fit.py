@@ -1,13 +1,12 @@
 """`cholla fit` against the maximum that SciPy finds with a dense likelihood."""
 
 import json
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
 import reference
-from cluster import cholla
+from cluster import cholla, printed
 from scipy.linalg import solve_triangular
 from scipy.optimize import minimize
 from scipy.spatial.distance import pdist, squareform
@@ -70,9 +69,7 @@ class DenseProfile:
 
 def fit(*arguments):
     """With a zero mean, as the references here have."""
-    done = cholla("fit", *arguments, "--no-intercept", "--json", timeout=1800)
-    assert done.returncode == 0, done.stderr
-    return json.loads(done.stdout)
+    return printed("fit", *arguments, "--no-intercept", timeout=1800)
 
 
 def simulate(path, sites, *flags):
@@ -94,10 +91,8 @@ def test_simulated_data_reach_scipys_maximum(tmp_path):
     check("cities", result, points, values, DenseProfile(points, values).maximum([0.05, 0.8, 0.1]))
 
 
-def test_real_data_reach_scipys_maximum(request, tmp_path):
-    if not (folder := request.config.getoption("--data")):
-        pytest.skip("needs --data FOLDER")
-    for path in sorted(Path(folder).glob("*.csv.gz")):
+def test_real_data_reach_scipys_maximum(real_data, tmp_path):
+    for path in real_data:
         # A repeated row makes the likelihood unbounded, and the model's mean is zero.
         table = pd.read_csv(path).drop_duplicates(["lon", "lat", "value"]).sample(SITES, random_state=1)
         table["value"] -= table["value"].mean()

@@ -13,9 +13,9 @@ from urllib.parse import quote, urlsplit
 
 import pytest
 from cluster import Refused
+from samples import POINT
 
 ROUNDS = int(os.environ.get("CHOLLA_FUZZ_ROUNDS", 600))
-POINT = {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.05}
 CSV = b"x,y,value\n" + b"".join(b"%.3f,%.3f,%.2f\n" % (i * 0.37 % 1, i * 0.59 % 1, i % 5 - 2) for i in range(24))
 NUMBERS = [0, -0.0, 1, -1, 2, 10, 4096, 2**31, 2**63, 2**64 - 1, 2**64, 0.5, 5e-324, 1e-100, 1e-50, 1e50, 1e100, 1e308]
 ODDITIES = [*NUMBERS, float("nan"), float("inf"), None, True, "", "1", "double", "\0é" * 900, [], {}, [[[1]]]]

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster, wait_until
-from test_service import POINT, SLOW, sites
+from samples import POINT, SLOW, sites
 
 ROUNDS = int(os.environ.get("CHOLLA_FUZZ_ROUNDS", 600))
 BEAT, PARCEL, REQUEST, REPLY, DECLINED = range(5)

@@ -1,12 +1,11 @@
 """The mean model and the standard errors, against dense NumPy."""
 
 import json
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
-from cluster import Refused, cholla
+from cluster import Refused, as_flags, cholla, printed
 from regression import BOTH, PARAMETERS, Dense, draw, open_fit
 
 
@@ -59,10 +58,8 @@ def test_a_huge_mean_costs_no_digits(cluster, table, method):
         assert found["loglik"] == pytest.approx(Dense(table, PARAMETERS, mean).loglik, rel=found["error_bound"] + 1e-11)
 
 
-def test_real_data_match(request, cluster):
-    if not (folder := request.config.getoption("--data")):
-        pytest.skip("needs --data FOLDER")
-    for path in sorted(Path(folder).glob("*.csv.gz")):
+def test_real_data_match(real_data, cluster):
+    for path in real_data:
         table = pd.read_csv(path).sample(2000, random_state=1)
         spread, mean = table["value"].var(), {"covariates": ["lat"], "reml": True}
         parameters = {"variance": spread, "range": 500, "smoothness": 0.6, "nugget": 0.1 * spread}
@@ -97,9 +94,7 @@ def test_impossible_means_are_refused_at_once(cluster, covariates):
 
 
 def command(*arguments):
-    done = cholla(*arguments, "--threads", 2, "--json")
-    assert done.returncode == 0, done.stderr
-    return json.loads(done.stdout)
+    return printed(*arguments, "--threads", 2)
 
 
 def observed_covariance(table, parameters, mean, names, step=2e-3):
@@ -153,7 +148,7 @@ def test_repeated_rows_are_pointed_out_before_the_search(tmp_path):
 def test_loglik_has_a_zero_mean_unless_asked(tmp_path):
     table = draw(200)
     table.to_csv(tmp_path / "data.csv", index=False)
-    arguments = ["loglik", tmp_path / "data.csv", *(f"--{name}={value}" for name, value in PARAMETERS.items())]
+    arguments = ["loglik", tmp_path / "data.csv", *as_flags(PARAMETERS)]
     plain = command(*arguments)
     assert "coefficients" not in plain
     assert plain["loglik"] == pytest.approx(Dense(table, PARAMETERS, {"intercept": False}).loglik, rel=1e-8)

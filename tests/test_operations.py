@@ -3,36 +3,13 @@
 import contextlib
 import csv
 import json
-import os
 import socket
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-from cluster import BINARY, Cluster, Refused, cholla, wait_until
+from cluster import Cluster, Refused, as_flags, cholla, history, refusal, wait_until
+from lone_node import KEYS, lone_node
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
-from test_service import POINT, SLOW, history, point, refusal, sites
-
-KEYS = {"CHOLLA_SECRET": "the-secret-of-a-lone-node", "CHOLLA_TOKEN": "the-token-of-a-lone-node"}
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
-
-
-@contextlib.contextmanager
-def lone_node(folder, *flags, wrapper=()):
-    """Yields the first line of the node's log, which says how it has set itself up."""
-    log = folder / "node.log"
-    command = [*wrapper, BINARY, "node", "--data", folder / "data", "--log-json", *flags]
-    command += ["--listen", f"127.0.0.1:{free_port()}", "--http", f"127.0.0.1:{free_port()}"]
-    with open(log, "w") as output, subprocess.Popen(command, stderr=output, env=os.environ | KEYS) as node:
-        try:
-            wait_until(lambda: "\n" in log.read_text(), "the node's first words")
-            yield json.loads(log.read_text().splitlines()[0])["fields"]
-        finally:
-            node.kill()
+from samples import POINT, SLOW, point, sites
 
 
 def scrape(cluster, path, **keywords):
@@ -149,24 +126,14 @@ def test_an_upload_that_races_a_deletion_of_the_same_file_keeps_its_copies(tmp_p
             assert sum(pool.map(churn, range(2))) > 0
 
 
-@pytest.fixture
-def certificate(tmp_path):
-    """Made as docs/operations.md says."""
-    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=cholla -keyout key.pem"
-    command += " -out cert.pem -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
-    subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
-    return tmp_path / "cert.pem", tmp_path / "key.pem"
-
-
 def test_the_api_over_tls_with_logs_in_json(tmp_path, certificate):
     cert, key = certificate
     (tmp_path / "data.csv").write_bytes(sites(2000))
     with lone_node(tmp_path, "--tls-cert", cert, "--tls-key", key, "--threads", "1") as node:
         url = node["url"]
         assert url.startswith("https://")
-        flags = [f"--{name}={value}" for name, value in POINT.items()]
         trusting = KEYS | {"SSL_CERT_FILE": str(cert)}
-        answer = cholla("loglik", tmp_path / "data.csv", *flags, "--server", url, "--json", env=trusting)
+        answer = cholla("loglik", tmp_path / "data.csv", *as_flags(POINT), "--server", url, "--json", env=trusting)
         assert json.loads(answer.stdout)["state"] == "saved"
         with ThreadPoolExecutor() as pool:
             servers = [url, url.replace("https", "http")]

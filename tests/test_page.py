@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 from cluster import Cluster, wait_until
+from samples import POINT, SLOW, sites
 from selenium import webdriver
-from test_service import POINT, SLOW, sites
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs Chromium and its driver")
 

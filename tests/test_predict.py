@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pandas as pd
 import pytest
-from cluster import Cluster, Refused, cholla, wait_until
+from cluster import Cluster, Refused, as_flags, cholla, printed, wait_until
 from PIL import Image
 from regression import BOTH, PARAMETERS, Dense, draw, open_fit, sites
 from sklearn.gaussian_process import GaussianProcessRegressor, kernels
@@ -113,9 +113,7 @@ def test_a_node_lost_while_kriging_changes_nothing(tmp_path):
 
 
 def command(*arguments):
-    done = cholla(*arguments, "--threads", 2, "--json")
-    assert done.returncode == 0, done.stderr
-    return json.loads(done.stdout)
+    return printed(*arguments, "--threads", 2)
 
 
 def test_from_a_fit_to_a_map(tmp_path):
@@ -136,8 +134,7 @@ def test_the_command_at_listed_sites(tmp_path):
     table, new = draw(200), sites(30, 2)
     table.to_csv(tmp_path / "data.csv", index=False)
     new.to_csv(tmp_path / "new.csv", index=False)
-    arguments = ["predict", tmp_path / "data.csv", "--covariates", "height,year"]
-    arguments += [f"--{name}={value}" for name, value in PARAMETERS.items()]
+    arguments = ["predict", tmp_path / "data.csv", "--covariates", "height,year", *as_flags(PARAMETERS)]
     found = command(*arguments, "--at", tmp_path / "new.csv")
     agree(found["prediction"], *Dense(table, PARAMETERS, BOTH).predict(new))
     done = cholla(*arguments, "--grid", 10)

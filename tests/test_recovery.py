@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, cholla, wait_until
-from test_service import copies, history, point, refusal, sites
+from cluster import Cluster, cholla, copies, history, refusal, wait_until
+from samples import point, sites
 
 QUICK = ["--", "--failure-timeout=2"]
 

@@ -3,53 +3,17 @@
 import contextlib
 import gzip
 import json
-import math
 import os
 import random
 import shutil
 import signal
-import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, Refused, wait_until
-
-POINT = {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.05}
-# Thousands of tiny tiles make an evaluation slow without making it large.
-SLOW = {"precision": "double", "tile": 16}
-
-
-def sites(n, seed=0):
-    draw = random.Random(seed)
-    points = [(draw.random(), draw.random()) for _ in range(n)]
-    rows = (f"{x},{y},{math.sin(7 * x) * math.cos(5 * y) + draw.gauss(0, 0.3)}\n" for x, y in points)
-    return ("x,y,value\n" + "".join(rows)).encode()
-
-
-def point(step):
-    return POINT | {"range": 0.05 + math.pi * step / 1000}
-
-
-def refusal(call, *arguments, **keywords):
-    with pytest.raises(Refused) as caught:
-        call(*arguments, **keywords)
-    return caught.value
-
-
-def history(cluster, fit, node=0):
-    return cluster.request("GET", f"/v1/fits/{fit}/evaluations", node=node)["evaluations"]
-
-
-def members(cluster, node=0):
-    with contextlib.suppress(Refused):
-        return {member["url"]: member for member in cluster.request("GET", "/v1/status", node=node)["nodes"]}
-    return {}
-
-
-def copies(cluster):
-    return [list(Path(node["data"], "datasets").glob("?" * 64)) for node in cluster.nodes]
+from cluster import Cluster, Refused, copies, free_address, history, members, refusal, wait_until
+from samples import POINT, SLOW, point, sites
 
 
 def test_twelve_clients_each_see_their_own_order(cluster):
@@ -276,11 +240,6 @@ def test_an_optimizer_outlives_the_node_that_runs_it(tmp_path):
         assert survivor["loglik"] == pytest.approx(wait_until(lambda: finished(twin), "its twin", 180)["loglik"], abs=0.01)
         points = [json.dumps(evaluation["parameters"]) for evaluation in history(cluster, fit, node)]
         assert len(set(points)) == len(points)
-
-
-def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 def test_nodes_join_later_and_leave_cleanly(tmp_path):

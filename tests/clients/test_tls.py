@@ -5,10 +5,10 @@ import contextlib
 import cholla
 import pytest
 from cluster import wait_until
-from test_operations import KEYS, certificate, lone_node  # noqa: F401
+from lone_node import KEYS, lone_node
 
 
-def test_a_certificate_is_needed_and_is_enough(certificate, run, r_library, tmp_path):  # noqa: F811
+def test_a_certificate_is_needed_and_is_enough(certificate, run, r_library, tmp_path):
     cert, key = certificate
     token = KEYS["CHOLLA_TOKEN"]
     with lone_node(tmp_path, "--tls-cert", cert, "--tls-key", key, "--threads", "1") as node:
