@@ -43,6 +43,13 @@ def test_frames_arrays_and_files_give_the_same_bits(survey, model, connection, t
     assert from_arrays.mean == model.predict(POINT, {"x": [0.1], "y": [0.2], "slope": [2], "height": [1]}).mean
 
 
+def test_a_file_of_small_numbers_loses_no_digit(survey, connection, tmp_path):
+    small = survey.assign(value=survey.value / 10_000)
+    small.to_csv(tmp_path / "small.csv", index=False)
+    from_frame, from_file = (cholla.Model(data, cluster=connection) for data in (small, tmp_path / "small.csv"))
+    assert from_file.evaluate(POINT).quadratic == from_frame.evaluate(POINT).quadratic
+
+
 def test_batches_and_threads_keep_their_order(model):
     points = [POINT._replace(range=scale) for scale in np.linspace(-0.02, 0.5, 40)]
     batch = model.logliks(points)

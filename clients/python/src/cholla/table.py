@@ -17,12 +17,13 @@ GEOGRAPHIC = ("lon", "lat")
 EUCLIDEAN = ("x", "y", "z")
 # A covariate under one of these names would be read as something else.
 RESERVED = {*GEOGRAPHIC, *EUCLIDEAN, "value", "intercept"}
+# pandas 2 drops digits unless it is told not to. 3.1 keeps them, and warns if it is told.
+_PANDAS = tuple(map(int, pd.__version__.split(".")[:2]))
+EVERY_DIGIT: dict[str, Any] = {"float_precision": "round_trip"} if _PANDAS < (3, 1) else {}
 
 
 def as_frame(table: Table) -> pd.DataFrame:
-    if isinstance(table, str | PathLike):
-        return pd.read_csv(table)
-    return pd.DataFrame(table)
+    return pd.DataFrame(pd.read_csv(table, **EVERY_DIGIT) if isinstance(table, str | PathLike) else table)
 
 
 def numeric(frame: pd.DataFrame, name: str) -> Any:
