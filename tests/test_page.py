@@ -76,6 +76,18 @@ def test_a_fit_is_seen_to_converge(browser, cluster):
     assert browser.get_log("browser") == []
 
 
+def test_a_deleted_fit_leaves_the_page(browser, cluster):
+    token = cluster.request("POST", "/v1/tokens", {"name": "bea"})["token"]
+    dataset = cluster.request("POST", "/v1/datasets", sites(10), token=token)["id"]
+    fit = cluster.request("POST", "/v1/fits", {"dataset": dataset}, token=token)["id"]
+    sign_in(browser, cluster.urls[0], token)
+    await_text(browser, "#fit-title", f"fit {fit} of bea")
+    cluster.request("DELETE", f"/v1/fits/{fit}", token=token)
+    await_text(browser, "#fits", "no fits")
+    wait_until(lambda: text(browser, "#fit-title") == text(browser, "#trouble") == "", "an empty chart, and no complaint")
+    assert not browser.find_element("id", "export").is_displayed()
+
+
 def test_a_multiscale_map_is_said_to_be_of_the_coarse_matrix(browser, cluster):
     sign_in(browser, cluster.urls[0], cluster.token)
     fit = cluster.new_fit(cluster.upload(sites(30_000)))

@@ -41,9 +41,17 @@ async function showFits() {
 
   const version = shown && `${shown.id} ${shown.ended} ${shown.state}`;
   if (version === charted) return;
+  if (!shown) return clearFit();
   const [fit, csv] = await Promise.all([get(`fits/${shown.id}`), get(`fits/${shown.id}/history`)]);
   charted = version;
   showFit(fit, csv);
+}
+
+/** The last fit has been deleted. */
+function clearFit() {
+  charted = undefined;
+  ["estimate", "convergence", "fit-title", "fit-note"].forEach((id) => $(id).replaceChildren());
+  $("export").hidden = true;
 }
 
 function showFit(fit, csv) {
