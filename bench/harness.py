@@ -24,6 +24,7 @@ CASES = {
     "strong": {"variance": 1.0, "range": 0.3, "smoothness": 0.5, "nugget": 0.05},
     "cities": {"variance": 1.0, "range": 0.05, "smoothness": 0.8, "nugget": 0.1},
 }
+ANSWER_SECONDS = 60
 PATIENCE_SECONDS = 300
 
 
@@ -40,7 +41,7 @@ class Client:
         self.connection = None
         self.resends = 0
 
-    def call(self, method, path, body=None, timeout=60):
+    def call(self, method, path, body=None):
         headers = {"Authorization": f"Bearer {self.token}"}
         if method == "POST":
             headers["Idempotency-Key"] = uuid.uuid4().hex
@@ -49,7 +50,7 @@ class Client:
         deadline = time.monotonic() + PATIENCE_SECONDS
         while True:
             try:
-                status, answer = self._exchange(method, path, body, headers, timeout)
+                status, answer = self._exchange(method, path, body, headers)
                 if status < 300:
                     return answer
                 problem = answer["error"]
@@ -65,10 +66,10 @@ class Client:
             self.index = (self.index + 1) % len(self.urls)
             time.sleep(0.1)
 
-    def _exchange(self, method, path, body, headers, timeout):
+    def _exchange(self, method, path, body, headers):
         if self.connection is None:
             host = urllib.parse.urlsplit(self.urls[self.index]).netloc
-            self.connection = http.client.HTTPConnection(host, timeout=timeout)
+            self.connection = http.client.HTTPConnection(host, timeout=ANSWER_SECONDS)
         self.connection.request(method, path, body, headers)
         response = self.connection.getresponse()
         return response.status, json.loads(response.read())
