@@ -51,7 +51,7 @@ pub(super) fn multiply<I: Isa, const TRANSPOSED: bool>(
     if a.is_empty() {
         return;
     }
-    assert!((a.len() - 1) * step.max(1) < b.len());
+    assert!((a.len() - 1).saturating_mul(step.max(1)) < b.len(), "b is too short for these steps");
     let run = Run {
         a: Operand { start: a.as_ptr().cast(), stride: 0 },
         b: Operand { start: b.as_ptr().cast(), stride: step * size_of::<Square>() },

@@ -136,6 +136,12 @@ fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
 }
 
 #[test]
+#[should_panic(expected = "too short")]
+fn a_step_that_overflows_cannot_pass_the_bounds_check() {
+    crate::add_products(&mut { BLANK }, &[BLANK; 3], &[BLANK], usize::MAX / 2 + 1);
+}
+
+#[test]
 fn a_bordered_factor_refuses_what_is_not_positive_definite() {
     for_each_family(|| {
         for (quad, bad) in [(0, -1.0), (11, f64::NAN), (12, 0.0), (19, f64::NAN)] {
