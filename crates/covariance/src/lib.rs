@@ -11,9 +11,9 @@ mod parameters;
 pub mod simulate;
 mod sites;
 
-pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_BYTES, MAX_ROWS};
+pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS};
 pub use matern::Matern;
-pub use mean::{Design, MAX_COVARIATES, Mean, MeanError};
+pub use mean::{Design, Mean, MeanError};
 pub use order::{Hierarchy, Level, SIBLINGS, curve_order, tile_order};
 pub use parameters::{ParameterError, Parameters};
-pub use sites::{Bounds, EARTH_RADIUS_KM, Sites};
+pub use sites::{Bounds, Sites};

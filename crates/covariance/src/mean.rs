@@ -10,7 +10,7 @@ use tile::CompensatedSum;
 use crate::{Columns, DataError, Dataset};
 
 /// The most covariates that a mean may have.
-pub const MAX_COVARIATES: usize = 24;
+const MAX_COVARIATES: usize = 24;
 /// A column is collinear if isolating it from the earlier ones magnifies their roundings this much.
 const MOST_MAGNIFICATION: f64 = 1e8;
 const INTERCEPT: &str = "intercept";

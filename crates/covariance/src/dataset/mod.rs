@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 pub use columns::Columns;
 pub use error::{CellProblem, DataError};
+pub use table::MAX_ROWS;
 use table::Table;
-pub use table::{MAX_BYTES, MAX_ROWS};
 
 use crate::sites::Sites;
 
@@ -74,7 +74,7 @@ impl Dataset {
     }
 
     /// Whether the sites came as longitude and latitude, which puts distances in km.
-    pub fn is_geographic(&self) -> bool {
+    fn is_geographic(&self) -> bool {
         self.axes[0].0 == "lon"
     }
 

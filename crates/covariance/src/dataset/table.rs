@@ -10,7 +10,7 @@ use super::{CellProblem, DataError, Domain};
 /// The most rows that a dataset may have.
 pub const MAX_ROWS: usize = 4_000_000;
 /// The most text that a dataset may hold, after decompression.
-pub const MAX_BYTES: u64 = 512 << 20;
+pub(super) const MAX_BYTES: u64 = 512 << 20;
 pub(super) const MAX_COLUMNS: usize = 1024;
 pub(super) const MAX_FIELD_BYTES: usize = 4096;
 const MAX_ROW_BYTES: u64 = 1 << 20;

@@ -74,7 +74,7 @@ impl Matern {
         for (lanes, part) in rows.iter_mut().zip(&mut columns) {
             (*lanes, *part) = (part[row..].first_chunk().expect("the panel is whole"), &part[cols.clone()]);
         }
-        Kernel::new(tile::arithmetic(), sites.parts_used()).fill(self, &rows, &columns, panel);
+        self.kernels[sites.parts_used()].fill(self, &rows, &columns, panel);
         self.add_nugget(row..row + PANEL, cols, panel);
     }
 

@@ -29,7 +29,7 @@ pub(super) fn spread_first(sites: &[Site], count: usize) -> Vec<Site> {
 }
 
 struct Cell {
-    span: Range<usize>,
+    positions: Range<usize>,
     bounds: Bounds,
     halves: Option<Box<[Cell; 2]>>,
     /// The largest squared distance from a site in here to its nearest pick.
@@ -50,20 +50,20 @@ impl Candidate {
 }
 
 impl Cell {
-    fn new(sites: &[Site], span: Range<usize>) -> Self {
-        let halves = (span.len() > STRIP).then(|| {
-            let middle = span.start + cut(span.len(), STRIP);
-            Box::new([Self::new(sites, span.start..middle), Self::new(sites, middle..span.end)])
+    fn new(sites: &[Site], positions: Range<usize>) -> Self {
+        let halves = (positions.len() > STRIP).then(|| {
+            let middle = positions.start + cut(positions.len(), STRIP);
+            Box::new([Self::new(sites, positions.start..middle), Self::new(sites, middle..positions.end)])
         });
-        let bounds = Bounds::of(sites[span.clone()].iter().map(|site| site.point));
-        let best = Candidate { merit: f64::MAX, position: span.start };
-        Self { span, bounds, halves, widest_gap: f64::MAX, best }
+        let bounds = Bounds::of(sites[positions.clone()].iter().map(|site| site.point));
+        let best = Candidate { merit: f64::MAX, position: positions.start };
+        Self { positions, bounds, halves, widest_gap: f64::MAX, best }
     }
 
     /// Narrows the gaps that a new pick changes, visiting only the cells within their reach.
     fn approach(&mut self, picked: usize, sites: &[Site], gaps: &mut [f64]) {
         let point = sites[picked].point;
-        if !self.span.contains(&picked) && self.bounds.squared_distance_to(point) >= self.widest_gap {
+        if !self.positions.contains(&picked) && self.bounds.squared_distance_to(point) >= self.widest_gap {
             return;
         }
         if let Some([low, high]) = self.halves.as_deref_mut() {
@@ -73,8 +73,8 @@ impl Cell {
                 (low.widest_gap.max(high.widest_gap), low.best.or_better(high.best));
             return;
         }
-        let mut best = Candidate { merit: PICKED, position: self.span.start };
-        for position in self.span.clone() {
+        let mut best = Candidate { merit: PICKED, position: self.positions.start };
+        for position in self.positions.clone() {
             gaps[position] = gaps[position].min(squared_distance(sites[position].point, point));
             best = best.or_better(Candidate { merit: gaps[position], position });
         }

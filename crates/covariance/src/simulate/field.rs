@@ -27,7 +27,7 @@ pub(super) fn draw(sites: &Sites, parameters: &Parameters, random: &mut impl Rng
 
     let factor = cholesky(&matern, sites, sites.len().min(EXACT_SITES));
     let shocks: Vec<f64> = factor.iter().map(|_| normal()).collect();
-    let mut field: Vec<f64> = factor.iter().map(|row| dot(row, &shocks)).collect();
+    let mut field: Vec<f64> = factor.iter().map(|row| dot_by_fours(row, &shocks)).collect();
     while field.len() < sites.len() {
         let batch = field.len()..sites.len().min(field.len() + field.len().min(BATCH));
         for Conditional { weights, deviation } in conditionals(&matern, sites, batch) {
@@ -74,16 +74,16 @@ fn cholesky(matern: &Matern, sites: &Sites, count: usize) -> Vec<Vec<f64>> {
     for site in 0..count {
         let mut row = Vec::with_capacity(site + 1);
         for (earlier, above) in factor.iter().enumerate() {
-            row.push((covariance.get(earlier, site) - dot(&row, above)) / above[earlier]);
+            row.push((covariance.get(earlier, site) - dot_by_fours(&row, above)) / above[earlier]);
         }
-        row.push((covariance.get(site, site) - dot(&row, &row)).max(JITTER).sqrt());
+        row.push((covariance.get(site, site) - dot_by_fours(&row, &row)).max(JITTER).sqrt());
         factor.push(row);
     }
     factor
 }
 
-/// Over the length of `short`, in four sums that the compiler can keep in one vector.
-fn dot(short: &[f64], long: &[f64]) -> f64 {
+/// Over the length of `short`, in four sums that the compiler can keep in one vector, unlike [`tile::dot`]'s one.
+fn dot_by_fours(short: &[f64], long: &[f64]) -> f64 {
     let ((a, a_tail), (b, b_tail)) = (short.as_chunks::<4>(), long[..short.len()].as_chunks::<4>());
     let sums = a.iter().zip(b).fold([0.0; 4], |sums, (a, b)| std::array::from_fn(|i| sums[i] + a[i] * b[i]));
     sums.iter().sum::<f64>() + a_tail.iter().zip(b_tail).map(|(a, b)| a * b).sum::<f64>()
@@ -110,11 +110,11 @@ mod tests {
             for (row, value) in
                 cholesky(&Matern::new(&parameters), &sample.sites(), 2000).iter().zip(sample.values())
             {
-                white.push((value - dot(&white, row)) / row[white.len()]);
+                white.push((value - dot_by_fours(&white, row)) / row[white.len()]);
             }
             for part in white.chunks(EXACT_SITES) {
                 let count = part.len() as f64;
-                let score = (dot(part, part) - count) / (2.0 * count).sqrt();
+                let score = (dot_by_fours(part, part) - count) / (2.0 * count).sqrt();
                 assert!(score.abs() < 4.0, "{layout}: {score} standard deviations");
             }
         }

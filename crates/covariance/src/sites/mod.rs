@@ -4,7 +4,6 @@ mod bounds;
 mod sphere;
 
 pub use bounds::Bounds;
-pub use sphere::EARTH_RADIUS_KM;
 
 /// A point's three coordinates, then what rounding took from each.
 pub(crate) const PARTS: usize = 6;

@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::table::{OFFSET_MASK, OFFSET_SHIFT};
-use super::{Column, Columns, Offsets, PARTS, Rows, in_blocks, parts};
+use super::{Column, Columns, Offsets, PARTS, Passes, Rows, in_blocks};
 use crate::Matern;
 use crate::matern::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
 
@@ -11,73 +11,75 @@ const WIDTH: usize = 8;
 
 #[target_feature(enable = "avx512f")]
 pub(super) fn fill<const USED: usize>(matern: &Matern, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
-    in_blocks(
-        matern,
-        panel,
-        |first, block, offsets| measure::<USED>(rows, columns, first, block, offsets),
-        // SAFETY: `in_blocks` gives the offsets that `measure` wrote, and a table that holds their pieces.
-        |table, block, offsets| unsafe { evaluate(table, block, offsets) },
-    );
+    // SAFETY: this function has the features.
+    unsafe { in_blocks::<Avx512, USED>(matern, rows, columns, panel) }
 }
 
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn measure<const USED: usize>(
-    rows: &Rows,
-    columns: &Columns,
-    first: usize,
-    block: &mut [Column],
-    offsets: &mut [Offsets],
-) -> (u32, u32) {
-    let (rows, columns) = parts::<[__m512d; 2], USED>(rows, columns, first, block.len());
-    let odd = _mm512_setr_epi32(1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31);
-    let (mut least, mut most) = (_mm512_set1_epi32(-1), _mm512_setzero_si512());
-    for (index, (column, offsets)) in block.iter_mut().zip(offsets).enumerate() {
-        let square = |half: usize| {
-            let apart = |part: usize| _mm512_sub_pd(rows[part][half], _mm512_set1_pd(columns[part][index]));
-            let gap =
-                |axis| if USED == PARTS { _mm512_add_pd(apart(axis), apart(axis + 3)) } else { apart(axis) };
-            let sum = _mm512_fmadd_pd(gap(1), gap(1), _mm512_mul_pd(gap(0), gap(0)));
-            if USED == 2 { sum } else { _mm512_fmadd_pd(gap(2), gap(2), sum) }
-        };
-        let squares = [square(0), square(1)];
-        let upper =
-            _mm512_permutex2var_epi32(_mm512_castpd_si512(squares[0]), odd, _mm512_castpd_si512(squares[1]));
-        (least, most) = (_mm512_min_epu32(least, upper), _mm512_max_epu32(most, upper));
-        let shifted = _mm512_srli_epi32::<OFFSET_SHIFT>(upper);
-        offsets.write(bytemuck::cast(_mm512_and_si512(shifted, _mm512_set1_epi32(OFFSET_MASK as i32))));
-        *column = bytemuck::cast(squares);
-    }
-    (_mm512_reduce_min_epu32(least), _mm512_reduce_max_epu32(most))
-}
+struct Avx512;
 
-/// Replaces squared distances by covariances.
-///
-/// # Safety
-/// The offsets are written, and each is that of a piece from `table`.
-#[inline]
-#[target_feature(enable = "avx512f")]
-unsafe fn evaluate(table: *const u8, block: &mut [Column], offsets: &[Offsets]) {
-    for (column, offsets) in block.iter_mut().zip(offsets) {
-        for (half, entries) in column.as_chunks_mut::<WIDTH>().0.iter_mut().enumerate() {
-            // SAFETY: the caller vouches for the offsets, and a piece is as long as this load.
-            let piece = |lane: usize| unsafe {
-                _mm256_loadu_pd(table.add(offsets.assume_init_ref()[half * WIDTH + lane] as usize).cast())
+impl Passes for Avx512 {
+    type Vectors = [__m512d; 2];
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    unsafe fn measure<const USED: usize>(
+        rows: [Self::Vectors; USED],
+        columns: [&[f64]; USED],
+        block: &mut [Column],
+        offsets: &mut [Offsets],
+    ) -> (u32, u32) {
+        let odd = _mm512_setr_epi32(1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31);
+        let (mut least, mut most) = (_mm512_set1_epi32(-1), _mm512_setzero_si512());
+        for (index, (column, offsets)) in block.iter_mut().zip(offsets).enumerate() {
+            let square = |half: usize| {
+                let apart =
+                    |part: usize| _mm512_sub_pd(rows[part][half], _mm512_set1_pd(columns[part][index]));
+                let gap = |axis| {
+                    if USED == PARTS { _mm512_add_pd(apart(axis), apart(axis + 3)) } else { apart(axis) }
+                };
+                let sum = _mm512_fmadd_pd(gap(1), gap(1), _mm512_mul_pd(gap(0), gap(0)));
+                if USED == 2 { sum } else { _mm512_fmadd_pd(gap(2), gap(2), sum) }
             };
-            let two = |lane| _mm512_insertf64x4::<1>(_mm512_castpd256_pd512(piece(lane)), piece(lane + 2));
-            let (a, b, c, d) = (two(0), two(1), two(4), two(5));
-            let even = [_mm512_unpacklo_pd(a, b), _mm512_unpacklo_pd(c, d)];
-            let odd = [_mm512_unpackhi_pd(a, b), _mm512_unpackhi_pd(c, d)];
-            let low = |[a, b]: [__m512d; 2]| _mm512_shuffle_f64x2::<0b10_00_10_00>(a, b);
-            let high = |[a, b]: [__m512d; 2]| _mm512_shuffle_f64x2::<0b11_01_11_01>(a, b);
+            let squares = [square(0), square(1)];
+            let upper = _mm512_permutex2var_epi32(
+                _mm512_castpd_si512(squares[0]),
+                odd,
+                _mm512_castpd_si512(squares[1]),
+            );
+            (least, most) = (_mm512_min_epu32(least, upper), _mm512_max_epu32(most, upper));
+            let shifted = _mm512_srli_epi32::<OFFSET_SHIFT>(upper);
+            offsets.write(bytemuck::cast(_mm512_and_si512(shifted, _mm512_set1_epi32(OFFSET_MASK as i32))));
+            *column = bytemuck::cast(squares);
+        }
+        (_mm512_reduce_min_epu32(least), _mm512_reduce_max_epu32(most))
+    }
 
-            let tail = _mm512_and_si512(bytemuck::cast(*entries), _mm512_set1_epi64(ARGUMENT_BITS as i64));
-            let mantissa = _mm512_or_si512(tail, _mm512_castpd_si512(_mm512_set1_pd(1.0)));
-            let x = _mm512_sub_pd(_mm512_castsi512_pd(mantissa), _mm512_set1_pd(1.0 + HALF_WIDTH));
-            let quartic = _mm512_slli_epi64::<CUBIC_BITS>(_mm512_castpd_si512(high(odd)));
-            let sum = _mm512_fmadd_pd(_mm512_castsi512_pd(quartic), x, high(odd));
-            let sum = _mm512_fmadd_pd(_mm512_fmadd_pd(sum, x, high(even)), x, low(odd));
-            *entries = bytemuck::cast(_mm512_fmadd_pd(sum, x, low(even)));
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    unsafe fn evaluate(table: *const u8, block: &mut [Column], offsets: &[Offsets]) {
+        for (column, offsets) in block.iter_mut().zip(offsets) {
+            for (half, entries) in column.as_chunks_mut::<WIDTH>().0.iter_mut().enumerate() {
+                // SAFETY: the caller vouches for the offsets, and a piece is as long as this load.
+                let piece = |lane: usize| unsafe {
+                    _mm256_loadu_pd(table.add(offsets.assume_init_ref()[half * WIDTH + lane] as usize).cast())
+                };
+                let two =
+                    |lane| _mm512_insertf64x4::<1>(_mm512_castpd256_pd512(piece(lane)), piece(lane + 2));
+                let (a, b, c, d) = (two(0), two(1), two(4), two(5));
+                let even = [_mm512_unpacklo_pd(a, b), _mm512_unpacklo_pd(c, d)];
+                let odd = [_mm512_unpackhi_pd(a, b), _mm512_unpackhi_pd(c, d)];
+                let low = |[a, b]: [__m512d; 2]| _mm512_shuffle_f64x2::<0b10_00_10_00>(a, b);
+                let high = |[a, b]: [__m512d; 2]| _mm512_shuffle_f64x2::<0b11_01_11_01>(a, b);
+
+                let tail =
+                    _mm512_and_si512(bytemuck::cast(*entries), _mm512_set1_epi64(ARGUMENT_BITS as i64));
+                let mantissa = _mm512_or_si512(tail, _mm512_castpd_si512(_mm512_set1_pd(1.0)));
+                let x = _mm512_sub_pd(_mm512_castsi512_pd(mantissa), _mm512_set1_pd(1.0 + HALF_WIDTH));
+                let quartic = _mm512_slli_epi64::<CUBIC_BITS>(_mm512_castpd_si512(high(odd)));
+                let sum = _mm512_fmadd_pd(_mm512_castsi512_pd(quartic), x, high(odd));
+                let sum = _mm512_fmadd_pd(_mm512_fmadd_pd(sum, x, high(even)), x, low(odd));
+                *entries = bytemuck::cast(_mm512_fmadd_pd(sum, x, low(even)));
+            }
         }
     }
 }

@@ -60,23 +60,43 @@ impl Kernel {
     }
 }
 
-/// Runs a vector kernel's two passes over each block.
+/// The two passes of a vector kernel over a block. Each needs the CPU features of the implementing type.
+trait Passes {
+    /// The registers that hold one column of a panel.
+    type Vectors: bytemuck::Pod;
+
+    /// Writes every squared distance and its offset. Returns the least and the most among their upper halves.
+    unsafe fn measure<const USED: usize>(
+        rows: [Self::Vectors; USED],
+        columns: [&[f64]; USED],
+        block: &mut [Column],
+        offsets: &mut [Offsets],
+    ) -> (u32, u32);
+
+    /// Replaces squared distances by covariances. The offsets must be written, each that of a piece from `table`.
+    unsafe fn evaluate(table: *const u8, block: &mut [Column], offsets: &[Offsets]);
+}
+
+/// Runs both passes over each block.
 ///
-/// `measure` is given a block's first column, and returns the least and the most among the upper halves of
-/// its squared distances. `evaluate` is given a table that holds the pieces of all of them.
+/// # Safety
+/// The CPU has the features of `P`.
 #[inline(always)]
-fn in_blocks(
+unsafe fn in_blocks<P: Passes, const USED: usize>(
     matern: &Matern,
+    rows: &Rows,
+    columns: &Columns,
     panel: &mut [Column],
-    measure: impl Fn(usize, &mut [Column], &mut [Offsets]) -> (u32, u32),
-    evaluate: impl Fn(*const u8, &mut [Column], &[Offsets]),
 ) {
     let mut offsets = [Offsets::uninit(); BLOCK_COLUMNS];
     for (index, block) in panel.chunks_mut(BLOCK_COLUMNS).enumerate() {
         let offsets = &mut offsets[..block.len()];
-        let (least, most) = measure(index * BLOCK_COLUMNS, block, offsets);
+        let (rows, columns) = parts::<P::Vectors, USED>(rows, columns, index * BLOCK_COLUMNS, block.len());
+        // SAFETY: the caller vouches for the features.
+        let (least, most) = unsafe { P::measure(rows, columns, block, offsets) };
         match matern.table.source(least, most, |exponent| matern.octave(exponent)) {
-            Source::Pieces(table) => evaluate(table, block, offsets),
+            // SAFETY: likewise. `measure` wrote the offsets, and the table has every piece from `least` to `most`.
+            Source::Pieces(table) => unsafe { P::evaluate(table, block, offsets) },
             Source::Zeros => block.fill([0.0; PANEL]),
             Source::Elsewhere => {
                 for entry in block.as_flattened_mut() {
