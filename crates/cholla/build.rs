@@ -1,28 +1,36 @@
-//! Fingerprints the code that nodes must agree on: graphs, arithmetic, messages and the ledger's rules.
+//! Fingerprints the program, so that nodes of two versions refuse each other.
+//!
+//! Nodes must agree on the graphs, the arithmetic, the messages, the ledger's rules and the optimizer's path. Those
+//! run through every crate and several dependencies, so all Rust sources count, with the lock file. To refuse a
+//! node over a changed comment costs a restart; to admit one over a changed message could hang a gang.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-const SHARED: [&str; 7] = ["tile", "covariance", "ptg", "likelihood", "transport", "executor", "ledger"];
-
 fn main() -> io::Result<()> {
     let mut hasher = blake3::Hasher::new();
-    for name in SHARED {
-        let sources = Path::new("..").join(name).join("src");
-        println!("cargo::rerun-if-changed={}", sources.display());
-        hash(&sources, &mut hasher)?;
+    let sources = entries(Path::new(".."))?.into_iter().map(|name| name.join("src"));
+    for path in sources.filter(|folder| folder.is_dir()).chain(["../../Cargo.lock".into()]) {
+        println!("cargo::rerun-if-changed={}", path.display());
+        hash(&path, &mut hasher)?;
     }
     println!("cargo::rustc-env=CHOLLA_FINGERPRINT={}", hasher.finalize());
     Ok(())
 }
 
 fn hash(path: &Path, hasher: &mut blake3::Hasher) -> io::Result<()> {
-    if path.is_file() {
+    if path.is_dir() {
+        entries(path)?.iter().try_for_each(|entry| hash(entry, hasher))?;
+    } else if path.extension().is_some_and(|kind| kind == "rs" || kind == "lock") {
         hasher.update(&fs::read(path)?);
-        return Ok(());
     }
-    let mut entries: Vec<PathBuf> =
-        fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
+    Ok(())
+}
+
+/// In one order on every machine.
+fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut entries: Vec<_> =
+        fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
     entries.sort();
-    entries.iter().try_for_each(|entry| hash(entry, hasher))
+    Ok(entries)
 }
