@@ -9,7 +9,7 @@ use reqwest::{Method, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::api::{self, Code, Error};
+use crate::api::{self, Code, Error, invalid};
 
 /// How long to keep trying: enough for an election, or for a whole cluster to restart.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -52,7 +52,6 @@ impl<'a> Request<'a> {
 impl Client {
     /// A client of the cluster behind `servers`, which are URLs or `HOST:PORT`. Nothing is sent yet.
     pub fn new(servers: &[String], token: &str) -> Result<Self, Error> {
-        let invalid = |message: &str| Error::new(Code::InvalidInput, message);
         if servers.is_empty() {
             return Err(invalid("no server was given; pass --server URL"));
         }
@@ -181,7 +180,7 @@ impl Client {
     }
 
     async fn post<T: DeserializeOwned>(&mut self, path: &str, body: &impl Serialize) -> Result<T, Error> {
-        let body = serde_json::to_vec(body).map_err(|error| Error::new(Code::InvalidInput, error))?;
+        let body = serde_json::to_vec(body).map_err(invalid)?;
         self.send(Request::new(Method::POST, path, body.into())).await
     }
 
@@ -235,7 +234,7 @@ fn connector(servers: &[Url]) -> Result<reqwest::Client, Error> {
         // Plain HTTP must work on a machine that has no store of certificates.
         builder = builder.tls_certs_only([]);
     }
-    builder.build().map_err(|_| Error::new(Code::InvalidInput, format!("no authority is trusted; {TRUST}")))
+    builder.build().map_err(|_| invalid(format!("no authority is trusted; {TRUST}")))
 }
 
 fn parse_url(server: &str) -> Result<Url, Error> {
@@ -243,12 +242,7 @@ fn parse_url(server: &str) -> Result<Url, Error> {
     Url::parse(&format!("{scheme}{server}"))
         .ok()
         .filter(|url| matches!(url.scheme(), "http" | "https"))
-        .ok_or_else(|| {
-            Error::new(
-                Code::InvalidInput,
-                format!("`{server}` is not a server; write it as http://HOST:PORT"),
-            )
-        })
+        .ok_or_else(|| invalid(format!("`{server}` is not a server; write it as http://HOST:PORT")))
 }
 
 fn decode<T: DeserializeOwned>(status: u16, body: &[u8]) -> Result<T, Error> {

@@ -1,4 +1,4 @@
-//! The JSON of mean models, standard errors and predictions.
+//! Mean models, standard errors and predictions.
 
 use std::collections::BTreeMap;
 

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use indicatif::HumanBytes;
 use serde_json::json;
 
-use super::output::{Failure, Output, count, table};
+use super::output::{Failure, Output, count, titled};
 use super::session::Server;
 use super::{cannot, fit, invalid};
-use crate::api;
+use crate::api::{self, NodeRole};
 
 #[derive(clap::Args)]
 pub struct FitsOptions {
@@ -173,10 +173,10 @@ pub fn recover(options: &RecoverOptions, output: Output) -> Result<(), Failure> 
 
 fn node_table(status: &api::Status) -> String {
     let rows = status.nodes.iter().map(|node| {
-        let ledger = match (status.leader.as_ref() == Some(&node.id), status.voters.contains(&node.id)) {
-            (true, _) => "leader",
-            (false, true) => "voter",
-            (false, false) => "-",
+        let ledger = match node.role {
+            NodeRole::Leader => "leader",
+            NodeRole::Voter => "voter",
+            NodeRole::Other => "-",
         };
         let (threads, memory) = (node.threads.to_string(), HumanBytes(node.memory).to_string());
         [node.id.clone(), node.url.clone(), ledger.into(), threads, memory, node.runs.to_string()]
@@ -195,8 +195,4 @@ fn fit_table(fits: &[api::Fit]) -> String {
 
 fn state(fit: &api::Fit) -> String {
     format!("{:?}", fit.state).to_lowercase()
-}
-
-pub fn titled<const N: usize>(titles: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
-    table(std::iter::once(titles.map(String::from)).chain(rows))
 }

@@ -2,8 +2,7 @@
 
 use indicatif::HumanBytes;
 
-use super::admin::titled;
-use super::output::{Failure, Output};
+use super::output::{Failure, Output, titled};
 use super::session::Server;
 
 #[derive(clap::Args)]

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
+use super::evaluation::MethodOptions;
 use super::invalid;
 use super::model::{self, MeanOptions};
 use super::output::{self, Failure, Output, count};
-use super::session::{Interrupts, Place, Session};
+use super::session::{ClusterOptions, Interrupts, Session};
 use crate::api::{self, Code, Error, Fit, FitState, SomeParameters};
 use crate::client::Client;
 
@@ -27,17 +28,8 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     max_evaluations: Option<u32>,
 
-    /// The arithmetic; both keep the 1e-8 promise
-    #[arg(long, value_enum, default_value_t)]
-    precision: api::Precision,
-
-    /// What to try first [default: multiscale for a large dataset, unless --tile is given]
-    #[arg(long, value_enum)]
-    method: Option<api::Method>,
-
-    /// Sites along a tile's side [default: chosen from the data]
-    #[arg(long, value_name = "B")]
-    tile: Option<usize>,
+    #[command(flatten)]
+    how: MethodOptions,
 
     /// Skip the dozen evaluations that give standard errors of the covariance parameters
     #[arg(long)]
@@ -51,7 +43,7 @@ pub struct Options {
     mean: MeanOptions,
 
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterOptions,
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
@@ -59,9 +51,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         start: settings(&options.start)?,
         fixed: settings(&options.fix)?,
         max_evaluations: options.max_evaluations,
-        precision: options.precision,
-        method: options.method,
-        tile: options.tile,
+        precision: options.how.precision,
+        method: options.how.method,
+        tile: options.how.tile,
         mean: options.mean.mean(),
         standard_errors: !options.no_standard_errors,
     };
@@ -73,12 +65,11 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         output::note(format_args!("warning: {warning}"));
     }
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.place, &options.data)).await?;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &options.data)).await?;
     if options.detach && !session.is_remote() {
         return Err(invalid("--detach needs a cluster that stays up; pass --server URL").into());
     }
-    let new = api::NewFit { dataset: session.dataset.id.clone(), optimize: Some(optimize) };
-    let fit = session.attend(&mut interrupts, async |client| client.open_fit(&new).await).await?;
+    let fit = session.open_fit(&mut interrupts, Some(optimize)).await?;
     if options.detach {
         output.result(&fit, |fit| fit.id.clone());
         return Ok(());

@@ -1,55 +1,27 @@
 //! `cholla loglik`: one evaluation.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use indicatif::HumanBytes;
 
-use super::model::{self, MeanOptions};
+use super::cannot;
+use super::evaluation::{MethodOptions, Pending};
+use super::model::{self, MeanOptions, ParameterOptions};
 use super::output::{self, Failure, Output, count};
-use super::session::{Interrupts, Place, Session};
-use super::{cannot, invalid};
-use crate::api::{self, Error, Evaluation};
-use crate::client::Client;
-
-/// How often an evaluation that lost too many nodes is submitted again.
-pub const RESUBMISSIONS: usize = 3;
-/// How long an interrupted command may spend withdrawing its evaluation.
-pub const FAREWELL: Duration = Duration::from_secs(2);
+use super::session::{ClusterOptions, Interrupts, Session};
+use crate::api::{self, Evaluation};
 
 #[derive(clap::Args)]
-#[command(allow_negative_numbers = true)]
+#[command(allow_negative_numbers = true, mut_args = ParameterOptions::require)]
 pub struct Options {
     /// CSV, plain or gzipped, with columns x,y[,z],value or lon,lat,value
     data: PathBuf,
 
-    /// The variance of the field
-    #[arg(long)]
-    variance: f64,
+    #[command(flatten)]
+    parameters: ParameterOptions,
 
-    /// The distance that scales the correlation; in km for lon,lat
-    #[arg(long)]
-    range: f64,
-
-    /// In (0, 10]; 0.5 is the exponential covariance
-    #[arg(long)]
-    smoothness: f64,
-
-    /// The variance of the measurement error
-    #[arg(long)]
-    nugget: f64,
-
-    /// The arithmetic; both keep the 1e-8 promise
-    #[arg(long, value_enum, default_value_t)]
-    precision: api::Precision,
-
-    /// What to try first [default: multiscale for a large dataset, unless --tile is given]
-    #[arg(long, value_enum)]
-    method: Option<api::Method>,
-
-    /// Sites along a tile's side [default: chosen from the data]
-    #[arg(long, value_name = "B")]
-    tile: Option<usize>,
+    #[command(flatten)]
+    how: MethodOptions,
 
     /// How many nodes share the evaluation [default: all of --nodes, or the cluster's choice]
     #[arg(long, value_name = "N")]
@@ -63,29 +35,28 @@ pub struct Options {
     mean: MeanOptions,
 
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterOptions,
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
-    let Options { variance, range, smoothness, nugget, precision, tile, .. } = options;
-    covariance::Parameters { variance, range, smoothness, nugget }.validate().map_err(invalid)?;
+    let MethodOptions { precision, method, tile } = options.how;
     let request = api::NewEvaluation {
-        parameters: api::Parameters { variance, range, smoothness, nugget },
+        parameters: options.parameters.all()?,
         precision,
-        method: options.method,
+        method,
         tile,
-        nodes: options.gang.or(options.place.nodes.map(usize::from)),
+        nodes: options.gang.or(options.cluster.nodes.map(usize::from)),
         trace: options.trace.is_some(),
         mean: options.mean.mean().filter(|_| options.mean.any()),
         predict: None,
     };
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.place, &options.data)).await?;
-    let new = api::NewFit { dataset: session.dataset.id.clone(), optimize: None };
-    let fit = session.attend(&mut interrupts, async |client| client.open_fit(&new).await).await?.id;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &options.data)).await?;
+    let fit = session.open_fit(&mut interrupts, None).await?.id;
 
     let outcome = session.attend(&mut interrupts, async |client| {
-        let evaluation = evaluate(client, &fit, &request).await?;
+        let pending = Pending::submit(client, &fit, request).await?;
+        let evaluation = pending.finish(client, &output::bar(), |share| share).await?;
         if let (Some(path), None) = (&options.trace, &evaluation.error) {
             let trace = client.trace(&fit, evaluation.seq).await?;
             std::fs::write(path, trace.get()).map_err(cannot(format!("write {}", path.display())))?;
@@ -93,8 +64,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         Ok(evaluation)
     });
     let outcome = outcome.await;
-    if session.is_remote() && outcome.as_ref().is_err_and(|error| error.code == api::Code::Cancelled) {
-        let _ = tokio::time::timeout(FAREWELL, session.client.cancel_fit(&fit)).await;
+    if outcome.as_ref().is_err_and(|error| error.code == api::Code::Cancelled) {
+        session.withdraw(&fit).await;
     }
     let evaluation = outcome?;
     if let Some(error) = evaluation.error.clone() {
@@ -104,32 +75,12 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     Ok(())
 }
 
-async fn evaluate(client: &mut Client, fit: &str, request: &api::NewEvaluation) -> Result<Evaluation, Error> {
-    let bar = output::bar();
-    let mut resubmissions = 0;
-    loop {
-        let mut evaluation = client.submit(fit, request).await?;
-        while !evaluation.state.is_final() {
-            bar.set_position((1000.0 * evaluation.progress.unwrap_or(0.0)) as u64);
-            bar.set_message(evaluation.waiting_for.unwrap_or_default());
-            evaluation = client.await_evaluation(fit, evaluation.seq).await?;
-        }
-        match &evaluation.error {
-            Some(error) if error.retryable && resubmissions < RESUBMISSIONS => {
-                bar.suspend(|| output::note(format_args!("{error}; submitting it again")));
-                resubmissions += 1;
-            }
-            _ => return Ok(evaluation),
-        }
-    }
-}
-
 fn summary(evaluation: &Evaluation, sites: u64) -> String {
     let [loglik, logdet, quadratic, bound] =
         [evaluation.loglik, evaluation.logdet, evaluation.quadratic, evaluation.error_bound]
             .map(|value| value.unwrap_or(f64::NAN));
     let report = evaluation.report.clone().unwrap_or_default();
-    let (updates, moved) = (report.updates, report.bytes_moved);
+    let updates = report.updates;
     let updates = [updates.f64, updates.f32, updates.f16, updates.skipped];
     let [double, single, half, skipped] =
         updates.map(|part| 100.0 * part as f64 / updates.iter().sum::<u64>().max(1) as f64);
@@ -141,7 +92,7 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
     if report.nodes_lost > 0 {
         time += &format!(", {} lost", count(report.nodes_lost, "node"));
     }
-    let moved = HumanBytes(moved.f64 + moved.f32 + moved.f16 + moved.other);
+    let moved = HumanBytes(report.bytes_moved.total());
     let method = match report.method {
         api::Method::Cholesky => format!("tiles of {}", report.tile),
         api::Method::Multiscale => "wavelets, by the multiscale method".into(),

@@ -2,6 +2,7 @@
 
 mod admin;
 mod datasets;
+mod evaluation;
 mod fit;
 mod local;
 mod loglik;
@@ -14,12 +15,13 @@ mod simulate;
 
 use std::io::Write;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::api::{Code, Error};
+use crate::api::{Error, invalid};
 use crate::node;
 use output::Output;
 
@@ -156,8 +158,8 @@ fn block_on<E: From<Error>>(command: impl Future<Output = Result<(), E>>) -> Res
     runtime.map_err(cannot("start"))?.block_on(command)
 }
 
-fn invalid(message: impl ToString) -> Error {
-    Error::new(Code::InvalidInput, message)
+fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    std::fs::read(path).map_err(cannot(format!("read {}", path.display())))
 }
 
 /// Words a failure of this machine: "cannot read data.csv: No such file or directory".

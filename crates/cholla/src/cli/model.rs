@@ -3,7 +3,7 @@
 use covariance::Parameters;
 
 use super::output::{self, figure};
-use crate::api::{Estimates, Mean};
+use crate::api::{self, Error, Estimates, Mean, invalid};
 
 #[derive(clap::Args)]
 pub struct ParameterOptions {
@@ -27,10 +27,25 @@ pub struct ParameterOptions {
 impl ParameterOptions {
     pub const FLAGS: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
 
-    /// Nothing unless all were given.
-    pub fn all(&self) -> Option<Parameters> {
-        let Self { variance, range, smoothness, nugget } = *self;
-        Some(Parameters { variance: variance?, range: range?, smoothness: smoothness?, nugget: nugget? })
+    /// For a command that takes the parameters from nowhere else.
+    pub fn require(flag: clap::Arg) -> clap::Arg {
+        if Self::FLAGS.contains(&flag.get_id().as_str()) { flag.required(true) } else { flag }
+    }
+
+    /// All four, if they were given and are valid.
+    pub fn all(&self) -> Result<api::Parameters, Error> {
+        let Self {
+            variance: Some(variance),
+            range: Some(range),
+            smoothness: Some(smoothness),
+            nugget: Some(nugget),
+        } = *self
+        else {
+            return Err(invalid("give --variance, --range, --smoothness and --nugget"));
+        };
+        let parameters = Parameters { variance, range, smoothness, nugget };
+        parameters.validate().map_err(invalid)?;
+        Ok(parameters.into())
     }
 
     pub fn or(&self, defaults: Parameters) -> Parameters {

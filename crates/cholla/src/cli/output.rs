@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 
 use crate::api::{Error, Parameters};
 
+const BAR_STEPS: u64 = 1000;
+
 #[derive(Clone, Copy)]
 pub enum Output {
     Text,
@@ -65,9 +67,14 @@ pub fn note(line: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{line}");
 }
 
-/// A bar out of 1,000, drawn only on a terminal and gone when dropped.
+/// A bar that is drawn only on a terminal and gone when dropped.
 pub fn bar() -> ProgressBar {
     progress("{spinner} {elapsed:>3} [{bar:30}] {percent:>3}% {wide_msg}")
+}
+
+/// Fills this share of a [`bar`].
+pub fn advance(bar: &ProgressBar, share: f64) {
+    bar.set_position((share * BAR_STEPS as f64) as u64);
 }
 
 /// As [`bar`], for work of unknown length.
@@ -77,7 +84,7 @@ pub fn spinner(message: impl Into<String>) -> ProgressBar {
 
 fn progress(template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("a fixed template").progress_chars("=> ");
-    let bar = ProgressBar::new(1000).with_style(style).with_finish(ProgressFinish::AndClear);
+    let bar = ProgressBar::new(BAR_STEPS).with_style(style).with_finish(ProgressFinish::AndClear);
     bar.enable_steady_tick(Duration::from_millis(120));
     bar
 }
@@ -90,20 +97,27 @@ pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Str
     table.trim_fmt()
 }
 
+/// A [`table`] under a row of titles.
+pub fn titled<const N: usize>(titles: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    table(std::iter::once(titles.map(String::from)).chain(rows))
+}
+
 /// Six significant digits.
 pub fn figure(value: f64) -> String {
-    match value.abs() {
-        0.0 => "0".into(),
-        size @ 1e-4..1e6 => format!("{value:.*}", (5.0 - size.log10().floor()) as usize),
-        _ => format!("{value:.5e}"),
-    }
+    significant(value, 6)
 }
 
 /// Three significant digits.
 pub fn rough(value: f64) -> String {
+    significant(value, 3)
+}
+
+fn significant(value: f64, digits: u8) -> String {
+    let after_first = digits - 1;
     match value.abs() {
-        size @ 1e-4..1e6 => format!("{value:.*}", (2.0 - size.log10().floor()) as usize),
-        _ => format!("{value:.2e}"),
+        0.0 => "0".into(),
+        size @ 1e-4..1e6 => format!("{value:.*}", (f64::from(after_first) - size.log10().floor()) as usize),
+        _ => format!("{value:.*e}", after_first.into()),
     }
 }
 

@@ -1,17 +1,20 @@
 //! Where a command runs: on a cluster that is up, or on one started for the purpose.
 
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::local::{Resources, scratch::ScratchCluster};
-use super::{cannot, invalid, output};
+use super::{cannot, invalid, output, read};
 use crate::api::{self, Code, Error};
 use crate::client::Client;
 
 /// Fewer sites than this a thread leave the extra threads idle.
 const SITES_A_THREAD: usize = 500;
+/// How long a command that gives up may spend withdrawing its evaluations.
+const FAREWELL: Duration = Duration::from_secs(2);
 
 /// A cluster that is up.
 #[derive(clap::Args)]
@@ -42,7 +45,7 @@ impl Server {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Where to compute [default: on this machine]")]
-pub struct Place {
+pub struct ClusterOptions {
     #[command(flatten)]
     server: Server,
 
@@ -64,22 +67,22 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn open(place: &Place, data: &Path) -> Result<Self, Error> {
-        let csv = Bytes::from(std::fs::read(data).map_err(cannot(format!("read {}", data.display())))?);
-        let for_this_machine = place.nodes.is_some() || place.resources.any();
-        let (mut client, scratch) = if for_this_machine || place.server.urls().is_empty() {
-            if !place.server.server.is_empty() {
+    pub async fn open(cluster: &ClusterOptions, data: &Path) -> Result<Self, Error> {
+        let csv = Bytes::from(read(data)?);
+        let for_this_machine = cluster.nodes.is_some() || cluster.resources.any();
+        let (mut client, scratch) = if for_this_machine || cluster.server.urls().is_empty() {
+            if !cluster.server.server.is_empty() {
                 return Err(invalid("a running cluster has its own threads and memory; drop those flags"));
             }
             // Bad data is reported before any process is started for it.
             let sites = covariance::Dataset::from_csv(&csv).map_err(invalid)?.len();
             // One process shares tiles without copying them, so more nodes on one machine only cost.
-            let nodes = place.nodes.map_or(1, usize::from);
-            let share = place.resources.share(nodes, sites.div_ceil(SITES_A_THREAD));
-            let (cluster, client) = ScratchCluster::start(nodes, &share).await?;
-            (client, Some(cluster))
+            let nodes = cluster.nodes.map_or(1, usize::from);
+            let share = cluster.resources.share(nodes, sites.div_ceil(SITES_A_THREAD));
+            let (scratch, client) = ScratchCluster::start(nodes, &share).await?;
+            (client, Some(scratch))
         } else {
-            let mut client = place.server.client()?;
+            let mut client = cluster.server.client()?;
             client.discover().await?;
             (client, None)
         };
@@ -90,6 +93,23 @@ impl Session {
     /// Whether the cluster outlives this command.
     pub fn is_remote(&self) -> bool {
         self.scratch.is_none()
+    }
+
+    /// Opens a fit of the dataset.
+    pub async fn open_fit(
+        &mut self,
+        interrupts: &mut Interrupts,
+        optimize: Option<api::Optimize>,
+    ) -> Result<api::Fit, Error> {
+        let new = api::NewFit { dataset: self.dataset.id.clone(), optimize };
+        self.attend(interrupts, async |client| client.open_fit(&new).await).await
+    }
+
+    /// Spares a cluster that stays up the work that nobody waits for any more.
+    pub async fn withdraw(&mut self, fit: &str) {
+        if self.is_remote() {
+            let _ = tokio::time::timeout(FAREWELL, self.client.cancel_fit(fit)).await;
+        }
     }
 
     /// Runs `work`, unless the user interrupts it or every node of a scratch cluster dies.

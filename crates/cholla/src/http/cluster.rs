@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use ledger::{Caller, FitState, Member, Role};
+use ledger::{FitState, Member, Role};
 use serde::Deserialize;
 
 use super::errors::{Reply, not_found};
-use super::extract::{Bearer, OPERATOR, Path, Query};
+use super::extract::{Bearer, Path, Query, operator};
 use super::{App, fits};
 use crate::api::{self, Code, Error, NodeRole, Ready, Status};
 use crate::node::probes::Usage;
@@ -28,10 +28,9 @@ pub async fn ready(State(app): State<App>) -> Reply<Ready> {
     if app.node.ledger.assignments().borrow().me.is_none() {
         return Err(not_ready());
     }
-    let caller = Caller { owner: OPERATOR.into(), role: Role::Operator };
     let status = async {
         app.node.ledger.ready().await;
-        app.node.ledger.status(&caller).await
+        app.node.ledger.status(&operator()).await
     };
     let status = tokio::time::timeout(READY_TIMEOUT, status).await.map_err(|_| not_ready())??;
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 
-use crate::api::{Code, Error, Failure};
+use crate::api::{Code, Error, Failure, invalid};
 
 /// What a handler returns.
 pub type Reply<T> = Result<Json<T>, Error>;
@@ -28,10 +28,6 @@ impl IntoResponse for Error {
         response.headers_mut().extend(hint.map(|(name, value)| (name, HeaderValue::from_static(value))));
         response
     }
-}
-
-pub fn invalid(message: impl ToString) -> Error {
-    Error::new(Code::InvalidInput, message)
 }
 
 pub fn not_found(what: &str) -> Error {

@@ -13,9 +13,9 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use super::App;
-use super::errors::{invalid, not_found};
+use super::errors::not_found;
 use super::room::Pass;
-use crate::api::{Code, Error};
+use crate::api::{Code, Error, invalid};
 use crate::node::secrets::Secrets;
 
 /// Who owns the work of the token that the nodes were started with.
@@ -25,6 +25,11 @@ const LONGEST_KEY: usize = 255;
 /// A body must keep up this many bytes a second, after a head start.
 const SLOWEST_BODY: f64 = 32e3;
 const HEAD_START: Duration = Duration::from_secs(20);
+
+/// Whom the token that the nodes were started with stands for.
+pub fn operator() -> Caller {
+    Caller { owner: OPERATOR.into(), role: Role::Operator }
+}
 
 /// Whom the bearer token stands for.
 pub struct Bearer(pub Caller);
@@ -42,7 +47,7 @@ impl FromRequestParts<App> for Bearer {
         let unknown =
             || Error::new(Code::Unauthorized, "the token is unknown or revoked; ask an operator for one");
         let caller = if app.node.secrets.is_operator(&hash) {
-            Caller { owner: OPERATOR.into(), role: Role::Operator }
+            operator()
         } else {
             app.node.ledger.authenticate(hash).await?.ok_or_else(unknown)?
         };
@@ -108,7 +113,10 @@ impl<S: Sync, T: DeserializeOwned, const LIMIT: usize> FromRequest<S> for Docume
 }
 
 pub fn too_long(limit: usize) -> Error {
-    Error::new(Code::TooLarge, format!("the body is longer than the limit of {limit} bytes"))
+    Error::new(
+        Code::TooLarge,
+        format!("the body is longer than the limit of {limit} bytes; send less, or gzip a dataset"),
+    )
 }
 
 /// A whole body of at most `limit` bytes.

@@ -48,7 +48,7 @@ fn row(it: &Evaluation, profile: Option<f64>) -> impl serde::Serialize {
     let Parameters { variance, range, smoothness, nugget } = it.parameters;
     let report = it.report.as_ref();
     let count = |field: fn(&Report) -> u64| report.map(field);
-    let bytes = report.map(|report| report.bytes_moved).map(|by| by.f64 + by.f32 + by.f16 + by.other);
+    let bytes = report.map(|report| report.bytes_moved.total());
     (
         (it.seq, it.state, variance, range, smoothness, nugget),
         (

@@ -6,7 +6,6 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::header;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use ledger::{Caller, Role};
 use prometheus_client::encoding::{EncodeLabelSet, text};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -15,7 +14,7 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::App;
-use super::extract::{Bearer, OPERATOR};
+use super::extract::{Bearer, operator};
 use crate::api::{Code, Error};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -82,7 +81,7 @@ pub async fn node_metrics(State(app): State<App>, _: Bearer) -> Result<Response,
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 pub async fn cluster_metrics(State(app): State<App>, _: Bearer) -> Result<Response, Error> {
     // Only totals are shown, so a scraper need not hold an operator's token.
-    let status = app.node.ledger.status(&Caller { owner: OPERATOR.into(), role: Role::Operator }).await?;
+    let status = app.node.ledger.status(&operator()).await?;
     let members = || status.members.iter();
     let living_voters = members().filter(|member| status.voters.contains(&member.peer.address)).count();
     let counters = [

@@ -26,7 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::api::{Code, Error};
+use crate::api::{Code, Error, invalid};
 use crate::node::Node;
 
 const LONGEST_WAIT: f64 = 300.0;
@@ -47,7 +47,7 @@ impl App {
     fn wait(&self, seconds: Option<f64>) -> Result<(Duration, SemaphorePermit<'_>), Error> {
         let seconds = seconds.unwrap_or(0.0);
         if seconds.is_nan() || seconds < 0.0 {
-            return Err(errors::invalid("wait must be a number of seconds, zero or more"));
+            return Err(invalid("wait must be a number of seconds, zero or more"));
         }
         let crowded =
             |_| Error::new(Code::Unavailable, "too many requests are waiting here; try another node");

@@ -5,9 +5,9 @@ use axum::extract::State;
 use ledger::{Caller, Role};
 
 use super::App;
-use super::errors::{Reply, invalid};
+use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, OPERATOR, Path};
-use crate::api::{NewToken, Token, Tokens};
+use crate::api::{NewToken, Token, Tokens, invalid};
 use crate::node::secrets::Secrets;
 
 const LONGEST_NAME: usize = 64;

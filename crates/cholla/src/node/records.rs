@@ -94,8 +94,7 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
 /// Checks a request on `n` sites, and prices its first attempt.
 pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result<Submission, api::Error> {
     let &NewEvaluation { parameters, precision, method, tile, nodes, trace, ref mean, ref predict } = request;
-    let api::Parameters { variance, range, smoothness, nugget } = parameters;
-    let parameters = covariance::Parameters { variance, range, smoothness, nugget };
+    let parameters = covariance::Parameters::from(parameters);
     parameters.validate().map_err(|error| api::Error::new(Code::InvalidInput, error))?;
     check_tile(tile, n)?;
     if nodes == Some(0) {

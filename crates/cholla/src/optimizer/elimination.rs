@@ -1,14 +1,15 @@
 //! A small Cholesky factorization with the same bits on every CPU.
 //!
-//! The tile kernels fuse their products where the CPU can, and a search must not depend on that.
+//! The tile kernels fuse their products where the CPU can, and a search must not depend on that. The simulator
+//! has a factorization of its own, which floors its pivots and whose rounding is part of what a seed names.
 
 /// A symmetric matrix's lower half, with perhaps more rows `B` below it, column after column.
-pub struct Bordered {
+pub struct LowerHalf {
     rows: usize,
     entries: Vec<f64>,
 }
 
-impl Bordered {
+impl LowerHalf {
     /// `entry` is asked only on and below the diagonal.
     pub fn from_fn(rows: usize, cols: usize, entry: impl Fn(usize, usize) -> f64) -> Self {
         let mut entries = vec![0.0; rows * cols];

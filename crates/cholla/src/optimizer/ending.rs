@@ -2,7 +2,7 @@
 
 use super::curvature::{self, STEP};
 use super::{Estimate, Peak, Purpose, Query, Search, Step, Trial, ends_the_search, observations};
-use crate::api::{Code, Error, Estimates, Inference, Mean};
+use crate::api::{Estimates, Inference, Mean, invalid};
 
 /// A refused point this close to the estimate, along every axis, may have stopped the search.
 const BESIDE: f64 = 0.05;
@@ -11,7 +11,7 @@ impl Search {
     /// The end of the search, or nothing if it has asked for its last evaluations.
     pub(super) fn conclude(&mut self, converged: bool) -> Option<Step> {
         let Some((best, peak)) = self.best().map(|(trial, peak)| (trial.clone(), peak)) else {
-            return Some(Step::Failed(Error::new(Code::InvalidInput, "the search could not start")));
+            return Some(Step::Failed(invalid("the search could not start")));
         };
         // BOBYQA also shrinks to a point against a wall of refusals, which is no maximum.
         let beside = |trial: &&Trial| trial.x.iter().zip(&best.x).all(|(a, b)| (a - b).abs() < BESIDE);
@@ -40,7 +40,7 @@ impl Search {
         warnings.extend(
             wall.map(|error| format!("the peak may lie beyond a refused point beside this one: {error}")),
         );
-        warnings.extend(self.survey.warning().into_iter().chain(self.unbounded.clone()));
+        warnings.extend(self.scales.warning().into_iter().chain(self.unbounded.clone()));
         let uncertainty =
             wants_errors.then(|| self.uncertainty(&best.x, peak).map_err(|why| warnings.push(why)));
         let freedom = self.space.free() + Mean::model(self.options.mean.as_ref()).terms();
@@ -73,7 +73,7 @@ impl Search {
         let stencil: Result<Vec<_>, _> = self.stencil.iter().cloned().collect();
         let stencil =
             stencil.map_err(|error| format!("{none}, as a point beside them was refused: {error}"))?;
-        let profiled = self.space.profiles().then(|| observations(&self.options, self.survey.sites));
+        let profiled = self.space.profiles().then(|| observations(&self.options, self.scales.sites));
         curvature::uncertainty(peak, &stencil, profiled, self.space.interior(x, STEP).1)
             .filter(|found| found.covariance.iter().flatten().all(|entry| entry.is_finite()))
             .ok_or_else(|| format!("{none}, as the likelihood is flat in some direction; fix one of them"))

@@ -3,7 +3,9 @@
 //! If the peak's place and shape are roughly known, a unit is a standard error in every direction. The
 //! likelihood is then nearly a round bowl, which a few points pin down.
 
-use super::elimination::Bordered;
+use tile::dot;
+
+use super::elimination::LowerHalf;
 use super::space::Space;
 
 /// The longest unit in the space's own coordinates, however flat the likelihood.
@@ -76,7 +78,7 @@ impl Frame {
     pub fn point(&self, space: &Space, y: &[f64]) -> (Vec<f64>, f64) {
         let ((_, lower, upper), mut cost) = (space.limits(), 0.0);
         let place = |(axis, row): (usize, &Vec<f64>)| {
-            let free = self.origin[axis] + row.iter().zip(y).map(|(step, y)| step * y).sum::<f64>();
+            let free = self.origin[axis] + dot(row, y);
             let held = free.clamp(lower[axis], upper[axis]);
             let excess = (free - held) / length(row);
             cost += excess * excess;
@@ -96,7 +98,7 @@ fn whitening(information: &impl Fn(usize, usize) -> f64, order: &[usize]) -> Opt
         }
         None => f64::from(r - size == c),
     };
-    let factor = Bordered::from_fn(2 * size, size, entry).factored()?;
+    let factor = LowerHalf::from_fn(2 * size, size, entry).factored()?;
     Some((0..size).map(|r| (0..size).map(|c| factor.get(size + r, c)).collect()).collect())
 }
 
@@ -105,5 +107,5 @@ fn diagonal(size: usize, entry: f64) -> Vec<Vec<f64>> {
 }
 
 fn length(row: &[f64]) -> f64 {
-    row.iter().map(|step| step * step).sum::<f64>().sqrt()
+    dot(row, row).sqrt()
 }

@@ -8,8 +8,8 @@ mod elimination;
 mod ending;
 mod frame;
 mod rehearsal;
+mod scales;
 mod space;
-mod survey;
 #[cfg(test)]
 mod tests;
 mod vecchia;
@@ -19,11 +19,11 @@ use std::collections::VecDeque;
 use bobyqa::{Bobyqa, Config, Status};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Code, Error, Estimates, Inference, Mean, Optimize, Parameters};
+use crate::api::{Code, Error, Estimates, Inference, Mean, Optimize, Parameters, invalid};
 use frame::Frame;
+use scales::Scales;
+pub use scales::unbounded;
 use space::Space;
-use survey::Survey;
-pub use survey::unbounded;
 
 const DEFAULT_EVALUATIONS: u32 = 150;
 const MOST_EVALUATIONS: u32 = 1000;
@@ -76,7 +76,7 @@ pub enum Step {
 #[derive(Clone, Debug)]
 pub struct Search {
     options: Optimize,
-    survey: Survey,
+    scales: Scales,
     /// Why the likelihood has no maximum, if the data show that.
     unbounded: Option<String>,
     space: Space,
@@ -147,18 +147,18 @@ impl Search {
         let budget = options.max_evaluations.unwrap_or(DEFAULT_EVALUATIONS);
         if !(2..=MOST_EVALUATIONS).contains(&budget) {
             let message = format!("max_evaluations is {budget}; it must be from 2 to {MOST_EVALUATIONS}");
-            return Err(Error::new(Code::InvalidInput, message));
+            return Err(invalid(message));
         }
         let design = covariance::Design::new(dataset, &Mean::model(options.mean.as_ref()));
-        let survey = Survey::of(dataset, &design.map_err(|error| Error::new(Code::InvalidInput, error))?);
-        let space = Space::new(&survey, options)?;
-        let frame = Frame::plain(space.limits().0, survey.sites);
+        let scales = Scales::of(dataset, &design.map_err(invalid)?);
+        let space = Space::new(&scales, options)?;
+        let frame = Frame::plain(space.limits().0, scales.sites);
         let (expected, asked, trials, confirmation, stencil) = Default::default();
         let unbounded = unbounded(dataset, options);
         let (options, budget) = (options.clone(), budget as usize);
         Ok(Self {
             options,
-            survey,
+            scales,
             unbounded,
             space,
             frame,
@@ -213,7 +213,7 @@ impl Search {
         let Some(Query { purpose, parameters }) = self.asked.pop_front() else { return };
         self.told += 1;
         let inaccurate = outcome.as_ref().is_err_and(|error| error.code == Code::Inaccurate);
-        let peak = |value: &Value| Peak::of(&self.options, self.survey.sites, parameters, value);
+        let peak = |value: &Value| Peak::of(&self.options, self.scales.sites, parameters, value);
         match purpose {
             Purpose::Curvature => self.stencil.push(outcome.map(|value| peak(&value))),
             Purpose::Confirmation => self.confirmation = Some(outcome),
@@ -247,7 +247,7 @@ impl Search {
         let Some(peak) = self.best().map(|(_, peak)| peak).or(self.expected) else {
             return self.space.parameters(x, self.space.first_variance());
         };
-        let aside = if peak.loglik.abs() < 0.5 * self.survey.sites { AWAY_FROM_ZERO } else { 1.0 };
+        let aside = if peak.loglik.abs() < 0.5 * self.scales.sites { AWAY_FROM_ZERO } else { 1.0 };
         self.space.parameters(x, aside * self.space.variance_like(x, peak.parameters))
     }
 

@@ -2,6 +2,7 @@
 //! about where the peak is and what shape it has. See `journal/optimizer.md`.
 
 use covariance::{Dataset, Design};
+use rayon::ThreadPoolBuilder;
 
 use super::curvature::{self, STEP};
 use super::frame::Frame;
@@ -27,10 +28,13 @@ impl Search {
         let Ok(design) = Design::new(dataset, &Mean::model(self.options.mean.as_ref())) else { return self };
         let blocks = Blocks::new(dataset.sites(), &design);
         let restricted = self.options.mean.as_ref().is_some_and(|mean| mean.reml);
-        self.learn(&blocks.vecchia(FEW_BLOCKS, restricted, threads));
-        if blocks.count() > FEW_BLOCKS {
-            self.learn(&blocks.vecchia(MANY_BLOCKS, restricted, threads));
-        }
+        let pool = ThreadPoolBuilder::new().num_threads(threads).build().expect("a node can start threads");
+        pool.install(|| {
+            self.learn(&blocks.vecchia(FEW_BLOCKS, restricted));
+            if blocks.count() > FEW_BLOCKS {
+                self.learn(&blocks.vecchia(MANY_BLOCKS, restricted));
+            }
+        });
         self
     }
 
@@ -54,7 +58,7 @@ impl Search {
     }
 
     pub(super) fn forget_the_rehearsal(&mut self, start: Vec<f64>) {
-        (self.frame, self.expected) = (Frame::plain(start, self.survey.sites), None);
+        (self.frame, self.expected) = (Frame::plain(start, self.scales.sites), None);
     }
 
     /// The best point that a copy of this search finds.
@@ -78,10 +82,10 @@ impl Search {
         let inside = self.space.interior(x, STEP).0;
         let beside = |x: &Vec<f64>| {
             let at = self.space.parameters(x, peak.parameters.variance);
-            Some(Peak::of(&self.options, self.survey.sites, at, &likelihood.evaluate(at).ok()?))
+            Some(Peak::of(&self.options, self.scales.sites, at, &likelihood.evaluate(at).ok()?))
         };
         let stencil: Vec<_> = curvature::stencil(x, &inside).iter().map(beside).collect::<Option<_>>()?;
         let information = |a, b| curvature::information(peak, &stencil, a, b);
-        Frame::round(&self.space, x, &inside, &information, self.survey.sites)
+        Frame::round(&self.space, x, &inside, &information, self.scales.sites)
     }
 }

@@ -7,10 +7,10 @@ use covariance::{Dataset, Design, Sites};
 use crate::api::Optimize;
 
 /// How many sites have their nearest neighbour sought.
-const PROBES: usize = 101;
+const SAMPLED: usize = 101;
 
 #[derive(Clone, Debug)]
-pub struct Survey {
+pub struct Scales {
     pub sites: f64,
     /// Zero if all rows are at one site.
     pub diameter: f64,
@@ -21,7 +21,7 @@ pub struct Survey {
     pub mean_square: f64,
 }
 
-impl Survey {
+impl Scales {
     pub fn of(dataset: &Dataset, design: &Design) -> Self {
         let (values, sites) = (&design.vectors()[0], dataset.len() as f64);
         Self {
@@ -59,12 +59,12 @@ pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
 }
 
 fn spacing(sites: &Sites) -> Option<f64> {
-    let nearest = |probe: [f64; 3]| {
-        let squared = |site: [f64; 3]| (0..3).map(|a| (site[a] - probe[a]) * (site[a] - probe[a])).sum();
+    let nearest = |from: [f64; 3]| {
+        let squared = |site: [f64; 3]| (0..3).map(|a| (site[a] - from[a]) * (site[a] - from[a])).sum();
         sites.points().map(squared).filter(|&squared: &f64| squared > 0.0).reduce(f64::min)
     };
-    let probes = sites.points().step_by(sites.len().div_ceil(PROBES).max(1));
-    let mut gaps: Vec<_> = probes.filter_map(nearest).collect();
+    let sample = sites.points().step_by(sites.len().div_ceil(SAMPLED).max(1));
+    let mut gaps: Vec<_> = sample.filter_map(nearest).collect();
     gaps.sort_by(f64::total_cmp);
     gaps.get(gaps.len() / 2).map(|squared| squared.sqrt())
 }

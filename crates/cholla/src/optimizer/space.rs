@@ -8,8 +8,8 @@
 
 use libm::{exp, log, pow};
 
-use super::survey::Survey;
-use crate::api::{Code, Error, Optimize, Parameters, SomeParameters};
+use super::scales::Scales;
+use crate::api::{Error, Optimize, Parameters, SomeParameters, invalid};
 
 /// In diameters. Values that were not centred have their maximum far out, or at no finite range.
 const LONGEST_RANGE: f64 = 1e6;
@@ -51,29 +51,31 @@ pub fn profiles(fixed: &SomeParameters) -> bool {
 }
 
 impl Space {
-    pub fn new(survey: &Survey, options: &Optimize) -> Result<Self, Error> {
+    pub fn new(scales: &Scales, options: &Optimize) -> Result<Self, Error> {
         let (fixed, start) = (options.fixed, options.start);
-        if survey.mean_square == 0.0 {
+        if scales.mean_square == 0.0 {
             let why =
                 if options.mean.is_some() { "the mean explains every value" } else { "every value is zero" };
-            return Err(Error::new(Code::InvalidInput, format!("{why}, so there is nothing to fit")));
+            return Err(invalid(format!("{why}, so there is nothing to fit")));
         }
-        if survey.diameter == 0.0 && fixed.range.is_none() {
-            return Err(Error::new(Code::InvalidInput, "all rows are at one site, which shows no range"));
+        if scales.diameter == 0.0 && fixed.range.is_none() {
+            return Err(invalid(
+                "all rows are at one site, which shows no range; fix the range, or add sites",
+            ));
         }
         let nugget = fixed.nugget.or(start.nugget);
         let first = covariance::Parameters {
-            variance: fixed.variance.or(start.variance).unwrap_or(survey.mean_square),
-            range: fixed.range.or(start.range).unwrap_or(survey.diameter / 15.0),
+            variance: fixed.variance.or(start.variance).unwrap_or(scales.mean_square),
+            range: fixed.range.or(start.range).unwrap_or(scales.diameter / 15.0),
             smoothness: fixed.smoothness.or(start.smoothness).unwrap_or(0.7),
             nugget: nugget.unwrap_or(0.0),
         };
-        first.validate().map_err(|error| Error::new(Code::InvalidInput, error))?;
+        first.validate().map_err(invalid)?;
 
         let mut space =
-            Self { fixed, axes: Vec::new(), spacing: survey.spacing, first_variance: first.variance };
+            Self { fixed, axes: Vec::new(), spacing: scales.spacing, first_variance: first.variance };
         if fixed.range.is_none() {
-            let ends = [first.range, survey.spacing / 10.0, survey.diameter * LONGEST_RANGE];
+            let ends = [first.range, scales.spacing / 10.0, scales.diameter * LONGEST_RANGE];
             space.add(Quantity::Range, ends.map(log));
         }
         if fixed.smoothness.is_none() {

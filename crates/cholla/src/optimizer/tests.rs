@@ -16,8 +16,7 @@ fn dataset(variance: f64) -> Dataset {
 }
 
 fn evaluate(dataset: &Dataset, parameters: Parameters) -> Result<Value, Error> {
-    let Parameters { variance, range, smoothness, nugget } = parameters;
-    let parameters = covariance::Parameters { variance, range, smoothness, nugget };
+    let parameters = covariance::Parameters::from(parameters);
     parameters.validate().unwrap();
     let mut factor = Matern::new(&parameters).tile(dataset.sites(), 0..SITES, 0..SITES);
     factor.cholesky().map_err(|_| Error::new(Code::NotPositiveDefinite, "a pivot failed"))?;

@@ -4,13 +4,13 @@
 //! guides the search; nothing that a fit reports comes from it.
 
 use std::ops::Range;
-use std::panic::resume_unwind;
 
 use covariance::{Bounds, Design, Matern, Sites};
+use rayon::prelude::*;
 
 use super::Value;
 use super::curvature::pairs;
-use super::elimination::Bordered;
+use super::elimination::LowerHalf;
 use crate::api::{Code, Error, Parameters};
 
 const BLOCK: usize = 32;
@@ -21,7 +21,6 @@ const GIVEN: [usize; 3] = [64, 32, 16];
 const COARSER: usize = 16;
 /// Neighbours are sought in this many of the nearest blocks.
 const SEARCHED: usize = 8;
-const FEWEST_A_THREAD: usize = 8;
 
 /// The sites in blocks, coarse to fine.
 pub struct Blocks<'a> {
@@ -36,7 +35,6 @@ pub struct Vecchia {
     /// One more than the mean has terms.
     width: usize,
     restricted: bool,
-    threads: usize,
     /// The number of sites, less that of coefficients if the likelihood is restricted.
     observations: f64,
 }
@@ -67,7 +65,7 @@ impl<'a> Blocks<'a> {
     }
 
     /// The likelihood from about `most` blocks. Each level gets a like share, as each tells of its own scale.
-    pub fn vecchia(&self, most: usize, restricted: bool, threads: usize) -> Vecchia {
+    pub fn vecchia(&self, most: usize, restricted: bool) -> Vecchia {
         let (mut sample, mut start) = (Vec::new(), 0);
         for coarseness in (0..4).rev() {
             let end = self.count() / COARSER.pow(coarseness);
@@ -77,10 +75,10 @@ impl<'a> Blocks<'a> {
             sample.extend((0..taken).map(term));
             start = end;
         }
-        let terms = side_by_side(&sample, threads, |&(block, weight)| self.term(block, weight));
+        let terms = sample.par_iter().map(|&(block, weight)| self.term(block, weight)).collect();
         let width = self.design.vectors().len();
         let coefficients = if restricted { width - 1 } else { 0 };
-        Vecchia { terms, width, restricted, threads, observations: (self.rows.len() - coefficients) as f64 }
+        Vecchia { terms, width, restricted, observations: (self.rows.len() - coefficients) as f64 }
     }
 
     fn members(&self, block: usize) -> Range<usize> {
@@ -126,26 +124,13 @@ fn least(count: usize, keyed: impl Iterator<Item = (f64, usize)>) -> impl Iterat
     keyed.into_iter().map(|(_, index)| index)
 }
 
-/// Maps the items on this many threads, and keeps their order.
-fn side_by_side<T: Sync, U: Send>(items: &[T], threads: usize, map: impl Fn(&T) -> U + Sync) -> Vec<U> {
-    std::thread::scope(|scope| {
-        let shares = items.chunks(items.len().div_ceil(threads.max(1)).max(FEWEST_A_THREAD));
-        let workers: Vec<_> =
-            shares.map(|share| scope.spawn(|| share.iter().map(&map).collect::<Vec<_>>())).collect();
-        workers
-            .into_iter()
-            .flat_map(|worker| worker.join().unwrap_or_else(|panic| resume_unwind(panic)))
-            .collect()
-    })
-}
-
 impl Term {
     /// Its share of the log-determinant, and of the whitened vectors' products, pair by pair.
     fn sums(&self, matern: &Matern, width: usize) -> Option<(f64, Vec<f64>)> {
         let size = self.sites.len();
         let matrix = matern.tile(&self.sites, 0..size, 0..size);
         let entry = |r, c| if r < size { matrix.get(r, c) } else { self.vectors[c * width + r - size] };
-        let factor = Bordered::from_fn(size + width, size, entry).factored()?;
+        let factor = LowerHalf::from_fn(size + width, size, entry).factored()?;
         let sum = |of: &dyn Fn(usize) -> f64| self.weight * (self.given..size).map(of).sum::<f64>();
         let products = pairs(width).map(|(a, b)| sum(&|c| factor.get(size + a, c) * factor.get(size + b, c)));
         Some((2.0 * sum(&|c| libm::log(factor.get(c, c))), products.collect()))
@@ -154,21 +139,21 @@ impl Term {
 
 impl Vecchia {
     pub fn evaluate(&self, at: Parameters) -> Result<Value, Error> {
-        let Parameters { variance, range, smoothness, nugget } = at;
-        let parameters = covariance::Parameters { variance, range, smoothness, nugget };
+        let parameters = covariance::Parameters::from(at);
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
         parameters.validate().map_err(|_| singular())?;
         let (matern, width) = (Matern::new(&parameters), self.width);
         let (mut logdet, mut gram) = (0.0, vec![0.0; width * width]);
+        let each: Vec<_> = self.terms.par_iter().map(|term| term.sums(&matern, width)).collect();
         // In the terms' order, so that the threads leave no trace in the rounding.
-        for sums in side_by_side(&self.terms, self.threads, |term| term.sums(&matern, width)) {
+        for sums in each {
             let (its_logdet, its_gram) = sums.ok_or_else(singular)?;
             logdet += its_logdet;
             pairs(width).zip(its_gram).for_each(|((a, b), its)| gram[a * width + b] += its);
         }
         // The residual comes last, so its pivot is what generalized least squares leaves of it.
         let gram =
-            Bordered::from_fn(width, width, |a, b| gram[a * width + b]).factored().ok_or_else(singular)?;
+            LowerHalf::from_fn(width, width, |a, b| gram[a * width + b]).factored().ok_or_else(singular)?;
         let pivot = |r: usize| gram.get(r, r) * gram.get(r, r);
         if self.restricted {
             logdet += (0..width - 1).map(|r| libm::log(pivot(r))).sum::<f64>();

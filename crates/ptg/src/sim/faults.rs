@@ -62,13 +62,13 @@ pub struct Loss {
 }
 
 impl Faults {
-    /// Draws a schedule for a run that would take `span` without faults.
-    pub fn draw(seed: u64, nodes: usize, span: Time) -> Self {
+    /// Draws a schedule for a run that would take `length` without faults.
+    pub fn draw(seed: u64, nodes: usize, length: Time) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let node = |rng: &mut ChaCha8Rng| rng.random_range(0..nodes);
         let during = |rng: &mut ChaCha8Rng| {
-            let start = rng.random_range(0..span);
-            start..start + rng.random_range(0..span)
+            let start = rng.random_range(0..length);
+            start..start + rng.random_range(0..length)
         };
         let sometimes =
             |rng: &mut ChaCha8Rng, most| if rng.random() { rng.random_range(0.0..most) } else { 0.0 };
@@ -76,7 +76,7 @@ impl Faults {
             seed,
             drop: sometimes(rng, 0.1),
             duplicate: sometimes(rng, 0.3),
-            jitter: sometimes(rng, span as f64 / 20.0) as Time,
+            jitter: sometimes(rng, length as f64 / 20.0) as Time,
             ..Self::default()
         };
         for _ in 0..rng.random_range(0..3) {
@@ -86,9 +86,9 @@ impl Faults {
             faults.cuts.push(Cut { from: node(rng), to: node(rng), during: during(rng) });
         }
         if nodes > 1 && rng.random_bool(0.8) {
-            // Other faults stretch the run, so late losses must be drawn well past `span`.
-            let at = rng.random_range(0..span) << rng.random_range(0..4);
-            let noticed_within = rng.random_range(0..span);
+            // Other faults stretch the run, so late losses must be drawn well past `length`.
+            let at = rng.random_range(0..length) << rng.random_range(0..4);
+            let noticed_within = rng.random_range(0..length);
             faults.loss = Some(Loss { node: node(rng), at, noticed_within, crashed: rng.random() });
         }
         faults

@@ -57,7 +57,7 @@ struct Frame {
 
 impl Frame {
     fn new(places: &Places) -> Self {
-        let edges = [0, 1].map(|axis| span(places.coordinates(axis)));
+        let edges = [0, 1].map(|axis| limits(places.coordinates(axis)));
         let size = shape(&places.axes, edges).map(|side| (side * LONGER_SIDE).max(LEAST_SIDE) as i32);
         let scale = [0, 1].map(|axis| f64::from(size[axis]) / (edges[axis].1 - edges[axis].0));
         // A grid fills the frame. Other sites colour about their share of it, and leave gaps blank.
@@ -86,7 +86,7 @@ impl Frame {
 
     /// The map, and its colour bar.
     fn paint(&self, canvas: &mut Canvas, corner: Point, values: &[f64], colours: Gradient) {
-        let ([width, height], (low, high)) = (self.size, span(values));
+        let ([width, height], (low, high)) = (self.size, limits(values));
         let colour = |share: f64| colours.eval_continuous(share).into_array();
         for (site, pixel) in self.nearest.iter().zip(0..) {
             let shown = site.map_or(NO_DATA, |site| colour((values[site] - low) / (high - low)));
@@ -123,7 +123,7 @@ impl Frame {
 }
 
 /// The extent of some numbers, widened if they are all the same.
-fn span(numbers: &[f64]) -> (f64, f64) {
+fn limits(numbers: &[f64]) -> (f64, f64) {
     let (low, high) = extent(numbers);
     let slack = if low < high { 0.0 } else { 0.5 * low.abs().max(1.0) };
     (low - slack, high + slack)

@@ -13,11 +13,11 @@ use likelihood::MAX_NEW_SITES;
 use serde::Serialize;
 
 use self::places::Places;
-use super::loglik::{FAREWELL, RESUBMISSIONS};
+use super::evaluation::Pending;
 use super::model::{MeanOptions, ParameterOptions};
 use super::output::{self, Failure, Output, count, figure};
-use super::session::{Interrupts, Place, Session};
-use super::{cannot, invalid};
+use super::session::{ClusterOptions, Interrupts, Session};
+use super::{cannot, invalid, read};
 use crate::api::{self, Code, Error, Mean, NewEvaluation, Parameters, Prediction};
 use crate::client::Client;
 
@@ -58,7 +58,7 @@ pub struct Options {
     mean: MeanOptions,
 
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterOptions,
 }
 
 /// What `--json` prints.
@@ -86,14 +86,13 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
 
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.place, &options.data)).await?;
-    let new = api::NewFit { dataset: session.dataset.id.clone(), optimize: None };
-    let fit = session.attend(&mut interrupts, async |client| client.open_fit(&new).await).await?.id;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &options.data)).await?;
+    let fit = session.open_fit(&mut interrupts, None).await?.id;
     let request = NewEvaluation::new(parameters, mean, options.precision);
     let outcome =
         session.attend(&mut interrupts, async |client| krige(client, &fit, &request, &places).await).await;
-    if session.is_remote() && outcome.is_err() {
-        let _ = tokio::time::timeout(FAREWELL, session.client.cancel_fit(&fit)).await;
+    if outcome.is_err() {
+        session.withdraw(&fit).await;
     }
     Ok(options.present(parameters, &places, outcome?, output)?)
 }
@@ -101,10 +100,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 impl Options {
     fn model(&self) -> Result<(Parameters, Option<Mean>), Error> {
         let Some(path) = &self.fit else {
-            let given = self.parameters.all().ok_or_else(|| invalid("give all four parameters, or --fit"))?;
-            given.validate().map_err(invalid)?;
-            let covariance::Parameters { variance, range, smoothness, nugget } = given;
-            return Ok((Parameters { variance, range, smoothness, nugget }, self.mean.mean()));
+            return Ok((self.parameters.all()?, self.mean.mean()));
         };
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
@@ -167,30 +163,12 @@ async fn krige(
     let (bar, mut all, mut submitted) = (output::bar(), Prediction::default(), VecDeque::new());
     for index in 0..chunks {
         for ahead in index + submitted.len()..chunks.min(index + IN_FLIGHT) {
-            submitted.push_back(client.submit(fit, &chunk(ahead)).await?.seq);
+            submitted.push_back(Pending::submit(client, fit, chunk(ahead)).await?);
         }
-        let (mut seq, mut resubmissions) = (submitted.pop_front().expect("just submitted"), 0);
-        let part = loop {
-            let evaluation = client.await_evaluation(fit, seq).await?;
-            bar.set_position(
-                (1000.0 * (index as f64 + evaluation.progress.unwrap_or(0.0))) as u64 / chunks as u64,
-            );
-            match (evaluation.prediction, evaluation.error) {
-                (Some(part), _) => break part,
-                (_, Some(error)) if error.retryable && resubmissions < RESUBMISSIONS => {
-                    bar.suspend(|| output::note(format_args!("{error}; submitting it again")));
-                    (seq, resubmissions) = (client.submit(fit, &chunk(index)).await?.seq, resubmissions + 1);
-                }
-                (_, Some(error)) => return Err(error),
-                _ if evaluation.state.is_final() => {
-                    return Err(Error::new(
-                        Code::Internal,
-                        "the cluster gave no prediction; upgrade its nodes",
-                    ));
-                }
-                _ => bar.set_message(evaluation.waiting_for.unwrap_or_default()),
-            }
-        };
+        let pending = submitted.pop_front().expect("just submitted");
+        let evaluation = pending.finish(client, &bar, |share| (index as f64 + share) / chunks as f64).await?;
+        let missing = || Error::new(Code::Internal, "the cluster gave no prediction; upgrade its nodes");
+        let part = evaluation.prediction.ok_or_else(|| evaluation.error.unwrap_or_else(missing))?;
         all.mean.extend(part.mean);
         all.variance.extend(part.variance);
         all.mean_error_bound = all.mean_error_bound.max(part.mean_error_bound);
@@ -209,10 +187,6 @@ fn write_csv(file: impl Write, places: &Places, all: &Prediction) -> std::io::Re
         writeln!(file, "{mean:?},{variance:?}")?;
     }
     file.flush()
-}
-
-fn read(path: &Path) -> Result<Vec<u8>, Error> {
-    std::fs::read(path).map_err(cannot(format!("read {}", path.display())))
 }
 
 fn unwritable(path: &Path) -> impl FnOnce(std::io::Error) -> Error {

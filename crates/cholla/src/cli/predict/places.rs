@@ -6,7 +6,7 @@ use covariance::{Columns, Dataset, MAX_ROWS};
 use likelihood::MAX_NEW_SITES;
 
 use crate::api::{Error, NewSites};
-use crate::cli::invalid;
+use crate::cli::{invalid, read};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -50,7 +50,7 @@ impl Places {
     }
 
     fn read(path: &Path, axes: Vec<String>, covariates: &[String]) -> Result<Self, Error> {
-        let columns = Columns::from_csv(&super::read(path)?, &[&axes, covariates].concat());
+        let columns = Columns::from_csv(&read(path)?, &[&axes, covariates].concat());
         let columns = columns.map_err(|error| invalid(format!("in {}: {error}", path.display())))?;
         Ok(Self { axes, columns, spacing: None })
     }

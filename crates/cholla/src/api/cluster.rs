@@ -1,0 +1,117 @@
+//! The nodes, and the work under way on them.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Fit, Method};
+
+/// The cluster as the ledger sees it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The id of the node that leads the ledger.
+    pub leader: Option<String>,
+    /// The ids of the nodes that hold the ledger.
+    pub voters: Vec<String>,
+    /// False on a cluster of one node, where losing its disk loses everything.
+    pub saved_twice: bool,
+    /// The nodes that are alive.
+    pub nodes: Vec<Node>,
+    /// Everyone's evaluations that wait for a gang.
+    pub queued: u64,
+    /// The caller's evaluations that have one; everyone's for an operator.
+    pub running: u64,
+    /// The caller's fits that have work in hand; everyone's for an operator.
+    pub fits: Vec<Fit>,
+}
+
+/// A member of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    /// New each time the node starts or rejoins.
+    pub id: String,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Where clients reach it.
+    pub url: String,
+    /// Its part in the ledger.
+    pub role: NodeRole,
+    /// It finishes its runs and takes no more.
+    pub leaving: bool,
+    /// It did not answer just now, so its time, memory and bytes are 0.
+    pub silent: bool,
+    /// Worker threads.
+    pub threads: u64,
+    /// Bytes that evaluations may be admitted to.
+    pub memory: u64,
+    /// Time that its workers have spent in tasks, summed over them.
+    pub busy_seconds: f64,
+    /// Since its process started.
+    pub peak_rss_bytes: u64,
+    /// To other nodes, since its process started.
+    pub bytes_sent: u64,
+    /// From other nodes.
+    pub bytes_received: u64,
+    /// How many gangs it is in.
+    pub runs: u64,
+}
+
+/// A node's part in the ledger. All nodes compute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// The voter that decides.
+    Leader,
+    /// It keeps a copy of the ledger.
+    Voter,
+    /// It keeps none.
+    Other,
+}
+
+/// The answer of a node that takes work.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Ready {
+    /// How many nodes are alive.
+    pub nodes: u64,
+    /// How many of them hold the ledger.
+    pub voters: u64,
+}
+
+/// The evaluations that have a gang.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Runs {
+    /// The caller's, or everyone's for an operator. Oldest first.
+    pub runs: Vec<Run>,
+    /// Everyone's evaluations that were saved since the cluster was founded.
+    pub saved: u64,
+    /// Those that failed.
+    pub failed: u64,
+    /// The nodes that were lost in that time.
+    pub nodes_lost: u64,
+}
+
+/// An evaluation that has a gang.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Run {
+    /// The id of its fit.
+    pub fit: String,
+    /// Its place in that fit.
+    pub seq: u64,
+    /// The number of sites.
+    pub n: u64,
+    /// That of its present attempt.
+    pub method: Option<Method>,
+    /// The size of its gang.
+    pub nodes: u64,
+    /// One of those was lost, and the rest are rebuilding its tiles.
+    pub recovering: bool,
+}
+
+/// The finished tiles of a factor that is being made. Under the multiscale method, it is the coarse matrix's.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct TileMap {
+    /// Tiles along one side of the matrix; 0 unless the evaluation is computing.
+    pub tiles: u64,
+    /// The lower triangle, or 96 evenly spaced rows and columns of it. A tile is kept in `d` double, `s` single,
+    /// `h` half or `b` bfloat16, or is `0` dropped or `.` not known to be finished.
+    pub rows: Vec<String>,
+}

@@ -1,0 +1,35 @@
+//! Datasets, as they are uploaded and listed.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// An uploaded dataset.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Dataset {
+    /// The hash of its bytes.
+    pub id: String,
+    /// The number of sites.
+    pub n: u64,
+}
+
+/// A dataset, and what keeping it takes.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StoredDataset {
+    /// Its name in paths.
+    pub id: String,
+    /// The name on the token that uploaded it.
+    pub owner: String,
+    /// The number of sites.
+    pub n: u64,
+    /// The length of its file.
+    pub bytes: u64,
+    /// The living nodes that are to keep that file.
+    pub copies: u64,
+}
+
+/// The datasets that the caller may see.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Datasets {
+    /// Oldest first.
+    pub datasets: Vec<StoredDataset>,
+}

@@ -1,0 +1,79 @@
+//! Failures, and their codes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Why a request or an evaluation was turned down.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// What kind of failure this is.
+    pub code: Code,
+    /// What went wrong and what to do about it.
+    pub message: String,
+    /// Whether the same request may succeed later.
+    pub retryable: bool,
+}
+
+impl Error {
+    /// An error that is retryable if its code is.
+    pub fn new(code: Code, message: impl ToString) -> Self {
+        let retryable = matches!(code, Code::NodesLost | Code::Unavailable);
+        Self { code, message: message.to_string(), retryable }
+    }
+}
+
+/// The error for anything malformed.
+pub fn invalid(message: impl ToString) -> Error {
+    Error::new(Code::InvalidInput, message)
+}
+
+/// The kinds of failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// A row, a parameter or the request itself is malformed.
+    InvalidInput,
+    /// The matrix is not positive definite in double precision.
+    NotPositiveDefinite,
+    /// 1e-8 cannot be vouched for, even in double precision.
+    Inaccurate,
+    /// The matrix or the upload does not fit.
+    TooLarge,
+    /// Its owner cancelled it.
+    Cancelled,
+    /// More than one of the evaluation's nodes was lost.
+    NodesLost,
+    /// There is no quorum, or a queue is full.
+    Unavailable,
+    /// The token is missing, unknown or revoked.
+    Unauthorized,
+    /// Only an operator may do this.
+    Forbidden,
+    /// There is no such thing, or it is someone else's.
+    NotFound,
+    /// The request contradicts an earlier one.
+    Conflict,
+    /// A bug, or nodes of different versions.
+    Internal,
+}
+
+impl Code {
+    /// The code with this name in JSON. One from a later version counts as `Internal`.
+    pub fn named(name: &str) -> Self {
+        serde_json::from_value(name.into()).unwrap_or(Self::Internal)
+    }
+}
+
+impl std::fmt::Display for Code {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// The body of every answer with a 4xx or 5xx status.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Failure {
+    /// Why.
+    pub error: Error,
+}

@@ -1,0 +1,153 @@
+//! Evaluations, as they are asked for and answered.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Error, Estimates, Mean, NewSites, Parameters, Prediction, Report};
+
+/// The arithmetic that an evaluation may use. Both keep the 1e-8 promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Precision {
+    /// The cheapest format that each update can bear.
+    #[default]
+    Mixed,
+    /// Double precision throughout.
+    Double,
+}
+
+/// How the matrix is factored. Both keep the 1e-8 promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Method {
+    /// As a whole, by tiles.
+    #[default]
+    Cholesky,
+    /// By sparse regressions in a wavelet basis. If its check fails, the whole matrix is factored after all.
+    Multiscale,
+}
+
+/// A request for one log-likelihood.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewEvaluation {
+    /// Where to evaluate.
+    pub parameters: Parameters,
+    /// Mixed unless told otherwise.
+    #[serde(default)]
+    pub precision: Precision,
+    /// What to try first. Unless given, it is multiscale for a large dataset with no `tile`. All double and
+    /// prediction are always by Cholesky.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub method: Option<Method>,
+    /// Sites along a tile's side; chosen from the data unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tile: Option<usize>,
+    /// The size of the gang; chosen from the data and the load unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nodes: Option<usize>,
+    /// Record a timeline of the tasks.
+    #[serde(default)]
+    pub trace: bool,
+    /// Zero unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mean: Option<Mean>,
+    /// New sites to predict at.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, Vec<f64>>>)]
+    pub predict: Option<NewSites>,
+}
+
+impl NewEvaluation {
+    /// The likelihood with this mean, and every choice left to the cluster.
+    pub fn new(parameters: Parameters, mean: Option<Mean>, precision: Precision) -> Self {
+        Self {
+            parameters,
+            precision,
+            method: None,
+            tile: None,
+            nodes: None,
+            trace: false,
+            mean,
+            predict: None,
+        }
+    }
+}
+
+/// Where an evaluation stands. It is not final until all earlier ones of its fit are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It waits for a gang.
+    Queued,
+    /// It computes, or waits for earlier evaluations of its fit.
+    Running,
+    /// Final: its answer is recorded.
+    Saved,
+    /// Final: it has an error and no answer.
+    Failed,
+}
+
+impl State {
+    /// Whether the evaluation will never change again.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Saved | Self::Failed)
+    }
+}
+
+/// One log-likelihood, asked for or answered.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Evaluation {
+    /// Its place in its fit, from 0.
+    pub seq: u64,
+    /// Where it stands.
+    pub state: State,
+    /// Where it is evaluated.
+    pub parameters: Parameters,
+    /// Its mean, unless that is zero.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mean: Option<Mean>,
+    /// Within `error_bound` of the exact value.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loglik: Option<f64>,
+    /// The log-determinant of the covariance matrix.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub logdet: Option<f64>,
+    /// `v' inv(Sigma) v`, of the values less their fitted mean.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quadratic: Option<f64>,
+    /// Relative to `|loglik|`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error_bound: Option<f64>,
+    /// With REML: `logdet(X' inv(Sigma) X) - logdet(X'X)`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub logdet_information: Option<f64>,
+    /// Of the mean, by generalized least squares.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coefficients: Option<Estimates>,
+    /// At the new sites. Not in lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prediction: Option<Prediction>,
+    /// What it cost.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub report: Option<Report>,
+    /// Why it failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<Error>,
+    /// While it runs: the share done, from 0 to 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub progress: Option<f64>,
+    /// Until it is final: what holds it up, if anything.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waiting_for: Option<String>,
+    /// While it runs: the URLs of its nodes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gang: Vec<String>,
+}
+
+/// A fit's evaluations.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Evaluations {
+    /// In order of `seq`.
+    pub evaluations: Vec<Evaluation>,
+}

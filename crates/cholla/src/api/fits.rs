@@ -1,0 +1,108 @@
+//! Fits, and how the cluster is to search.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Error, Inference, Mean, Method, Parameters, Precision, SomeParameters};
+
+/// A request to open a fit.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewFit {
+    /// The id of an uploaded dataset.
+    pub dataset: String,
+    /// Have the cluster search for the maximum. Without this, the client submits the evaluations.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub optimize: Option<Optimize>,
+}
+
+/// How the cluster should search for the maximum of the likelihood.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Optimize {
+    /// Where to start; the rest is guessed from the data. The first steps are taken on a quick approximation.
+    pub start: SomeParameters,
+    /// Parameters to hold at these values.
+    pub fixed: SomeParameters,
+    /// Give up after this many evaluations.
+    pub max_evaluations: Option<u32>,
+    /// For every evaluation.
+    pub precision: Precision,
+    /// For every evaluation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub method: Option<Method>,
+    /// For every evaluation.
+    pub tile: Option<usize>,
+    /// Zero unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mean: Option<Mean>,
+    /// Spend up to 12 more evaluations on standard errors of the covariance parameters.
+    pub standard_errors: bool,
+}
+
+/// Where a fit stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FitState {
+    /// It takes evaluations from its owner.
+    Open,
+    /// The cluster is searching for the maximum.
+    Running,
+    /// The search has ended with an estimate.
+    Done,
+    /// The search has ended without one.
+    Failed,
+    /// Its owner cancelled it.
+    Cancelled,
+}
+
+/// An ordered series of evaluations on one dataset.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Fit {
+    /// Its name in paths.
+    pub id: String,
+    /// The id of its dataset.
+    pub dataset: String,
+    /// The number of sites.
+    pub n: u64,
+    /// The name on the token that opened it.
+    pub owner: String,
+    /// Where it stands.
+    pub state: FitState,
+    /// How many evaluations were submitted.
+    pub evaluations: u64,
+    /// How many of them are final.
+    pub ended: u64,
+    /// The estimate once it is done; until then, the best point so far.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parameters: Option<Parameters>,
+    /// The log-likelihood at `parameters`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loglik: Option<f64>,
+    /// Once it is done: whether the optimizer met its tolerance.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub converged: Option<bool>,
+    /// Once it is done: coefficients, standard errors and AIC.
+    #[serde(flatten)]
+    pub inference: Inference,
+    /// What to know before trusting the estimate.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+    /// Why it failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<Error>,
+}
+
+/// The fits that the caller may see.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Fits {
+    /// Oldest first.
+    pub fits: Vec<Fit>,
+}
+
+/// A fit that no longer exists.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeletedFit {
+    /// The name that it had, which is not given out again.
+    pub id: String,
+}

@@ -1,0 +1,41 @@
+//! The covariance parameters.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The parameters of the Matérn covariance.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// The variance of the field.
+    pub variance: f64,
+    /// The distance that scales the correlation; in km for longitudes and latitudes.
+    pub range: f64,
+    /// In (0, 10].
+    pub smoothness: f64,
+    /// The variance of the measurement error.
+    pub nugget: f64,
+}
+
+impl From<Parameters> for covariance::Parameters {
+    fn from(Parameters { variance, range, smoothness, nugget }: Parameters) -> Self {
+        Self { variance, range, smoothness, nugget }
+    }
+}
+
+impl From<covariance::Parameters> for Parameters {
+    fn from(covariance::Parameters { variance, range, smoothness, nugget }: covariance::Parameters) -> Self {
+        Self { variance, range, smoothness, nugget }
+    }
+}
+
+/// Any subset of the parameters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+#[expect(missing_docs, reason = "the fields of `Parameters`")]
+pub struct SomeParameters {
+    pub variance: Option<f64>,
+    pub range: Option<f64>,
+    pub smoothness: Option<f64>,
+    pub nugget: Option<f64>,
+}

@@ -1,0 +1,64 @@
+//! What an evaluation cost.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Method;
+
+/// What an evaluation cost.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    /// From its first gang to its answer.
+    pub seconds: f64,
+    /// The size of its gang.
+    pub nodes: u64,
+    /// How often the matrix was factored, each time more tightly.
+    pub attempts: u64,
+    /// How many of its nodes were lost.
+    pub nodes_lost: u64,
+    /// The share of worker time in which no task ran.
+    pub idle_fraction: f64,
+    /// Worker time spent on its own tasks.
+    pub task_seconds: f64,
+    /// Between nodes.
+    pub bytes_moved: BytesMoved,
+    /// Tile updates.
+    pub updates: Updates,
+    /// Of the worst node.
+    pub peak_receive_bytes: u64,
+    /// Of the worst node.
+    pub peak_rss_bytes: u64,
+    /// That of the attempt that passed.
+    pub method: Method,
+    /// Sites along a tile's side.
+    pub tile: u64,
+    /// Of the factor's bits, in hexadecimal.
+    pub checksum: String,
+}
+
+/// Bytes by the precision that they carried; `f16` counts both 16-bit formats.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[expect(missing_docs, reason = "named after the formats")]
+pub struct BytesMoved {
+    pub f64: u64,
+    pub f32: u64,
+    pub f16: u64,
+    pub other: u64,
+}
+
+impl BytesMoved {
+    /// Of all kinds.
+    pub fn total(self) -> u64 {
+        self.f64 + self.f32 + self.f16 + self.other
+    }
+}
+
+/// Updates by the precision of their operands; `f16` counts both 16-bit formats.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[expect(missing_docs, reason = "named after the formats")]
+pub struct Updates {
+    pub f64: u64,
+    pub f32: u64,
+    pub f16: u64,
+    pub skipped: u64,
+}
