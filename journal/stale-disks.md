@@ -109,9 +109,24 @@ are wiped and the record lives on other nodes. So it first listens for 1.5 s, an
 second. At first only a sole seed listened and only a leader called, which missed three wiped seeds, and any cluster
 that the wipe had left without a leader.
 
-If every other node is down or cut off just then, the seeds cannot tell this from a first start, and found a second
-cluster. Neither ever writes over the other, and both log an error when they meet. Only an explicit act of founding
-would rule it out.
+If every other node is down or cut off just then, the seeds cannot tell this from a first start: their disks, flags and messages
+are the same. For a while we let them found a second cluster, which answered beside the first and only logged an error. The evidence has to come from outside.
+
+| Option | Verdict |
+|---|---|
+| Keep the voters on the seeds, so that wiping them is beyond the fault model | renames the fault; they would still answer 404 for saved results |
+| A mark beside the secret | the secret may be in the environment or on a read-only mount, a replaced machine loses the mark too, and whoever reuses a secret waits for ever |
+| A flag for the first start | it stays in the unit file |
+| **A file `found` in the seed's folder, removed once used** (`--explicit-founding`) | chosen: whatever wipes the disk takes the permit too |
+| **Halt the second cluster when it meets the first** (`second.rs`) | chosen too, for nodes that run without the flag |
+
+`cholla up` sees all its nodes' folders, so it writes the permit itself when all are empty, and no `command` in `cluster.json` can found anything.
+A bare `cholla node` must still start with no second step, so there the flag is optional, and [the residue](../docs/promises.md#4-what-is-acknowledged-is-on-two-disks) is stated.
+
+Which cluster is the second needs no clock. Founding takes every seed, so a seed that is called *as a seed* by another cluster is in the later one.
+It halts, notes that on disk, and its answers halt its fellows. It does not join the older by itself, since it may have acknowledged results too.
+The price: after a deliberate fresh start with the same secret and seeds, one forgotten node with its old folder halts the new cluster. Nothing tells those two cases apart either.
+`tests/test_founding.py` does both to real nodes.
 
 ## When the quorum is gone for good
 

@@ -155,7 +155,9 @@ class Cluster:
     def restart(self, node):
         """Brings a killed node back, and waits until it takes work."""
         self.start(node)
+        self.await_ready(node)
 
+    def await_ready(self, node):
         def ready():
             with contextlib.suppress(OSError, Refused):
                 return self.request("GET", "/v1/ready", node=node, timeout=5)

@@ -14,6 +14,9 @@ pub struct Config {
     /// The first nodes' addresses, the same on every node. The lowest founds the cluster, and only if all of
     /// them answer that they have never been in one. None means this node alone.
     pub seeds: Vec<SocketAddr>,
+    /// Whether founding also takes an operator's [`permit_founding`](crate::permit_founding). Without that, a
+    /// first start cannot be told from wiped seeds that are cut off from the rest.
+    pub explicit_founding: bool,
     /// What this node offers.
     pub profile: Profile,
     /// How long a member may be silent. Heartbeats, elections and retries are all scaled from it.
@@ -38,6 +41,7 @@ impl Config {
         Self {
             dir,
             seeds,
+            explicit_founding: false,
             profile,
             failure_timeout: Duration::from_secs(4),
             call_timeout: Duration::from_secs(10),

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
@@ -17,6 +17,7 @@ use crate::directory::Directory;
 use crate::leader::Office;
 use crate::record::DiskId;
 use crate::seat::{Store, Voter};
+use crate::second::Halt;
 use crate::wire::{Service, decode, encode};
 
 const WARNING_EVERY: Duration = Duration::from_secs(60);
@@ -31,6 +32,15 @@ impl Warning {
         given.take_if(|at| at.elapsed() > WARNING_EVERY);
         given.is_none() && given.replace(Instant::now()).is_none()
     }
+}
+
+/// Goes before every call and every answer.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    directory: Directory,
+    halted: bool,
+    /// Whether this is a call to one of the caller's seeds.
+    to_a_seed: bool,
 }
 
 pub struct Context {
@@ -51,6 +61,7 @@ pub struct Context {
     pub summons: Notify,
     /// When a leader last answered this node's heartbeat.
     pub last_beat: Mutex<Option<Instant>>,
+    pub halt: Halt,
     twin: Warning,
     stranger: Warning,
     pub stop: CancellationToken,
@@ -59,6 +70,7 @@ pub struct Context {
 impl Context {
     pub fn new(config: Config, endpoint: Endpoint, disk: DiskId) -> Self {
         Self {
+            halt: Halt::recall(&config.dir),
             config,
             address: endpoint.me().address,
             endpoint,
@@ -81,10 +93,31 @@ impl Context {
         if self.directory.borrow().is_foreign(other) && self.twin.is_due() {
             tracing::error!(
                 its_voters = ?other.voters,
-                "a second cluster shares this one's secret and addresses; if the seeds were wiped, stop \
-                 the nodes of the newer one, move their folders away and start them again"
+                "another cluster shares this one's secret and addresses; see docs/operations.md"
             );
         }
+    }
+
+    fn greeting(&self, to_a_seed: bool) -> Greeting {
+        Greeting { directory: self.directory.borrow().clone(), halted: self.halt.holds(), to_a_seed }
+    }
+
+    /// Takes in a greeting, and returns whether the two nodes may work together.
+    fn meet(&self, theirs: &Greeting) -> bool {
+        // A blank node must not be drawn into a halted cluster.
+        if !theirs.halted {
+            self.learn(&theirs.directory);
+        }
+        let ours = self.directory.borrow().clone();
+        let is_second = match ours.is_foreign(&theirs.directory) {
+            true => theirs.to_a_seed && !theirs.halted && self.config.seeds.contains(&self.address),
+            false => theirs.halted && ours.lineage.is_some() && ours.lineage == theirs.directory.lineage,
+        };
+        if is_second {
+            self.halt.impose();
+        }
+        let is_kin = theirs.directory.lineage.is_none() || theirs.directory.lineage == ours.lineage;
+        is_kin && !theirs.halted && !self.halt.holds()
     }
 
     /// The voters and then the seeds, without this node.
@@ -103,16 +136,15 @@ impl Context {
         message: &impl Serialize,
         timeout: Duration,
     ) -> Result<A, transport::Error> {
-        let request = encode(&(self.directory.borrow().clone(), message));
+        let request = encode(&(self.greeting(self.config.seeds.contains(&to)), message));
         let reply = self.endpoint.call(to, service as u8, request, timeout).await.inspect_err(|error| {
             if *error == transport::Error::Stranger && self.stranger.is_due() {
                 tracing::error!(node = %to, "cannot join or work with a node: {error}");
             }
         })?;
-        let (theirs, answer): (Directory, Option<A>) =
+        let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
-        self.learn(&theirs);
-        answer.filter(|_| self.is_kin(&theirs)).ok_or(transport::Error::Declined)
+        self.meet(&theirs).then_some(answer).flatten().ok_or(transport::Error::Declined)
     }
 
     /// Answers calls to a service. The handler may decline with `None`.
@@ -127,22 +159,17 @@ impl Context {
         self.endpoint.serve(service as u8, move |_, request| {
             let context = context.upgrade().filter(|context| !context.stop.is_cancelled());
             async move {
-                let (Some(context), Ok((theirs, question))) = (context, decode::<(Directory, Q)>(&request))
+                let (Some(context), Ok((theirs, question))) = (context, decode::<(Greeting, Q)>(&request))
                 else {
                     return Bytes::new();
                 };
-                context.learn(&theirs);
+                let is_welcome = context.meet(&theirs);
                 let lineage = context.directory.borrow().lineage;
-                let answer =
-                    if context.is_kin(&theirs) { handler(context.clone(), question).await } else { None };
-                let ours = context.directory.borrow().clone();
-                let unchanged = lineage.is_none() || lineage == ours.lineage;
+                let answer = if is_welcome { handler(context.clone(), question).await } else { None };
+                let ours = context.greeting(false);
+                let unchanged = lineage.is_none() || lineage == ours.directory.lineage;
                 encode(&(ours, answer.filter(|_| unchanged)))
             }
         });
-    }
-
-    fn is_kin(&self, other: &Directory) -> bool {
-        other.lineage.is_none() || other.lineage == self.directory.borrow().lineage
     }
 }

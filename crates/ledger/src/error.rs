@@ -66,6 +66,18 @@ pub enum Error {
     /// An upload was repeated after its dataset was deleted.
     #[error("the dataset uploaded with this idempotency key was deleted; upload it with a new key")]
     UploadDeleted,
+    /// As [`Self::Unavailable`]: this node remembers no cluster, has met none, and may not found one.
+    #[error(
+        "this node's folder is empty and it has not met its cluster; start the other nodes or, if the cluster \
+         is new, create the file `found` in each seed's data folder"
+    )]
+    Unfounded,
+    /// As [`Self::Unavailable`], until an operator acts.
+    #[error(
+        "this cluster has halted: it was founded on empty seeds, and an older one with the same seeds has \
+         appeared; an operator must choose between them (see docs/operations.md)"
+    )]
+    SecondCluster,
 }
 
 /// What was not found.
@@ -90,6 +102,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
+            Self::Unfounded | Self::SecondCluster => "unavailable",
             Self::QueueFull { .. } | Self::TooFewCopies => "unavailable",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
@@ -102,7 +115,7 @@ impl Error {
 
     /// Whether no leader settled the call.
     pub fn is_outage(&self) -> bool {
-        matches!(self, Self::Unavailable | Self::VotersAwaited(_))
+        matches!(self, Self::Unavailable | Self::VotersAwaited(_) | Self::Unfounded | Self::SecondCluster)
     }
 
     /// Whether the same call could succeed later.

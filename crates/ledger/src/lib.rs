@@ -9,6 +9,7 @@
 //! | `state` | the record, as a pure state machine |
 //! | `admission` | which evaluations start where, as a pure function |
 //! | `seat` | a voter's disk, its Raft, and the gate that keeps a stale disk from voting |
+//! | `second` | halting a cluster that was founded over an older one |
 //! | `leader` | answering calls, detecting failures, replacing voters |
 //! | `route`, `presence` | finding the leader, and staying a member |
 
@@ -23,6 +24,7 @@ mod presence;
 mod record;
 mod route;
 mod seat;
+mod second;
 mod state;
 mod wire;
 
@@ -30,4 +32,4 @@ pub use config::Config;
 pub use error::{Error, Kind};
 pub use handle::Ledger;
 pub use record::*;
-pub use seat::{Recovered, force_recovery};
+pub use seat::{Recovered, force_recovery, permit_founding};

@@ -53,11 +53,13 @@ impl Presence {
                 can_vote: context.store.lock().is_some(),
                 complaints: std::mem::take(&mut *self.complaints.lock()).into_iter().collect(),
             };
-            let Ok(reply) = router.ask(Request::Beat(beat)).await else {
-                if !context.stop.is_cancelled() {
-                    tracing::warn!(tried = ?context.contacts(), "no leader answers; still trying");
+            let reply = match router.ask(Request::Beat(beat)).await {
+                Ok(reply) => reply,
+                Err(_) if context.stop.is_cancelled() => return,
+                Err(why) => {
+                    tracing::warn!(tried = ?context.contacts(), %why, "no leader answers; still trying");
+                    continue;
                 }
-                continue;
             };
             *context.last_beat.lock() = Some(Instant::now());
             match reply {

@@ -97,6 +97,12 @@ impl Router {
 
     /// Why no leader answers, as far as this node knows.
     pub fn outage(&self) -> Error {
+        if self.context.halt.holds() {
+            return Error::SecondCluster;
+        }
+        if self.context.config.explicit_founding && self.context.directory.borrow().lineage.is_none() {
+            return Error::Unfounded;
+        }
         let own = Some(self.context.awaited.lock().clone()).filter(|voters| !voters.is_empty());
         let heard = self.guess.lock().awaited.clone();
         let heard = heard.filter(|(_, when)| when.elapsed() < self.context.config.failure_timeout * 2);

@@ -45,6 +45,11 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Vec<String>,
 
+    /// Found a cluster only once a file named `found` is put in the seeds' folders, so that seeds which have
+    /// lost their disks never start a second one
+    #[arg(long)]
+    pub explicit_founding: bool,
+
     /// File with the secret that nodes prove to each other [default: $CHOLLA_SECRET]
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,

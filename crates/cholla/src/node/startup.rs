@@ -59,6 +59,7 @@ pub async fn start(
         Profile { url, threads, memory, arithmetic: arithmetic.into(), bf16: tile::has_fast_bf16() };
     let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
     config.failure_timeout = failure_timeout;
+    config.explicit_founding = options.explicit_founding;
     if options.tethered {
         // A scratch cluster has no earlier life to hear from.
         config.founding_wait = Duration::ZERO;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::{fmt, io};
+use std::{fmt, fs, io};
 
 use futures_util::future::join_all;
 use openraft::EntryPayload;
@@ -19,6 +19,22 @@ use crate::directory::{Directory, Lineage};
 
 const FIRST_VOTERS: usize = 3;
 const ASK_SEEDS_EVERY: Duration = Duration::from_millis(25);
+/// In the data folder, so that whatever empties the folder takes it too.
+const PERMIT: &str = "found";
+
+/// Lets the node with this data folder found one cluster, under [`explicit_founding`](crate::Config).
+pub fn permit_founding(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    fs::write(dir.join(PERMIT), "")
+}
+
+/// A node that belongs to a cluster must not keep its permit, lest it later lose only the ledger's file.
+pub async fn spend_permit(dir: &Path) -> io::Result<()> {
+    match tokio::fs::remove_file(dir.join(PERMIT)).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
 
 /// Founds a cluster if this node is the lowest seed and every seed is blank. Otherwise waits for ever: a
 /// wiped first node finds that the others remember, and learns the cluster from their answers.
@@ -35,6 +51,10 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     }
     // Every seed may have been wiped. The voters of an earlier cluster would then call meanwhile.
     sleep(context.config.founding_wait).await;
+    let permit = context.config.dir.join(PERMIT);
+    while context.config.explicit_founding && !tokio::fs::try_exists(&permit).await? {
+        sleep(context.config.tick()).await;
+    }
     loop {
         let answers = join_all(seeds.iter().skip(1).map(|&seed| ask(context, seed, Question::Blank))).await;
         if answers.iter().all(|answer| matches!(answer, Some(Statement::Blank(true)))) {

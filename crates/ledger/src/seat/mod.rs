@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-pub use self::founding::{Recovered, force_recovery};
+pub use self::founding::{Recovered, force_recovery, permit_founding};
 use self::gate::Floor;
 use self::machine::Machine;
 pub use self::machine::Record;
@@ -119,7 +119,9 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
         if let Some(store) = opened {
             publish(&context, &store);
             tokio::select! {
+                biased;
                 () = context.stop.cancelled() => {}
+                () = context.halt.imposed() => {}
                 () = store.closed() => {}
                 Err(error) = sit(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
                 () = remember(&context, &store) => {}
@@ -133,7 +135,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 }
             }
         }
-        if context.stop.run_until_cancelled(sleep(rest)).await.is_none() {
+        if context.halt.holds() || context.stop.run_until_cancelled(sleep(rest)).await.is_none() {
             return;
         }
         opened = reopen(&context.config.dir).await.ok();
@@ -223,6 +225,7 @@ async fn belong(context: &Context, store: &Store) -> io::Result<Lineage> {
     if store.contents().directory.lineage.is_none() {
         store.write(vec![Write::Directory(current.clone())]).await?;
     }
+    founding::spend_permit(&context.config.dir).await?;
     let kept = store.contents().directory.lineage;
     kept.filter(|_| kept == current.lineage).ok_or_else(|| io::Error::other("this log was superseded"))
 }

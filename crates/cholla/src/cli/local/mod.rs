@@ -109,11 +109,18 @@ impl Cluster {
         let (secret_file, token_file) = (dir.join("secret"), dir.join("token"));
         secret(&secret_file)?;
         let seeds: Vec<_> = (0..ports.seeds()).map(|index| ports.node(index).to_string()).collect();
+        let data = |index| dir.join(format!("node-{index}"));
+        // Only here are all the disks in sight. A node that is brought back by its command never founds a cluster.
+        if (0..ports.nodes()).all(|index| is_empty(&data(index))) {
+            let permitted = (0..ports.seeds()).try_for_each(|seed| ledger::permit_founding(&data(seed)));
+            permitted.map_err(cannot(format!("write in {}", dir.display())))?;
+        }
         let mut cluster = Self { token: secret(&token_file)?, nodes: Vec::new(), ports };
         for index in 0..cluster.ports.nodes() {
-            let (data, log) = (dir.join(format!("node-{index}")), dir.join(format!("node-{index}.log")));
+            let (data, log) = (data(index), dir.join(format!("node-{index}.log")));
             let http = cluster.ports.http(index);
-            let mut command = vec![program.display().to_string(), "node".into()];
+            let mut command =
+                vec![program.display().to_string(), "node".into(), "--explicit-founding".into()];
             for (flag, value) in [
                 ("--data", data.display().to_string()),
                 ("--listen", cluster.ports.node(index).to_string()),
@@ -192,6 +199,13 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.nodes.iter_mut().for_each(|node| _ = node.process.kill());
         self.nodes.iter_mut().for_each(|node| _ = node.process.wait());
+    }
+}
+
+fn is_empty(folder: &Path) -> bool {
+    match fs::read_dir(folder) {
+        Ok(mut entries) => entries.next().is_none(),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
     }
 }
 

@@ -1,0 +1,106 @@
+"""Real seeds that all come back with empty disks, while no other node can be reached."""
+
+import contextlib
+import shutil
+import time
+from pathlib import Path
+
+from cluster import Cluster, Refused, wait_until
+from test_recovery import QUICK
+from test_service import history, point, refusal, sites
+
+SEEDS, OTHERS = range(3), (3, 4)
+
+
+def wipe(cluster, nodes):
+    for node in nodes:
+        cluster.kill(node)
+    for node in nodes:
+        wait_until(lambda: not is_listening(cluster, node), "its death")
+        shutil.rmtree(cluster.nodes[node]["data"])
+        cluster.start(node)
+
+
+def is_listening(cluster, node):
+    try:
+        cluster.request("GET", "/", node=node)
+    except OSError:
+        return False
+    return True
+
+
+def await_refusal(cluster, nodes, reason):
+    def refuses(node):
+        try:
+            with contextlib.suppress(OSError):
+                cluster.request("GET", "/v1/ready", node=node)
+        except Refused as refused:
+            return reason in refused.message
+
+    for node in nodes:
+        wait_until(lambda: refuses(node), f"node {node} to say '{reason}'")
+
+
+def save_and_cut_off(cluster):
+    """Saves results that the two other nodes hold too, and pauses those."""
+    wait_until(lambda: cluster.request("GET", "/v1/ready")["voters"] == 5, "five voters")
+    fit = cluster.new_fit(cluster.upload(sites(300)))
+    saved = [cluster.evaluate(fit, point(step)) for step in range(3)]
+    time.sleep(1)
+    for node in OTHERS:
+        cluster.pause(node)
+    return fit, saved
+
+
+def await_record(cluster, fit, saved):
+    for node in range(5):
+        cluster.await_ready(node)
+        assert history(cluster, fit, node) == saved
+
+
+def test_wiped_seeds_found_nothing_and_catch_up(tmp_path):
+    with Cluster(5, tmp_path, flags=QUICK) as cluster:
+        fit, saved = save_and_cut_off(cluster)
+        wipe(cluster, SEEDS)
+        await_refusal(cluster, SEEDS, "folder is empty")
+        # This looks for a leader for 10 s, in which a cluster could be founded several times over.
+        refused = refusal(history, cluster, fit, 0)
+        assert (refused.status, refused.code, refused.retryable) == (503, "unavailable", True)
+        for node in OTHERS:
+            cluster.resume(node)
+        await_record(cluster, fit, saved)
+
+
+def test_an_operator_can_found_a_new_cluster_once(tmp_path):
+    with Cluster(1, tmp_path, flags=QUICK) as cluster:
+        permit = Path(cluster.nodes[0]["data"], "found")
+        wipe(cluster, [0])
+        await_refusal(cluster, [0], "folder is empty")
+        permit.touch()
+        cluster.await_ready(0)
+        assert not permit.exists()
+
+
+def test_without_explicit_founding_the_second_cluster_halts_when_the_first_calls(tmp_path):
+    with Cluster(5, tmp_path, flags=QUICK) as cluster:
+        fit, saved = save_and_cut_off(cluster)
+        for seed in SEEDS:
+            cluster.nodes[seed]["command"].remove("--explicit-founding")
+        wipe(cluster, SEEDS)
+        for seed in SEEDS:
+            cluster.await_ready(seed)
+        for node in OTHERS:
+            cluster.resume(node)
+        await_refusal(cluster, SEEDS, "has halted")
+
+        for node in OTHERS:
+            cluster.pause(node)
+        for seed in SEEDS:
+            cluster.kill(seed)
+            cluster.start(seed)
+        await_refusal(cluster, SEEDS, "has halted")
+
+        for node in OTHERS:
+            cluster.resume(node)
+        wipe(cluster, SEEDS)
+        await_record(cluster, fit, saved)
