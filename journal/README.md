@@ -11,7 +11,7 @@ first from 6,000 sites.
 
 | Numerics | |
 |---|---|
-| [check](check.md) | the two bounds, their proofs, and the holes that review found |
+| [check](check.md) | the two bounds, their proofs, the holes that review found, and the second witness to every entry |
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |

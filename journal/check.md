@@ -112,11 +112,12 @@ uses only these bounds between pairs of vectors.
 no mean (variance 3e5, nugget 10) that alone failed the check of second order. That error was 6 to 23 times `u |x| sqrt(tr inv(Sigma))` on two real
 datasets. Up to 200 times that, it is now taken for rounding, and charged at twice what it would do unaligned. Above, it is charged in full.
 
-### What it trusts, that the first check does not
+### Faults that the probes cannot see
 
 The first check passes only if `|F|` is about the tolerance, so any fault that could matter shows. This one passes if `|F|^2` is.
 **A fault that keeps `F` symmetric can therefore move the answer at first order, and the bound only at second.** A fault that does not
-shows in `G'FG`, and is charged at 100 times its asymmetry (a margin, not a theorem).
+shows in `G'FG`, and is charged at 100 times its asymmetry (a margin, not a theorem). A fault in a regression's factor does no harm, as the
+trace is taken from the finished weights. Every other number behind the answer needs a second witness.
 
 | Symmetric fault | What stops it |
 |---|---|
@@ -124,17 +125,50 @@ shows in `G'FG`, and is charged at 100 times its asymmetry (a margin, not a theo
 | A patch's weights change after their trace was taken | A checksum, compared after their last use |
 | A tile of the coarse matrix changes | A checksum, compared when the factor loads it |
 | The regressions are given a slightly wrong matrix all over | The probes' own estimate of `tr F`, if that is more than 4.62 times `rms|Fg|` |
-| An entry is wrong as it is generated, or goes bad in a node's caches (`Matrix`, `Nearby`) | **Nothing, if it is small.** |
+| An entry is wrong in a product, or behind the coarse matrix | Both passes generate every entry. Their *fingerprints* must be equal. |
+| An entry is wrong behind a regression | Its fingerprint must equal that of the node's products, or else of a fresh generation |
+| A square is rotated wrongly | The sum of its columns is rotated too, by other code (Huang and Abraham's checksum) |
+| A square or a quad goes bad in a node's memory, or the wrong one is looked up | Its *balance*, below |
+| The trace is added up wrongly | The regressions' pivots give the same sum. The difference is added to the bound. |
+| A rotation goes bad in the dataset's cache | Each is tested for orthogonality after its use |
 
-The last is open. The entries behind the exact trace are generated once, and so are those of the product. An error `e` in one direction
-is charged some tens of `e^2`, so at a tolerance of 1e-4 one of about 1e-3 could pass. No such entry crosses the network or outlives
-a fault of the runtime; it would take bad memory or a bug in the kernels. One more vector, with coarse variables only, would compare
-the two generations to rounding. It was not built: with an intercept it would be the 33rd, and cost a third panel.
+**The last six were open for a while.** I had reckoned that a wrong entry might pass at ten times the tolerance, and had not thought of the
+trace's own sum or of the rotations. Then I flipped one bit at a time inside the tasks, 54 times in each place (760 sites, bounds of about 2.5e-9):
+
+| Place | Accepted beyond the bound, before | Worst error | After |
+|---|---|---|---|
+| an entry for the regressions or the coarse matrix | 0 | 1.2e-9 | 0 |
+| a projection | 3 | 3.8e-8 | 0 |
+| a rotated square | 3 | 8.2e-6 | 0 |
+| a remembered square | 1 | 4.1e-9 | 0 |
+| a patch's quad | 0 | 7.4e-10 | 0 |
+| a block's trace | 41 | 0.10 | 0 |
+| an entry of a product | 4 | 3.0e-8 | 0 |
+| a cached rotation | 18 | 2.2e-3 | 0 |
+
+**Fingerprints.** An entry has the same bits wherever it is generated, so two generations can be compared exactly, and no rounding
+needs a model. A fingerprint is the sum of the numbers' bits as integers, so it does not depend on the order or on the gang. What is made
+from entries carries a *balance*: their fingerprint less its own. Each reader takes the fingerprint again from the numbers that it read, and
+adds the balance. So a change anywhere between the generator and the trace ends up in one integer, and the attempt is repeated unless that is zero.
+
+| Other ways | Why not |
+|---|---|
+| One more vector, with coarse variables only | It costs a probe or a third panel, compares only to rounding, and says nothing of the details' entries |
+| The probes' estimate of each block's trace | By my estimate it sees about 1e-3, and 1e-5 is needed |
+| A plain sum of the bits | A wrong sign that is counted twice overflows away. The upper half is now added again at the bottom. |
+| Rotating everything twice | Exact, but twice the arithmetic, and a fault that repeats would pass |
+| Generating all of a patch's entries twice | Only those that the trace read matter, and a small gang's products have already seen most of them |
+
+**What is still trusted.** As in the first check: the sites, the covariance function's table and code, and the last sums over sites. Besides:
+
+- A rotated square may be wrong by up to 64 `eps` times the sites in its cell, which is less than its worst rounding. GAPS
+- A fingerprint is certain to show one flipped bit. Several faults could cancel in it, and so would two entries that changed places.
+- A product that is made again after its node is lost is not held against the fingerprint that was first announced. That takes two faults at once.
 
 ### What is tested
 
-`tests/multiscale_tampering.rs` flips bits in, and narrows, one tile of each of the 17 classes that hold numbers, and loses and doubles
-steps. `tests/multiscale.rs` and `tests/schedules.rs` run one to three levels under the simulator.
+`tests/multiscale_tampering.rs` flips bits in, and narrows, one tile of each of the 17 classes that hold numbers, loses and doubles
+steps, and flips bits in the eight places above. `tests/multiscale.rs` and `tests/schedules.rs` run one to three levels under the simulator.
 
 The allowance for rounding is still a model, and ten times the first in the log-determinant. `test_rounding.py` tries to line roundings
 up against it, on lattices with ranges up to 1e9 times their length: of 70 answers the worst was off by 0.10 of its bound, against long double.

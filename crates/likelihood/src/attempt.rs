@@ -96,7 +96,7 @@ pub struct Attempt {
     pub(crate) roominess: f64,
     /// What the earlier attempts cost.
     pub(crate) spent: Tally,
-    /// See [`Self::with_levels`].
+    /// Only tests choose these.
     #[serde(skip)]
     pub(crate) levels: Option<usize>,
 }
@@ -118,6 +118,7 @@ impl Attempt {
     }
 
     /// Gives a small problem the levels of a large one, for the simulator. This does not travel between nodes.
+    #[cfg(feature = "testing")]
     pub fn with_levels(self, levels: usize) -> Self {
         Self { levels: Some(levels), ..self }
     }

@@ -103,6 +103,7 @@ impl Evaluation {
         let mut spent = self.attempt.spent.clone();
         spent.add(&ending.tally);
         match &ending.sums {
+            Ok(sums) if sums.unmatched.0 != 0 => self.tightened(1.0, spent),
             Ok(sums) => self.judge(sums, spent),
             Err(Failure::Memory) => self.with_more_room(spent),
             Err(Failure::Pivot { site }) if self.is_double() => {

@@ -6,6 +6,10 @@
 mod attempt;
 mod check;
 mod evaluation;
+#[cfg(feature = "testing")]
+pub mod faults;
+#[cfg(not(feature = "testing"))]
+mod faults;
 mod forecast;
 pub mod graph;
 mod kernels;

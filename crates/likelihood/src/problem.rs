@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use covariance::{Dataset, Design, Hierarchy, Level, Mean, MeanError, Sites};
 use itertools::Itertools;
 
+use crate::faults::{self, Place};
 use crate::pilot;
 use crate::sample::Sample;
 
@@ -77,7 +78,10 @@ impl Problem {
     /// The number of levels must be the same at every call.
     pub(crate) fn in_cells(&self, levels: usize) -> Arc<Ordered> {
         let ordered = self.hierarchy.get_or_init(|| {
-            let Hierarchy { rows, sites, levels } = Hierarchy::new(self.dataset.sites(), levels);
+            let Hierarchy { rows, sites, mut levels } = Hierarchy::new(self.dataset.sites(), levels);
+            for rotation in levels.iter_mut().flat_map(|level| &mut level.rotations) {
+                faults::expose(Place::Rotation, rotation.as_flattened_mut());
+            }
             Arc::new(Ordered { levels, ..Ordered::new(sites, rows) })
         });
         assert_eq!(ordered.levels.len(), levels);

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::rc::Rc;
@@ -12,6 +12,7 @@ use common::{Spy, Trial, multiscale, problem};
 use covariance::simulate::{Case, Simulation};
 use covariance::{Dataset, Mean};
 use itertools::{Itertools, iproduct};
+use likelihood::faults::{self, Place};
 use likelihood::graph::multiscale::{self as class, Task::Multiply};
 use likelihood::graph::{Task, Tile};
 use likelihood::{Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
@@ -111,11 +112,24 @@ impl Victim {
 
     /// No answer may be off by more than its bound.
     fn stops(&self, tamper: Tamper) -> bool {
-        let Verdict::Answer(answer) =
-            Trial::on(2).run(&self.problem, self.attempt.clone(), tamper).unwrap().0
-        else {
-            return true;
+        self.is_stopped(Trial::on(2).run(&self.problem, self.attempt.clone(), tamper).unwrap().0, tamper)
+    }
+
+    /// Shows `fault` the numbers at a place, each time with how often it was passed before.
+    fn run_with(&self, place: Place, mut fault: impl FnMut(usize, &mut [f64]) + 'static) -> Verdict {
+        let mut visits = 0..;
+        let at_place = move |at, numbers: &mut [f64]| {
+            if at == place {
+                fault(visits.next().unwrap(), numbers);
+            }
         };
+        // Afresh, since the rotations are kept with it.
+        let problem = Problem::new(self.problem.dataset().clone());
+        faults::with(at_place, || Trial::on(2).run(&problem, self.attempt.clone(), ()).unwrap().0)
+    }
+
+    fn is_stopped(&self, verdict: Verdict, tamper: impl std::fmt::Debug) -> bool {
+        let Verdict::Answer(answer) = verdict else { return true };
         let (error, bound) = ((answer.loglik / self.truth - 1.0).abs(), answer.error_bound);
         assert!(
             error <= bound + 1e-13,
@@ -167,6 +181,29 @@ fn a_lost_or_doubled_step_in_any_class_of_tile_is_caught_or_bounded() {
         }
     }
     assert!(stopped > 20, "only {stopped} mattered");
+}
+
+/// These leave `F` symmetric, so the probes see only their squares.
+#[test]
+fn a_flipped_bit_inside_any_task_is_caught_or_bounded() {
+    use Place::*;
+    let victim = usual_victim();
+    for place in [Generated, Projected, Rotated, Remembered, Kept, Trace, Multiplied, Rotation] {
+        let visits = Rc::new(Cell::new(0));
+        let count = visits.clone();
+        assert!(!victim.is_stopped(victim.run_with(place, move |nth, _| count.set(nth + 1)), place));
+        let mut stopped = 0;
+        for (sixth, bit) in iproduct!(0..6, [0, 24, 30, 33, 36, 39, 42, 45, 63]) {
+            let visit = visits.get() * sixth / 6;
+            let flip = move |nth, numbers: &mut [f64]| {
+                // The last but one is in a detail, where the inverse is largest, and off the diagonal.
+                let number = &mut numbers[numbers.len().saturating_sub(2)];
+                *number = f64::from_bits(number.to_bits() ^ u64::from(nth == visit) << bit);
+            };
+            stopped += usize::from(victim.is_stopped(victim.run_with(place, flip), (place, visit, bit)));
+        }
+        assert!(stopped > 0, "{place:?} never mattered, so this shows nothing");
+    }
 }
 
 /// Two towns of a span each, this far apart.

@@ -11,6 +11,7 @@ mod moments;
 use std::f64::consts::TAU;
 
 use serde::{Deserialize, Serialize};
+use tile::Fingerprint;
 
 pub(crate) use self::grams::Grams;
 use self::grams::{Direction, form};
@@ -38,8 +39,15 @@ const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// What the sweeps measure, summed over sites.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sums {
-    /// `2 sum log L_ii`, and any part of `tr F` that is known exactly.
+    /// `2 sum log L_ii`.
     pub(crate) log_pivots: f64,
+    /// The regressions' share of the log-determinant, with their part of `tr F`: from their weights and the matrix.
+    pub(crate) by_weights: f64,
+    /// The same from their pivots. No one fault spoils both, so the difference counts as an error.
+    pub(crate) by_pivots: f64,
+    /// The fingerprint of the entries behind the regressions and the coarse matrix, less that of another
+    /// generation of them. Unless it is zero, nothing else here means anything.
+    pub(crate) unmatched: Fingerprint,
     pub(crate) grams: Grams,
     /// Empty unless the check is of second order.
     pub(crate) moments: Moments,
@@ -60,6 +68,9 @@ pub struct Sums {
 impl Sums {
     pub(crate) fn add(&mut self, other: &Self) {
         self.log_pivots += other.log_pivots;
+        self.by_weights += other.by_weights;
+        self.by_pivots += other.by_pivots;
+        self.unmatched += other.unmatched;
         self.grams.add(&other.grams);
         self.moments.add(&other.moments);
         self.trace += other.trace;
@@ -186,14 +197,15 @@ impl Checked {
         let coupling = defects.block_error(grams, std::slice::from_ref(&residual), &basis);
 
         let (constant, rescaling) = (sites * TAU.ln(), sites * log_scale);
-        let logdet = sums.log_pivots + sums.trace / probes + second_term + rescaling;
+        let log_pivots = sums.log_pivots + sums.by_weights;
+        let logdet = log_pivots + sums.trace / probes + second_term + rescaling;
         let mut deviance = constant + logdet + residual.quadratic;
         let (mut factor, mut rounding) = defects.error(grams, &residual, &residual);
-        factor += logdet_error;
+        factor += logdet_error + (sums.by_weights - sums.by_pivots).abs();
         factor += coupling * coupling / (1.0 - basis_error);
         rounding += roundings
             * ROUNDOFF
-            * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + sums.log_pivots.abs()));
+            * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + log_pivots.abs()));
 
         // The basis is triangular in the terms.
         let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
@@ -289,6 +301,7 @@ mod tests {
                         grams: Grams { residual: last(&grams.residual), ..grams.clone() },
                         ..good.clone()
                     },
+                    Sums { by_pivots: bad, ..good.clone() },
                     Sums { trace: bad, ..good.clone() },
                     Sums { defect: bad, ..good.clone() },
                 ];

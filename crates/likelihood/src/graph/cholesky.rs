@@ -75,7 +75,7 @@ pub(super) fn plan(rule: &Rule, i: Index, j: Index, step: u32, inputs: &[&Summar
         (Class::Generate, [Summary::Nothing]) => {
             return Plan::Conclude(super::Task::Announce(Summary::Nothing));
         }
-        (Class::Generate, &[&Summary::Sealed(seal)]) => {
+        (Class::Generate, &[&Summary::Coarse { seal, .. }]) => {
             (Task::Load(seal), Some((Coarse { i, j }.into(), Form::Whole)))
         }
         (Class::Generate, _) => (Task::Generate, None),

@@ -6,7 +6,7 @@
 use ptg::{Inputs, Plan, Reads};
 use serde::{Deserialize, Serialize};
 
-use super::multiscale::Tile::{Defect, Image};
+use super::multiscale::Tile::{Coarse, Defect, Image, Product};
 use super::sweeps::Sweep;
 use super::{Batch, Failure, Index, LikelihoodGraph, Summary, Sums, Tile};
 use crate::{Layout, Tally};
@@ -35,29 +35,40 @@ pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
     }
 }
 
-/// How many tiles have sums, besides those of the Check sweep.
+/// How many tiles have something for the total, besides those of the Check sweep.
 fn measured_besides(layout: &Layout) -> usize {
-    layout
-        .multiscale
-        .map_or(layout.batches().into(), |shape| shape.spans() + shape.patches() + layout.tiles())
+    if layout.multiscale.is_some() { multiscale_counts(layout).iter().sum() } else { layout.batches().into() }
 }
 
-fn measured(layout: &Layout, nth: Index) -> Tile {
+/// The coarse tiles, the products, the images, the patches, and the blocks of the Defect sweep.
+fn multiscale_counts(layout: &Layout) -> [usize; 5] {
+    let (shape, blocks) = (layout.shape(), layout.tiles());
+    let (rows, columns) = shape.products();
+    [blocks * (blocks + 1) / 2, rows * columns, shape.spans(), shape.patches(), blocks]
+}
+
+fn measured(layout: &Layout, mut nth: usize) -> Tile {
     let Some(shape) = layout.multiscale else { return Tile::Kriged { batch: nth as Batch } };
-    let (spans, patches) = (shape.spans() as Index, shape.patches() as Index);
-    match nth {
-        span if span < spans => Image { span }.into(),
-        _ if nth < spans + patches => Defect { patch: nth - spans }.into(),
-        _ => Tile::Solved { sweep: Sweep::Defect, t: nth - spans - patches },
+    let (counts, mut class) = (multiscale_counts(layout), 0);
+    while let Some(later) = nth.checked_sub(counts[class]) {
+        (class, nth) = (class + 1, later);
+    }
+    let (i, columns) = (((8 * nth + 1).isqrt() - 1) / 2, shape.products().1);
+    match class {
+        0 => Coarse { i: i as Index, j: (nth - i * (i + 1) / 2) as Index }.into(),
+        1 => Product { row: (nth / columns) as Index, column: (nth % columns) as Index }.into(),
+        2 => Image { span: nth as Index }.into(),
+        3 => Defect { patch: nth as Index }.into(),
+        _ => Tile::Solved { sweep: Sweep::Defect, t: nth as Index },
     }
 }
 
 pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
-    let blocks = layout.tiles() as Index;
-    let input = match (tile, step as Index) {
+    let blocks = layout.tiles();
+    let input = match (tile, step as usize) {
         (Tile::Total, step) if step >= blocks => measured(layout, step - blocks),
-        (Tile::Total, t) => Tile::Solved { sweep: Sweep::Check, t },
-        (Tile::Ending, step @ 1..) => Tile::Tally { node: step - 1 },
+        (Tile::Total, t) => Tile::Solved { sweep: Sweep::Check, t: t as Index },
+        (Tile::Ending, step @ 1..) => Tile::Tally { node: (step - 1) as Index },
         _ => Tile::Total,
     };
     [input].into_iter().collect()

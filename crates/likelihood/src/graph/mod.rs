@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use ptg::{Form, Graph, Home, Inputs, Plan, Read};
 use serde::{Deserialize, Serialize};
-use tile::{Cast, Precision};
+use tile::{Cast, Fingerprint, Precision};
 
 pub use self::ending::Ending;
 use self::sweeps::Sweep;
@@ -104,7 +104,8 @@ pub enum Failure {
     Memory,
     /// The multiscale method cannot do: a block needs too many predictors, or a regression is singular.
     Crowded,
-    /// A tile is not what it was when it was finished, or has not taken each of its steps once.
+    /// A tile is not what it was when it was finished, has not taken each of its steps once, or was
+    /// made from wrong entries.
     Damaged,
 }
 
@@ -122,12 +123,24 @@ pub enum Summary {
         /// Of the factor's tiles that went into it, in the first sweep.
         checksum: u64,
     },
-    /// A tile of the coarse matrix, and its checksum. The check takes these on trust, so the factor must not.
-    Sealed(u64),
+    /// A tile of the coarse matrix.
+    Coarse {
+        /// Its checksum. The check takes these tiles on trust, so the factor must not.
+        seal: u64,
+        /// Of the entries that it was made from.
+        entries: Fingerprint,
+    },
     /// Some columns of the inverse factor.
     Patch(Arc<multiscale::Patch>),
-    /// Vectors on these cells or spans.
-    Listed(Arc<[u32]>),
+    /// Vectors on these cells.
+    Reach(Arc<[u32]>),
+    /// Part of the matrix times the vectors.
+    Product {
+        /// Those that it has vectors on.
+        spans: Arc<[u32]>,
+        /// Of the entries that it multiplied by, on and below the diagonal.
+        entries: Fingerprint,
+    },
     /// The check's sums over one block, or over all.
     Sums(Arc<Sums>),
     /// A node's counters.

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use ptg::{Form, Home, Inputs, Plan, Reads};
 use serde::{Deserialize, Serialize};
+use tile::Fingerprint;
 
 use super::sweeps::Sweep;
 use super::{Index, LikelihoodGraph, Summary};
@@ -48,6 +49,10 @@ pub struct Patch {
     pub(crate) cells: Arc<[u32]>,
     /// Its share of the log-determinant, to first order.
     pub(crate) logdet: f64,
+    /// The same but for rounding, from the regressions' pivots.
+    pub(crate) log_pivots: f64,
+    /// The sum of its blocks' fingerprints.
+    pub(crate) fingerprint: Fingerprint,
     /// The checksum of the columns that this was computed from.
     pub(crate) seal: u64,
 }
@@ -248,7 +253,7 @@ pub(super) fn plan(layout: &Layout, tile: Tile, step: u32, summaries: &[&Summary
     let level = |patch: usize| shape.patch(patch).0;
     let task = match (tile, source(layout, tile, step), summaries) {
         (_, _, [Summary::Nothing]) => return Plan::Skip,
-        (Tile::Probes { span }, Some(Source::Reach(patch)), [Summary::Listed(cells)]) => {
+        (Tile::Probes { span }, Some(Source::Reach(patch)), [Summary::Reach(cells)]) => {
             if !touches(cells, level(patch), span.into()) {
                 return Plan::Skip;
             }
@@ -256,7 +261,7 @@ pub(super) fn plan(layout: &Layout, tile: Tile, step: u32, summaries: &[&Summary
         }
         (_, Some(Source::Solved(t)), _) => Task::SpreadCoarse(t as Index),
         (_, Some(Source::Pair(i, j)), _) => Task::Multiply(i as Index, j as Index),
-        (Tile::Share { span, .. }, _, [Summary::Listed(spans)]) if spans.contains(&span.into()) => {
+        (Tile::Share { span, .. }, _, [Summary::Product { spans, .. }]) if spans.contains(&span.into()) => {
             Task::Take(spans.clone())
         }
         (_, Some(Source::Product(..)), _) => return Plan::Skip,
@@ -287,8 +292,8 @@ pub(crate) fn within(cells: &[u32], range: Range<usize>) -> Range<usize> {
 pub(super) fn size(layout: &Layout, tile: Tile, summary: &Summary) -> (usize, usize) {
     let (span, vectors) = (layout.shape().span, layout.vectors());
     match (tile, summary) {
-        (Tile::Reach { .. }, Summary::Listed(cells)) => (vectors, cells.len() * tile::PANEL),
-        (Tile::Product { .. }, Summary::Listed(spans)) => (vectors, spans.len() * span),
+        (Tile::Reach { .. }, Summary::Reach(cells)) => (vectors, cells.len() * tile::PANEL),
+        (Tile::Product { .. }, Summary::Product { spans, .. }) => (vectors, spans.len() * span),
         (Tile::Coarse { .. }, _) => (layout.tile, layout.tile),
         (Tile::Top { .. }, _) => (vectors, layout.tile),
         (Tile::Image { .. }, _) => (vectors, span * 4 / 3),

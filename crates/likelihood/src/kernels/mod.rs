@@ -92,6 +92,9 @@ impl Kernels {
             let Task::Ending(task) = &step.task else { unreachable!("a chain keeps to one class") };
             match (task, &mut ending.sums) {
                 (ending::Task::Add(Summary::Sums(more)), Ok(sums)) => sums.add(more),
+                (ending::Task::Add(Summary::Coarse { entries, .. }), Ok(sums)) => sums.unmatched += entries,
+                (ending::Task::Add(Summary::Product { entries, .. }), Ok(sums)) => sums.unmatched -= entries,
+                (ending::Task::Add(Summary::Nothing), _) => {}
                 (ending::Task::Add(Summary::Failed(failure)), sums) => *sums = Err(*failure),
                 (ending::Task::Add(Summary::Tally(tally)), _) => ending.tally.add(tally),
                 (ending::Task::Add(_), _) => unreachable!("the ending reads only sums and tallies"),

@@ -1,15 +1,27 @@
 //! The covariance between any two cells of a level, from the generator.
+//!
+//! The check must know that what is made here is right. So each square comes with a *balance*: its fingerprint
+//! plus its balance is the fingerprint of the entries that it was made from. A reader takes that sum after its last
+//! use of the square, and in the end it is held against a second generation of the entries. See [`super::audit`].
 
+use std::num::Wrapping;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use covariance::{Level, Matern, SIBLINGS};
+use covariance::{Hierarchy, Level, Matern, SIBLINGS};
 use rustc_hash::FxHashMap;
-use tile::{Aligned, BLANK, PANEL, QUAD, Square};
+use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
 
+use crate::faults::{self, Place};
 use crate::problem::Ordered;
 
-type Remembered = Mutex<FxHashMap<u32, Box<Square>>>;
+/// A rotation is wrong if it misses its sums by more than this many times the sites in its cell. The diagonal is
+/// at most 2, so rounding could in the worst case do more than this, and in practice does a tenth.
+const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
+/// Added to the balance of what is known to be wrong.
+const SPOILT: Fingerprint = Wrapping(0xd1b5_4a32_d192_ed03);
+
+type Remembered = Mutex<FxHashMap<u32, (Box<Square>, Fingerprint)>>;
 
 /// One node's view of the matrix, at every level.
 pub(crate) struct Matrix {
@@ -40,12 +52,13 @@ impl Matrix {
         &self.data.levels
     }
 
-    /// Sixteen rows of the matrix of sites. A site of the filling has variance 1, and is independent of all.
-    pub fn generate(&self, row: usize, column: usize, squares: &mut [Square]) {
+    /// The squares of the matrix of sites between cell `a` and the cells from `b` on. A site of the filling has
+    /// variance 1, and is independent of all.
+    pub fn generate(&self, a: usize, b: usize, squares: &mut [Square]) {
         let Self { data, matern, .. } = self;
         let (panel, n) = (squares.as_flattened_mut(), data.rows.len());
-        let (rows, columns) = (row..row + PANEL, column..column + panel.len());
-        matern.panel(&data.sites, row, column, panel);
+        let (rows, columns) = (a * PANEL..(a + 1) * PANEL, b * PANEL..b * PANEL + panel.len());
+        matern.panel(&data.sites, rows.start, columns.start, panel);
         if rows.end.max(columns.end) > n {
             for (j, entries) in columns.zip(panel) {
                 let filling = rows.clone().zip(entries).filter(|&(i, _)| i.max(j) >= n);
@@ -54,48 +67,103 @@ impl Matrix {
         }
     }
 
-    /// The covariance of the variables of cells `a >= b`, before they are rotated.
-    pub fn between(&self, level: usize, a: usize, b: usize, square: &mut Square) {
+    /// The covariance of the variables of cells `a >= b`, before they are rotated. Returns its balance.
+    #[must_use]
+    pub fn between(&self, level: usize, a: usize, b: usize, square: &mut Square) -> Fingerprint {
         let Some(below) = level.checked_sub(1) else {
-            return self.generate(a * PANEL, b * PANEL, std::slice::from_mut(square));
+            self.generate(a, b, std::slice::from_mut(square));
+            faults::expose(Place::Generated, square.as_flattened_mut());
+            return Wrapping(0);
         };
         let row = self.remembered.get(below).map(|rows| rows[a].lock().expect("a look-up does not panic"));
-        if let Some(known) = row.as_ref().and_then(|row| row.get(&(b as u32))) {
-            return *square = **known;
+        if let Some((known, balance)) = row.as_ref().and_then(|row| row.get(&(b as u32))) {
+            *square = **known;
+            return *balance;
         }
         drop(row);
-        let (rotations, Aligned(children)) =
-            (&self.levels()[below].rotations, &mut Aligned([BLANK; SIBLINGS]));
-        for (r, a) in (a * SIBLINGS..).take(SIBLINGS).enumerate() {
-            let (first, count) = (b * SIBLINGS, SIBLINGS.min(a + 1 - b * SIBLINGS));
-            if below == 0 {
-                self.generate(a * PANEL, first * PANEL, &mut children[..count]);
-            } else {
-                (first..).zip(&mut children[..count]).for_each(|(b, child)| self.between(below, a, b, child));
-            }
-            for (c, child) in children[..count].iter().enumerate() {
-                let quad = tile::project(child, &rotations[a], &rotations[first + c]);
-                square[c * QUAD..]
-                    .iter_mut()
-                    .zip(quad)
-                    .for_each(|(column, part)| column.as_chunks_mut().0[r] = part);
-            }
-        }
+        let (mut balance, Aligned(children)) = (Wrapping(0), &mut Aligned([BLANK; SIBLINGS]));
         if a == b {
-            (0..PANEL).for_each(|c| (0..c).for_each(|r| square[c][r] = square[r][c]));
+            *square = BLANK;
         }
+        for (r, a) in (a * SIBLINGS..).take(SIBLINGS).enumerate() {
+            let first = b * SIBLINGS;
+            let children = &mut children[..SIBLINGS.min(a + 1 - first)];
+            if below == 0 {
+                self.generate(a, first, children);
+                faults::expose(Place::Generated, children.as_flattened_mut().as_flattened_mut());
+            } else {
+                (first..)
+                    .zip(&mut *children)
+                    .for_each(|(b, child)| balance += self.between(below, a, b, child));
+            }
+            for (c, child) in children.iter().enumerate() {
+                let (quad, change) = self.project(below, [a, first + c], child);
+                balance += change;
+                let columns = square[c * QUAD..].iter_mut();
+                columns.zip(quad).for_each(|(column, part)| column.as_chunks_mut().0[r] = part);
+            }
+        }
+        for (c, r) in (0..if a == b { PANEL } else { 0 }).flat_map(|c| (0..c).map(move |r| (c, r))) {
+            balance += tile::fingerprint(&[square[c][r]]) - tile::fingerprint(&[square[r][c]]);
+            square[c][r] = square[r][c];
+        }
+        balance
     }
 
     /// As [`Self::between`], for a square that is likely to be wanted again.
-    pub fn remember(&self, level: usize, a: usize, b: usize, square: &mut Square) {
-        self.between(level, a, b, square);
+    #[must_use]
+    pub fn remember(&self, level: usize, a: usize, b: usize, square: &mut Square) -> Fingerprint {
+        let balance = self.between(level, a, b, square);
         if let Some(rows) = level.checked_sub(1).map(|below| &self.remembered[below]) {
             let mut row = rows[a].lock().expect("a look-up does not panic");
             let has_room =
                 || self.squares_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
             if !row.contains_key(&(b as u32)) && has_room() {
-                row.insert(b as u32, Box::new(*square));
+                let mut copy = Box::new(*square);
+                faults::expose(Place::Remembered, copy.as_flattened_mut());
+                row.insert(b as u32, (copy, balance));
             }
         }
+        balance
+    }
+
+    /// The smooth part of the square between two cells, and how much larger its balance is than the square's.
+    #[inline]
+    pub(super) fn project(&self, level: usize, [a, b]: [usize; 2], square: &Square) -> (Quad, Fingerprint) {
+        let rotations = &self.levels()[level].rotations;
+        let mut quad = [tile::project(square, &rotations[a], &rotations[b])];
+        faults::expose(Place::Projected, quad[0].as_flattened_mut());
+        let (source, [own]) = self.vouch(level, [a, b], square, &quad);
+        (quad[0], source - own)
+    }
+
+    /// Writes all the quads of the rotated square between two cells, and returns the same for each.
+    pub(super) fn rotate(
+        &self,
+        level: usize,
+        [a, b]: [usize; 2],
+        square: &Square,
+        quads: &mut [Quad; PANEL],
+    ) -> [Fingerprint; PANEL] {
+        let rotations = &self.levels()[level].rotations;
+        tile::rotate(quads, square, &rotations[a], &rotations[b]);
+        faults::expose(Place::Rotated, quads.as_flattened_mut().as_flattened_mut());
+        let (source, own) = self.vouch(level, [a, b], square, quads);
+        own.map(|own| source - own)
+    }
+
+    /// The fingerprints of a square and of its quads. The first is spoilt unless the quads are its rotation.
+    #[inline]
+    fn vouch<const N: usize>(
+        &self,
+        level: usize,
+        [a, b]: [usize; 2],
+        square: &Square,
+        quads: &[Quad; N],
+    ) -> (Fingerprint, [Fingerprint; N]) {
+        let rotations = &self.levels()[level].rotations;
+        let review = tile::review(quads, square, &rotations[a], &rotations[b]);
+        let is_right = review.gap <= ROTATION_SLACK * Hierarchy::sites_in_cell(level) as f64;
+        (if is_right { review.square } else { review.square + SPOILT }, review.quads)
     }
 }

@@ -8,6 +8,7 @@
 //! The trace of `F` can be computed exactly, so the error in the log-likelihood is of second order in `F`. That
 //! is why so few predictors will do. See `journal/multiscale.md`.
 
+mod audit;
 mod matrix;
 mod nearby;
 mod regression;
@@ -15,6 +16,7 @@ mod selection;
 mod shape;
 pub(crate) mod wavelets;
 
+pub(crate) use audit::{Witnessed, are_orthogonal};
 pub(crate) use matrix::Matrix;
 pub(crate) use regression::{QUADS_IN_PANEL, Regression, Regressor};
 pub use shape::Shape;

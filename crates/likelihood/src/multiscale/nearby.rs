@@ -2,9 +2,11 @@
 
 use covariance::Level;
 use rustc_hash::FxHashMap;
-use tile::{Aligned, BLANK, QuadId, Quads, Square};
+use tile::{Aligned, BLANK, Fingerprint, PANEL, Quad, QuadId, Quads, Square};
 
+use super::audit::mark;
 use super::{Matrix, QUADS_IN_PANEL};
+use crate::faults::{self, Place};
 
 /// Four variables of a cell: its smooth ones, or a third of its details.
 #[derive(Clone, Copy, Debug)]
@@ -36,16 +38,29 @@ pub(super) struct Nearby<'a> {
     matrix: &'a Matrix,
     level: usize,
     pub quads: &'a mut Quads,
+    /// For each quad, with its [`mark`].
+    balances: Vec<Fingerprint>,
     slots: FxHashMap<u32, u32>,
     /// By the slots of the row and of the column.
     known: Vec<Vec<Known>>,
     square: Aligned<Square>,
+    rotated: Aligned<[Quad; PANEL]>,
 }
 
 impl<'a> Nearby<'a> {
     pub fn new(matrix: &'a Matrix, level: usize, quads: &'a mut Quads) -> Self {
         quads.clear();
-        Self { matrix, level, quads, slots: FxHashMap::default(), known: Vec::new(), square: Aligned(BLANK) }
+        let (balances, slots, known, rotated) = Default::default();
+        Self {
+            matrix,
+            level,
+            quads,
+            balances,
+            slots,
+            known,
+            square: Aligned(BLANK),
+            rotated: Aligned(rotated),
+        }
     }
 
     pub fn cells(&self) -> &'a Level {
@@ -55,6 +70,7 @@ impl<'a> Nearby<'a> {
     /// Starts afresh. No member outlives this.
     pub fn forget(&mut self) {
         self.quads.clear();
+        self.balances.clear();
         self.slots.clear();
         self.known.clear();
     }
@@ -92,15 +108,29 @@ impl<'a> Nearby<'a> {
         first.at(row.into(), column.into())
     }
 
+    /// What a quad's fingerprint lacks of that of its entries and its [`mark`].
+    #[inline]
+    pub fn balance(&self, id: QuadId) -> Fingerprint {
+        self.balances[id.index()] + mark(0, id.is_transposed())
+    }
+
     #[inline(never)]
     fn make(&mut self, a: Member, b: Member, is_smooth: bool) -> QuadId {
-        self.matrix.remember(self.level, a.cell as usize, b.cell as usize, &mut self.square.0);
-        let rotations = &self.matrix.levels()[self.level].rotations;
-        let (rows, columns) = (&rotations[a.cell as usize], &rotations[b.cell as usize]);
-        let (first, known): (_, fn(_) -> _) = match is_smooth {
-            true => (self.quads.push(tile::project(&self.square.0, rows, columns)), Known::Smooth),
-            false => (self.quads.push_rotated(&self.square.0, rows, columns), Known::All),
+        let (Aligned(square), Aligned(rotated)) = (&mut self.square, &mut self.rotated);
+        let cells = [a.cell as usize, b.cell as usize];
+        let balance = self.matrix.remember(self.level, cells[0], cells[1], square);
+        let (count, known): (_, fn(_) -> _) = if is_smooth {
+            let change;
+            (rotated[0], change) = self.matrix.project(self.level, cells, square);
+            self.balances.push(balance + change + mark(0, false));
+            (1, Known::Smooth)
+        } else {
+            let changes = self.matrix.rotate(self.level, cells, square, rotated);
+            self.balances.extend((0..PANEL).map(|quad| balance + changes[quad] + mark(quad, false)));
+            (PANEL, Known::All)
         };
+        faults::expose(Place::Kept, rotated[..count].as_flattened_mut().as_flattened_mut());
+        let first = self.quads.extend(&rotated[..count]);
         let slots = self.known.len();
         for (row, column, first) in [(b, a, first.transposed()), (a, b, first)] {
             let row = &mut self.known[row.slot as usize];

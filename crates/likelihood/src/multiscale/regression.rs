@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 
 use covariance::SIBLINGS;
-use tile::{BLANK, Bordered, PANEL, Pivot, QUAD, QuadId, Quads, Square, TARGET_PANELS};
+use tile::{BLANK, Bordered, Fingerprint, PANEL, Pivot, QUAD, QuadId, Quads, Square, TARGET_PANELS};
 
 use super::Matrix;
 use super::nearby::{Member, Nearby};
 use super::selection::select;
+use crate::faults::{self, Place};
 
 pub(crate) const QUADS_IN_PANEL: usize = PANEL / QUAD;
 /// The quads of a block.
@@ -31,6 +32,10 @@ pub(crate) struct Regression {
     pub weights: Vec<Square>,
     /// The block's share of `tr F - 2 log det U`: the log-determinant, to first order.
     pub logdet: f64,
+    /// The same but for rounding, from the pivots of its factor.
+    pub log_pivots: f64,
+    /// Of the entries behind each quad that the trace read, if nothing has gone wrong since they were generated.
+    pub fingerprint: Fingerprint,
     /// A guess at its share of `|F|^2`.
     pub unexplained: f64,
 }
@@ -68,11 +73,19 @@ impl Regressor<'_> {
             logdet -= (0..PANEL).map(|d| 2.0 * panel[t][d][d].ln() + 1.0).sum::<f64>();
         }
         // From the weights and the matrix alone, so that the factorization is not trusted.
-        logdet += tile::trace_of_form(&weights, self.nearby.quads, &self.rows);
+        let (trace, mut fingerprint) = tile::trace_of_form(&weights, self.nearby.quads, &self.rows);
+        for (nth, row) in self.rows.iter().enumerate() {
+            let read = &row[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)];
+            fingerprint += read.iter().map(|&id| self.nearby.balance(id)).sum::<Fingerprint>();
+        }
+        logdet += trace;
+        faults::expose(Place::Trace, std::slice::from_mut(&mut logdet));
         Ok(Regression {
             quads: self.members.iter().map(Member::number).collect(),
             weights,
             logdet,
+            log_pivots: self.bordered.logdet(),
+            fingerprint,
             unexplained,
         })
     }

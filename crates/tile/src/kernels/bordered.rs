@@ -4,6 +4,7 @@
 //! another panel of them changes nothing that is done but the targets' own corner.
 
 use super::family::{Family, Job};
+use super::fingerprint::{self, Fingerprint};
 use super::prefetch::Ahead;
 use super::quads::{QUAD, QuadId, Quads};
 use super::simd::Isa;
@@ -164,8 +165,9 @@ impl Job for Express<'_> {
     }
 }
 
-/// The trace of `U A U'`, for the panels of `U` one after another and an `A` given as for [`Bordered`].
-pub fn trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> f64 {
+/// The trace of `U A U'`, for the panels of `U` one after another and an `A` given as for [`Bordered`]; and
+/// the fingerprint of the squares of `A` that it read, which are those on and below the diagonal.
+pub fn trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> (f64, Fingerprint) {
     Family::current().run(Trace { u, quads, rows })
 }
 
@@ -176,17 +178,18 @@ struct Trace<'a> {
 }
 
 impl Job for Trace<'_> {
-    type Output = f64;
+    type Output = (f64, Fingerprint);
 
     #[inline(always)]
-    fn run<I: Isa>(self, isa: I) -> f64 {
-        let panels = self.rows.len() / ACROSS;
+    fn run<I: Isa>(self, isa: I) -> Self::Output {
+        let (panels, mut read) = (self.rows.len() / ACROSS, Fingerprint::default());
         let (mut scratch, mut sums) = (Scratch::zeros::<Square>(panels), [0.0; PANEL]);
         for (i, rows) in self.rows.chunks(ACROSS).enumerate() {
             // The lower half of A with its diagonal halved gives half of the trace.
             let lower = &mut scratch.entries_mut::<Square>()[..=i];
             for (j, square) in lower.iter_mut().enumerate() {
                 self.quads.gather(rows, j, square);
+                read += fingerprint::sum(square.as_flattened());
             }
             lower[i].as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);
             for u in self.u.chunks(panels) {
@@ -199,6 +202,6 @@ impl Job for Trace<'_> {
                 }
             }
         }
-        2.0 * sums.iter().sum::<f64>()
+        (2.0 * sums.iter().sum::<f64>(), read)
     }
 }

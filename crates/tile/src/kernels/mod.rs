@@ -11,6 +11,7 @@ mod block;
 pub(crate) mod bordered;
 pub(crate) mod convert;
 pub(crate) mod family;
+pub(crate) mod fingerprint;
 mod prefetch;
 pub(crate) mod product;
 pub(crate) mod quads;

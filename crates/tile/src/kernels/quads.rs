@@ -1,6 +1,9 @@
 //! A sparse matrix of 4 by 4 blocks, made by rotating squares on both sides.
+//!
+//! A *rotation* is a square whose entry `[r][v]` is the weight of old variable `r` in new variable `v`.
 
 use super::family::{Family, Job};
+use super::fingerprint::{self, Fingerprint};
 use super::prefetch;
 use super::simd::{Isa, Solving, Vector};
 use crate::buffer::LINE;
@@ -23,6 +26,16 @@ impl QuadId {
         Self(self.0 ^ 1)
     }
 
+    /// Whether it names the transpose.
+    pub fn is_transposed(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// How many quads were stored before it.
+    pub fn index(self) -> usize {
+        self.0 as usize / 2
+    }
+
     /// Another quad of the rotated square that this is the first of.
     pub fn at(self, row: usize, column: usize) -> Self {
         Self(self.0 + 2 * (column * ACROSS + row) as u32)
@@ -32,8 +45,6 @@ impl QuadId {
 type Stored = Aligned<Quad>;
 
 /// Quads, in the order in which they were made.
-///
-/// A *rotation* is a square whose entry `[r][v]` is the weight of old variable `r` in new variable `v`.
 #[derive(Default)]
 pub struct Quads(Vec<Stored>);
 
@@ -48,16 +59,11 @@ impl Quads {
         size_of_val(&*self.0)
     }
 
-    /// Stores one quad.
-    pub fn push(&mut self, quad: Quad) -> QuadId {
-        self.0.push(Aligned(quad));
-        QuadId(2 * (self.0.len() - 1) as u32)
-    }
-
-    /// Stores all the quads of `rows' square columns`, for two rotations.
-    pub fn push_rotated(&mut self, square: &Square, rows: &Square, columns: &Square) -> QuadId {
+    /// Stores some quads, and names the first.
+    #[inline]
+    pub fn extend(&mut self, quads: &[Quad]) -> QuadId {
         let first = QuadId(2 * self.0.len() as u32);
-        Family::current().run(Rotate { quads: &mut self.0, square, rows, columns });
+        self.0.extend(quads.iter().copied().map(Aligned));
         first
     }
 
@@ -94,7 +100,12 @@ impl Quads {
     }
 }
 
-/// The first quad of `rows' square columns`, with the bits that [`Quads::push_rotated`] gives it.
+/// Writes the quads of `rows' square columns`, for two rotations, column after column.
+pub fn rotate(quads: &mut [Quad; PANEL], square: &Square, rows: &Square, columns: &Square) {
+    Family::current().run(Rotate { quads, square, rows, columns });
+}
+
+/// The first of those, with the same bits.
 pub fn project(square: &Square, rows: &Square, columns: &Square) -> Quad {
     Family::current().run(Project { square, rows, columns })
 }
@@ -122,7 +133,7 @@ impl Job for Project<'_> {
 }
 
 struct Rotate<'a> {
-    quads: &'a mut Vec<Stored>,
+    quads: &'a mut [Quad; PANEL],
     square: &'a Square,
     rows: &'a Square,
     columns: &'a Square,
@@ -136,9 +147,73 @@ impl Job for Rotate<'_> {
         for first in (0..PANEL).step_by(QUAD) {
             let Aligned(half) = &combine(isa, self.square, |c, v| self.columns[c][first + v]);
             let Aligned(whole) = &combine(isa, self.rows, |r, v| half[v][r]);
-            let quad = |row: usize| Aligned(std::array::from_fn(|v| whole[v].as_chunks().0[row]));
-            self.quads.extend([quad(0), quad(1), quad(2), quad(3)]);
+            for (row, quad) in self.quads[first..][..ACROSS].iter_mut().enumerate() {
+                *quad = std::array::from_fn(|v| whole[v].as_chunks().0[row]);
+            }
         }
+    }
+}
+
+/// A second look at some quads, and at the square that they were rotated from.
+pub struct Review<const N: usize> {
+    /// By how much the sums of their rows, all told, miss what they should be. It is mere rounding if they are right.
+    pub gap: f64,
+    /// Of the square.
+    pub square: Fingerprint,
+    /// Of each quad.
+    pub quads: [Fingerprint; N],
+}
+
+/// Reviews the result of [`project`] or [`rotate`], by rotating the sum of the columns, as Huang and Abraham do.
+pub fn review<const N: usize>(
+    quads: &[Quad; N],
+    square: &Square,
+    rows: &Square,
+    columns: &Square,
+) -> Review<N> {
+    Family::current().run(Reviewing { quads, square, rows, columns })
+}
+
+struct Reviewing<'a, const N: usize> {
+    quads: &'a [Quad; N],
+    square: &'a Square,
+    rows: &'a Square,
+    columns: &'a Square,
+}
+
+impl<const N: usize> Job for Reviewing<'_, N> {
+    type Output = Review<N>;
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) -> Review<N> {
+        let (across, mut half) = (const { N.isqrt() }, [[0.0; QUAD]; ACROSS]);
+        for (column, weights) in self.square.iter().zip(self.columns) {
+            let weights = weights.as_chunks::<QUAD>().0;
+            let [a, b, c, d] = (1..across).fold(weights[0], |sum, k| isa.add_multiple(sum, weights[k], 1.0));
+            for (half, &part) in half.iter_mut().zip(column.as_chunks().0) {
+                *half = isa.add_multiple(*half, part, (a + c) + (b + d));
+            }
+        }
+        let mut gap = 0.0;
+        for row in 0..across {
+            let mut sums = [[0.0; QUAD]; QUAD];
+            for (r, (weights, &half)) in self.rows.iter().zip(half.as_flattened()).enumerate() {
+                sums[r % QUAD] = isa.add_multiple(sums[r % QUAD], weights.as_chunks().0[row], half);
+            }
+            for column in 0..across {
+                for (sums, &part) in sums.iter_mut().zip(&self.quads[column * across + row]) {
+                    *sums = isa.add_multiple(*sums, part, -1.0);
+                }
+            }
+            let add = |a, b| isa.add_multiple(a, b, 1.0);
+            let [a, b, c, d] = add(add(sums[0], sums[1]), add(sums[2], sums[3]));
+            gap += (a.abs() + c.abs()) + (b.abs() + d.abs());
+        }
+        let mut quads = [Fingerprint::default(); N];
+        for (sum, quad) in quads.iter_mut().zip(self.quads) {
+            *sum = fingerprint::sum(quad.as_flattened());
+        }
+        Review { gap, square: fingerprint::sum(self.square.as_flattened()), quads }
     }
 }
 

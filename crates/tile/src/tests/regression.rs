@@ -3,7 +3,7 @@
 use std::array::from_fn;
 
 use super::*;
-use crate::{BLANK, Bordered, PANEL, QUAD, QuadId, Quads, Square, TARGET_PANELS};
+use crate::{BLANK, Bordered, PANEL, QUAD, Quad, QuadId, Quads, Square, TARGET_PANELS};
 
 fn squares(count: usize, seed: usize) -> Vec<Square> {
     let numbers = random(PANEL, count.max(1) * PANEL, seed);
@@ -42,12 +42,18 @@ fn products_of_squares_match_plain_sums() {
     });
 }
 
+fn rotated(square: &Square, rows: &Square, columns: &Square) -> [Quad; PANEL] {
+    let mut quads = Default::default();
+    crate::rotate(&mut quads, square, rows, columns);
+    quads
+}
+
 #[test]
 fn a_rotated_square_matches_plain_sums_and_starts_with_its_projection() {
     for_each_family(|| {
         let ([square, rows, columns], mut quads) = (squares(3, 4).try_into().unwrap(), Quads::default());
-        quads.push([[0.0; QUAD]; QUAD]);
-        let first = quads.push_rotated(&square, &rows, &columns);
+        quads.extend(&[[[0.0; QUAD]; QUAD]]);
+        let first = quads.extend(&rotated(&square, &rows, &columns));
         for (v, w) in pairs(PANEL) {
             let expected = sum(PANEL, |r| sum(PANEL, |c| rows[r][v] * square[c][r] * columns[c][w]));
             let id = first.at(v / QUAD, w / QUAD);
@@ -58,6 +64,32 @@ fn a_rotated_square_matches_plain_sums_and_starts_with_its_projection() {
     });
 }
 
+#[test]
+fn a_review_finds_any_one_wrong_entry_of_a_rotation() {
+    for_each_family(|| {
+        let [square, rows, columns] = squares(3, 4).try_into().unwrap();
+        let quads = rotated(&square, &rows, &columns);
+        let review = crate::review(&quads, &square, &rows, &columns);
+        assert!(review.gap < 1e-11 && crate::review(&[quads[0]], &square, &rows, &columns).gap < 1e-11);
+        assert_eq!(review.square, crate::fingerprint(square.as_flattened()));
+        assert_eq!(review.quads, quads.map(|quad| crate::fingerprint(quad.as_flattened())));
+        for (quad, entry) in pairs(PANEL) {
+            let mut wrong = quads;
+            wrong[quad].as_flattened_mut()[entry] += 1e-9;
+            assert!(crate::review(&wrong, &square, &rows, &columns).gap > 9e-10);
+            assert!(crate::review(&[wrong[quad]], &square, &rows, &columns).gap > 9e-10);
+        }
+    });
+}
+
+#[test]
+fn a_fingerprint_shows_any_flipped_bit_however_often_it_is_counted() {
+    for (bit, count) in (0..64).flat_map(|bit| [1, 2, 256].map(|count| (bit, count))) {
+        let flipped = f64::from_bits(0.3_f64.to_bits() ^ 1 << bit);
+        assert_ne!(crate::fingerprint(&vec![0.3; count]), crate::fingerprint(&vec![flipped; count]));
+    }
+}
+
 /// A positive definite matrix, whole and as rows of quads. Those above the diagonal are transposes.
 fn matrix(panels: usize) -> (Dense, Quads, Vec<Vec<QuadId>>) {
     let (order, mut quads) = (panels * PANEL, Quads::default());
@@ -65,7 +97,7 @@ fn matrix(panels: usize) -> (Dense, Quads, Vec<Vec<QuadId>>) {
     let entry = |r, c| sum(order, |k| root.get(r, k) * root.get(c, k)) / order as f64 + f64::from(r == c);
     let (whole, mut rows) = (Dense::from_fn(order, order, entry), vec![Vec::new(); order / QUAD]);
     for (i, j) in pairs(order / QUAD).filter(|(i, j)| i >= j) {
-        let id = quads.push(from_fn(|c| from_fn(|r| whole.get(i * QUAD + r, j * QUAD + c))));
+        let id = quads.extend(&[from_fn(|c| from_fn(|r| whole.get(i * QUAD + r, j * QUAD + c)))]);
         rows[i].push(id);
         rows[j].extend((i > j).then_some(id.transposed()));
     }
@@ -100,7 +132,7 @@ fn the_trace_of_a_form_matches_plain_sums() {
             let form = |t| {
                 pairs(whole.rows()).map(|(r, c)| entry(&u, t, r) * whole.get(r, c) * entry(&u, t, c)).sum()
             };
-            assert_near(crate::trace_of_form(&u, &quads, &rows), sum(TARGET_PANELS * PANEL, form));
+            assert_near(crate::trace_of_form(&u, &quads, &rows).0, sum(TARGET_PANELS * PANEL, form));
         }
     });
 }
@@ -146,7 +178,7 @@ fn a_bordered_factor_refuses_what_is_not_positive_definite() {
     for_each_family(|| {
         for (quad, bad) in [(0, -1.0), (11, f64::NAN), (12, 0.0), (19, f64::NAN)] {
             let (_, mut quads, mut rows) = matrix(TARGET_PANELS + 2);
-            rows[quad][quad] = quads.push([[bad; QUAD]; QUAD]);
+            rows[quad][quad] = quads.extend(&[[[bad; QUAD]; QUAD]]);
             assert!(Bordered::new(2).extend(&quads, &rows).is_err());
         }
     });

@@ -11,17 +11,18 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use ptg::{Outcome, Run};
-use tile::{BLANK, Dense, Original, PANEL, Precision, Square};
+use tile::{BLANK, Cast, Dense, Fingerprint, Original, PANEL, Precision, Square};
 
 use super::{Held, Kernels, Work, failed};
 use crate::Evaluation;
 use crate::graph::multiscale::{Task, Tile};
 use crate::graph::{self, Failure, Summary};
-use crate::multiscale::{Matrix, wavelets};
+use crate::multiscale::{Matrix, Witnessed, are_orthogonal, wavelets};
 
 /// What one node's tasks share.
 pub(super) struct Shared {
     matrix: Matrix,
+    witnessed: OnceLock<Witnessed>,
     /// By vector, then by level.
     data: OnceLock<Vec<Vec<Vec<f64>>>>,
     /// Set when a patch has failed, so that the others need not be tried.
@@ -31,7 +32,7 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(evaluation: &Evaluation) -> Self {
         let matrix = Matrix::new(evaluation.data.clone(), evaluation.matern.clone());
-        Self { matrix, data: OnceLock::new(), is_hopeless: false.into() }
+        Self { matrix, witnessed: OnceLock::new(), data: OnceLock::new(), is_hopeless: false.into() }
     }
 }
 
@@ -39,8 +40,8 @@ impl Shared {
 pub enum Open {
     /// Vectors on some cells.
     Vectors(Dense),
-    /// Vectors on each of some spans, in order, and the pairs of spans that have gone into them.
-    Spans(Vec<(u32, Dense)>, Vec<(usize, usize)>),
+    /// A product.
+    Product(product::Product),
 }
 
 impl Kernels {
@@ -58,8 +59,8 @@ impl Kernels {
                 (Tile::Patch { patch }, _) => return self.regress(patch.into()),
                 (Tile::Coarse { i, j }, _) => return self.generate_coarse(i.into(), j.into()),
                 (Tile::Reach { .. }, Task::Apply(patch)) => return self.reach(patch, operand(0)),
-                (Tile::Defect { .. }, Task::Apply(patch)) => {
-                    return self.defect(patch, operand(0), &closed(open));
+                (Tile::Defect { patch: nth }, Task::Apply(patch)) => {
+                    return self.defect(nth.into(), patch, operand(0), &closed(open));
                 }
                 (Tile::Probes { span }, Task::Spread { level, cells }) => {
                     self.spread(span.into(), *level, cells, operand(0), &mut open);
@@ -114,18 +115,33 @@ impl Kernels {
         if self.is_hopeless() {
             return failed(Failure::Crowded);
         }
-        let (rows, columns, mut square) = (layout.sites(i), layout.sites(j), BLANK);
-        let mut tile = Dense::zeros(rows.len(), columns.len());
-        for (r, a) in (rows.start / PANEL..rows.end / PANEL).enumerate() {
-            for (c, b) in (columns.start / PANEL..(columns.end / PANEL).min(a + 1)).enumerate() {
-                self.shared.matrix.between(layout.shape().levels, a, b, &mut square);
-                tile.squares_mut(r)[c] = square;
-                if i == j {
-                    tile.squares_mut(c)[r] = transposed(&square);
-                }
+        let [rows, columns] = [i, j].map(|t| layout.sites(t).start / PANEL..layout.sites(t).end / PANEL);
+        let places = itertools::iproduct!(0..rows.len(), 0..columns.len()).filter(|&(r, c)| i != j || r >= c);
+        let mut tile = Dense::zeros(rows.len() * PANEL, columns.len() * PANEL);
+        let (matrix, level, mut square) = (&self.shared.matrix, layout.shape().levels, BLANK);
+        let mut entries = Fingerprint::default();
+        for (r, c) in places.clone() {
+            entries += matrix.between(level, rows.start + r, columns.start + c, &mut square);
+            tile.squares_mut(r)[c] = square;
+            if i == j {
+                tile.squares_mut(c)[r] = transposed(&square);
             }
         }
-        self.hold_sealed(tile, Summary::Sealed)
+        if ![rows, columns].into_iter().all(|cells| are_orthogonal(matrix.levels(), level, cells)) {
+            return failed(Failure::Damaged);
+        }
+        self.hold_sealed(tile, |tile, seal| {
+            let of = |r: usize, c: usize| tile::fingerprint(tile.squares(r)[c].as_flattened());
+            for (r, c) in places {
+                // A square's mirror image counts for nothing, unless it differs.
+                entries += if i == j { of(r, c) + of(r, c) - of(c, r) } else { of(r, c) };
+            }
+            Summary::Coarse { seal, entries }
+        })
+    }
+
+    fn witnessed(&self) -> &Witnessed {
+        self.shared.witnessed.get_or_init(|| Witnessed::new(self.evaluation.graph.layout.shape()))
     }
 
     /// How many panels the vectors take.
@@ -137,7 +153,7 @@ impl Kernels {
     fn vectors<'a>(&self, open: &'a mut Option<Open>, cells: usize) -> &'a mut Dense {
         match open.get_or_insert_with(|| Open::Vectors(self.zeros(cells))) {
             Open::Vectors(vectors) => vectors,
-            Open::Spans(..) => unreachable!("only a product has spans"),
+            Open::Product(_) => unreachable!("a product takes only pairs of spans"),
         }
     }
 
@@ -153,11 +169,11 @@ impl Kernels {
         Outcome::Finished(summary, Some(Held::Whole(Arc::new(tile))))
     }
 
-    /// As [`Self::hold`], with a summary that has the tile's checksum.
-    fn hold_sealed(&self, tile: Dense, summary: impl FnOnce(u64) -> Summary) -> Outcome<Self> {
+    /// As [`Self::hold`], with a summary that is made from the tile as it is held, and its checksum.
+    fn hold_sealed(&self, tile: Dense, summary: impl FnOnce(&Cast, u64) -> Summary) -> Outcome<Self> {
         match self.hold(Summary::Nothing, tile) {
             Outcome::Finished(_, Some(held)) => {
-                Outcome::Finished(summary(held.numbers().checksum()), Some(held))
+                Outcome::Finished(summary(held.numbers(), held.numbers().checksum()), Some(held))
             }
             failure => failure,
         }

@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
 use ptg::Outcome;
-use tile::{BLANK, Cast, Dense, PANEL, Precision, QUAD, Square, TARGET_PANELS};
+use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, QUAD, Square, TARGET_PANELS};
 
 use super::{Kernels, Open, failed};
 use crate::check::{Moments, Sums};
 use crate::graph::multiscale::{Patch, within};
 use crate::graph::{Failure, Summary};
-use crate::multiscale::{QUADS_IN_PANEL, Regression, Regressor, wavelets};
+use crate::multiscale::{QUADS_IN_PANEL, Regression, Regressor, are_orthogonal, wavelets};
 
 /// A patch gives up if its blocks, as large as they may be, leave this many times the whole matrix's budget.
 const HOPELESS: f64 = 4.0;
@@ -36,7 +36,8 @@ impl Kernels {
     pub(super) fn regress(&self, patch: usize) -> Outcome<Self> {
         let (shape, budget) = (self.evaluation.graph.layout.shape(), self.evaluation.defect_budget);
         let (level, blocks) = shape.patch(patch);
-        let (mut squares, mut quads, mut logdet, mut unexplained) = (Vec::new(), Vec::new(), 0.0, 0.0);
+        let (mut squares, mut quads, mut fingerprint) = (Vec::new(), Vec::new(), Fingerprint::default());
+        let (mut logdet, mut log_pivots, mut unexplained) = (0.0, 0.0, 0.0);
         let regressed = Regressor::with(&self.shared.matrix, level, |regressor| {
             for block in blocks {
                 let regression = regressor.regress(block, budget / shape.blocks() as f64).ok()?;
@@ -48,6 +49,8 @@ impl Kernels {
                 squares.extend_from_slice(&regression.weights);
                 squares.extend(self.whiten_and_draw(level, block, &regression));
                 logdet += regression.logdet;
+                log_pivots += regression.log_pivots;
+                fingerprint += regression.fingerprint;
                 quads.push(regression.quads);
             }
             Some(())
@@ -63,8 +66,8 @@ impl Kernels {
             .sorted_unstable()
             .dedup()
             .collect();
-        self.hold_sealed(Dense::carrying(&squares), |seal| {
-            Summary::Patch(Arc::new(Patch { quads, cells, logdet, seal }))
+        self.hold_sealed(Dense::carrying(&squares), |_, seal| {
+            Summary::Patch(Arc::new(Patch { quads, cells, logdet, log_pivots, fingerprint, seal }))
         })
     }
 
@@ -133,7 +136,7 @@ impl Kernels {
                 }
             }
         }
-        self.hold(Summary::Listed(patch.cells.clone()), reach)
+        self.hold(Summary::Reach(patch.cells.clone()), reach)
     }
 
     /// Copies those of a patch's cells that are in a span out of its image.
@@ -156,9 +159,12 @@ impl Kernels {
     }
 
     /// The check's sums over the patch's variables.
-    pub(super) fn defect(&self, patch: &Patch, tile: &Cast, image: &Dense) -> Outcome<Self> {
-        let layout = &self.evaluation.graph.layout;
-        if tile.checksum() != patch.seal {
+    pub(super) fn defect(&self, nth: usize, patch: &Patch, tile: &Cast, image: &Dense) -> Outcome<Self> {
+        let (layout, matrix) = (&self.evaluation.graph.layout, &self.shared.matrix);
+        let level = layout.shape().patch(nth).0;
+        let is_orthogonal =
+            |&cell: &u32| are_orthogonal(matrix.levels(), level, cell as usize..cell as usize + 1);
+        if tile.checksum() != patch.seal || !patch.cells.iter().all(is_orthogonal) {
             return failed(Failure::Damaged);
         }
         let cells = patch.quads.len() * TARGET_PANELS;
@@ -180,7 +186,10 @@ impl Kernels {
             }
         }
         let moments = Moments::of(&g, z, layout.data_vectors);
-        let sums = Sums { log_pivots: patch.logdet, moments, checksum, ..Sums::default() };
+        let places = self.blocks(patch, tile).map(|block| block.places);
+        let unmatched = patch.fingerprint - self.witnessed().of_blocks(matrix, level, &patch.cells, places);
+        let (by_weights, by_pivots) = (patch.logdet, patch.log_pivots);
+        let sums = Sums { by_weights, by_pivots, unmatched, moments, checksum, ..Sums::default() };
         Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
     }
 }

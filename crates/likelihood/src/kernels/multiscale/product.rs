@@ -1,20 +1,35 @@
 //! `Sigma X`, with every entry of the lower half generated afresh and used both ways.
 
+use covariance::SIBLINGS;
 use ptg::Outcome;
-use tile::{BLANK, Cast, PANEL};
+use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Square};
 
 use super::{Kernels, Open, add, failed};
+use crate::faults::{self, Place};
 use crate::graph::{Failure, Summary};
 
 /// The cells along a side of what is generated at once. It stays in the second-level cache.
-const SIDE: usize = 8;
+const SIDE: usize = 2 * SIBLINGS;
+
+/// A product that is being worked on.
+#[derive(Default)]
+pub struct Product {
+    /// Vectors on each of some spans, in order.
+    spans: Vec<(u32, Dense)>,
+    /// The pairs of spans that have gone into them.
+    pairs: Vec<(usize, usize)>,
+    /// Of the entries of those, on and below the diagonal.
+    entries: Fingerprint,
+}
 
 impl Kernels {
     /// Adds `Sigma_ij X_j` to span `i` and, unless they are one, `Sigma_ji X_i` to span `j`.
     pub(super) fn multiply(&self, [i, j]: [usize; 2], [x_i, x_j]: [&Cast; 2], open: &mut Option<Open>) {
         let shape = self.evaluation.graph.layout.shape();
-        let Open::Spans(spans, pairs) = open.get_or_insert(Open::Spans(Vec::new(), Vec::new())) else {
-            unreachable!("a product has spans")
+        let Open::Product(Product { spans, pairs, entries }) =
+            open.get_or_insert(Open::Product(Product::default()))
+        else {
+            unreachable!("only a product takes pairs of spans")
         };
         pairs.push((i, j));
         for span in [i, j] {
@@ -29,11 +44,8 @@ impl Kernels {
                 let (height, width) = (SIDE.min(rows.len() - r), SIDE.min(columns.len() - c));
                 for (row, squares) in (r..r + height).zip(block.chunks_mut(SIDE)) {
                     let squares = &mut squares[..width];
-                    self.shared.matrix.generate(
-                        (rows.start + row) * PANEL,
-                        (columns.start + c) * PANEL,
-                        squares,
-                    );
+                    self.shared.matrix.generate(rows.start + row, columns.start + c, squares);
+                    faults::expose(Place::Multiplied, squares.as_flattened_mut().as_flattened_mut());
                     for panel in 0..self.panels_of_vectors() {
                         let sum = &mut spans[y_i].1.squares_mut(panel)[row];
                         tile::add_products_transposed(sum, &x_j.squares(panel)[c..c + width], squares);
@@ -45,15 +57,32 @@ impl Kernels {
                         tile::add_products(sum, &x_i.squares(panel)[r..r + height], &block[column..], SIDE);
                     }
                 }
+                *entries += self.witness([rows.start + r, columns.start + c], [height, width], &block);
             }
         }
+    }
+
+    /// The fingerprint of a block that starts at these cells, after its last use. A square above the diagonal is
+    /// used only one way, so the probes see any fault in it.
+    fn witness(&self, [a, b]: [usize; 2], [height, width]: [usize; 2], block: &[Square]) -> Fingerprint {
+        let parents = itertools::iproduct!((0..height).step_by(SIBLINGS), (0..width).step_by(SIBLINGS));
+        let of_parents = |(r, c): (usize, usize)| {
+            let of_row = |r: usize| {
+                let count = if a == b { SIBLINGS.min(r + 1 - c) } else { SIBLINGS };
+                tile::fingerprint(block[r * SIDE + c..][..count].as_flattened().as_flattened())
+            };
+            let entries = (r..r + SIBLINGS).map(of_row).sum();
+            self.witnessed().note((a + r) / SIBLINGS, (b + c) / SIBLINGS, entries);
+            entries
+        };
+        parents.filter(|&(r, c)| a != b || r >= c).map(of_parents).sum()
     }
 
     /// Puts a product's spans side by side.
     pub(super) fn close_product(&self, row: usize, column: usize, open: Option<Open>) -> Outcome<Self> {
         let shape = self.evaluation.graph.layout.shape();
-        let (spans, pairs) =
-            if let Some(Open::Spans(spans, pairs)) = open { (spans, pairs) } else { Default::default() };
+        let Product { spans, pairs, entries } =
+            if let Some(Open::Product(product)) = open { product } else { Product::default() };
         // A pair that is lost or doubled is so both ways, and leaves no asymmetry for the probes to see.
         if !shape.pairs(row, column).eq(pairs) {
             return failed(Failure::Damaged);
@@ -69,7 +98,7 @@ impl Kernels {
             let part = part.squares(panel);
             product.squares_mut(panel)[place * cells..][..part.len()].copy_from_slice(part);
         }
-        self.hold(Summary::Listed(spans.iter().map(|entry| entry.0).collect()), product)
+        self.hold(Summary::Product { spans: spans.iter().map(|entry| entry.0).collect(), entries }, product)
     }
 
     /// Adds one span of a product to a share.

@@ -1,0 +1,121 @@
+//! The second witness to what the regressions were given.
+//!
+//! The check of second order sees a symmetric error only by its square, though it moves the answer in full. But an
+//! entry has the same bits wherever it is generated. So two generations can be compared exactly, by fingerprint.
+
+use std::num::Wrapping;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use covariance::{Level, SIBLINGS};
+use tile::{Aligned, BLANK, Fingerprint, PANEL};
+
+use super::{Matrix, QUADS_IN_PANEL, Shape};
+
+/// What the products' fingerprints may take of a node's memory. It is enough for 260,000 sites.
+const MOST_WITNESSED_BYTES: usize = 64 << 20;
+/// In a wider gang a node's products would seldom have the entries that its patches want.
+const WIDEST_WITNESSING: usize = 8;
+/// A rotation is made orthogonal to a few roundings.
+const ORTHOGONALITY: f64 = 1e-14;
+
+/// The fingerprints of the entries between cells of the second level, as this node's products have seen them.
+/// They save generating those entries a third time. Zero stands for none.
+pub(crate) struct Witnessed(Vec<AtomicU64>);
+
+impl Witnessed {
+    pub fn new(shape: &Shape) -> Self {
+        Self((0..Self::bytes(shape) / size_of::<AtomicU64>()).map(|_| AtomicU64::new(0)).collect())
+    }
+
+    /// What they take on each node.
+    pub fn bytes(shape: &Shape) -> usize {
+        let bytes = pair(shape.filled() / (SIBLINGS * PANEL), 0) * size_of::<AtomicU64>();
+        let is_useful = shape.levels > 1 && shape.nodes <= WIDEST_WITNESSING;
+        if is_useful && bytes <= MOST_WITNESSED_BYTES { bytes } else { 0 }
+    }
+
+    pub fn note(&self, a: usize, b: usize, entries: Fingerprint) {
+        if let Some(slot) = self.0.get(pair(a, b)) {
+            slot.store(entries.0, Relaxed);
+        }
+    }
+
+    /// The fingerprint of the entries between cells `a >= b`, from another generation than [`Matrix::between`].
+    fn entries(&self, matrix: &Matrix, level: usize, a: usize, b: usize) -> Fingerprint {
+        let Some(below) = level.checked_sub(1) else { return generated::<1>(matrix, a, b..b + 1) };
+        let slot = self.0.get(pair(a, b)).filter(|_| level == 1);
+        if let Some(seen) = slot.map(|slot| slot.load(Relaxed)).filter(|&seen| seen != 0) {
+            return Wrapping(seen);
+        }
+        let row = |a: usize| {
+            let columns = b * SIBLINGS..(a + 1).min((b + 1) * SIBLINGS);
+            match below {
+                0 => generated::<SIBLINGS>(matrix, a, columns),
+                _ => columns.map(|b| self.entries(matrix, below, a, b)).sum(),
+            }
+        };
+        let entries: Fingerprint = (a * SIBLINGS..(a + 1) * SIBLINGS).map(row).sum();
+        slot.inspect(|slot| slot.store(entries.0, Relaxed));
+        entries
+    }
+
+    /// What the [fingerprints](super::Regression::fingerprint) of some blocks should add up to. Each is given by
+    /// the places of its quads among those of the `cells`.
+    pub fn of_blocks(
+        &self,
+        matrix: &Matrix,
+        level: usize,
+        cells: &[u32],
+        blocks: impl Iterator<Item = Vec<usize>>,
+    ) -> Fingerprint {
+        let (mut known, mut sum) = (vec![0; pair(cells.len(), 0)], Wrapping(0));
+        for places in blocks {
+            for (nth, &row) in places.iter().enumerate() {
+                for &column in &places[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)] {
+                    let is_transposed = row / QUADS_IN_PANEL < column / QUADS_IN_PANEL;
+                    let (row, column) = if is_transposed { (column, row) } else { (row, column) };
+                    let (a, b) = (row / QUADS_IN_PANEL, column / QUADS_IN_PANEL);
+                    let entries = &mut known[pair(a, b)];
+                    if *entries == 0 {
+                        *entries = self.entries(matrix, level, cells[a] as usize, cells[b] as usize).0;
+                    }
+                    let quad = column % QUADS_IN_PANEL * QUADS_IN_PANEL + row % QUADS_IN_PANEL;
+                    sum += Wrapping(*entries) + mark(quad, is_transposed);
+                }
+            }
+        }
+        sum
+    }
+}
+
+/// Tells apart the quads of a square and their transposes, which all come of the same entries.
+#[inline]
+pub(super) fn mark(quad: usize, is_transposed: bool) -> Fingerprint {
+    Wrapping(2 * quad as u64 + u64::from(is_transposed)) * Wrapping(0x9e37_79b9_7f4a_7c15)
+}
+
+fn pair(a: usize, b: usize) -> usize {
+    let (a, b) = (a.max(b), a.min(b));
+    a * (a + 1) / 2 + b
+}
+
+fn generated<const MOST: usize>(matrix: &Matrix, a: usize, columns: Range<usize>) -> Fingerprint {
+    let Aligned(squares) = &mut Aligned([BLANK; MOST]);
+    let squares = &mut squares[..columns.len()];
+    matrix.generate(a, columns.start, squares);
+    tile::fingerprint(squares.as_flattened().as_flattened())
+}
+
+/// Whether the rotations of these cells, and of all below them, are still orthogonal. The log-determinant counts on it.
+pub(crate) fn are_orthogonal(levels: &[Level], level: usize, cells: Range<usize>) -> bool {
+    levels.iter().zip((0..=level).rev()).all(|(below, depth)| {
+        let size = SIBLINGS.pow(depth as u32);
+        below.rotations[cells.start * size..cells.end * size].chunks(1).all(|rotation| {
+            let Aligned(excess) = &mut Aligned(BLANK);
+            (0..PANEL).for_each(|d| excess[d][d] = -1.0);
+            tile::add_products_transposed(excess, rotation, rotation);
+            excess.as_flattened().iter().fold(true, |all, entry| all & (entry.abs() <= ORTHOGONALITY))
+        })
+    })
+}

@@ -1,0 +1,31 @@
+//! Sums of bits, which tell whether two passes over a matrix saw the same numbers, in whatever order.
+
+use std::num::Wrapping;
+
+use super::family::{Family, Job};
+use super::simd::Isa;
+
+/// Fingerprints add up: that of a set of numbers is the sum of those of its parts.
+pub type Fingerprint = Wrapping<u64>;
+
+/// A change to any bit of one number changes this, even if the number is counted many times.
+pub fn fingerprint(numbers: &[f64]) -> Fingerprint {
+    Family::current().run(Sum(numbers))
+}
+
+#[inline(always)]
+pub(super) fn sum(numbers: &[f64]) -> Fingerprint {
+    // The upper half is added again at the bottom, or a wrong sign that is counted twice would overflow away.
+    numbers.iter().map(|number| Wrapping(number.to_bits())).map(|bits| bits + (bits >> 32)).sum()
+}
+
+struct Sum<'a>(&'a [f64]);
+
+impl Job for Sum<'_> {
+    type Output = Fingerprint;
+
+    #[inline(always)]
+    fn run<I: Isa>(self, _: I) -> Fingerprint {
+        sum(self.0)
+    }
+}
