@@ -46,3 +46,9 @@ thousand would refuse the work of all.
 - A gang is sized when it starts. The first of twelve fits to submit gets a wide one.
 - A batch runs one evaluation after another on its fit's share, so the last of a first simplex of five waits for four.
 - The leader computes like any other node.
+
+## Workspaces
+
+Each worker once kept up to 110 MB for its regressions, and admission counted one a node. Counting one a thread in each evaluation's
+demand would count it twelve times over for twelve fits, since they share the workers. So a node now has a fixed number of workspaces, which it sets
+aside before it says what it can admit. A worker that finds none free waits for one.

@@ -161,7 +161,8 @@ adds the balance. So a change anywhere between the generator and the trace ends 
 
 **What is still trusted.** As in the first check: the sites, the covariance function's table and code, and the last sums over sites. Besides:
 
-- A rotated square may be wrong by up to 64 `eps` times the sites in its cell, which is less than its worst rounding. GAPS
+- A rotated square may be wrong by up to 64 `eps` times the sites in its cell, which is less than its worst rounding. The most that rounding
+  did was 13.8, over the accuracy tests and three runs at 101,000 sites.
 - A fingerprint is certain to show one flipped bit. Several faults could cancel in it, and so would two entries that changed places.
 - A product that is made again after its node is lost is not held against the fingerprint that was first announced. That takes two faults at once.
 

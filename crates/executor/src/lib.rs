@@ -150,7 +150,7 @@ impl Executor {
             config,
             endpoint,
             events,
-            pool: Pool::new(config.memory),
+            pool: Pool::new(config.memory, config.threads),
             busy: Arc::new(BusyClock::new(config.threads)),
             board: Mutex::new(Board::new(config.receive_budget)),
             work: Condvar::new(),

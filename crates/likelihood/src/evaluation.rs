@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use crate::attempt::Care;
-use crate::check::{self, Checked, NORM_MARGIN, Sums, TOLERANCE, VARIANCE_TOLERANCE};
+use crate::check::{self, Checked, NORM_MARGIN, Setting, Sums, TOLERANCE, VARIANCE_TOLERANCE};
 use crate::graph::{Ending, Failure, LikelihoodGraph};
 use crate::pilot::Pilot;
 use crate::problem::Ordered;
@@ -25,7 +25,7 @@ const AIM: f64 = 0.4;
 const SITES_A_TIGHTENING: f64 = 200.0;
 /// The predicted budget is stretched by this, to where the bound is about a third of the tolerance and seldom all.
 const BOLDNESS: f64 = 1.4;
-/// Likewise. A tighter budget costs the multiscale method little more than the cube root of the ratio.
+/// Likewise, for the multiscale method.
 const MULTISCALE_BOLDNESS: f64 = 0.8;
 /// How far the pilot's log-likelihood may be off, for each site.
 const PILOT_DOUBT: f64 = 0.05;
@@ -74,13 +74,15 @@ impl Evaluation {
         let matern = Arc::new(Matern::new(&Parameters { variance, nugget, ..given }));
         let layout = Layout::choose(problem.dataset().len(), &attempt, gang.nodes);
         let value = |row: u32| design.vectors()[0][row as usize] * scale;
+        let predicted = |per_site: Option<f64>| {
+            Pilot::run(problem.sample(), &matern, value).map_or(0.0, |pilot| {
+                let per_site = per_site.unwrap_or_else(|| guess_size(&pilot, log_scale(exponent)));
+                predict_budget(&pilot, &layout, per_site.min(MOST_SIZE))
+            })
+        };
         let budget = match attempt.care {
-            Care::Predicted => Pilot::run(problem.sample(), &matern, value).map_or(0.0, |pilot| {
-                predict_budget(&pilot, &layout, guess_size(&pilot, log_scale(exponent)))
-            }),
-            Care::Informed(size) => Pilot::run(problem.sample(), &matern, value).map_or(0.0, |pilot| {
-                predict_budget(&pilot, &layout, (size / layout.n as f64).min(MOST_SIZE))
-            }),
+            Care::Predicted => predicted(None),
+            Care::Informed(size) => predicted(Some(size / layout.n as f64)),
             Care::Budget(budget) => budget,
             Care::Double => 0.0,
         };
@@ -103,39 +105,37 @@ impl Evaluation {
         let mut spent = self.attempt.spent.clone();
         spent.add(&ending.tally);
         match &ending.sums {
-            Ok(sums) if sums.unmatched.0 != 0 => self.tightened(1.0, spent),
-            Ok(sums) => self.judge(sums, spent),
+            Ok(sums) if sums.unmatched.0 == 0 => self.judge(sums, spent),
+            Ok(_) | Err(Failure::Damaged) => self.tightened(1.0, None, spent),
             Err(Failure::Memory) => self.with_more_room(spent),
             Err(Failure::Pivot { site }) if self.is_double() => {
                 Verdict::Refused(Refusal::NotPositiveDefinite { row: self.data.rows[*site] as usize + 1 })
             }
-            Err(Failure::Damaged) => self.tightened(1.0, spent),
-            Err(Failure::Pivot { .. } | Failure::Crowded) => self.tightened(0.0, spent),
+            Err(Failure::Pivot { .. } | Failure::Crowded) => self.tightened(0.0, None, spent),
         }
     }
 
     fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
-        let (n, volume) = (self.graph.layout.all_sites(), self.design.log_volume());
-        let checked = Checked::new(
-            sums,
-            n,
-            self.data.recurrence,
-            log_scale(self.exponent),
-            volume,
-            self.attempt.request.restricted,
-        );
+        let setting = Setting {
+            sites: self.graph.layout.all_sites(),
+            recurrence: self.data.recurrence,
+            log_scale: log_scale(self.exponent),
+            log_volume: self.design.log_volume(),
+            restricted: self.attempt.request.restricted,
+        };
+        let checked = Checked::new(sums, &setting);
+        let retry = |factor, otherwise, spent| match self.is_double() {
+            true => Verdict::Refused(otherwise),
+            false => self.tightened(factor, Some(&checked), spent),
+        };
         if !checked.passes() {
             let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
-            let factor = AIM * allowed / checked.factor_error;
-            if self.attempt.method == Method::Multiscale && !self.may_regress_again(factor) {
-                return self.by_whole_factor(care_after(&checked), spent);
-            }
-            return self.retry(factor, refusal(&checked, n), spent);
+            return retry(AIM * allowed / checked.factor_error, refusal(&checked, setting.sites), spent);
         }
         let (coefficients, (prediction, excess)) =
             (self.coefficients(&checked), self.prediction(&checked, sums));
         if excess > 1.0 {
-            return self.retry(AIM / excess, Refusal::Unpredictable, spent);
+            return retry(AIM / excess, Refusal::Unpredictable, spent);
         }
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
             return Verdict::Refused(Refusal::Input(
@@ -157,10 +157,6 @@ impl Evaluation {
 
     fn is_double(&self) -> bool {
         self.attempt.method == Method::Cholesky && self.graph.rule.budget() == 0.0
-    }
-
-    fn retry(&self, factor: f64, otherwise: Refusal, spent: Tally) -> Verdict {
-        if self.is_double() { Verdict::Refused(otherwise) } else { self.tightened(factor, spent) }
     }
 
     /// What a scaled value of 1 is in the data's units.
@@ -186,32 +182,17 @@ impl Evaluation {
 
     /// The next attempt, with the budget multiplied by `factor`. If no budget would do, the multiscale method
     /// gives way to the whole factor, and that to all double.
-    fn tightened(&self, factor: f64, spent: Tally) -> Verdict {
+    fn tightened(&self, factor: f64, measured: Option<&Checked>, spent: Tally) -> Verdict {
         let budget = self.graph.rule.budget().max(self.defect_budget) * factor;
-        let hopeful = self.attempt.number + 1 < MIXED_ATTEMPTS && budget > f64::EPSILON;
-        let care = match self.attempt.method {
-            Method::Multiscale if !self.may_regress_again(factor) => {
-                return self.by_whole_factor(Care::Predicted, spent);
-            }
-            Method::Cholesky if !hopeful => Care::Double,
-            _ => Care::Budget(budget),
-        };
-        Verdict::Again(self.next(care, spent))
-    }
-
-    fn may_regress_again(&self, factor: f64) -> bool {
+        let is_hopeful = self.attempt.number + 1 < MIXED_ATTEMPTS && budget > f64::EPSILON;
         let most_tightening = (self.graph.layout.all_sites() as f64 / SITES_A_TIGHTENING).max(30.0);
-        self.attempt.number + 1 < MIXED_ATTEMPTS
-            && self.defect_budget * factor > f64::EPSILON
-            && factor * most_tightening > 1.0
-    }
-
-    fn by_whole_factor(&self, care: Care, spent: Tally) -> Verdict {
-        Verdict::Again(Attempt {
-            method: Method::Cholesky,
-            number: 0,
-            roominess: 1.0,
-            ..self.next(care, spent)
+        Verdict::Again(match self.attempt.method {
+            Method::Multiscale if !(is_hopeful && factor * most_tightening > 1.0) => {
+                let care = measured.map_or(Care::Predicted, care_after);
+                Attempt { method: Method::Cholesky, number: 0, roominess: 1.0, ..self.next(care, spent) }
+            }
+            Method::Cholesky if !is_hopeful => self.next(Care::Double, spent),
+            _ => self.next(Care::Budget(budget), spent),
         })
     }
 
@@ -251,7 +232,7 @@ fn care_after(checked: &Checked) -> Care {
 /// A cautious guess at the size of the log-likelihood, for each site.
 fn guess_size(pilot: &Pilot, log_scale: f64) -> f64 {
     let per_site = (0.5 * (TAU.ln() + log_scale + pilot.deviance)).abs();
-    (0.8 * per_site - PILOT_DOUBT).clamp(NEAR_ZERO, MOST_SIZE)
+    (0.8 * per_site - PILOT_DOUBT).max(NEAR_ZERO)
 }
 
 /// The error that each tile may have, if all `tiles^2` of them are to add up to what the check tolerates. For the

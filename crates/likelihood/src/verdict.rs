@@ -97,7 +97,7 @@ pub enum Refusal {
     },
     /// The factor outgrew the memory that was set aside for it, again and again.
     #[error(
-        "the factor outgrew the nodes' memory even with 16 bytes set aside for each entry; add nodes or memory"
+        "the factor outgrew the nodes' memory, though more was set aside at each try; add nodes or memory"
     )]
     OutOfMemory,
     /// A kernel panicked. The evaluation ends, so that it cannot take down one node after another.

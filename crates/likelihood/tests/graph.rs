@@ -2,31 +2,16 @@
 
 mod common;
 
-use std::collections::BTreeSet;
-
-use common::{Trial, attempt, problem};
+use common::{Trial, assert_well_formed, attempt, problem};
 use covariance::simulate::Case;
 use covariance::{Dataset, Parameters};
-use likelihood::graph::LikelihoodGraph;
-use likelihood::{Layout, Mode, Problem, Refusal, Rule, Verdict};
-use ptg::Graph;
+use likelihood::{Layout, Mode, Problem, Refusal, Verdict};
 
 #[test]
 fn every_input_is_made_once_and_ranks_before_its_reader() {
     for (n, nodes) in [(1, 1), (1, 5), (3, 40), (50, 1), (50, 7), (50, 16), (61, 23), (130, 12)] {
         let layout = Layout::choose(n, &attempt(Case::Medium.parameters(), Mode::Mixed, 2), nodes);
-        let graph = LikelihoodGraph { layout, rule: Rule::new(2, 0.0, false) };
-        let mut all = BTreeSet::new();
-        for node in 0..nodes {
-            let tiles: Vec<_> = graph.tiles(node).collect();
-            assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{layout:?}");
-            assert!(tiles.into_iter().all(|tile| graph.home(tile).node == node && all.insert(tile)));
-        }
-        for &tile in &all {
-            for input in (0..graph.steps(tile)).flat_map(|step| graph.inputs(tile, step)) {
-                assert!(all.contains(&input) && graph.rank(input) < graph.rank(tile), "{tile} reads {input}");
-            }
-        }
+        assert_well_formed(layout);
     }
 }
 

@@ -2,16 +2,13 @@
 
 mod common;
 
-use std::collections::BTreeSet;
 use std::fmt::Write;
 
-use common::{Trial, attempt, multiscale, problem};
+use common::{Trial, assert_well_formed, attempt, multiscale, problem};
 use covariance::simulate::{Case, Simulation};
 use covariance::{Dataset, Mean};
 use itertools::{Itertools, iproduct};
-use likelihood::graph::LikelihoodGraph;
-use likelihood::{Answer, Attempt, Layout, Method, Mode, Problem, Request, Rule};
-use ptg::Graph;
+use likelihood::{Answer, Attempt, Layout, Method, Mode, Problem, Request};
 
 #[track_caller]
 fn assert_agrees(answer: &Answer, truth: &Answer, what: &str) {
@@ -56,18 +53,7 @@ fn every_input_is_made_once_and_ranks_before_its_reader() {
     for (n, nodes) in iproduct!([1, 700, 9_000, 120_000], [1, 2, 7, 12, 45]) {
         let request = Request { method: Some(Method::Multiscale), ..Request::at(Case::Medium.parameters()) };
         let layout = Layout::choose(n, &Attempt::first(request, n), nodes);
-        let graph = LikelihoodGraph { layout, rule: Rule::new(layout.tile, 0.0, false) };
-        let mut all = BTreeSet::new();
-        for node in 0..nodes {
-            let tiles: Vec<_> = graph.tiles(node).collect();
-            assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{layout:?}");
-            assert!(tiles.into_iter().all(|tile| graph.home(tile).node == node && all.insert(tile)));
-        }
-        for &tile in &all {
-            for input in (0..graph.steps(tile)).flat_map(|step| graph.inputs(tile, step)) {
-                assert!(all.contains(&input) && graph.rank(input) < graph.rank(tile), "{tile} reads {input}");
-            }
-        }
+        assert_well_formed(layout);
     }
 }
 

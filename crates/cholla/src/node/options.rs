@@ -62,7 +62,7 @@ pub struct Options {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub threads: Option<u16>,
 
-    /// Memory that evaluations may be admitted to, such as 3GiB [default: 80% of what this process may use,
+    /// Memory for evaluations and their workspaces, such as 3GiB [default: 80% of what this process may use,
     /// less the receive budget]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,

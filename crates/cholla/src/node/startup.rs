@@ -55,8 +55,14 @@ pub async fn start(
     let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));
     let arithmetic = tile::arithmetic();
     tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic, fingerprint = FINGERPRINT, "starting");
-    let profile =
-        Profile { url, threads, memory, arithmetic: arithmetic.into(), bf16: tile::has_fast_bf16() };
+    let capacity = likelihood::Pool::capacity(memory, threads);
+    let profile = Profile {
+        url,
+        threads,
+        memory: capacity,
+        arithmetic: arithmetic.into(),
+        bf16: tile::has_fast_bf16(),
+    };
     let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
     config.failure_timeout = failure_timeout;
     config.explicit_founding = options.explicit_founding;

@@ -81,6 +81,24 @@ impl Sums {
     }
 }
 
+/// What the check needs to know besides its sums.
+pub(crate) struct Setting {
+    pub sites: usize,
+    /// How often the commonest distance among them occurs.
+    pub recurrence: usize,
+    /// The diagonal was brought near 1 by a factor `exp(-log_scale)`.
+    pub log_scale: f64,
+    /// That of the [design](covariance::Design::log_volume).
+    pub log_volume: f64,
+    pub restricted: bool,
+}
+
+struct LogDeterminant {
+    value: f64,
+    factor_error: f64,
+    rounding_error: f64,
+}
+
 /// What is wrong with the factor and the matrix, whatever the data.
 #[derive(Clone, Copy, Debug)]
 struct Defects {
@@ -99,6 +117,34 @@ struct Defects {
 }
 
 impl Defects {
+    /// Completes `grams` if the check is of second order.
+    fn measure(sums: &Sums, grams: &mut Grams, setting: &Setting) -> (Self, LogDeterminant) {
+        let (probes, log_pivots) = (PROBES as f64, sums.log_pivots + sums.by_weights);
+        let (defect, second_order) = ((sums.defect / probes).sqrt(), sums.moments.judge(grams));
+        let norm = second_order.as_ref().map_or(NORM_MARGIN * defect, |f| f.largest);
+        let (remainder, second_term, error, roundings) = match &second_order {
+            None => (1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), 1.0),
+            Some(f) => (norm, -f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, ROTATED_ROUNDINGS),
+        };
+        let (sites, precision) = (setting.sites as f64, sums.precision / probes);
+        let rescaling = sites * setting.log_scale;
+        let terms = sites * TAU.ln() + rescaling.abs() + log_pivots.abs();
+        let logdet = LogDeterminant {
+            value: log_pivots + sums.trace / probes + second_term + rescaling,
+            factor_error: error + (sums.by_weights - sums.by_pivots).abs(),
+            rounding_error: roundings * ROUNDOFF * (6.0 * precision + 4.0 * terms),
+        };
+        let defects = Self {
+            norm,
+            remainder: remainder / (1.0 - norm),
+            precision,
+            entry_roundings: 16.0 + 4.0 * ((setting.recurrence - 1) as f64).sqrt(),
+            sites,
+            corrects_little: second_order.is_none(),
+        };
+        (defects, logdet)
+    }
+
     /// Bounds the error in `a' inv(Sigma) b`: what a better factor would remove, and what rounding adds.
     fn error(&self, grams: &Grams, a: &Direction, b: &Direction) -> (f64, f64) {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
@@ -152,60 +198,20 @@ pub(crate) struct Checked {
 }
 
 impl Checked {
-    /// The sums are of `n` sites among which a distance has this `recurrence`, for a matrix whose diagonal was
-    /// brought near 1 by a factor `exp(-log_scale)`, and a design with this
-    /// [`log_volume`](covariance::Design::log_volume).
-    pub fn new(
-        sums: &Sums,
-        n: usize,
-        recurrence: usize,
-        log_scale: f64,
-        log_volume: f64,
-        restricted: bool,
-    ) -> Self {
-        let (mut grams, probes, sites) = (sums.grams.clone(), PROBES as f64, n as f64);
-        let defect = (sums.defect / probes).sqrt();
-        let second_order = sums.moments.judge(&mut grams);
-        let corrects_little = second_order.is_none();
-        let (norm, remainder, second_term, logdet_error, roundings) = match second_order {
-            None => {
-                let norm = NORM_MARGIN * defect;
-                (norm, 1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), 1.0)
-            }
-            Some(f) => (
-                f.largest,
-                f.largest,
-                -f.squared_norm / 2.0,
-                COARSE_MARGIN * defect + f.error,
-                ROTATED_ROUNDINGS,
-            ),
-        };
-        let (grams, remainder) = (&grams, remainder / (1.0 - norm));
-        let entry_roundings = 16.0 + 4.0 * ((recurrence - 1) as f64).sqrt();
-        let defects = Defects {
-            norm,
-            remainder,
-            precision: sums.precision / probes,
-            entry_roundings,
-            sites,
-            corrects_little,
-        };
-        let regression = grams.regress();
-        let is_usable = regression.is_some() && norm < 0.5;
+    pub fn new(sums: &Sums, setting: &Setting) -> Self {
+        let (mut grams, &Setting { log_scale, log_volume, restricted, .. }) = (sums.grams.clone(), setting);
+        let (defects, logdet) = Defects::measure(sums, &mut grams, setting);
+        let (grams, regression) = (&grams, grams.regress());
+        let is_usable = regression.is_some() && defects.norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
         let basis_error = defects.block_error(grams, &basis, &basis);
         let coupling = defects.block_error(grams, std::slice::from_ref(&residual), &basis);
 
-        let (constant, rescaling) = (sites * TAU.ln(), sites * log_scale);
-        let log_pivots = sums.log_pivots + sums.by_weights;
-        let logdet = log_pivots + sums.trace / probes + second_term + rescaling;
-        let mut deviance = constant + logdet + residual.quadratic;
+        let mut deviance = defects.sites * TAU.ln() + logdet.value + residual.quadratic;
         let (mut factor, mut rounding) = defects.error(grams, &residual, &residual);
-        factor += logdet_error + (sums.by_weights - sums.by_pivots).abs();
+        factor += logdet.factor_error;
         factor += coupling * coupling / (1.0 - basis_error);
-        rounding += roundings
-            * ROUNDOFF
-            * (6.0 * defects.precision + 4.0 * (constant + rescaling.abs() + log_pivots.abs()));
+        rounding += logdet.rounding_error;
 
         // The basis is triangular in the terms.
         let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
@@ -219,7 +225,7 @@ impl Checked {
         }
         Self {
             loglik: -0.5 * deviance,
-            logdet,
+            logdet: logdet.value,
             logdet_information,
             residual,
             basis,
@@ -257,6 +263,9 @@ pub(crate) fn tolerated_squared_norm(loglik: f64, n: usize) -> f64 {
 mod tests {
     use super::*;
 
+    const PLAIN: Setting =
+        Setting { sites: 100, recurrence: 1, log_scale: 0.0, log_volume: 0.0, restricted: false };
+
     #[test]
     fn the_margins_have_the_stated_confidence() {
         // Four tails of exp(-t) each. The names are those of `journal/check.md`.
@@ -279,7 +288,7 @@ mod tests {
         let passes = |z_error: f64| {
             let asymmetry = vec![z_error; PROBES];
             let grams = Grams { quadratic: vec![100.0], asymmetry, ..Grams::zeros(1) };
-            Checked::new(&Sums { grams, ..Sums::default() }, 100, 1, 0.0, 0.0, false).passes()
+            Checked::new(&Sums { grams, ..Sums::default() }, &PLAIN).passes()
         };
         assert!(passes(1e-9));
         assert!(!passes(1e-6));
@@ -287,7 +296,7 @@ mod tests {
 
     #[test]
     fn what_is_not_a_number_never_passes() {
-        let passes = |sums: &Sums| Checked::new(sums, 100, 1, 0.0, 0.0, false).passes();
+        let passes = |sums: &Sums| Checked::new(sums, &PLAIN).passes();
         for quadratic in [vec![100.0], vec![100.0, 1.0, 1.0, 2.0]] {
             let grams = Grams { quadratic: quadratic.clone(), ..Grams::zeros(quadratic.len().isqrt()) };
             let good = Sums { grams: grams.clone(), ..Sums::default() };

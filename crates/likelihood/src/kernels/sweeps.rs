@@ -26,6 +26,20 @@ impl Block {
         Outcome::Finished(Summary::Vectors { checksum: self.checksum }, Some(vectors))
     }
 
+    /// Solves with `L_tt`.
+    fn solve(&mut self, sweep: Sweep, t: usize, diagonal: &Held) {
+        let l = diagonal.numbers();
+        if sweep == Sweep::Back {
+            return self.vectors.solve(l);
+        }
+        self.vectors.solve_transposed(l);
+        match sweep {
+            Sweep::Whiten => self.count(t, t, diagonal),
+            Sweep::Check => self.log_pivots = (0..l.rows()).map(|d| 2.0 * l.get(d, d).ln()).sum(),
+            _ => {}
+        }
+    }
+
     /// Counts `L_tk` towards the factor's checksum. The first sweep reads each tile exactly once.
     fn count(&mut self, t: usize, k: usize, tile: &Held) {
         if let Held::Whole(original) = tile {
@@ -47,8 +61,7 @@ impl Kernels {
                 if is_large && !self.memory.take(Cast::size(rows, cols, Precision::F64) as u64) {
                     return Outcome::Finished(Summary::Failed(Failure::Memory), None);
                 }
-                let vectors = Dense::zeros(rows, cols);
-                Block { vectors, checksum: 0, log_pivots: 0.0 }
+                Block { vectors: Dense::zeros(rows, cols), checksum: 0, log_pivots: 0.0 }
             }
         };
         for (nth, step) in run.steps.iter().enumerate() {
@@ -86,40 +99,43 @@ impl Kernels {
                     block.vectors.add(operand(0));
                     block.checksum = block.checksum.wrapping_add(checksum);
                 }
-                (Task::Solve, Sweep::Whiten) => {
-                    block.vectors.solve_transposed(operand(0));
-                    block.count(t, t, &step.operands[0]);
-                    return block.finish();
-                }
-                (Task::Solve, Sweep::Krige(_)) => {
-                    block.vectors.solve_transposed(operand(0));
-                    return block.finish();
-                }
-                (Task::Solve, Sweep::Back) => {
-                    block.vectors.solve(operand(0));
-                    return block.finish();
-                }
-                (Task::Solve, Sweep::Defect) => block.vectors.solve_transposed(operand(0)),
-                (Task::Solve, Sweep::Check) => {
-                    block.vectors.solve_transposed(operand(0));
-                    block.log_pivots = (0..operand(0).rows()).map(|d| 2.0 * operand(0).get(d, d).ln()).sum();
-                }
-                (Task::Measure { .. }, Sweep::Defect) => {
-                    let (g, data) = (self.with_probes(t, operand(0)), operand(0).rows());
-                    let sums =
-                        Sums { moments: Moments::of(&g, block.vectors.clone(), data), ..Sums::default() };
-                    let z = Held::Whole(Arc::new(Original::new(block.vectors, Precision::F64)));
-                    return Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(z));
+                (Task::Solve, _) => {
+                    block.solve(sweep, t, &step.operands[0]);
+                    if !matches!(sweep, Sweep::Check | Sweep::Defect) {
+                        return block.finish();
+                    }
                 }
                 (Task::Measure { checksum }, _) => {
-                    let sums = self.measure(t, operand(0), operand(1), &block.vectors);
-                    let z = Arc::new(Original::new(block.vectors, Precision::F64));
-                    let sums = Sums { checksum, log_pivots: block.log_pivots, seal: z.checksum(), ..sums };
-                    return Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(Held::Whole(z)));
+                    return self.finish_measuring(
+                        sweep,
+                        t,
+                        Block { checksum, ..block },
+                        [operand(0), operand(1)],
+                    );
                 }
             }
         }
         Outcome::Open(Work::Vectors(block))
+    }
+
+    /// Takes the check's sums over block `t` of one of the last sweeps.
+    fn finish_measuring(
+        &self,
+        sweep: Sweep,
+        t: usize,
+        block: Block,
+        [whitened, x]: [&Cast; 2],
+    ) -> Outcome<Self> {
+        let Block { vectors, checksum, log_pivots } = block;
+        let mut sums = if sweep == Sweep::Defect {
+            let moments = Moments::of(&self.with_probes(t, whitened), vectors.clone(), whitened.rows());
+            Sums { moments, ..Sums::default() }
+        } else {
+            Sums { checksum, log_pivots, ..self.measure(t, whitened, x, &vectors) }
+        };
+        let z = Arc::new(Original::new(vectors, Precision::F64));
+        sums.seal = z.checksum();
+        Outcome::Finished(Summary::Sums(Arc::new(sums)), Some(Held::Whole(z)))
     }
 
     fn set_data(&self, t: usize, sign: f64, vectors: &mut Dense) {

@@ -16,7 +16,7 @@ use crate::faults::{self, Place};
 use crate::problem::Ordered;
 
 /// A rotation is wrong if it misses its sums by more than this many times the sites in its cell. The diagonal is
-/// at most 2, so rounding could in the worst case do more than this, and in practice does a tenth.
+/// at most 2, so rounding could in the worst case do more than this, and in practice does under a quarter.
 const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
 /// Added to the balance of what is known to be wrong.
 const SPOILT: Fingerprint = Wrapping(0xd1b5_4a32_d192_ed03);
@@ -34,17 +34,17 @@ pub(crate) struct Matrix {
 }
 
 impl Matrix {
-    /// What is remembered takes at most this much.
+    /// What is remembered takes at most this much, with what is [witnessed](super::Witnessed).
     pub const MOST_BYTES: usize = 256 << 20;
 
-    pub fn new(data: Arc<Ordered>, matern: Arc<Matern>) -> Self {
+    pub fn new(data: Arc<Ordered>, matern: Arc<Matern>, witnessed_bytes: usize) -> Self {
         let rows = |level: &Level| level.rotations.iter().map(|_| Mutex::default()).collect();
         let remembered = data.levels.iter().skip(1).map(rows).collect();
         Self {
             data,
             matern,
             remembered,
-            squares_left: AtomicUsize::new(Self::MOST_BYTES / size_of::<Square>()),
+            squares_left: AtomicUsize::new((Self::MOST_BYTES - witnessed_bytes) / size_of::<Square>()),
         }
     }
 

@@ -15,8 +15,10 @@ mod regression;
 mod selection;
 mod shape;
 pub(crate) mod wavelets;
+mod workspace;
 
 pub(crate) use audit::{Witnessed, are_orthogonal};
 pub(crate) use matrix::Matrix;
 pub(crate) use regression::{QUADS_IN_PANEL, Regression, Regressor};
 pub use shape::Shape;
+pub(crate) use workspace::{Workspace, Workspaces};

@@ -1,13 +1,11 @@
 //! Regressing a block on its predictors.
 
-use std::cell::RefCell;
-
 use covariance::SIBLINGS;
-use tile::{BLANK, Bordered, Fingerprint, PANEL, Pivot, QUAD, QuadId, Quads, Square, TARGET_PANELS};
+use tile::{BLANK, Bordered, Fingerprint, PANEL, Pivot, QUAD, QuadId, Square, TARGET_PANELS};
 
-use super::Matrix;
 use super::nearby::{Member, Nearby};
 use super::selection::select;
+use super::{Matrix, Workspace};
 use crate::faults::{self, Place};
 
 pub(crate) const QUADS_IN_PANEL: usize = PANEL / QUAD;
@@ -15,14 +13,6 @@ pub(crate) const QUADS_IN_PANEL: usize = PANEL / QUAD;
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
 /// A block with this many quads of predictors takes twenty times as long as a usual one.
 pub(super) const MOST_PREDICTORS: usize = 320;
-/// What a patch's covariances may take before they are dropped and made again.
-const MOST_NEARBY_BYTES: usize = 96 << 20;
-
-thread_local! {
-    /// A worker keeps these, as fresh pages cost as much as the arithmetic that is done in them.
-    static WORKSPACE: RefCell<(Quads, Bordered)> =
-        RefCell::new((Quads::default(), Bordered::new(MOST_PREDICTORS / QUADS_IN_PANEL)));
-}
 
 /// A block's columns of the inverse factor.
 pub(crate) struct Regression {
@@ -49,13 +39,10 @@ pub(crate) struct Regressor<'a> {
     rows: Vec<Vec<QuadId>>,
 }
 
-impl Regressor<'_> {
-    /// Lends `work` a regressor for a level of the matrix.
-    pub fn with<T>(matrix: &Matrix, level: usize, work: impl FnOnce(&mut Regressor) -> T) -> T {
-        WORKSPACE.with_borrow_mut(|(quads, bordered)| {
-            let nearby = Nearby::new(matrix, level, quads);
-            work(&mut Regressor { nearby, bordered, members: Vec::new(), rows: Vec::new() })
-        })
+impl<'a> Regressor<'a> {
+    /// For a level of the matrix.
+    pub fn new(matrix: &'a Matrix, level: usize, Workspace { quads, bordered }: &'a mut Workspace) -> Self {
+        Self { nearby: Nearby::new(matrix, level, quads), bordered, members: Vec::new(), rows: Vec::new() }
     }
 
     /// Aims to add no more than `budget` to `|F|^2`.
@@ -92,7 +79,7 @@ impl Regressor<'_> {
 
     /// Starts on a block, with no predictors.
     fn begin(&mut self, block: usize) {
-        if self.nearby.quads.bytes() > MOST_NEARBY_BYTES {
+        if self.nearby.quads.bytes() > Workspace::MOST_QUAD_BYTES {
             self.nearby.forget();
         }
         self.bordered.reset();

@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -9,9 +10,9 @@ use covariance::simulate::{Case, Simulation as Draw};
 use covariance::{Dataset, Parameters};
 use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
-use likelihood::{Answer, Method, Verdict, Work};
+use likelihood::{Answer, Layout, Method, Rule, Verdict, Work};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
-use ptg::{Kernel, Limits, Node, Outcome, Read, Run, Step};
+use ptg::{Graph, Kernel, Limits, Node, Outcome, Read, Run, Step};
 
 pub const CLUSTER: Cluster = Cluster {
     workers: 1,
@@ -38,6 +39,22 @@ pub fn attempt(parameters: Parameters, precision: Mode, tile: usize) -> Attempt 
 pub fn multiscale(request: Request, levels: usize, tile: usize) -> Attempt {
     Attempt::first(Request { method: Some(Method::Multiscale), tile: Some(tile), ..request }, 0)
         .with_levels(levels)
+}
+
+/// Every input is made once, and ranks before its reader.
+pub fn assert_well_formed(layout: Layout) {
+    let graph = LikelihoodGraph { layout, rule: Rule::new(layout.tile, 0.0, false) };
+    let mut all = BTreeSet::new();
+    for node in 0..layout.nodes {
+        let tiles: Vec<_> = graph.tiles(node).collect();
+        assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{layout:?}");
+        assert!(tiles.into_iter().all(|tile| graph.home(tile).node == node && all.insert(tile)));
+    }
+    for &tile in &all {
+        for input in (0..graph.steps(tile)).flat_map(|step| graph.inputs(tile, step)) {
+            assert!(all.contains(&input) && graph.rank(input) < graph.rank(tile), "{tile} reads {input}");
+        }
+    }
 }
 
 /// Stands between the engine and the real kernels, to watch or to meddle.
@@ -112,7 +129,7 @@ impl Trial {
             Arc::new(Evaluation::new(problem, attempt, self.gang).map_err(|why| why.to_string())?);
         let runs = Rc::new(Cell::new(0));
         let kernel = |node| {
-            let memory = Allowance::new(Pool::new(self.memory), 0);
+            let memory = Allowance::new(Pool::new(self.memory, 1), 0);
             Watched {
                 node,
                 kernels: Kernels::new(evaluation.clone(), memory, Tally::default),

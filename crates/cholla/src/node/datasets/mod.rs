@@ -26,8 +26,8 @@ use crate::api::{self, Code};
 
 /// What the cache may hold beside its newest entry.
 const CACHE_BYTES: usize = 192 << 20;
-/// A parsed site with one ordering. The multiscale method's rotations, about 170 more, are not counted.
-const BYTES_PER_SITE: usize = 128;
+/// A parsed site, with an ordering for each method and the multiscale method's rotations.
+const BYTES_PER_SITE: usize = 384;
 
 struct Cached {
     /// Kept for the rest of the gang, even if this node's disk is full.

@@ -38,7 +38,8 @@ impl Kernels {
         let (level, blocks) = shape.patch(patch);
         let (mut squares, mut quads, mut fingerprint) = (Vec::new(), Vec::new(), Fingerprint::default());
         let (mut logdet, mut log_pivots, mut unexplained) = (0.0, 0.0, 0.0);
-        let regressed = Regressor::with(&self.shared.matrix, level, |regressor| {
+        let regressed = self.memory.workspaces().lend(|workspace| {
+            let mut regressor = Regressor::new(&self.shared.matrix, level, workspace);
             for block in blocks {
                 let regression = regressor.regress(block, budget / shape.blocks() as f64).ok()?;
                 unexplained += regression.unexplained;
