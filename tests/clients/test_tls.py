@@ -17,7 +17,9 @@ def test_a_certificate_is_needed_and_is_enough(certificate, run, r_library, tmp_
             with contextlib.suppress(cholla.Unavailable):
                 return cholla.Cluster(node["url"], token, ca_file=str(cert))
 
-        assert wait_until(connected, "the node").status()["nodes"]
+        connection = wait_until(connected, "the node")
+        # A node answers a moment before it has joined its own cluster.
+        wait_until(lambda: connection.status()["nodes"], "the node to be listed")
         with pytest.raises(cholla.Unavailable, match="certificate"):
             cholla.Cluster(node["url"], token, patience=0)
         session = """
