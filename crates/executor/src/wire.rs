@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Held, Kernels};
+use postcard::ser_flavors::Size;
 use ptg::{Action, Form, Read};
 use serde::{Deserialize, Serialize};
 use tile::{Cast, Original, Precision};
@@ -15,8 +16,9 @@ use crate::meter::Meter;
 
 pub(crate) type Note = ptg::Note<Tile, Summary, Precision>;
 
-/// Keeps a parcel's head far below the transport's limit.
-const NOTES_PER_PARCEL: usize = 4096;
+/// Keeps a parcel's head far below the transport's limit. It is of bytes, because a summary may take tens of
+/// kilobytes, and a parcel that is too long would be dropped again each time that it was asked for.
+const NOTE_BYTES_A_PARCEL: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum Head {
@@ -90,9 +92,66 @@ impl Batch {
             }
         }
         for (to, notes) in notes {
-            for some in notes.chunks(NOTES_PER_PARCEL) {
-                post(to, 0, Head::Notes(some.to_vec()), Bytes::new());
+            in_parcels(notes).into_iter().for_each(|some| post(to, 0, Head::Notes(some), Bytes::new()));
+        }
+    }
+}
+
+/// Cuts notes into the heads of parcels, in order. One that is longer than a parcel's share goes alone.
+fn in_parcels(notes: Vec<Note>) -> Vec<Vec<Note>> {
+    let (mut parcels, mut room) = (Vec::<Vec<Note>>::new(), 0_usize);
+    for note in notes {
+        let bytes = postcard::serialize_with_flavor(&note, Size::default()).expect("a note is plain data");
+        match parcels.last_mut() {
+            Some(last) if bytes <= room => last.push(note),
+            _ => {
+                parcels.push(vec![note]);
+                room = NOTE_BYTES_A_PARCEL;
             }
+        }
+        room = room.saturating_sub(bytes);
+    }
+    parcels
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use likelihood::{Span, Tally};
+    use transport::Secret;
+
+    use super::*;
+    use crate::meter::BusyClock;
+
+    #[tokio::test]
+    async fn notes_that_are_together_too_long_for_a_parcel_all_arrive_in_order() {
+        let secret = Secret::new("the secret of both ends").unwrap();
+        let bind = async || Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret.clone()).await.unwrap();
+        let (owner, reader) = (bind().await, bind().await);
+        let (arrived, mut inbox) = tokio::sync::mpsc::channel(1024);
+        reader.on_parcel(move |_, head, body| _ = arrived.try_send(decode(&head, &body).unwrap().1));
+
+        // From a few bytes to a hundred kilobytes each, and 15 MB in all.
+        let span =
+            Span { node: 0, worker: 0, tile: Tile::Total, tasks: 1, start: u64::MAX, duration: u64::MAX };
+        let timeline = |node: u16| vec![span; 14 * usize::from(node)];
+        let summary = |node| Summary::Tally(Arc::new(Tally { spans: timeline(node), ..Tally::default() }));
+        let tell = |node| Action::Tell(0, Note::Finished(Tile::Tally { node }, summary(node)));
+        let meter = Arc::new(Meter::new(Arc::new(BusyClock::new(1)), 1, false));
+        Batch { run: 1, gang: [reader.me()].into(), meter, actions: (0..300).map(tell).collect() }
+            .post(&owner);
+        assert_eq!(owner.counters().parcels_dropped, 0);
+
+        let mut heard = Vec::new();
+        while heard.len() < 300 {
+            match tokio::time::timeout(Duration::from_secs(60), inbox.recv()).await {
+                Ok(Some(Message::Notes(notes))) => heard.extend(notes),
+                _ => panic!("only {} notes came", heard.len()),
+            }
+        }
+        for (note, nth) in heard.iter().zip(0..) {
+            assert!(matches!(note, Note::Finished(Tile::Tally { node }, _) if *node == nth));
         }
     }
 }

@@ -136,7 +136,11 @@ impl Endpoint {
     pub fn post(&self, to: &Peer, parcel: Parcel) {
         let frame = Frame { kind: Kind::Parcel, call: 0, head: parcel.head, body: parcel.body };
         if let Err(error) = self.with_link(Route::Parcels(*to), |link| link.post(parcel.priority, frame)) {
-            tracing::debug!(%to, %error, "a parcel was dropped");
+            match error {
+                // Asking again will not help.
+                Error::TooLarge(_) => tracing::error!(%to, %error, "a parcel was dropped"),
+                _ => tracing::debug!(%to, %error, "a parcel was dropped"),
+            }
             self.shared.counters.lock().parcels_dropped += 1;
         }
     }
