@@ -1,4 +1,4 @@
-# Left-looking, in windows and patches
+# Left-looking, in windows and squads
 
 **Problem.** Right-looking touches every tile at step 0, because the coarse sites update everything. So the dense
 trailing matrix exists in double: 94 GB at 153,600 sites and 2.5 TB at 800,000, though the finished factor is a
@@ -9,12 +9,12 @@ accumulator stays in cache through dozens of 16-bit updates, which would otherwi
 is that row `i` of the factor is read again for every column.
 
 One order covers both. Columns are finished a *window* at a time, row by row; a node has a bounded number of tiles
-open; and the tiles of a *patch* (8 rows by 8 columns of a node) take their updates in step, so that they want the
+open; and the tiles of a *squad* (8 rows by 8 columns of a node) take their updates in step, so that they want the
 same copies at the same time. With every tile open and served in turn, it is right-looking.
 
 | Simulated, 226 x 226 tiles of 1,250 in double, 64 nodes, 1 GiB budget | Time | Moved | Open tiles a node |
 |---|---|---|---|
-| Patches (chosen) | 1,270 s | 16.6 TB | 36 |
+| Squads (chosen) | 1,270 s | 16.6 TB | 36 |
 | The same tiles open, but not in step | 1,272 s | 37.4 TB | 36 |
 | Right-looking: all tiles open, served in turn | 1,274 s | 4.8 TB | all 400 |
 
@@ -23,7 +23,7 @@ node's rows, as at 51,200 sites on 16 nodes, nothing is fetched twice anyway.
 
 **In all double it is free, and I missed that.** An open tile is no larger than a finished one. Left-looking, 100,000 sites in
 double on 64 one-core machines had not finished after 360 s, and was stopped. All double on a two-dimensional grid is now
-right-looking: one patch that covers the matrix. Its times are in `scale.md`.
+right-looking: one squad that covers the matrix. Its times are in `scale.md`.
 
 ## The pace of all double
 
@@ -57,7 +57,7 @@ On 16 one-core machines, medium case, 51,200 sites, one run each, with the shape
 | 16 x 1 | 12.1 s | 14.2 GB |
 | 8 x 2 | 10.2 to 11.4 s | 10.6 GB |
 | 4 x 4 | 10.0 s | 9.9 GB |
-| 4 x 4, patches of 16 x 2 | 10.8 s | 9.7 GB |
+| 4 x 4, squads of 16 x 2 | 10.8 s | 9.7 GB |
 | 4 x 4, four times the open tiles | 12.0 s | 10.2 GB |
 
 A node's core was 14-21% in user code, 30-45% in the kernel's network path and the rest idle: these runs are bound by

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use likelihood::Kernels;
+use ptg::Stint;
 use transport::Peer;
 
-use crate::run::Run;
+use crate::run::{Run, Tools};
 use crate::wire::{Batch, Message, Note};
 use crate::{Duty, RunStatus};
 
@@ -20,7 +21,7 @@ pub(crate) enum Job {
     /// Build a run's graph.
     Prepare(u64, usize, Box<Duty>),
     /// Apply some tasks of a run.
-    Compute(u64, crate::run::Tools, ptg::Run<Kernels>),
+    Compute(u64, Tools, Stint<Kernels>),
     /// Free a run's tiles, which is too slow for any other thread.
     Discard(Box<Run>),
 }
@@ -156,7 +157,7 @@ impl Board {
             self.clock = self.clock.max(entry.served);
         }
         match entry.run() {
-            Some(run) => Some(Job::Compute(id, run.tools.clone(), run.engine.take_run()?)),
+            Some(run) => Some(Job::Compute(id, run.tools.clone(), run.engine.take_stint()?)),
             None => {
                 entry.stage = Stage::Preparing;
                 Some(Job::Prepare(id, entry.me, Box::new(entry.duty.clone())))

@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use likelihood::graph::Tile;
-use likelihood::{Span, Tally};
+use likelihood::{Interval, Tally};
 use parking_lot::Mutex;
 use tile::Precision;
 
 /// A node's timeline travels in one note, so it stops here.
-const MOST_SPANS: usize = 100_000;
+const MOST_INTERVALS: usize = 100_000;
 
 /// The time that a node's workers have spent in tasks of any run.
 pub(crate) struct BusyClock {
@@ -60,10 +60,10 @@ impl Meter {
     pub fn ran(&self, worker: usize, tile: Tile, tasks: usize, started: Instant, took: Duration) {
         let tally = &mut self.counts.lock().tally;
         tally.task_seconds += took.as_secs_f64();
-        if let Some(from) = self.traced_from.filter(|_| tally.spans.len() < MOST_SPANS) {
+        if let Some(from) = self.traced_from.filter(|_| tally.timeline.len() < MOST_INTERVALS) {
             let (start, duration) = ((started - from).as_micros() as u64, took.as_micros() as u64);
             let (node, worker, tasks) = (self.node, worker as u32, tasks as u32);
-            tally.spans.push(Span { node, worker, tile, tasks, start, duration });
+            tally.timeline.push(Interval { node, worker, tile, tasks, start, duration });
         }
     }
 

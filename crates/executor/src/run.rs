@@ -13,7 +13,7 @@ use crate::wire::{Batch, Message};
 use crate::{Duty, RunStatus, Shared, Survey};
 
 /// Long enough to keep an accumulator in cache through most of its updates.
-const RUN_LENGTH: usize = 64;
+const STINT_LENGTH: usize = 64;
 /// Enough to keep every link busy. Tighter limits were slower.
 const PULL_BYTES: u64 = 64 << 20;
 const FAN_OUT: usize = 4;
@@ -50,7 +50,7 @@ impl Run {
             receive_bytes: 0,
             pull_bytes: PULL_BYTES,
             open_tiles: layout.open_tiles(shared.config.threads),
-            run_length: RUN_LENGTH,
+            stint_length: STINT_LENGTH,
             fan_out: FAN_OUT,
         };
         let memory = Allowance::new(shared.pool.clone(), duty.memory);

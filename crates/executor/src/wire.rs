@@ -118,7 +118,7 @@ fn in_parcels(notes: Vec<Note>) -> Vec<Vec<Note>> {
 mod tests {
     use std::time::Duration;
 
-    use likelihood::{Span, Tally};
+    use likelihood::{Interval, Tally};
     use transport::Secret;
 
     use super::*;
@@ -133,10 +133,10 @@ mod tests {
         reader.on_parcel(move |_, head, body| _ = arrived.try_send(decode(&head, &body).unwrap().1));
 
         // From a few bytes to a hundred kilobytes each, and 15 MB in all.
-        let span =
-            Span { node: 0, worker: 0, tile: Tile::Total, tasks: 1, start: u64::MAX, duration: u64::MAX };
-        let timeline = |node: u16| vec![span; 14 * usize::from(node)];
-        let summary = |node| Summary::Tally(Arc::new(Tally { spans: timeline(node), ..Tally::default() }));
+        let interval =
+            Interval { node: 0, worker: 0, tile: Tile::Total, tasks: 1, start: u64::MAX, duration: u64::MAX };
+        let timeline = |node: u16| vec![interval; 14 * usize::from(node)];
+        let summary = |node| Summary::Tally(Arc::new(Tally { timeline: timeline(node), ..Tally::default() }));
         let tell = |node| Action::Tell(0, Note::Finished(Tile::Tally { node }, summary(node)));
         let meter = Arc::new(Meter::new(Arc::new(BusyClock::new(1)), 1, false));
         Batch { run: 1, gang: [reader.me()].into(), meter, actions: (0..300).map(tell).collect() }

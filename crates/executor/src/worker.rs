@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Instant;
 
 use likelihood::{Kernels, Refusal, Verdict};
-use ptg::Kernel;
+use ptg::{Kernel, Stint};
 
 use crate::board::Job;
 use crate::run::{Run, Tools};
@@ -21,7 +21,7 @@ pub(crate) fn serve(shared: &Shared, number: usize) {
     while let Some(job) = next_job(shared) {
         let (run, verdict) = match job {
             Job::Prepare(run, me, duty) => (run, prepare(shared, run, me, &duty)),
-            Job::Compute(run, tools, tasks) => (run, compute(shared, number, run, &tools, tasks)),
+            Job::Compute(run, tools, stint) => (run, compute(shared, number, run, &tools, stint)),
             Job::Discard(run) => {
                 drop(run);
                 continue;
@@ -61,10 +61,10 @@ fn compute(
     worker: usize,
     id: u64,
     tools: &Tools,
-    tasks: ptg::Run<Kernels>,
+    stint: Stint<Kernels>,
 ) -> Result<Option<Verdict>, Refusal> {
-    let (tile, count, started) = (tasks.tile, tasks.steps.len(), Instant::now());
-    let outcome = contain(|| tools.kernels.run(tasks))?;
+    let (tile, count, started) = (stint.tile, stint.steps.len(), Instant::now());
+    let outcome = contain(|| tools.kernels.run(stint))?;
     let took = started.elapsed();
     shared.busy.add(took);
     tools.meter.ran(worker, tile, count, started, took);

@@ -151,7 +151,7 @@ impl Evaluation {
             prediction,
             checksum: sums.checksum,
             report: Report::new(&self.graph.layout, &spent),
-            trace: self.attempt.request.trace.then_some(spent.spans),
+            trace: self.attempt.request.trace.then_some(spent.timeline),
         })
     }
 
@@ -207,7 +207,7 @@ impl Evaluation {
     }
 
     fn next(&self, care: Care, spent: Tally) -> Attempt {
-        let spent = Tally { strips: [0; 4], spans: Vec::new(), ..spent };
+        let spent = Tally { strips: [0; 4], timeline: Vec::new(), ..spent };
         Attempt { number: self.attempt.number + 1, care, spent, ..self.attempt.clone() }
     }
 }

@@ -19,9 +19,9 @@ const MOST_COARSE_TILES: usize = 1_000;
 const COARSE_TILES_A_NODE: usize = 7;
 /// With fewer tiles a side, scouts cost more than the few tiles that they save.
 const FEWEST_SCOUTED: usize = 64;
-/// What the tiles of a patch may take while they are open.
-const PATCH_BYTES: usize = 256 << 20;
-/// What one stride of a patch may take of a node's receive budget.
+/// What the tiles of a squad may take while they are open.
+const SQUAD_BYTES: usize = 256 << 20;
+/// What one stride of a squad may take of a node's receive budget.
 const STRIDE_BYTES: usize = 64 << 20;
 /// New sites that go through a sweep together.
 const BATCH: usize = 128;
@@ -39,9 +39,9 @@ pub struct Layout {
     pub grid: Grid,
     /// Tile columns that are finished together, row by row, so that a row is fetched once for all of them.
     pub window: usize,
-    /// This many of a node's rows in a window are a *patch*: tiles that go through their updates together.
-    pub patch_rows: usize,
-    /// The updates that a tile of a patch takes at a turn.
+    /// This many of a node's rows in a window are a *squad*: tiles that go through their updates together.
+    pub squad_rows: usize,
+    /// The updates that a tile of a squad takes at a turn.
     pub stride: usize,
     /// A column is finished this many steps ahead of the updates of later ones.
     pub look_ahead: usize,
@@ -73,24 +73,24 @@ impl Layout {
     }
 
     fn of_factor(n: usize, tile: usize, grid: Grid, care: Care, attempt: &Attempt, nodes: usize) -> Self {
-        let side = (PATCH_BYTES / (12 * tile * tile)).isqrt().clamp(4, 8);
+        let side = (SQUAD_BYTES / (12 * tile * tile)).isqrt().clamp(4, 8);
         let tiles = n.div_ceil(tile);
-        let (patch_rows, patch_cols) = match care {
+        let (squad_rows, squad_cols) = match care {
             _ if grid.cols == 1 => (2 * side, 1),
             // In double an open tile is no larger than a finished one, so all may be open: right-looking.
             Care::Double => (tiles.div_ceil(grid.rows), tiles.div_ceil(grid.cols)),
             Care::Predicted | Care::Informed(_) | Care::Budget(_) => (side, side),
         };
         let (stride, look_ahead) =
-            pace((patch_rows + patch_cols) * 8 * tile * tile, care == Care::Double && grid.cols > 1);
+            pace((squad_rows + squad_cols) * 8 * tile * tile, care == Care::Double && grid.cols > 1);
         let scouted_from = (care != Care::Double && tiles >= FEWEST_SCOUTED).then(|| tiles.div_ceil(16));
         Self {
             n,
             tile,
             nodes,
             grid,
-            window: grid.cols * patch_cols,
-            patch_rows,
+            window: grid.cols * squad_cols,
+            squad_rows,
             stride,
             look_ahead,
             scouted_from,
@@ -110,11 +110,11 @@ impl Layout {
         self.multiscale.map_or(self.n, |shape| shape.n)
     }
 
-    /// How many tiles a node should have open: enough for its workers, and in a gang enough for one patch to
+    /// How many tiles a node should have open: enough for its workers, and in a gang enough for one squad to
     /// start while another ends.
     pub fn open_tiles(&self, workers: usize) -> usize {
-        let patches = if self.nodes == 1 { 0 } else { 2 * self.patch_rows * self.window / self.grid.cols };
-        (4 * workers + patches) * if self.scouted_from.is_some() { 3 } else { 1 }
+        let squads = if self.nodes == 1 { 0 } else { 2 * self.squad_rows * self.window / self.grid.cols };
+        (4 * workers + squads) * if self.scouted_from.is_some() { 3 } else { 1 }
     }
 
     /// Tiles along one side.
@@ -168,7 +168,7 @@ impl Layout {
     }
 }
 
-/// The stride and the look-ahead, for a patch that reads `step_bytes` at each step.
+/// The stride and the look-ahead, for a squad that reads `step_bytes` at each step.
 fn pace(step_bytes: usize, is_right_looking: bool) -> (usize, usize) {
     if !is_right_looking {
         return ((STRIDE_BYTES / step_bytes).max(1), 3);

@@ -32,7 +32,7 @@ pub use layout::Layout;
 pub use memory::{Allowance, Pool};
 pub use multiscale::Shape;
 pub use problem::Problem;
-pub use report::{Bytes, Report, Span, Tally, Updates};
+pub use report::{Bytes, Interval, Report, Tally, Updates};
 pub use rule::Rule;
 pub use statistics::{Coefficients, MAX_NEW_SITES, Prediction};
 pub use verdict::{Answer, Refusal, Verdict};

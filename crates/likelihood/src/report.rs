@@ -48,9 +48,9 @@ pub struct Updates {
     pub skipped: u64,
 }
 
-/// One run of tasks on a timeline.
+/// One stint on a timeline.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Span {
+pub struct Interval {
     /// The node's place in the gang.
     pub node: u32,
     /// The worker's number on that node.
@@ -83,7 +83,7 @@ pub struct Tally {
     /// The most resident memory that a node had.
     pub peak_rss_bytes: u64,
     /// The timeline, if one was asked for.
-    pub spans: Vec<Span>,
+    pub timeline: Vec<Interval>,
 }
 
 impl Tally {
@@ -98,7 +98,7 @@ impl Tally {
         self.task_seconds += other.task_seconds;
         self.peak_receive_bytes = self.peak_receive_bytes.max(other.peak_receive_bytes);
         self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
-        self.spans.extend_from_slice(&other.spans);
+        self.timeline.extend_from_slice(&other.timeline);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Coefficients, Prediction, Report, Span};
+use crate::{Attempt, Coefficients, Interval, Prediction, Report};
 
 /// What an attempt comes to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub struct Answer {
     /// What it cost.
     pub report: Report,
     /// The timeline of the last attempt, if one was asked for.
-    pub trace: Option<Vec<Span>>,
+    pub trace: Option<Vec<Interval>>,
 }
 
 /// Why there is no answer.

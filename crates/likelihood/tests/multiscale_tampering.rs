@@ -16,7 +16,7 @@ use likelihood::faults::{self, Place};
 use likelihood::graph::multiscale::{self as class, Task::Multiply};
 use likelihood::graph::{Task, Tile};
 use likelihood::{Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
-use ptg::{Node, Outcome, Run, Step};
+use ptg::{Node, Outcome, Step, Stint};
 use tile::{Original, Precision};
 
 #[derive(Clone, Copy, Debug)]
@@ -36,16 +36,16 @@ enum Harm {
 struct Tamper(Tile, Harm);
 
 impl Spy for Tamper {
-    fn before(&self, _: Node, run: &mut Run<Kernels>) {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
         let (Harm::LostStep(step) | Harm::DoubledStep(step)) = self.1 else { return };
-        let at = run.steps.iter().position(|it| it.index == step);
-        let Some(at) = at.filter(|_| run.tile == self.0) else { return };
-        let Step { index, task, operands } = &run.steps[at];
+        let at = stint.steps.iter().position(|it| it.index == step);
+        let Some(at) = at.filter(|_| stint.tile == self.0) else { return };
+        let Step { index, task, operands } = &stint.steps[at];
         let again = Step { index: *index, task: task.clone(), operands: operands.clone() };
         match self.1 {
-            Harm::DoubledStep(_) => run.steps.insert(at, again),
-            // A run cannot be empty.
-            _ if run.steps.len() > 1 => drop(run.steps.remove(at)),
+            Harm::DoubledStep(_) => stint.steps.insert(at, again),
+            // A stint cannot be empty.
+            _ if stint.steps.len() > 1 => drop(stint.steps.remove(at)),
             _ => {}
         }
     }
@@ -77,9 +77,9 @@ struct Census {
 }
 
 impl Spy for Census {
-    fn before(&self, _: Node, run: &mut Run<Kernels>) {
-        let steps = run.steps.iter().map(|step| (step.index, step.task.clone()));
-        self.steps.borrow_mut().entry(run.tile).or_default().extend(steps);
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        let steps = stint.steps.iter().map(|step| (step.index, step.task.clone()));
+        self.steps.borrow_mut().entry(stint.tile).or_default().extend(steps);
     }
 
     fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {

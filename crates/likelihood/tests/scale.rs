@@ -14,7 +14,7 @@ use covariance::simulate::Case;
 use likelihood::graph::{LikelihoodGraph, Norms, Summary, Task, Tile, cholesky};
 use likelihood::{Layout, Mode, Rule};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
-use ptg::{Graph, Home, Inputs, Kernel, Limits, Outcome, Plan, Read, Run};
+use ptg::{Graph, Home, Inputs, Kernel, Limits, Outcome, Plan, Read, Stint};
 use tile::Precision;
 
 const TILE: usize = 1_250;
@@ -75,7 +75,7 @@ impl Graph for Scheduled {
 struct StandIn {
     graph: Arc<Scheduled>,
     tasks: Rc<Cell<u64>>,
-    /// When the last run ended, of each tile on or next to the diagonal.
+    /// When the last stint ended, of each tile on or next to the diagonal.
     ended: Rc<RefCell<HashMap<(u16, u16), Time>>>,
 }
 
@@ -93,19 +93,19 @@ impl Kernel for StandIn {
     type State = u32;
     type Data = ();
 
-    fn run(&self, run: Run<Self>) -> Outcome<Self> {
-        let first = run.state.unwrap_or(0);
-        let next = first + run.steps.len() as u32;
+    fn run(&self, stint: Stint<Self>) -> Outcome<Self> {
+        let first = stint.state.unwrap_or(0);
+        let next = first + stint.steps.len() as u32;
         assert!(
-            run.steps.iter().map(|step| step.index).eq(first..next),
+            stint.steps.iter().map(|step| step.index).eq(first..next),
             "{} lost or repeated a task",
-            run.tile
+            stint.tile
         );
-        if matches!(run.tile, Tile::Factor { .. }) {
-            self.tasks.set(self.tasks.get() + run.steps.len() as u64);
+        if matches!(stint.tile, Tile::Factor { .. }) {
+            self.tasks.set(self.tasks.get() + stint.steps.len() as u64);
         }
-        if next == self.graph.steps(run.tile) {
-            Outcome::Finished(Self::summary(run.tile), Some(()))
+        if next == self.graph.steps(stint.tile) {
+            Outcome::Finished(Self::summary(stint.tile), Some(()))
         } else {
             Outcome::Open(next)
         }
@@ -113,17 +113,17 @@ impl Kernel for StandIn {
 }
 
 impl Costs for StandIn {
-    fn duration(&self, run: &Run<Self>, now: Time) -> Time {
+    fn duration(&self, stint: &Stint<Self>, now: Time) -> Time {
         let side = TILE as f64;
-        let flops_per_entry = |task: &Task| match (task, run.tile) {
+        let flops_per_entry = |task: &Task| match (task, stint.tile) {
             (Task::Cholesky(cholesky::Task::Update { .. }), Tile::Factor { i, j }) if i != j => 2.0 * side,
             (Task::Cholesky(cholesky::Task::Update { .. } | cholesky::Task::Trsm(_)), _) => side,
             (Task::Cholesky(cholesky::Task::Potrf), _) => side / 3.0,
             _ => 128.0,
         };
-        let flops: f64 = run.steps.iter().map(|step| flops_per_entry(&step.task) * side * side).sum();
+        let flops: f64 = stint.steps.iter().map(|step| flops_per_entry(&step.task) * side * side).sum();
         let duration = (flops / FLOPS_PER_NANOSECOND) as Time;
-        if let Tile::Factor { i, j } = run.tile
+        if let Tile::Factor { i, j } = stint.tile
             && i - j <= 1
         {
             self.ended.borrow_mut().insert((i, j), now + duration);
@@ -157,15 +157,15 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
         receive_bytes: budget,
         pull_bytes: 128 << 20,
         open_tiles: layout.open_tiles(1),
-        run_length: 4,
+        stint_length: 4,
         fan_out: 4,
     };
     let unbounded =
         Limits { receive_bytes: u64::MAX / 2, pull_bytes: u64::MAX, open_tiles: usize::MAX, ..built };
     let limits = match design {
         Design::AsBuilt | Design::AsBuiltForDouble => built,
-        Design::NoFlowControl => Limits { run_length: usize::MAX, ..unbounded },
-        Design::FirstInFirstOut => Limits { run_length: 1, ..unbounded },
+        Design::NoFlowControl => Limits { stint_length: usize::MAX, ..unbounded },
+        Design::FirstInFirstOut => Limits { stint_length: 1, ..unbounded },
     };
     let arrivals = matches!(design, Design::FirstInFirstOut).then(AtomicU64::default);
     let graph = Arc::new(Scheduled {

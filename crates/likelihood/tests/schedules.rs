@@ -15,7 +15,7 @@ use covariance::simulate::Case;
 use likelihood::graph::Tile;
 use likelihood::{Answer, Attempt, Kernels, Layout, Mode, Problem, Request, Verdict};
 use ptg::sim::{Faults, Measures};
-use ptg::{Node, Outcome, Run};
+use ptg::{Node, Outcome, Stint};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,9 +33,9 @@ struct Life {
 struct Witness(Rc<RefCell<BTreeMap<(Tile, Node), Life>>>);
 
 impl Spy for Witness {
-    fn before(&self, node: Node, run: &mut Run<Kernels>) {
+    fn before(&self, node: Node, stint: &mut Stint<Kernels>) {
         let mut lives = self.0.borrow_mut();
-        lives.entry((run.tile, node)).or_default().steps.extend(run.steps.iter().map(|step| step.index));
+        lives.entry((stint.tile, node)).or_default().steps.extend(stint.steps.iter().map(|step| step.index));
     }
 
     fn after(&self, node: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
@@ -73,7 +73,7 @@ fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     trial.cluster.workers = rng.random_range(1..=3);
     let limits = &mut trial.cluster.limits;
     limits.receive_bytes = layout.least_receive_bytes() << rng.random_range(0..6);
-    (limits.open_tiles, limits.run_length) = (1 << rng.random_range(0..6), 1 << rng.random_range(0..5));
+    (limits.open_tiles, limits.stint_length) = (1 << rng.random_range(0..6), 1 << rng.random_range(0..5));
     limits.fan_out = rng.random_range(1..=3);
     let (expected, calm, lives) = record(&trial, problem, &attempt)?;
     let expected_lives: BTreeMap<_, _> =

@@ -10,7 +10,7 @@ use covariance::simulate::Case;
 use likelihood::graph::sweeps::Sweep;
 use likelihood::graph::{Task, Tile, cholesky};
 use likelihood::{Held, Kernels, Mode, Verdict};
-use ptg::{Node, Outcome, Run, Step};
+use ptg::{Node, Outcome, Step, Stint};
 use tile::{Dense, Original, Precision};
 
 #[derive(Clone, Copy, Debug)]
@@ -33,15 +33,15 @@ struct Tamper {
 }
 
 impl Spy for Tamper {
-    fn before(&self, _: Node, run: &mut Run<Kernels>) {
-        let at = run.steps.iter().position(|step| step.index == self.step);
-        let Some(at) = at.filter(|_| run.tile == self.tile) else { return };
-        let Step { index, task, operands } = &mut run.steps[at];
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        let at = stint.steps.iter().position(|step| step.index == self.step);
+        let Some(at) = at.filter(|_| stint.tile == self.tile) else { return };
+        let Step { index, task, operands } = &mut stint.steps[at];
         match (self.harm, task) {
             (Harm::LostUpdate, Task::Cholesky(cholesky::Task::Update { parts, .. })) => parts.clear(),
             (Harm::DoubledUpdate, task @ Task::Cholesky(cholesky::Task::Update { .. })) => {
                 let again = Step { index: *index, task: task.clone(), operands: operands.clone() };
-                run.steps.insert(at, again);
+                stint.steps.insert(at, again);
             }
             _ => {}
         }

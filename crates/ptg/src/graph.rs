@@ -97,15 +97,15 @@ pub trait Kernel {
     type Data: Clone + Send;
 
     /// Applies consecutive steps of one chain. The bits of the result must not depend on how a chain is cut
-    /// into runs, or a tile rebuilt after a loss would differ from the one that others have already read.
-    fn run(&self, run: Run<Self>) -> Outcome<Self>;
+    /// into stints, or a tile rebuilt after a loss would differ from the one that others have already read.
+    fn run(&self, stint: Stint<Self>) -> Outcome<Self>;
 }
 
-/// Consecutive steps of one chain, with all that they read.
-pub struct Run<K: Kernel + ?Sized> {
+/// Consecutive steps of one chain, with all that they read: what a worker does at a time.
+pub struct Stint<K: Kernel + ?Sized> {
     /// The tile being written.
     pub tile: <K::Graph as Graph>::Tile,
-    /// What the previous run left; nothing before the first.
+    /// What the previous stint left; nothing before the first.
     pub state: Option<K::State>,
     /// The steps that were not skipped, in order.
     pub steps: Vec<Step<K>>,
@@ -121,7 +121,7 @@ pub struct Step<K: Kernel + ?Sized> {
     pub operands: ArrayVec<K::Data, MAX_READS>,
 }
 
-/// What a run leaves.
+/// What a stint leaves.
 pub enum Outcome<K: Kernel + ?Sized> {
     /// More steps are to come.
     Open(K::State),

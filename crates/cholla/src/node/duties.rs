@@ -177,9 +177,9 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: likelihood::Verdict) {
     let Some(n) = n else { return };
     let mut location = None;
     if let likelihood::Verdict::Answer(answer) = &mut verdict
-        && let Some(spans) = answer.trace.take()
+        && let Some(timeline) = answer.trace.take()
     {
-        location = Some(node.traces.keep(run, spans).await);
+        location = Some(node.traces.keep(run, timeline).await);
     }
     if let Err(error) = node.ledger.report(run, records::verdict(verdict, n, node.machine, location)).await {
         tracing::debug!(run, %error, "a verdict was not recorded");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::RunId;
-use likelihood::Span;
+use likelihood::Interval;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use transport::Endpoint;
@@ -57,8 +57,8 @@ impl Traces {
         traces
     }
 
-    pub async fn keep(&self, run: RunId, spans: Vec<Span>) -> Location {
-        let json = blocking(move || executor::chrome_trace(&spans)).await.into();
+    pub async fn keep(&self, run: RunId, timeline: Vec<Interval>) -> Location {
+        let json = blocking(move || executor::chrome_trace(&timeline)).await.into();
         let mut kept = self.kept.lock();
         let mut bytes = 0;
         kept.retain(|(_, json)| {

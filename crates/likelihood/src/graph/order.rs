@@ -74,18 +74,18 @@ fn multiscale_rank(tile: multiscale::Tile) -> u64 {
     key(stage, class, major.into(), minor.into())
 }
 
-/// What the next column or block waits for overtakes all else. Otherwise the oldest patch goes first, and in
-/// a patch the oldest step, so that its tiles want the same copies at the same time.
+/// What the next column or block waits for overtakes all else. Otherwise the oldest squad goes first, and in
+/// a squad the oldest step, so that its tiles want the same copies at the same time.
 pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
-    let patch = layout.patch_rows * layout.grid.rows;
+    let squad = layout.squad_rows * layout.grid.rows;
     let turn =
         |j: Index| (step as usize).min(usize::from(j).saturating_sub(layout.look_ahead)) / layout.stride;
-    let in_patch = |i: Index, j: Index, turn| {
-        ROUTINE + key(Stage::Factor, usize::from(j) / layout.window, usize::from(i) / patch * patch, turn)
+    let in_squad = |i: Index, j: Index, turn| {
+        ROUTINE + key(Stage::Factor, usize::from(j) / layout.window, usize::from(i) / squad * squad, turn)
     };
     match tile {
-        Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_patch(i, j, 1 + turn(j)),
-        Tile::Scout { i, j } | Tile::Sample { i, j } => in_patch(i, j, 0),
+        Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_squad(i, j, 1 + turn(j)),
+        Tile::Scout { i, j } | Tile::Sample { i, j } => in_squad(i, j, 0),
         Tile::Partial { .. } if !sweeps::is_critical(layout, tile, step) => ROUTINE + rank(layout, tile),
         Tile::Kriged { .. } | Tile::Multiscale(_) => ROUTINE + rank(layout, tile),
         _ => rank(layout, tile),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ptg::{Outcome, Run, Step};
+use ptg::{Outcome, Step, Stint};
 use tile::{Accumulator, Cast, Dense, Original, PANEL, Precision, Term};
 
 use super::{Held, Kernels, Work, failed};
@@ -13,9 +13,9 @@ use crate::graph::{self, Failure, Norms, Summary, Tile, cholesky::Task};
 const LEAST_PIVOT: f64 = 1e-14;
 
 impl Kernels {
-    pub(super) fn run_cholesky(&self, i: usize, j: usize, run: Run<Self>) -> Outcome<Self> {
+    pub(super) fn run_cholesky(&self, i: usize, j: usize, stint: Stint<Self>) -> Outcome<Self> {
         let open = if i == j { Accumulator::lower } else { Accumulator::new };
-        let mut accumulator = match (run.state, &run.steps[0]) {
+        let mut accumulator = match (stint.state, &stint.steps[0]) {
             (Some(Work::Factor(accumulator)), _) => accumulator,
             (_, Step { task: graph::Task::Cholesky(Task::Load(seal)), operands, .. }) => {
                 match operands[0].numbers() {
@@ -23,15 +23,15 @@ impl Kernels {
                     _ => return failed(Failure::Damaged),
                 }
             }
-            _ if matches!(run.tile, Tile::Scout { .. }) => open(self.generate_sample(i, j)),
+            _ if matches!(stint.tile, Tile::Scout { .. }) => open(self.generate_sample(i, j)),
             _ => open(self.generate(i, j)),
         };
         let mut terms = Vec::new();
-        for step in &run.steps {
+        for step in &stint.steps {
             if let graph::Task::Cholesky(Task::Update { parts, row_reads }) = &step.task {
                 let (row, column) = step.operands.split_at(*row_reads);
                 for part in parts {
-                    if matches!(run.tile, Tile::Factor { .. }) {
+                    if matches!(stint.tile, Tile::Factor { .. }) {
                         self.strips[part.precision as usize].fetch_add(part.strips.len() as u64, Relaxed);
                     }
                     let (a, b) = (operand(row, part.precision), operand(column, part.precision));
@@ -40,7 +40,7 @@ impl Kernels {
             }
         }
         accumulator.subtract(&terms);
-        let last = run.steps.last().expect("a run has a step");
+        let last = stint.steps.last().expect("a stint has a step");
         match &last.task {
             graph::Task::Cholesky(Task::Potrf) => self.potrf(j, accumulator.finish()),
             graph::Task::Cholesky(Task::Trsm(norms)) => {

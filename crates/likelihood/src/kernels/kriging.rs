@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ptg::{Outcome, Run};
+use ptg::{Outcome, Stint};
 use tile::{Dense, Original, Precision};
 
 use super::{Held, Kernels, Work};
@@ -23,9 +23,9 @@ pub struct Products {
 }
 
 impl Kernels {
-    pub(super) fn run_kriging(&self, batch: Batch, run: Run<Self>) -> Outcome<Self> {
+    pub(super) fn run_kriging(&self, batch: Batch, stint: Stint<Self>) -> Outcome<Self> {
         let layout = &self.evaluation.graph.layout;
-        let mut sums = match run.state {
+        let mut sums = match stint.state {
             Some(Work::Kriging(sums)) => sums,
             _ => {
                 let rows = layout.batch(batch).len();
@@ -33,7 +33,7 @@ impl Kernels {
                 Box::new(Products { whitened, direct, corrections, explained: vec![0.0; rows] })
             }
         };
-        for step in &run.steps {
+        for step in &stint.steps {
             let graph::Task::Kriging(Task { with, t, seal }) = step.task else {
                 unreachable!("a chain keeps to one class")
             };

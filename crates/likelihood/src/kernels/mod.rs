@@ -9,7 +9,7 @@ mod sweeps;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ptg::{Form, Graph, Kernel, Outcome, Run};
+use ptg::{Form, Graph, Kernel, Outcome, Stint};
 use tile::{Accumulator, Cast, Original, Precision};
 
 use crate::graph::{Ending, Failure, LikelihoodGraph, Summary, Sums, Task, Tile, ending};
@@ -83,12 +83,12 @@ impl Kernels {
         Self { evaluation, shared, memory, strips: Default::default(), take_tally: Box::new(take_tally) }
     }
 
-    fn run_ending(&self, run: Run<Self>) -> Outcome<Self> {
-        let mut ending = match run.state {
+    fn run_ending(&self, stint: Stint<Self>) -> Outcome<Self> {
+        let mut ending = match stint.state {
             Some(Work::Ending(ending)) => ending,
             _ => Box::new(Ending { sums: Ok(Sums::default()), tally: Tally::default() }),
         };
-        for step in &run.steps {
+        for step in &stint.steps {
             let Task::Ending(task) = &step.task else { unreachable!("a chain keeps to one class") };
             match (task, &mut ending.sums) {
                 (ending::Task::Add(Summary::Sums(more)), Ok(sums)) => sums.add(more),
@@ -104,11 +104,11 @@ impl Kernels {
                 }
             }
         }
-        let last = self.evaluation.graph.steps(run.tile) - 1;
-        if run.steps.last().is_none_or(|step| step.index < last) {
+        let last = self.evaluation.graph.steps(stint.tile) - 1;
+        if stint.steps.last().is_none_or(|step| step.index < last) {
             return Outcome::Open(Work::Ending(ending));
         }
-        let summary = match run.tile {
+        let summary = match stint.tile {
             Tile::Total => ending.sums.map(Arc::new).map_or_else(Summary::Failed, Summary::Sums),
             Tile::Tally { .. } => Summary::Tally(Arc::new(ending.tally)),
             _ => Summary::Ending(ending.into()),
@@ -122,19 +122,19 @@ impl Kernel for Kernels {
     type State = Work;
     type Data = Held;
 
-    fn run(&self, run: Run<Self>) -> Outcome<Self> {
-        if let Some(Task::Announce(summary)) = run.steps.last().map(|step| &step.task) {
+    fn run(&self, stint: Stint<Self>) -> Outcome<Self> {
+        if let Some(Task::Announce(summary)) = stint.steps.last().map(|step| &step.task) {
             return Outcome::Finished(summary.clone(), None);
         }
-        match run.tile {
-            Tile::Factor { i, j } | Tile::Scout { i, j } => self.run_cholesky(i.into(), j.into(), run),
-            Tile::Sample { i, .. } => self.run_sample(i.into(), &run),
+        match stint.tile {
+            Tile::Factor { i, j } | Tile::Scout { i, j } => self.run_cholesky(i.into(), j.into(), stint),
+            Tile::Sample { i, .. } => self.run_sample(i.into(), &stint),
             Tile::Partial { sweep, t, .. } | Tile::Solved { sweep, t } => {
-                self.run_sweep(sweep, t.into(), run)
+                self.run_sweep(sweep, t.into(), stint)
             }
-            Tile::Kriged { batch } => self.run_kriging(batch, run),
-            Tile::Multiscale(tile) => self.run_multiscale(tile, run),
-            Tile::Total | Tile::Tally { .. } | Tile::Ending => self.run_ending(run),
+            Tile::Kriged { batch } => self.run_kriging(batch, stint),
+            Tile::Multiscale(tile) => self.run_multiscale(tile, stint),
+            Tile::Total | Tile::Tally { .. } | Tile::Ending => self.run_ending(stint),
         }
     }
 }

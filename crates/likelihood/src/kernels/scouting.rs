@@ -1,6 +1,6 @@
 //! The tasks that only scouts and samples have.
 
-use ptg::{Outcome, Run};
+use ptg::{Outcome, Stint};
 use tile::{Dense, Original};
 
 use super::Kernels;
@@ -14,8 +14,8 @@ use crate::rule::SAMPLE_BIAS;
 const PEAK: f64 = 8.0;
 
 impl Kernels {
-    pub(super) fn run_sample(&self, i: usize, run: &Run<Self>) -> Outcome<Self> {
-        let step = &run.steps[0];
+    pub(super) fn run_sample(&self, i: usize, stint: &Stint<Self>) -> Outcome<Self> {
+        let step = &stint.steps[0];
         let graph::Task::Cholesky(Task::Sample(norms)) = step.task else {
             unreachable!("a sample has one task")
         };

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ptg::{Outcome, Run};
+use ptg::{Outcome, Stint};
 use tile::{Cast, Dense, Original, Precision};
 
 use super::{Held, Kernels, Work};
@@ -50,8 +50,8 @@ impl Block {
 }
 
 impl Kernels {
-    pub(super) fn run_sweep(&self, sweep: Sweep, t: usize, run: Run<Self>) -> Outcome<Self> {
-        let mut block = match (run.state, &run.steps[0].task) {
+    pub(super) fn run_sweep(&self, sweep: Sweep, t: usize, stint: Stint<Self>) -> Outcome<Self> {
+        let mut block = match (stint.state, &stint.steps[0].task) {
             (Some(Work::Vectors(block)), _) => block,
             (_, graph::Task::Sweep(Task::Close)) => return Outcome::Finished(Summary::Nothing, None),
             _ => {
@@ -64,7 +64,7 @@ impl Kernels {
                 Block { vectors: Dense::zeros(rows, cols), checksum: 0, log_pivots: 0.0 }
             }
         };
-        for (nth, step) in run.steps.iter().enumerate() {
+        for (nth, step) in stint.steps.iter().enumerate() {
             let graph::Task::Sweep(task) = step.task else { unreachable!("a chain keeps to one class") };
             let operand = |index: usize| step.operands[index].numbers();
             match (task, sweep) {
@@ -73,7 +73,7 @@ impl Kernels {
                     false => block.vectors.add_product_transposed(1.0, operand(0), operand(1)),
                 },
                 (Task::Multiply { k }, _) => {
-                    let next = run.steps.get(nth + 1).and_then(|step| step.operands.first());
+                    let next = stint.steps.get(nth + 1).and_then(|step| step.operands.first());
                     block.vectors.add_generated_product(
                         operand(0),
                         self.panels(t, k.into()),

@@ -12,14 +12,20 @@ use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
 use likelihood::{Answer, Layout, Method, Rule, Verdict, Work};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
-use ptg::{Graph, Kernel, Limits, Node, Outcome, Read, Run, Step};
+use ptg::{Graph, Kernel, Limits, Node, Outcome, Read, Step, Stint};
 
 pub const CLUSTER: Cluster = Cluster {
     workers: 1,
     latency: 2_000,
     bytes_per_second: 4e9,
     tick: 100_000,
-    limits: Limits { receive_bytes: 1 << 30, pull_bytes: 1 << 16, open_tiles: 8, run_length: 16, fan_out: 2 },
+    limits: Limits {
+        receive_bytes: 1 << 30,
+        pull_bytes: 1 << 16,
+        open_tiles: 8,
+        stint_length: 16,
+        fan_out: 2,
+    },
 };
 
 pub fn problem(case: Case, sites: usize) -> Problem {
@@ -59,7 +65,7 @@ pub fn assert_well_formed(layout: Layout) {
 
 /// Stands between the engine and the real kernels, to watch or to meddle.
 pub trait Spy: Clone {
-    fn before(&self, _node: Node, _run: &mut Run<Kernels>) {}
+    fn before(&self, _node: Node, _stint: &mut Stint<Kernels>) {}
     fn after(&self, _node: Node, _tile: Tile, _outcome: &mut Outcome<Kernels>) {}
 }
 
@@ -69,7 +75,7 @@ struct Watched<S> {
     node: Node,
     kernels: Kernels,
     spy: S,
-    runs: Rc<Cell<u64>>,
+    stints: Rc<Cell<u64>>,
 }
 
 impl<S: Spy> Kernel for Watched<S> {
@@ -77,13 +83,13 @@ impl<S: Spy> Kernel for Watched<S> {
     type State = Work;
     type Data = Held;
 
-    fn run(&self, Run { tile, state, steps }: Run<Self>) -> Outcome<Self> {
+    fn run(&self, Stint { tile, state, steps }: Stint<Self>) -> Outcome<Self> {
         #[expect(clippy::map_identity, reason = "the steps change from one kernel's type to another's")]
         let steps = steps.into_iter().map(|Step { index, task, operands }| Step { index, task, operands });
-        let mut run = Run { tile, state, steps: steps.collect() };
-        self.runs.set(self.runs.get() + 1);
-        self.spy.before(self.node, &mut run);
-        let mut outcome = self.kernels.run(run);
+        let mut stint = Stint { tile, state, steps: steps.collect() };
+        self.stints.set(self.stints.get() + 1);
+        self.spy.before(self.node, &mut stint);
+        let mut outcome = self.kernels.run(stint);
         self.spy.after(self.node, tile, &mut outcome);
         match outcome {
             Outcome::Open(state) => Outcome::Open(state),
@@ -93,8 +99,8 @@ impl<S: Spy> Kernel for Watched<S> {
 }
 
 impl<S: Spy> Costs for Watched<S> {
-    fn duration(&self, run: &Run<Self>, _: Time) -> Time {
-        1_000 * run.steps.len() as Time
+    fn duration(&self, stint: &Stint<Self>, _: Time) -> Time {
+        1_000 * stint.steps.len() as Time
     }
 
     fn transfer(&self, (_, form): Read<LikelihoodGraph>, data: &Held) -> (Held, u64) {
@@ -127,19 +133,19 @@ impl Trial {
     ) -> Result<(Verdict, Measures), String> {
         let evaluation =
             Arc::new(Evaluation::new(problem, attempt, self.gang).map_err(|why| why.to_string())?);
-        let runs = Rc::new(Cell::new(0));
+        let stints = Rc::new(Cell::new(0));
         let kernel = |node| {
             let memory = Allowance::new(Pool::new(self.memory, 1), 0);
             Watched {
                 node,
                 kernels: Kernels::new(evaluation.clone(), memory, Tally::default),
                 spy: spy.clone(),
-                runs: runs.clone(),
+                stints: stints.clone(),
             }
         };
         let simulation = Simulation::new(evaluation.graph(), self.cluster, self.faults.clone(), kernel);
-        // With little look-ahead, about a ninth of all runs wait out a message's jitter one after another.
-        let allowed = || 100_000_000_000 + runs.get() * self.faults.jitter / 4;
+        // With little look-ahead, about a ninth of all stints wait out a message's jitter one after another.
+        let allowed = || 100_000_000_000 + stints.get() * self.faults.jitter / 4;
         let (summary, measures) = simulation.run(Tile::Ending, 20_000_000_000, allowed)?;
         match summary {
             Summary::Ending(ending) => Ok((evaluation.verdict(&ending), measures)),

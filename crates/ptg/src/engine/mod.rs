@@ -5,7 +5,7 @@
 //!
 //! 1. *planned*, once the step's inputs are finished and there is room for the copies that it reads;
 //! 2. *ready*, once those copies have come;
-//! 3. *applied*, by a worker, in a run with the ready steps that follow it.
+//! 3. *applied*, by a worker, in a *stint* with the ready steps that follow it.
 //!
 //! This cannot deadlock. Room is only given to steps whose inputs are finished and whose predecessors have
 //! room, so all room comes back. And the first unfinished tile of the whole graph is always open.
@@ -28,7 +28,7 @@ use self::copies::Copies;
 use self::store::Store;
 use crate::placement::Placement;
 use crate::protocol::{NoteOf, OrderOf};
-use crate::{Action, Form, Graph, Kernel, Node, Note, Outcome, ROUTINE, Read, Run, Step};
+use crate::{Action, Form, Graph, Kernel, Node, Note, Outcome, ROUTINE, Read, Step, Stint};
 
 type Tile<K> = <<K as Kernel>::Graph as Graph>::Tile;
 type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
@@ -47,7 +47,7 @@ pub struct Limits {
     /// Tiles being worked on at once: the look-ahead. Twice this while a lost node's tiles are rebuilt.
     pub open_tiles: usize,
     /// Steps of one chain planned ahead, and so the longest that a worker is kept from more urgent work.
-    pub run_length: usize,
+    pub stint_length: usize,
     /// Readers of one copy that any one node serves; further readers are served by earlier ones.
     pub fan_out: usize,
 }
@@ -107,14 +107,14 @@ impl<K: Kernel> Engine<K> {
         self.actions.drain(..)
     }
 
-    /// The priority of the run that [`Self::take_run`] would give.
+    /// The priority of the stint that [`Self::take_stint`] would give.
     pub fn next_priority(&self) -> Option<u64> {
         self.to_run.peek().map(|Reverse((priority, _))| *priority)
     }
 
     /// Hands out the most urgent ready steps. The tile's state goes with them, so they can be applied only
     /// once, and the chain waits for [`Self::complete`].
-    pub fn take_run(&mut self) -> Option<Run<K>> {
+    pub fn take_stint(&mut self) -> Option<Stint<K>> {
         let Reverse((_, tile)) = self.to_run.pop()?;
         let chain = self.chains.get_mut(&tile).expect("only open tiles are queued");
         let mut steps = Vec::new();
@@ -127,7 +127,7 @@ impl<K: Kernel> Engine<K> {
             chain.applied = planned.index + 1;
             chain.pins_in_use.extend(planned.pins);
         }
-        Some(Run { tile, state: chain.state.take(), steps })
+        Some(Stint { tile, state: chain.state.take(), steps })
     }
 
     /// Takes back a tile from the worker that ran it.

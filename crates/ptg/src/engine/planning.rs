@@ -69,7 +69,7 @@ impl<K: Kernel> Engine<K> {
         loop {
             let Some(chain) = self.chains.get_mut(&tile) else { return true };
             let index = chain.next;
-            if index == chain.steps || chain.planned.len() >= self.limits.run_length {
+            if index == chain.steps || chain.planned.len() >= self.limits.stint_length {
                 chain.planning = false;
                 return true;
             }

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::faults::{Cut, Faults, Loss, Pause};
 use crate::protocol::NoteOf;
-use crate::{Action, Engine, Form, Graph, Kernel, Limits, Node, Outcome, Read, Run};
+use crate::{Action, Engine, Form, Graph, Kernel, Limits, Node, Outcome, Read, Stint};
 
 /// Simulated time, in nanoseconds.
 pub type Time = u64;
@@ -21,8 +21,8 @@ type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
 
 /// What the simulator must know about a kernel, to charge for it.
 pub trait Costs: Kernel {
-    /// How long a run takes that starts `now`.
-    fn duration(&self, run: &Run<Self>, now: Time) -> Time;
+    /// How long a stint takes that starts `now`.
+    fn duration(&self, stint: &Stint<Self>, now: Time) -> Time;
 
     /// What the reader gets when `data` is sent as `read`, and how many bytes travel.
     fn transfer(&self, read: Read<Self::Graph>, data: &Self::Data) -> (Self::Data, u64);
@@ -187,20 +187,20 @@ impl<K: Costs> Simulation<K> {
                 self.schedule(self.now + self.cluster.tick, node, Event::Tick);
             }
         }
-        self.start_runs(node);
+        self.start_stints(node);
         self.send(node);
         let held = self.machines[node].engine.received_bytes();
         self.measures.peak_receive_bytes = self.measures.peak_receive_bytes.max(held);
     }
 
-    fn start_runs(&mut self, node: Node) {
+    fn start_stints(&mut self, node: Node) {
         while self.machines[node].free_workers > 0
-            && let Some(run) = self.machines[node].engine.take_run()
+            && let Some(stint) = self.machines[node].engine.take_stint()
         {
             let machine = &mut self.machines[node];
             machine.free_workers -= 1;
-            let duration = machine.kernel.duration(&run, self.now);
-            let ran = Event::Ran(run.tile, machine.kernel.run(run));
+            let duration = machine.kernel.duration(&stint, self.now);
+            let ran = Event::Ran(stint.tile, machine.kernel.run(stint));
             self.busy += duration;
             self.schedule(self.now + duration, node, ran);
         }

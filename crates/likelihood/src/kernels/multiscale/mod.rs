@@ -10,7 +10,7 @@ mod span;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
-use ptg::{Outcome, Run};
+use ptg::{Outcome, Stint};
 use tile::{BLANK, Cast, Dense, Fingerprint, Original, PANEL, Precision, Square};
 
 use super::{Held, Kernels, Work, failed};
@@ -46,12 +46,12 @@ pub enum Open {
 }
 
 impl Kernels {
-    pub(super) fn run_multiscale(&self, tile: Tile, run: Run<Self>) -> Outcome<Self> {
-        let mut open = match run.state {
+    pub(super) fn run_multiscale(&self, tile: Tile, stint: Stint<Self>) -> Outcome<Self> {
+        let mut open = match stint.state {
             Some(Work::Multiscale(open)) => Some(open),
             _ => None,
         };
-        for step in &run.steps {
+        for step in &stint.steps {
             let graph::Task::Multiscale(task) = &step.task else {
                 unreachable!("a chain keeps to one class")
             };
