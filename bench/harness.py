@@ -25,6 +25,9 @@ CASES = {
     "cities": {"variance": 1.0, "range": 0.05, "smoothness": 0.8, "nugget": 0.1},
 }
 ANSWER_SECONDS = 60
+# The first try at a fit's requests gets less, and its polls are shorter still, so a silent node is soon left.
+FIRST_ANSWER_SECONDS = 5
+POLL_SECONDS = 3
 PATIENCE_SECONDS = 300
 
 
@@ -48,9 +51,10 @@ class Client:
             headers["Content-Type"] = "text/csv" if isinstance(body, bytes) else "application/json"
             body = body if isinstance(body, bytes) else json.dumps(body or {}).encode()
         deadline = time.monotonic() + PATIENCE_SECONDS
+        seconds = FIRST_ANSWER_SECONDS if path.startswith("/v1/fits") else ANSWER_SECONDS
         while True:
             try:
-                status, answer = self._exchange(method, path, body, headers)
+                status, answer = self._exchange(method, path, body, headers, seconds)
                 if status < 300:
                     return answer
                 problem = answer["error"]
@@ -61,16 +65,18 @@ class Client:
             if time.monotonic() > deadline:
                 raise Refused(f"{method} {path}: no node answered: {problem}")
             self.resends += 1
+            seconds = ANSWER_SECONDS
             self.connection.close()
             self.connection = None
             self.index = (self.index + 1) % len(self.urls)
             time.sleep(0.1)
 
-    def _exchange(self, method, path, body, headers):
+    def _exchange(self, method, path, body, headers, seconds):
         if self.connection is None:
             host = urllib.parse.urlsplit(self.urls[self.index]).netloc
-            self.connection = http.client.HTTPConnection(host, timeout=ANSWER_SECONDS)
+            self.connection = http.client.HTTPConnection(host, timeout=seconds)
         self.connection.request(method, path, body, headers)
+        self.connection.sock.settimeout(seconds)
         response = self.connection.getresponse()
         return response.status, json.loads(response.read())
 
@@ -89,7 +95,7 @@ class Client:
 
     def outcome(self, fit, seq):
         while True:
-            evaluation = self.read(fit, seq, wait=20)
+            evaluation = self.read(fit, seq, wait=POLL_SECONDS)
             if evaluation["state"] in ("saved", "failed"):
                 return evaluation
 

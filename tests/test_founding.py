@@ -5,10 +5,10 @@ import shutil
 import time
 from pathlib import Path
 
-from cluster import Cluster, Refused, wait_until
-from test_recovery import QUICK
-from test_service import history, point, refusal, sites
+from cluster import Cluster, Refused, history, refusal, wait_until
+from samples import point, sites
 
+QUICK = ["--", "--failure-timeout=2"]
 SEEDS, OTHERS = range(3), (3, 4)
 
 

@@ -1,6 +1,8 @@
 CONNECT_SECONDS <- 3
 # Longer than a node takes to say that it has no quorum.
 ANSWER_SECONDS <- 15
+# A first try gets less if there is another node to ask, since this one may have gone silent.
+FIRST_ANSWER_SECONDS <- 5
 SLOWEST_UPLOAD_BYTES_A_SECOND <- 250000
 
 refuse <- function(code, message) {
@@ -22,10 +24,12 @@ request <- function(cluster, method, path, body = NULL) {
   )
   if (is.list(body)) body <- charToRaw(to_json(body))
   deadline <- Sys.time() + cluster$patience
+  seconds <- if (length(cluster$urls) > 1) FIRST_ANSWER_SECONDS else ANSWER_SECONDS
   repeat {
     if (has_stopped(cluster)) refuse("unavailable", "the cluster has been stopped; start or connect to another")
     for (server in seq_along(cluster$urls)) {
-      answer <- exchange(cluster, method, path, headers, body)
+      answer <- exchange(cluster, method, path, headers, body, seconds)
+      seconds <- ANSWER_SECONDS
       if (is.null(answer$refusal)) return(answer$json)
       if (!answer$refusal$retryable) refuse(answer$refusal$code, answer$refusal$message)
       cluster$current <- cluster$current %% length(cluster$urls) + 1
@@ -40,7 +44,7 @@ cancel <- function(cluster, path) {
   exchange(cluster, "POST", paste0(path, "/cancel"), NULL, raw(), seconds = 1)
 }
 
-exchange <- function(cluster, method, path, headers, body, seconds = ANSWER_SECONDS) {
+exchange <- function(cluster, method, path, headers, body, seconds) {
   server <- cluster$urls[cluster$current]
   refusal <- function(code, ...) {
     list(refusal = list(code = code, message = paste0(...), retryable = code == "unavailable"))

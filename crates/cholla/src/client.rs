@@ -18,6 +18,8 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(3);
 const CONNECT: Duration = Duration::from_secs(3);
 /// Longer than a node takes to say that it has no quorum.
 const ANSWER: Duration = Duration::from_secs(15);
+/// A first try gets less if there is another node to ask, since this one may have gone silent.
+const FIRST_ANSWER: Duration = Duration::from_secs(5);
 /// The slowest upload that is waited for.
 const BYTES_A_SECOND: u64 = 250_000;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -81,7 +83,7 @@ impl Client {
     /// Whether that one of the servers takes work. Asks once.
     pub async fn ready(&self, server: usize) -> Result<api::Ready, Error> {
         let request = Request::new(Method::GET, "/v1/ready", Bytes::new());
-        let (status, body) = self.exchange(&self.servers[server], &request).await?;
+        let (status, body) = self.exchange(&self.servers[server], &request, ANSWER).await?;
         decode(status, &body)
     }
 
@@ -196,7 +198,9 @@ impl Client {
         let start = Instant::now();
         let mut tries = 0;
         loop {
-            let outcome = self.exchange(&self.servers[self.current], &request).await;
+            let is_hasty = tries == 0 && self.servers.len() > 1;
+            let limit = if is_hasty { FIRST_ANSWER } else { ANSWER };
+            let outcome = self.exchange(&self.servers[self.current], &request, limit).await;
             if outcome.is_ok() {
                 self.patience = PATIENCE;
             }
@@ -213,13 +217,18 @@ impl Client {
         }
     }
 
-    async fn exchange(&self, server: &Url, request: &Request<'_>) -> Result<(u16, Bytes), Error> {
+    async fn exchange(
+        &self,
+        server: &Url,
+        request: &Request<'_>,
+        limit: Duration,
+    ) -> Result<(u16, Bytes), Error> {
         let url = format!("{}{}", server.as_str().trim_end_matches('/'), request.path);
         let response = (self.http.request(request.method.clone(), url))
             .bearer_auth(&self.token)
             .header("Idempotency-Key", &request.key)
             .header("Content-Type", request.content_type)
-            .timeout(ANSWER + Duration::from_secs(request.body.len() as u64 / BYTES_A_SECOND))
+            .timeout(limit + Duration::from_secs(request.body.len() as u64 / BYTES_A_SECOND))
             .body(request.body.clone())
             .send()
             .await

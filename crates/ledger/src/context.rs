@@ -147,6 +147,11 @@ impl Context {
         self.meet(&theirs).then_some(answer).flatten().ok_or(transport::Error::Declined)
     }
 
+    /// Whether a node's process answers at all, on the connection that heartbeats use.
+    pub async fn ping(&self, node: SocketAddr) -> Result<(), transport::Error> {
+        self.endpoint.call(node, Service::Beats as u8, Bytes::new(), self.config.beat()).await.map(drop)
+    }
+
     /// Answers calls to a service. The handler may decline with `None`.
     pub fn serve<Q, A, F>(self: &Arc<Self>, service: Service, handler: fn(Arc<Self>, Q) -> F)
     where

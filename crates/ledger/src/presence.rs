@@ -39,6 +39,7 @@ impl Presence {
             () = self.gone.cancelled() => {}
             () = self.beat(&context, &router) => {}
             () = router.keep_retrying_the_silent() => {}
+            () = router.keep_in_touch() => {}
         }
         self.assignments.send_replace(Assignments::default());
     }

@@ -7,8 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures_util::future::FusedFuture;
+use futures_util::future::{FusedFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -18,9 +17,11 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Error;
 use crate::context::Context;
 use crate::state::Outcome;
-use crate::wire::{Answer, Beat, Call, Request, Service};
+use crate::wire::{Answer, Beat, Call, Request};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
+/// Some networks forget a path after half a minute, and are then slow to find it again.
+const IN_TOUCH_EVERY: Duration = Duration::from_secs(20);
 
 pub struct Router {
     context: Arc<Context>,
@@ -82,16 +83,25 @@ impl Router {
 
     /// Tries the silent nodes again, on the side, so that no heartbeat is staked on a link that is still cut.
     pub async fn keep_retrying_the_silent(&self) {
-        let Context { config, endpoint, .. } = &*self.context;
         loop {
-            sleep(config.failure_timeout).await;
+            sleep(self.context.config.failure_timeout).await;
             let (shunned, contacts) = (self.guess.lock().shunned.clone(), self.context.contacts());
             for node in shunned {
-                let knock = endpoint.call(node, Service::Beats as u8, Bytes::new(), config.beat());
-                if !contacts.contains(&node) || !knock.await.is_err_and(|error| is_silence(&error)) {
+                if !contacts.contains(&node) || !self.context.ping(node).await.is_err_and(|e| is_silence(&e))
+                {
                     self.guess.lock().shunned.remove(&node);
                 }
             }
+        }
+    }
+
+    /// Keeps a connection to every voter, or the whole cluster would have to make them when the leader fails.
+    pub async fn keep_in_touch(&self) {
+        loop {
+            sleep(IN_TOUCH_EVERY.mul_f64(rand::random_range(0.5..1.0))).await;
+            let mut voters = self.context.directory.borrow().voters.clone();
+            voters.retain(|&voter| voter != self.context.address);
+            join_all(voters.into_iter().map(|voter| self.context.ping(voter))).await;
         }
     }
 
@@ -164,7 +174,10 @@ impl Router {
     fn aim(&self) -> Option<(SocketAddr, Vec<SocketAddr>)> {
         let mut guess = self.guess.lock();
         if guess.target.is_none() {
-            let contacts = self.context.contacts();
+            let mut contacts = self.context.contacts();
+            if contacts.iter().any(|contact| !guess.shunned.contains(contact)) {
+                contacts.retain(|contact| !guess.shunned.contains(contact));
+            }
             guess.target = contacts.get(guess.turn.checked_rem(contacts.len())?).copied();
             guess.turn += 1;
         }
@@ -191,12 +204,15 @@ impl Router {
         };
         let mut answers: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
         while let Some((voter, answer)) = answers.next().await {
-            let leads_on = match answer {
+            let leads_on = match &answer {
                 Ok(Answer::Settled(_)) => true,
-                Ok(Answer::Elsewhere(Some(leader))) => !call.relay_to.contains(&leader),
+                Ok(Answer::Elsewhere(Some(leader))) => !call.relay_to.contains(leader),
                 _ => false,
             };
             if leads_on {
+                if matches!(answer, Ok(Answer::Settled(_))) {
+                    self.prove(voter);
+                }
                 let mut guess = self.guess.lock();
                 guess.shunned.insert(silent);
                 (guess.target, guess.hearsay) = (Some(voter), false);

@@ -138,8 +138,10 @@ impl Link {
         if !state.outbox.is_empty() {
             state.pulse.sent();
         }
+        // A voter has a link from every node, and nobody asks how silent one is between calls.
+        let is_watched = matches!(self.route, Route::Parcels(_)) || !state.calls.is_empty();
         match state.pulse.tick() {
-            Due::Ping if state.outbox.is_empty() => {
+            Due::Ping if is_watched && state.outbox.is_empty() => {
                 let _ = state.push(0, Frame::beat());
                 self.queued.notify_one();
             }

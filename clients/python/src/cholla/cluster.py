@@ -21,6 +21,8 @@ from . import errors
 CONNECT_SECONDS = 3
 # Longer than a node takes to say that it has no quorum.
 ANSWER_SECONDS = 15
+# A first try gets less if there is another node to ask, since this one may have gone silent.
+FIRST_ANSWER_SECONDS = 5
 SLOWEST_UPLOAD_BYTES_A_SECOND = 250_000
 # Servers that have never answered are more likely a mistyped address than an outage.
 FIRST_PATIENCE_SECONDS = 3
@@ -152,8 +154,9 @@ class Cluster:
             if self.stopped:
                 raise errors.Unavailable("the local cluster has stopped; make the model again")
             server = (first + tries) % len(self.urls)
+            seconds = FIRST_ANSWER_SECONDS if tries == 0 and len(self.urls) > 1 else ANSWER_SECONDS
             try:
-                answer = self._exchange(self.urls[server], method, path, headers, body)
+                answer = self._exchange(self.urls[server], method, path, headers, body, seconds)
                 self._current = server
                 return answer
             except errors.ChollaError as error:
@@ -169,10 +172,12 @@ class Cluster:
         with contextlib.suppress(urllib3.exceptions.HTTPError):
             self._own.pool.request("POST", f"{self.urls[self._current]}{path}/cancel", headers=headers, timeout=1)
 
-    def _exchange(self, server: str, method: str, path: str, headers: dict[str, str], body: bytes | None) -> Any:
-        seconds = ANSWER_SECONDS + len(body or b"") / SLOWEST_UPLOAD_BYTES_A_SECOND
+    def _exchange(
+        self, server: str, method: str, path: str, headers: dict[str, str], body: bytes | None, seconds: float
+    ) -> Any:
+        sending = len(body or b"") / SLOWEST_UPLOAD_BYTES_A_SECOND
         # urllib3 sends the body under the timeout for connecting.
-        timeout = urllib3.Timeout(connect=CONNECT_SECONDS + seconds - ANSWER_SECONDS, read=seconds)
+        timeout = urllib3.Timeout(connect=CONNECT_SECONDS + sending, read=seconds + sending)
         try:
             response = self._own.pool.request(method, server + path, headers=headers, body=body, timeout=timeout)
         except urllib3.exceptions.HTTPError as cause:

@@ -8,12 +8,13 @@ use crate::record::MemberId;
 /// When many fall silent at once the fault is more likely the leader's, and it waits this much longer.
 const MASS_SILENCE_FACTOR: u32 = 3;
 
-/// What one leader has heard since it took office. Nobody is silent from before that.
+/// What one leader has heard since it took office. Nobody is silent from before that, unless missed.
 pub struct Detector {
     timeout: Duration,
     began: Instant,
     last_mass_silence: Option<Instant>,
     heard: HashMap<MemberId, Heard>,
+    missed: Option<(MemberId, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -24,11 +25,17 @@ struct Heard {
 
 impl Detector {
     pub fn new(timeout: Duration, now: Instant) -> Self {
-        Self { timeout, began: now, last_mass_silence: None, heard: HashMap::new() }
+        Self { timeout, began: now, last_mass_silence: None, heard: HashMap::new(), missed: None }
     }
 
     pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
         self.heard.insert(member, Heard { at: now, can_vote });
+        self.missed.take_if(|(missed, _)| *missed == member);
+    }
+
+    /// Takes the voters' word that a member has been silent `since`. That is beyond this leader's self-doubt.
+    pub fn miss(&mut self, member: MemberId, since: Instant) {
+        self.missed = Some((member, since)).filter(|_| !self.heard.contains_key(&member));
     }
 
     /// Whether it has missed no more than one heartbeat.
@@ -52,6 +59,7 @@ impl Detector {
         // The doubt outlasts its cause, or the last third of a crowd that is coming back would be evicted.
         let in_doubt = self.last_mass_silence.is_some_and(|at| now - at < self.timeout);
         let limit = if in_doubt { longest } else { self.timeout };
-        members.iter().filter(|id| silence(id) > limit).copied().collect()
+        let missed = self.missed.filter(|&(_, since)| now - since > self.timeout).map(|(member, _)| member);
+        members.iter().filter(|&&id| silence(&id) > limit || missed == Some(id)).copied().collect()
     }
 }

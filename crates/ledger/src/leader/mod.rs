@@ -1,7 +1,8 @@
 //! What the leader does: it answers requests, admits evaluations, evicts the silent and replaces voters.
 //!
 //! All of that belongs to an [`Office`], which lasts while the node leads, has a quorum and is not paused.
-//! What it has heard dies with it, so each new office gives every member a full timeout of grace.
+//! What it has heard dies with it, so each new office gives every member a full timeout of grace. The exception
+//! is the last leader, whose silence the voters have witnessed.
 
 mod complaints;
 mod detector;
@@ -11,10 +12,12 @@ mod tests;
 mod upkeep;
 mod voters;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{join_all, pending};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, ServerState};
 use parking_lot::Mutex;
@@ -26,7 +29,7 @@ use self::detector::Detector;
 use crate::admission::admit;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::seat::{Proposal, Voter, knock};
+use crate::seat::{Proposal, Voter, is_within_reach, knock};
 use crate::state::{Command, Decision, Outcome};
 
 /// Addresses of lost members that are called at in one round.
@@ -45,9 +48,10 @@ pub struct Office {
 
 /// Holds office whenever Raft makes this node the leader. Returns when Raft has stopped.
 pub async fn lead_when_elected(context: &Arc<Context>, voter: &Arc<Voter>) {
-    let mut metrics = voter.raft.server_metrics();
+    let (mut metrics, mut predecessor) = (voter.raft.server_metrics(), None);
     while voter.raft.metrics().borrow_watched().running_state.is_ok() {
         if metrics.borrow_watched().state != ServerState::Leader {
+            predecessor = voter.leader().filter(|&leader| leader != context.address).or(predecessor);
             if let Ok(Err(_)) = timeout(context.config.beat(), metrics.changed()).await {
                 return;
             }
@@ -55,7 +59,7 @@ pub async fn lead_when_elected(context: &Arc<Context>, voter: &Arc<Voter>) {
         }
         let office = Arc::new(Office::new(context.clone(), voter.clone()));
         match timeout(context.config.beat() * 2, office.open()).await {
-            Ok(Some(())) => office.hold().await,
+            Ok(Some(())) => office.hold(predecessor.take()).await,
             _ => sleep(context.config.tick() / 8).await,
         }
     }
@@ -92,8 +96,9 @@ impl Office {
         Some(())
     }
 
-    async fn hold(self: Arc<Self>) {
+    async fn hold(self: Arc<Self>, predecessor: Option<SocketAddr>) {
         tracing::info!("leading the cluster");
+        let last_beat = *self.context.last_beat.lock();
         self.bear_witness();
         let _tenure = Tenure(&self);
         self.context.office.send_replace(Some(self.clone()));
@@ -103,6 +108,7 @@ impl Office {
             () = self.voter.until_deposed(self.context.address) => {}
             () = self.watch_self() => {}
             () = self.watch_members() => {}
+            () = self.inquire_after(predecessor.zip(last_beat)).then(|()| pending()) => {}
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
             () = self.keep_tidy() => {}
@@ -150,6 +156,20 @@ impl Office {
             {
                 return;
             }
+        }
+    }
+
+    /// If no voter reaches the last leader either, its silence counts from when it last answered this node.
+    async fn inquire_after(&self, predecessor: Option<(SocketAddr, Instant)>) {
+        let recent =
+            |(_, heard): &(_, Instant)| heard.elapsed() < self.context.config.failure_timeout * 3 / 2;
+        let Some((address, heard)) = predecessor.filter(recent) else { return };
+        let voters = self.context.directory.borrow().voters.clone();
+        let member = self.voter.record.state().members().map(|m| m.peer).find(|peer| peer.address == address);
+        if let Some(member) = member
+            && !is_within_reach(&self.context, address, &voters).await
+        {
+            self.detector.lock().miss(member.id, heard);
         }
     }
 

@@ -48,6 +48,18 @@ fn the_last_of_a_crowd_have_time_to_come_back() {
     assert_eq!(detector.overdue(&members, at(9)), [99]);
 }
 
+#[test]
+fn the_last_leader_gets_no_new_grace_while_a_crowd_finds_the_next() {
+    let at = clock();
+    let (mut detector, members) = (Detector::new(TIMEOUT, at(3)), Vec::from_iter(0..100));
+    detector.miss(7, at(0));
+    assert_eq!(detector.overdue(&members, at(4)), []);
+    assert_eq!(detector.overdue(&members, at(6)), [7]);
+    detector.hear(7, true, at(6));
+    detector.miss(7, at(0));
+    assert_eq!(detector.overdue(&members, at(7)), []);
+}
+
 /// Who is blamed when these complaints are repeated once a second for `seconds`.
 fn blamed(pairs: &[(u64, u64)], seconds: u64, silent: u64) -> Option<u64> {
     let (at, mut complaints) = (clock(), Complaints::new(TIMEOUT));

@@ -36,7 +36,7 @@ pub use self::raft::{Proposal, Raft};
 pub use self::store::Store;
 use self::store::Write;
 use self::survey::Survey;
-pub use self::survey::knock;
+pub use self::survey::{is_within_reach, knock};
 use crate::context::Context;
 use crate::directory::Lineage;
 use crate::leader;

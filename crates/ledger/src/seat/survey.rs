@@ -31,6 +31,8 @@ pub enum Question {
     Disk(BTreeSet<SocketAddr>),
     /// Under which vote is it gathering promises, if any?
     Campaign,
+    /// Does that node answer it?
+    Reach(SocketAddr),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub enum Statement {
     Blank(bool),
     Disk(Testimony),
     Campaign(Option<Vote>),
+    Reach(bool),
 }
 
 pub async fn ask(context: &Context, to: SocketAddr, question: Question) -> Option<Statement> {
@@ -53,12 +56,28 @@ pub async fn knock(context: &Context, doors: &[SocketAddr]) {
     drop(tokio::join!(timeout(pause, knocks), sleep(pause)));
 }
 
+/// Whether `node` answers this one, or any of the `voters` that this one reaches.
+pub async fn is_within_reach(context: &Context, node: SocketAddr, voters: &[SocketAddr]) -> bool {
+    let (question, limit) = (Question::Reach(node), context.config.beat() + context.config.tick());
+    let reaches = async |&voter: &SocketAddr| match voter == context.address {
+        true => context.ping(node).await.is_ok(),
+        false => {
+            matches!(
+                context.call(voter, Service::Surveys, &question, limit).await,
+                Ok(Statement::Reach(true))
+            )
+        }
+    };
+    join_all(voters.iter().filter(|&&voter| voter != node).map(reaches)).await.contains(&true)
+}
+
 pub async fn answer(context: Arc<Context>, question: Question) -> Option<Statement> {
     let store = context.store.lock().clone()?;
     Some(match question {
         Question::Knock => Statement::Heard,
         Question::Blank => Statement::Blank(context.directory.borrow().lineage.is_none() && !store.scarred),
         Question::Campaign => Statement::Campaign(fence::campaign(&context, &store)),
+        Question::Reach(node) => Statement::Reach(context.ping(node).await.is_ok()),
         Question::Disk(unheard) => {
             if !unheard.is_empty() {
                 fence::raise(&store, context.address, &unheard).await.ok()?;

@@ -14,6 +14,7 @@ use transport::{Endpoint, Secret};
 use crate::switchboard::Switchboard;
 
 pub const TIMEOUT: Duration = Duration::from_millis(1500);
+pub const PATIENT: Duration = Duration::from_secs(4);
 /// How long anything that should happen may take, on the slowest machine.
 const DEADLINE: Duration = Duration::from_secs(90);
 
@@ -67,6 +68,11 @@ impl Cluster {
     /// A cluster whose [`lines`](Self::lines) can be cut.
     pub fn switched(nodes: usize, seeds: usize) -> Self {
         Self::launch(nodes, seeds, |_| {}, Some(Switchboard::new()))
+    }
+
+    /// The same, with the default failure timeout, for tests of what must happen within one.
+    pub fn switched_and_patient(nodes: usize) -> Self {
+        Self::launch(nodes, 3, |config| config.failure_timeout = PATIENT, Some(Switchboard::new()))
     }
 
     pub fn lines(&self) -> &Switchboard {

@@ -1,5 +1,6 @@
 //! Whole clusters of ledgers in one process.
 
+mod cuts;
 mod disks;
 mod fences;
 mod harness;

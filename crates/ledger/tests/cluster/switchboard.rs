@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,6 +18,10 @@ pub enum Line {
     #[default]
     Open,
     Cut,
+    /// Nothing comes out, and nobody is told.
+    Silent,
+    /// Calls take this much longer.
+    Slow(Duration),
     /// Breaks whenever these bytes are about to cross, as if only heartbeats were quick enough.
     Withholding(&'static str),
 }
@@ -62,15 +67,9 @@ impl Switchboard {
 }
 
 impl Wiring {
-    fn carries(&self, caller: u64, to: usize, bytes: &[u8]) -> bool {
-        let Some((&from, _)) = self.endpoints.iter().find(|(_, endpoint)| endpoint.me().id == caller) else {
-            return false;
-        };
-        match self.lines.get(&(from, to)).copied().unwrap_or_default() {
-            Line::Open => true,
-            Line::Cut => false,
-            Line::Withholding(text) => !contains(bytes, text),
-        }
+    fn line(&self, caller: u64, to: usize) -> Line {
+        let from = self.endpoints.iter().find(|(_, endpoint)| endpoint.me().id == caller);
+        from.map_or(Line::Cut, |(&from, _)| self.lines.get(&(from, to)).copied().unwrap_or_default())
     }
 }
 
@@ -91,7 +90,15 @@ async fn relay(
         // A dialler begins with its lane and its id.
         let (lane, caller) = (calls.read_u16_le().await?, calls.read_u64_le().await?);
         let mut bytes = [&lane.to_le_bytes()[..], &caller.to_le_bytes()].concat();
-        while !bytes.is_empty() && wiring.lock().carries(caller, to, &bytes) {
+        while !bytes.is_empty() {
+            let line = wiring.lock().line(caller, to);
+            match line {
+                Line::Cut => break,
+                Line::Withholding(text) if contains(&bytes, text) => break,
+                Line::Open | Line::Withholding(_) => {}
+                Line::Silent => return tokio::io::copy(&mut calls, &mut tokio::io::sink()).await.map(drop),
+                Line::Slow(delay) => tokio::time::sleep(delay).await,
+            }
             onward.write_all(&bytes).await?;
             bytes = Vec::with_capacity(1 << 16);
             calls.read_buf(&mut bytes).await?;

@@ -7,10 +7,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use ledger::{Digest, DiskId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, timeout};
 use transport::Endpoint;
 
@@ -24,6 +26,8 @@ pub const LARGEST_FILE: usize = 256 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a parent holds a request for a file that it does not have yet.
 const HOLD: Duration = Duration::from_secs(1);
+/// After this long without an answer a second source is asked.
+const SECOND_SOURCE: Duration = Duration::from_millis(1500);
 /// How long a child waits for its parent's own fetch.
 const PARENT_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -86,7 +90,7 @@ impl Files {
         calls::answer(&files.endpoint, move |Keep { hash, size, from }| {
             let this = this.clone();
             async move {
-                let sources = Sources { parent: None, others: vec![from] };
+                let sources = Sources { elders: Vec::new(), others: vec![from] };
                 let file = this.obtain(hash, size, &sources).await.ok_or("the transfer failed")?;
                 this.save(file).await.map(|()| disk_id).map_err(|error| error.to_string())
             }
@@ -138,17 +142,32 @@ impl Files {
         if let Some(bytes) = blocking(move || disk.read(&hash)).await {
             return Some(bytes);
         }
-        for &source in sources.parent.iter().chain(&sources.others) {
-            let first = Chunk { hash, offset: 0, expected: sources.parent == Some(source) };
-            if let Some(bytes) = self.download(source, first, size).await {
-                tracing::info!(size, %source, "fetched a dataset");
-                return Some(bytes);
+        let mut untried = sources.elders.iter().chain(&sources.others).copied();
+        let answered = Notify::new();
+        let mut downloads = FuturesUnordered::new();
+        loop {
+            // No more than two, or a network that is merely slow would be asked for ever more.
+            if downloads.len() < 2
+                && let Some(source) = untried.next()
+            {
+                let first = Chunk { hash, offset: 0, expected: sources.elders.contains(&source) };
+                downloads.push(self.download(source, first, size, &answered));
+            }
+            let silence = async { while timeout(SECOND_SOURCE, answered.notified()).await.is_ok() {} };
+            tokio::select! {
+                ended = downloads.next() => if let Some(bytes) = ended? { return Some(bytes) },
+                () = silence => {}
             }
         }
-        None
     }
 
-    async fn download(&self, source: SocketAddr, mut next: Chunk, size: u64) -> Option<Bytes> {
+    async fn download(
+        &self,
+        source: SocketAddr,
+        mut next: Chunk,
+        size: u64,
+        answered: &Notify,
+    ) -> Option<Bytes> {
         let started = Instant::now();
         let size = size.min(LARGEST_FILE as u64);
         let mut file = Vec::with_capacity(size as usize);
@@ -158,8 +177,10 @@ impl Files {
                 Piece::Coming if started.elapsed() < PARENT_PATIENCE => {}
                 _ => return None,
             }
+            answered.notify_one();
             next.offset = file.len() as u64;
         }
+        tracing::info!(size, %source, "fetched a dataset");
         blocking(move || (digest(&file) == next.hash).then(|| file.into())).await
     }
 
@@ -209,9 +230,34 @@ mod tests {
         sound_files.disk.save(&hash, &bytes).unwrap();
 
         let (files, _) = node(&folder, "asker").await;
-        let mut sources = Sources { parent: None, others: vec![empty, damaged] };
+        let mut sources = Sources { elders: Vec::new(), others: vec![empty, damaged] };
         assert!(files.obtain(hash, size, &sources).await.is_none());
         sources.others.push(sound);
         assert!(files.obtain(hash, size, &sources).await.unwrap().bytes == bytes);
+    }
+
+    #[tokio::test]
+    async fn a_second_source_is_asked_while_the_first_is_silent() {
+        let folder = tempfile::tempdir().unwrap();
+        let bytes = Bytes::from_static(b"x,y,value");
+        let (first_files, first) = node(&folder, "first").await;
+        let (second_files, second) = node(&folder, "second").await;
+        // The first answers only once the second has been asked, and the second never does.
+        let (asked, file) = (Arc::new(Notify::new()), bytes.clone());
+        let heard = asked.clone();
+        calls::answer(&second_files.endpoint, move |_: Chunk| {
+            asked.notify_one();
+            std::future::pending()
+        });
+        calls::answer(&first_files.endpoint, move |_: Chunk| {
+            let (heard, file) = (heard.clone(), file.clone());
+            async move {
+                heard.notified().await;
+                Piece::Here(file)
+            }
+        });
+        let (files, _) = node(&folder, "asker").await;
+        let sources = Sources { elders: vec![first], others: vec![second] };
+        assert!(files.obtain(digest(&bytes), bytes.len() as u64, &sources).await.is_some());
     }
 }

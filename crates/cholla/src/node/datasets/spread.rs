@@ -1,5 +1,6 @@
 //! Whom a node asks for a dataset, so that its few holders do not serve a whole gang.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use rand::seq::SliceRandom;
@@ -13,25 +14,27 @@ const LAST_RESORTS: usize = 4;
 /// Where to look for a file.
 #[derive(Debug, Default)]
 pub struct Sources {
-    /// A node that is fetching the file too, and is worth waiting for.
-    pub parent: Option<SocketAddr>,
-    /// To be tried in this order after it.
+    /// Nodes that are fetching the file too, and are worth waiting for: a parent, and one to stand in for it.
+    pub elders: Vec<SocketAddr>,
+    /// To be tried in this order after them.
     pub others: Vec<SocketAddr>,
 }
 
 impl Sources {
-    /// A gang forms a tree whose top fetches from `holders`. A parent's id is always less than its child's,
+    /// A gang forms a tree whose top fetches from `holders`. An elder's id is always less than its child's,
     /// so overlapping gangs cannot wait for each other in a ring.
     pub fn new(me: Peer, holders: &[Peer], gang: &[Peer]) -> Self {
         let mut gang = gang.to_vec();
         gang.sort_unstable();
         let rank = gang.binary_search(&me).unwrap_or(0);
-        let parent = (rank / FAN_OUT).checked_sub(1).map(|rank| gang[rank].address);
+        let elders = (rank / FAN_OUT).checked_sub(1).map_or(&[][..], |parent| &gang[parent..parent + 2]);
+        let elders = Vec::from_iter(elders.iter().map(|peer| peer.address));
         let mut holders = holders.to_vec();
         holders.shuffle(&mut rand::rng());
         gang.shuffle(&mut rand::rng());
         let others = holders.iter().chain(gang.iter().take(LAST_RESORTS)).map(|peer| peer.address);
-        Self { parent, others: others.filter(|&address| address != me.address).collect() }
+        let mut named: BTreeSet<_> = elders.iter().copied().chain([me.address]).collect();
+        Self { others: others.filter(|&address| named.insert(address)).collect(), elders }
     }
 }
 
@@ -45,8 +48,9 @@ mod tests {
         let gang: Vec<_> = (1..=1000).rev().map(peer).collect();
         let mut children = [0; 1001];
         for &member in &gang {
-            let parent = Sources::new(member, &[peer(2000)], &gang).parent.map_or(0, |parent| parent.port());
-            assert!(parent < member.address.port());
+            let elders = Sources::new(member, &[peer(2000)], &gang).elders;
+            assert!(elders.iter().all(|&elder| elder < member.address));
+            let parent = elders.first().map_or(0, SocketAddr::port);
             children[usize::from(parent)] += 1;
         }
         assert!(children.iter().all(|&count| count <= FAN_OUT));

@@ -1,0 +1,51 @@
+//! Silent links, which must cost no living node its membership.
+
+use std::time::Duration;
+
+use crate::harness::*;
+use crate::switchboard::Line;
+
+/// The leader, and the other voters.
+fn voters(cluster: &Cluster) -> (usize, Vec<usize>) {
+    let status = cluster.status();
+    let followers = status.voters.iter().filter(|&&voter| voter != status.leader);
+    (cluster.index(status.leader), followers.map(|&voter| cluster.index(voter)).collect())
+}
+
+fn silence(cluster: &Cluster, a: usize, b: usize) {
+    cluster.lines().set(a, b, Line::Silent);
+    cluster.lines().set(b, a, Line::Silent);
+}
+
+fn assert_nobody_is_evicted(cluster: &Cluster, cut: impl FnOnce()) {
+    let members = || Vec::from_iter(cluster.awake().into_iter().map(|node| cluster.assignments(node).me));
+    let before = members();
+    cut();
+    std::thread::sleep(PATIENT * 3);
+    cluster.lines().heal();
+    cluster.settle();
+    assert_eq!(members(), before);
+}
+
+#[test]
+fn a_heartbeat_goes_round_the_voters_that_name_the_leader_but_cannot_reach_it() {
+    let cluster = Cluster::switched_and_patient(6);
+    let (leader, followers) = voters(&cluster);
+    let member = (0..6).find(|node| *node != leader && !followers.contains(node)).unwrap();
+    assert_nobody_is_evicted(&cluster, || {
+        // The voters that are of no use always answer first.
+        for &sound in &followers[2..] {
+            cluster.lines().set(member, sound, Line::Slow(Duration::from_millis(50)));
+        }
+        [member, followers[0], followers[1]].into_iter().for_each(|node| silence(&cluster, leader, node));
+    });
+}
+
+#[test]
+fn a_deposed_leader_that_one_voter_still_reaches_stays_a_member() {
+    let cluster = Cluster::switched_and_patient(5);
+    let (leader, followers) = voters(&cluster);
+    assert_nobody_is_evicted(&cluster, || {
+        followers[1..].iter().for_each(|&node| silence(&cluster, leader, node));
+    });
+}
