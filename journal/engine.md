@@ -80,6 +80,17 @@ Seeds 0..1000, 13500 and 14200 pass with that.
 A review found that no schedule had enough tiles to be scouted. Adding some showed that the error budget was too
 loose for tiles of under 32 sites; the budget was corrected.
 
+## A hang that the simulator cannot see
+
+Notes for one peer went 4,096 to a parcel, and a parcel's head may take 4 MiB. But a summary of the check's sums takes 15 KB,
+and 50 KB with 24 covariates. When the total is opened late, its owner asks for hundreds at once. The answer was dropped as too
+long, and asking again, which mends every other loss, got the same answer. The simulator sends notes one by one, with no limit.
+
+It was found by reading. Cases of 6,000 and 100,000 sites did not hang: probably the reader had heard most of those summaries one at a
+time already, or there were too few. With 450,000 uniform sites and 24 covariates on two local nodes of four threads, a parcel of 6.2 MB was dropped 56 times
+before I gave up at 200 s. Notes are now cut by their encoded size, at 64 KiB, and the same case takes 113 s and drops nothing. A
+larger head would only have moved the limit. A parcel that can never be sent is now logged as an error.
+
 ## One evaluation on 16 local nodes
 
 Medium case, 51,200 sites, commit ef4fe11, `bench/single.py` on a 32-core EPYC: 5.23, 5.39 and 5.03 s, with 8.5 GB moved and 24 to

@@ -18,6 +18,10 @@ a small evaluation in 100 ms. It must add next to nothing, and lose nothing when
   any node can answer a repeated request with the same token.
 - **SIGINT stops and SIGTERM leaves.** Leaving drains runs and hands over the vote, which is pointless when all nodes
   stop: with SIGTERM to all of 8 busy nodes, each took the whole 20 s. They restarted with nothing lost.
+- **A version is a hash of every Rust source and the lock file** (`build.rs`), and is mixed into the handshake. At first it left out
+  the `cholla` crate, though that has messages of its own and the optimizer, and the lock file, though `libm` decides the matrix's
+  bits. A protocol number would allow more upgrades, but someone must remember to raise it. So a changed comment makes a new
+  version: a needless refusal is logged and costs a restart, where a missed difference could hang a gang.
 
 ## Overhead
 

@@ -6,7 +6,7 @@
 mod board;
 mod meter;
 mod run;
-mod survey;
+mod tile_map;
 mod trace;
 mod wire;
 mod worker;
@@ -22,7 +22,7 @@ use transport::{Endpoint, Peer};
 
 use self::board::Board;
 use self::meter::BusyClock;
-pub use self::survey::{Cell, Survey};
+pub use self::tile_map::{Cell, TileMap};
 pub use self::trace::chrome_trace;
 use self::worker::or_die;
 
@@ -185,8 +185,8 @@ impl Executor {
     }
 
     /// What this node knows of a run's factor. Nothing is recorded for this: it reads the engine's catalog.
-    pub fn survey(&self, run: u64) -> Option<Survey> {
-        self.0.board.lock().run(run).map(|run| run.survey())
+    pub fn tile_map(&self, run: u64) -> Option<TileMap> {
+        self.0.board.lock().run(run).map(|run| run.tile_map())
     }
 
     /// What the node is doing.

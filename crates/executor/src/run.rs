@@ -10,7 +10,7 @@ use transport::Peer;
 
 use crate::meter::Meter;
 use crate::wire::{Batch, Message};
-use crate::{Duty, RunStatus, Shared, Survey};
+use crate::{Duty, RunStatus, Shared, TileMap};
 
 /// Long enough to keep an accumulator in cache through most of its updates.
 const STINT_LENGTH: usize = 64;
@@ -107,8 +107,8 @@ impl Run {
         self.engine.stall().map(|(Stall::Unfinished(_, node) | Stall::InTransit(_, node))| self.gang[node])
     }
 
-    pub fn survey(&self) -> Survey {
-        Survey::take(self.evaluation.graph().layout.tiles(), |tile| self.engine.summary(tile))
+    pub fn tile_map(&self) -> TileMap {
+        TileMap::take(self.evaluation.graph().layout.tiles(), |tile| self.engine.summary(tile))
     }
 
     pub fn status(&self, run: u64) -> RunStatus {

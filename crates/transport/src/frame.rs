@@ -98,7 +98,7 @@ pub(crate) struct Reader<R, P> {
     progress: P,
 }
 
-impl<R: AsyncRead + Unpin, P: FnMut(usize)> Reader<R, P> {
+impl<R: AsyncRead + Unpin, P: FnMut()> Reader<R, P> {
     pub fn new(stream: R, progress: P) -> Self {
         Self { stream: BufReader::with_capacity(READ_BUFFER, stream), progress }
     }
@@ -117,7 +117,7 @@ impl<R: AsyncRead + Unpin, P: FnMut(usize)> Reader<R, P> {
         if head > MAX_HEAD || body > MAX_BODY {
             return Err(corrupt("a frame is longer than allowed"));
         }
-        (self.progress)(HEADER);
+        (self.progress)();
         let call = fields.get_u64_le();
         let mut payload = crc32fast::Hasher::new();
         let head = self.part(head, &mut payload).await?;
@@ -138,7 +138,7 @@ impl<R: AsyncRead + Unpin, P: FnMut(usize)> Reader<R, P> {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             sum.update(&part[start..]);
-            (self.progress)(read);
+            (self.progress)();
         }
         Ok(part.into())
     }
@@ -153,7 +153,7 @@ mod tests {
     use super::*;
 
     async fn decode(wire: &[u8]) -> io::Result<Frame> {
-        Reader::new(wire, |_| ()).next().await
+        Reader::new(wire, || ()).next().await
     }
 
     #[tokio::test]

@@ -327,7 +327,7 @@ impl Link {
     }
 
     async fn read(&self, stream: ReadHalf<'_>) -> io::Result<()> {
-        let mut reader = Reader::new(stream, |_| self.state.lock().pulse.heard());
+        let mut reader = Reader::new(stream, || self.state.lock().pulse.heard());
         loop {
             let frame = reader.next().await?;
             self.shared.counters.lock().bytes_received += frame.size() as u64;

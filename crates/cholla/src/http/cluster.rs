@@ -12,7 +12,7 @@ use super::errors::{Reply, not_found};
 use super::extract::{Bearer, Path, Query, operator};
 use super::{App, fits};
 use crate::api::{self, Code, Error, NodeRole, Ready, Status};
-use crate::node::probes::Usage;
+use crate::node::inquiries::Usage;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(2);
 

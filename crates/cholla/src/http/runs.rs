@@ -43,13 +43,13 @@ pub async fn tiles(
     Path((id, seq)): Path<(FitId, u64)>,
 ) -> Reply<TileMap> {
     let evaluation = app.node.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?;
-    let survey = match evaluation.run {
-        Some(run) => app.node.survey(run, &evaluation.gang).await,
+    let known = match evaluation.run {
+        Some(run) => app.node.tile_map(run, &evaluation.gang).await,
         None => None,
     };
-    Ok(Json(survey.map_or_else(TileMap::default, |survey| TileMap {
-        tiles: survey.tiles as u64,
-        rows: survey.rows.into_iter().map(|row| row.into_iter().map(letter).collect()).collect(),
+    Ok(Json(known.map_or_else(TileMap::default, |known| TileMap {
+        tiles: known.tiles as u64,
+        rows: known.rows.into_iter().map(|row| row.into_iter().map(letter).collect()).collect(),
     })))
 }
 

@@ -11,7 +11,7 @@ use transport::Endpoint;
 /// The longest piece of a file that one answer carries.
 pub const CHUNK: usize = 1 << 20;
 
-/// Each has connections of its own, so a transfer never delays a probe.
+/// Each has connections of its own, so a transfer never delays a short question.
 #[derive(Clone, Copy)]
 pub enum Service {
     Chunk = 8,
@@ -20,7 +20,7 @@ pub enum Service {
     Progress,
     Trace,
     Leave,
-    Survey,
+    TileMap,
 }
 
 /// A request that another node answers.

@@ -5,12 +5,12 @@ pub(crate) mod datasets;
 mod driver;
 mod duties;
 mod host;
+pub(crate) mod inquiries;
 mod options;
-pub(crate) mod probes;
 pub(crate) mod records;
 pub(crate) mod secrets;
 mod startup;
-mod surveys;
+mod tile_maps;
 mod tls;
 mod traces;
 
@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 use tracing_subscriber::EnvFilter;
 use transport::Endpoint;
 
-pub use host::usable_memory;
+pub use host::{cores, usable_memory};
 pub use options::{Options, USUAL_NETWORK_RATE, parse_size};
 pub use tls::TlsError;
 
@@ -117,8 +117,8 @@ async fn live(options: &Options, threads: usize) -> Result<(), Error> {
         _ = interrupt.recv() => return Ok(()),
         _ = terminate.recv() => return Ok(()),
     };
-    probes::answer(&node);
-    surveys::answer(&node);
+    inquiries::answer(&node);
+    tile_maps::answer(&node);
     tokio::spawn(datasets::keep_sweeping(node.clone()));
     tokio::spawn(crate::http::serve(listener, tls, node.clone()));
     let duties = tokio::spawn(duties::follow(node.clone(), events));

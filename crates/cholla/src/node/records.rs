@@ -88,17 +88,17 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
         return Ok(());
     }
     let message = format!("tile must be between {least} and {LARGEST_TILE} for {n} sites, or left out");
-    Err(api::Error::new(Code::InvalidInput, message))
+    Err(api::invalid(message))
 }
 
 /// Checks a request on `n` sites, and prices its first attempt.
 pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result<Submission, api::Error> {
     let &NewEvaluation { parameters, precision, method, tile, nodes, trace, ref mean, ref predict } = request;
     let parameters = covariance::Parameters::from(parameters);
-    parameters.validate().map_err(|error| api::Error::new(Code::InvalidInput, error))?;
+    parameters.validate().map_err(api::invalid)?;
     check_tile(tile, n)?;
     if nodes == Some(0) {
-        return Err(api::Error::new(Code::InvalidInput, "nodes must be at least 1, or left out"));
+        return Err(api::invalid("nodes must be at least 1, or left out"));
     }
     let precision = match precision {
         Precision::Mixed => Mode::Mixed,
@@ -106,7 +106,7 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
     };
     let method = method.map(Method::from);
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
-    mean.validate(n).map_err(|error| api::Error::new(Code::InvalidInput, error))?;
+    mean.validate(n).map_err(api::invalid)?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
     let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
     let first =
@@ -128,7 +128,7 @@ fn check_new_sites(columns: &api::NewSites, mean: &covariance::Mean) -> Result<A
     let message = format!(
         "`predict` must have the coordinates of 1 to {MAX_NEW_SITES} sites; submit more as several evaluations"
     );
-    Err(api::Error::new(Code::InvalidInput, message))
+    Err(api::invalid(message))
 }
 
 fn price(attempt: &Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision, dot};
 
-use super::{NORM_MARGIN, PROBES};
+use super::{NORM_MARGIN, PROBES, accumulate};
 
 /// Matrices with a row and a column for each vector `v`. With `w = inv(L) v`, `x = inv(L)' w` and
 /// `z = inv(L) (Sigma x - v)`:
@@ -73,8 +73,7 @@ impl Grams {
             (&mut self.asymmetry, &other.asymmetry),
         ];
         for (sums, more) in pairs {
-            sums.resize(sums.len().max(more.len()), 0.0);
-            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+            accumulate(sums, more);
         }
     }
 

@@ -81,6 +81,12 @@ impl Sums {
     }
 }
 
+/// Adds entry by entry. Either list may be empty, for sums that a tile does not take.
+fn accumulate(sums: &mut Vec<f64>, more: &[f64]) {
+    sums.resize(sums.len().max(more.len()), 0.0);
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+}
+
 /// What the check needs to know besides its sums.
 pub(crate) struct Setting {
     pub sites: usize,

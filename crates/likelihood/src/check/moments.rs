@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tile::{Dense, PANEL};
 
-use super::{Grams, PROBES, TRACE_MARGIN};
+use super::{Grams, PROBES, TRACE_MARGIN, accumulate};
 
 /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes.
 const OVERLAP_MARGIN: f64 = 18.5;
@@ -58,8 +58,7 @@ impl Moments {
 
     pub fn add(&mut self, other: &Self) {
         for (sums, more) in [(&mut self.across, &other.across), (&mut self.squares, &other.squares)] {
-            sums.resize(sums.len().max(more.len()), 0.0);
-            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+            accumulate(sums, more);
         }
     }
 

@@ -1,7 +1,8 @@
 //! The order in which tiles are opened, and which of the open ones go first.
 //!
 //! The factor is made left-looking: a window of columns at a time, and in a window row by row. So a tile
-//! exists in double only while it is open, and the dense trailing matrix never does.
+//! exists in double only while it is open, and the dense trailing matrix never does. In all double on a
+//! two-dimensional grid that would save nothing, so there one window covers the matrix.
 
 use itertools::Itertools;
 use ptg::ROUTINE;

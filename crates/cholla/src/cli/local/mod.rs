@@ -19,7 +19,7 @@ use super::output::{self, count};
 use super::{cannot, invalid};
 use crate::api::{Code, Error};
 use crate::client::Client;
-use crate::node::{parse_size, usable_memory};
+use crate::node::{cores, parse_size, usable_memory};
 use ports::Ports;
 
 /// Generous, because a thousand processes may be starting on a few cores.
@@ -51,8 +51,7 @@ impl Resources {
 
     /// The flags that give a node its part of the machine.
     pub fn share(&self, nodes: usize, useful_threads: usize) -> Vec<String> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = self.threads.map_or((cores.min(useful_threads) / nodes).max(1), usize::from);
+        let threads = self.threads.map_or((cores().min(useful_threads) / nodes).max(1), usize::from);
         let share = usable_memory() / nodes as u64;
         let budget = self.receive_budget.unwrap_or((self.memory.unwrap_or(share) / 4).clamp(1, 512 << 20));
         let memory = self.memory.unwrap_or(share - budget.min(share / 2));

@@ -98,7 +98,7 @@ impl Datasets {
             let _permit = permit;
             covariance::Dataset::from_csv(&bytes).map(Problem::new)
         });
-        let problem = Arc::new(parsed.await.map_err(|error| api::Error::new(Code::InvalidInput, error))?);
+        let problem = Arc::new(parsed.await.map_err(api::invalid)?);
 
         let mut cache = self.cache.lock();
         let mut bytes = 0;

@@ -4,7 +4,7 @@ use likelihood::graph::{Index, Summary, Tile};
 use serde::{Deserialize, Serialize};
 use tile::Precision;
 
-/// Bounds a survey at 4,656 look-ups, whatever the size of the matrix: the board is locked meanwhile.
+/// Bounds a map at 4,656 look-ups, whatever the size of the matrix: the board is locked meanwhile.
 const MOST_CELLS_A_SIDE: usize = 96;
 
 /// What a node knows of one tile of the factor.
@@ -20,14 +20,14 @@ pub enum Cell {
 
 /// Evenly spaced tiles of the factor's lower triangle. Every node of a gang looks at the same ones.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Survey {
+pub struct TileMap {
     /// Tiles along one side of the matrix.
     pub tiles: usize,
     /// Row `i` has `i + 1` cells.
     pub rows: Vec<Vec<Cell>>,
 }
 
-impl Survey {
+impl TileMap {
     pub(crate) fn take<'a>(tiles: usize, summary: impl Fn(Tile) -> Option<&'a Summary>) -> Self {
         let side = tiles.min(MOST_CELLS_A_SIDE);
         let index = |cell: usize| (cell * tiles / side) as Index;
@@ -52,15 +52,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_surveys_of_a_huge_factor_are_small_and_add_up() {
+    fn the_maps_of_a_huge_factor_are_small_and_add_up() {
         let node = |parity| {
-            Survey::take(30_000, |tile| {
-                let Tile::Factor { i, j } = tile else { panic!("only the factor is surveyed") };
+            TileMap::take(30_000, |tile| {
+                let Tile::Factor { i, j } = tile else { panic!("only the factor is mapped") };
                 assert!(j <= i && i < 30_000);
                 (i % 2 == parity).then_some(&Summary::Nothing)
             })
         };
-        let known = |survey: &Survey| survey.rows.iter().flatten().filter(|&&it| it != Cell::Unknown).count();
+        let known = |map: &TileMap| map.rows.iter().flatten().filter(|&&it| it != Cell::Unknown).count();
         assert!(known(&node(0)) < 4656);
         assert_eq!(known(&node(0).merge(node(1))), 4656);
     }

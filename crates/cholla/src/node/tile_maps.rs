@@ -4,7 +4,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use executor::Survey;
+use executor::TileMap;
 use futures_util::future::join_all;
 use ledger::{Member, RunId};
 use serde::{Deserialize, Serialize};
@@ -20,21 +20,21 @@ const MOST_ASKED: usize = 64;
 struct WhichTiles(RunId);
 
 impl Question for WhichTiles {
-    const SERVICE: Service = Service::Survey;
-    type Answer = Option<Survey>;
+    const SERVICE: Service = Service::TileMap;
+    type Answer = Option<TileMap>;
 }
 
 pub(super) fn answer(node: &Arc<Node>) {
     let this = node.clone();
-    calls::answer(&node.endpoint, move |WhichTiles(run)| ready(this.executor.survey(run)));
+    calls::answer(&node.endpoint, move |WhichTiles(run)| ready(this.executor.tile_map(run)));
 }
 
 impl Node {
     /// What the members that answer in time know of the run's factor.
-    pub async fn survey(&self, run: RunId, gang: &[Member]) -> Option<Survey> {
+    pub async fn tile_map(&self, run: RunId, gang: &[Member]) -> Option<TileMap> {
         let question = WhichTiles(run);
         let asked = gang.iter().step_by(gang.len().div_ceil(MOST_ASKED).max(1));
         let answers = asked.map(|member| calls::ask(&self.endpoint, member.peer.address, &question, TIMEOUT));
-        join_all(answers).await.into_iter().flatten().flatten().reduce(Survey::merge)
+        join_all(answers).await.into_iter().flatten().flatten().reduce(TileMap::merge)
     }
 }
