@@ -2,7 +2,8 @@
 """Times single evaluations on gangs of given sizes, and prints a line of CSV for each.
 
 A run is CASE:SITES:GANG, or CASE:SITES:GANG:HOW, where HOW is `double`, `cholesky`, or a coarse tile size for the
-multiscale method. GANG may be `auto`. Every run of one case and size has the same data, so that they can be compared.
+multiscale method. CASE may change parameters, as in `medium+smoothness=1.5`. GANG may be `auto`.
+Every run of one case and size has the same data, so that they can be compared.
 """
 
 import argparse
@@ -24,13 +25,19 @@ def request_for(gang, how):
     return request | {"": {}, "double": {"precision": "double"}, "cholesky": {"method": "cholesky"}}[how]
 
 
-def measure(client, fit, case, sites, request):
+def model_of(case):
+    name, *changes = case.split("+")
+    changes = (change.split("=") for change in changes)
+    return name, harness.CASES[name] | {parameter: float(value) for parameter, value in changes}
+
+
+def measure(client, fit, parameters, sites, request):
     began = time.monotonic()
-    evaluation = client.evaluate(fit, harness.CASES[case], **request)
+    evaluation = client.evaluate(fit, parameters, **request)
     row = {"seconds": round(time.monotonic() - began, 2), "outcome": evaluation["state"]}
     if evaluation["state"] != "saved":
         return row | {"outcome": evaluation["error"]["code"]}
-    if wrong := harness.flaws(evaluation, harness.CASES[case], sites):
+    if wrong := harness.flaws(evaluation, parameters, sites):
         sys.exit(f"WRONG: {'; '.join(wrong)}")
     report = evaluation["report"]
     row |= {name: round(report[name], 3) if isinstance(report[name], float) else report[name] for name in FROM_REPORT}
@@ -51,12 +58,14 @@ def main():
 
         @functools.cache
         def fit_of(case, sites):
-            return client.open_fit(client.upload(harness.simulate(options.binary, case, sites, options.seed)))
+            name, parameters = model_of(case)
+            data = harness.simulate(options.binary, name, sites, options.seed, parameters.items())
+            return client.open_fit(client.upload(data))
 
         for run in options.runs:
             case, sites, gang, how = (run + ":").split(":")[:4]
             for repeat in range(options.repeats):
-                row = measure(client, fit_of(case, int(sites)), case, int(sites), request_for(gang, how))
+                row = measure(client, fit_of(case, int(sites)), model_of(case)[1], int(sites), request_for(gang, how))
                 table.writerow(row | {"case": case, "sites": sites, "gang": gang, "how": how, "repeat": repeat})
                 sys.stdout.flush()
 

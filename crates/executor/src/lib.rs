@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use likelihood::{Attempt, Pool, Problem, Verdict};
+use likelihood::{Attempt, Ceiling, Pool, Problem, Verdict};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::mpsc;
 use transport::{Endpoint, Peer};
@@ -39,6 +39,8 @@ pub struct Config {
     pub receive_budget: u64,
     /// Bytes of this node's own tiles, over all runs.
     pub memory: u64,
+    /// Large runs are stopped if the process reaches this, whatever they were admitted with.
+    pub ceiling: Ceiling,
     /// How long a peer that a run waits for may be silent, directly and through relays, before it is reported.
     pub link_patience: Duration,
 }
@@ -150,7 +152,7 @@ impl Executor {
             config,
             endpoint,
             events,
-            pool: Pool::new(config.memory, config.threads),
+            pool: Pool::new(config.memory, config.threads, config.ceiling),
             busy: Arc::new(BusyClock::new(config.threads)),
             board: Mutex::new(Board::new(config.receive_budget)),
             work: Condvar::new(),

@@ -26,10 +26,10 @@ mod verdict;
 
 pub use attempt::{Attempt, Method, Mode, Request};
 pub use evaluation::{Evaluation, Gang};
-pub use forecast::{Demand, Forecast, Machine};
+pub use forecast::{Demand, Difficulty, Forecast, Machine};
 pub use kernels::{Held, Kernels, Work};
 pub use layout::Layout;
-pub use memory::{Allowance, Pool};
+pub use memory::{Allowance, Ceiling, Pool};
 pub use multiscale::Shape;
 pub use problem::Problem;
 pub use report::{Bytes, Interval, Report, Tally, Updates};

@@ -2,10 +2,12 @@
 
 mod common;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use common::{Trial, assert_well_formed, attempt, problem};
 use covariance::simulate::Case;
 use covariance::{Dataset, Parameters};
-use likelihood::{Layout, Mode, Problem, Refusal, Verdict};
+use likelihood::{Ceiling, Layout, Mode, Problem, Refusal, Verdict};
 
 #[test]
 fn every_input_is_made_once_and_ranks_before_its_reader() {
@@ -73,6 +75,20 @@ fn a_factor_that_outgrows_memory_asks_for_more_and_at_last_is_refused() {
     let verdict =
         trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.parameters(), Mode::Mixed, 32));
     assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory)), "{verdict:?}");
+}
+
+#[test]
+fn a_process_that_grows_past_its_ceiling_stops_the_attempt_but_one_that_was_there_does_not() {
+    static RESIDENT: AtomicU64 = AtomicU64::new(1_000);
+    let settle = |mode, resident| {
+        let trial = Trial { admitted: u64::MAX, ceiling: Ceiling { bytes: 1_000, resident }, ..Trial::on(2) };
+        trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.parameters(), mode, 32))
+    };
+    for mode in [Mode::Mixed, Mode::Double] {
+        let verdict = settle(mode, || RESIDENT.fetch_add(1, Relaxed));
+        assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory)), "{verdict:?}");
+        assert!(matches!(settle(mode, || 2_000), Verdict::Answer(_)));
+    }
 }
 
 /// The roundings of the matrix's entries recur on a lattice, and stripes line them up. In extended precision

@@ -32,6 +32,11 @@ impl ParameterOptions {
         if Self::FLAGS.contains(&flag.get_id().as_str()) { flag.required(true) } else { flag }
     }
 
+    /// Whether any was given.
+    pub fn any(&self) -> bool {
+        self.variance.or(self.range).or(self.smoothness).or(self.nugget).is_some()
+    }
+
     /// All four, if they were given and are valid.
     pub fn all(&self) -> Result<api::Parameters, Error> {
         let Self {

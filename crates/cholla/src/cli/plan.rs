@@ -3,21 +3,23 @@
 use std::path::PathBuf;
 
 use indicatif::HumanBytes;
-use likelihood::{Attempt, Forecast, Machine, Mode, Request};
+use likelihood::{Attempt, Difficulty, Forecast, Machine, Mode, Problem, Request};
 use serde::Serialize;
 
+use super::model::ParameterOptions;
 use super::output::{self, Output, count, rough};
-use super::{cannot, invalid};
+use super::{invalid, read};
 use crate::api::{Error, Method, Precision};
 use crate::node::parse_size;
 
 #[derive(clap::Args)]
+#[command(allow_negative_numbers = true)]
 pub struct Options {
-    /// The dataset
+    /// The dataset. With all four parameters, a few of its regressions are tried
     #[arg(required_unless_present = "sites", conflicts_with = "sites")]
     data: Option<PathBuf>,
 
-    /// Its size, instead
+    /// Its size, instead: the forecast is then for data like the benchmark cases
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     sites: Option<u32>,
 
@@ -34,7 +36,7 @@ pub struct Options {
     threads: u16,
 
     /// Each node's memory for evaluations
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2.6GiB")]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2.1GiB")]
     memory: u64,
 
     /// What a node can send in a second, while it receives as much
@@ -52,6 +54,9 @@ pub struct Options {
     /// How the matrix is factored [default: multiscale for a large dataset]
     #[arg(long, value_enum)]
     method: Option<Method>,
+
+    #[command(flatten, next_help_heading = "The point")]
+    parameters: ParameterOptions,
 }
 
 #[derive(Serialize)]
@@ -66,26 +71,11 @@ struct Plan {
 }
 
 pub fn run(options: &Options, output: Output) -> Result<(), Error> {
-    let sites = match &options.data {
-        Some(path) => {
-            let csv = std::fs::read(path).map_err(cannot(format!("read {}", path.display())))?;
-            covariance::Dataset::from_csv(&csv).map_err(invalid)?.len()
-        }
-        None => options.sites.unwrap_or(1) as usize,
-    };
-    // The model knows only the size: it takes every matrix to be like the benchmark cases.
-    let precision = if matches!(options.precision, Precision::Double) { Mode::Double } else { Mode::Mixed };
-    let attempt = Attempt::first(
-        Request {
-            precision,
-            method: options.method.map(Into::into),
-            ..Request::at(covariance::simulate::Case::Medium.parameters())
-        },
-        sites,
-    );
+    let (sites, attempt, difficulty) = attempt(options)?;
     let (flops, network) = (f64::from(options.gflops) * 1e9, options.network_rate as f64);
     let forecast =
-        Forecast::new(sites, &attempt, Machine { threads: options.threads.into(), flops, network });
+        Forecast::new(sites, &attempt, Machine { threads: options.threads.into(), flops, network })
+            .at(difficulty);
     let (demand, most) = (forecast.demand(), usize::from(options.nodes));
     let memory = |nodes: usize| demand.bytes / nodes as u64 + demand.bytes_per_node;
     let least = if options.all { most } else { demand.useful_nodes.min(most) };
@@ -115,4 +105,27 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         )
     });
     Ok(())
+}
+
+/// The number of sites, the attempt that is likely to answer, and how hard it is.
+fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
+    let csv = options.data.as_deref().map(read).transpose()?;
+    let dataset = csv.map(|csv| covariance::Dataset::from_csv(&csv).map_err(invalid)).transpose()?;
+    let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
+    let precision = if matches!(options.precision, Precision::Double) { Mode::Double } else { Mode::Mixed };
+    let parameters = options.parameters.or(covariance::simulate::Case::Medium.parameters());
+    parameters.validate().map_err(invalid)?;
+    let by = |method| Attempt::first(Request { precision, method, ..Request::at(parameters) }, sites);
+    let first = by(options.method.map(Into::into));
+    if !options.parameters.any() {
+        return Ok((sites, first, Difficulty::USUAL));
+    }
+    let (Some(dataset), Ok(_)) = (dataset, options.parameters.all()) else {
+        return Err(invalid("to plan for a point, give the dataset and all four parameters"));
+    };
+    let _spinner = output::spinner("trying a few regressions");
+    Ok(match Difficulty::measure(&Problem::new(dataset), &first).map_err(invalid)? {
+        Some(difficulty) => (sites, first, difficulty),
+        None => (sites, by(Some(likelihood::Method::Cholesky)), Difficulty::USUAL),
+    })
 }

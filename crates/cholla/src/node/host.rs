@@ -1,15 +1,25 @@
 //! What the machine, or the cgroup that confines this process, has to offer.
 
+use likelihood::Ceiling;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
+
+/// The most that a node keeps between evaluations: its datasets, a workspace and its copy of the ledger.
+const KEPT_BYTES: u64 = 512 << 20;
 
 /// The cores that affinity and the cgroup's quota allow.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// The bytes that tiles may take. The rest is left for the node itself and the system.
+/// The bytes that tiles may take. A fifth is left for the system and the allocator's waste.
 pub fn usable_memory() -> u64 {
-    memory() / 5 * 4
+    let all = memory();
+    all / 5 * 4 - KEPT_BYTES.min(all / 8)
+}
+
+/// Where evaluations are stopped before the system stops the node.
+pub fn ceiling() -> Ceiling {
+    Ceiling { bytes: memory() / 8 * 7, resident: || status_bytes("VmRSS:") }
 }
 
 fn memory() -> u64 {
@@ -36,8 +46,12 @@ fn limit_files(groups: &str) -> impl Iterator<Item = String> {
 
 /// The most memory that this process has had resident, or 0 where the system does not say.
 pub fn peak_rss() -> u64 {
+    status_bytes("VmHWM:")
+}
+
+fn status_bytes(field: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    let line = status.lines().find_map(|line| line.strip_prefix(field));
     line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).map_or(0, |kib| kib << 10)
 }
 

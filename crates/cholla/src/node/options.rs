@@ -63,7 +63,7 @@ pub struct Options {
     pub threads: Option<u16>,
 
     /// Memory for evaluations and their workspaces, such as 3GiB [default: 80% of what this process may use,
-    /// less the receive budget]
+    /// less 512MiB and the receive budget]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
 

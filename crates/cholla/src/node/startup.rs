@@ -77,7 +77,8 @@ pub async fn start(
     let datasets = Datasets::open(options.data.join("datasets"), ledger.clone(), endpoint.clone());
     // The leader notices a dead peer long before this. It is for a living one that no relay can reach.
     let link_patience = 4 * failure_timeout;
-    let config = executor::Config { threads, receive_budget, memory, link_patience };
+    let config =
+        executor::Config { threads, receive_budget, memory, ceiling: host::ceiling(), link_patience };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
     let dataset_patience = 8 * failure_timeout;

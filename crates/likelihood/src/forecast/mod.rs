@@ -3,10 +3,12 @@
 //! The constants are fitted to the benchmark cases (`journal/scale.md`). A denser factor costs more than this
 //! says; a node then stops it before it runs out of memory, and the next attempt asks for more.
 
+mod difficulty;
 mod multiscale;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::difficulty::Difficulty;
 use crate::attempt::Care;
 use crate::layout::grid;
 use crate::{Attempt, Layout, Method};
@@ -54,19 +56,25 @@ pub struct Forecast<'a> {
     n: usize,
     attempt: &'a Attempt,
     machine: Machine,
+    difficulty: Difficulty,
 }
 
 impl<'a> Forecast<'a> {
     /// For a gang of such machines.
     pub fn new(n: usize, attempt: &'a Attempt, machine: Machine) -> Self {
-        Self { n, attempt, machine }
+        Self { n, attempt, machine, difficulty: Difficulty::USUAL }
+    }
+
+    /// For a point that is known to be this hard.
+    pub fn at(self, difficulty: Difficulty) -> Self {
+        Self { difficulty, ..self }
     }
 
     /// What to ask admission for.
     pub fn demand(&self) -> Demand {
         let layout = self.layout(1);
         let (bytes, bytes_per_node) = match layout.multiscale {
-            Some(_) => multiscale::memory(&layout, self.attempt.roominess),
+            Some(_) => multiscale::memory(&layout, self.attempt.roominess, self.difficulty),
             None => self.memory(&layout),
         };
         let widths = std::iter::successors(Some(1), |&nodes| Some(nodes + 1 + nodes / 8));
@@ -102,7 +110,7 @@ impl<'a> Forecast<'a> {
     pub fn seconds(&self, nodes: usize) -> f64 {
         let layout = self.layout(nodes);
         self.factor_seconds(&layout)
-            + layout.multiscale.map_or(0.0, |_| multiscale::seconds(&layout, self.machine))
+            + layout.multiscale.map_or(0.0, |_| multiscale::seconds(&layout, self.machine, self.difficulty))
     }
 
     /// A node's share of the arithmetic and of the traffic, and then the chain of columns, which no number of

@@ -2,7 +2,8 @@
 
 use covariance::SIBLINGS;
 
-use super::{Machine, entries};
+use super::difficulty::POWER;
+use super::{Difficulty, Machine, entries};
 use crate::Layout;
 use crate::multiscale::Matrix;
 
@@ -31,11 +32,11 @@ fn vectors(layout: &Layout) -> f64 {
 }
 
 /// Over the whole gang, and on each node besides.
-pub(super) fn memory(layout: &Layout, roominess: f64) -> (f64, f64) {
+pub(super) fn memory(layout: &Layout, roominess: f64, Difficulty(sizes): Difficulty) -> (f64, f64) {
     let (shape, n) = (layout.shape(), layout.shape().n as f64);
     // A wider gang has more products, but the copy on each node more than allows for them.
     let products = (shape.products().0 + shape.products().1) as f64 * vectors(layout);
-    let shared = FACTOR_BYTES * n + 10.0 * vectors(layout) + products + 16.0 * entries(layout);
+    let shared = FACTOR_BYTES * sizes[0] * n + 10.0 * vectors(layout) + products + 16.0 * entries(layout);
     let remembered = (Matrix::MOST_BYTES as f64).min(n * n / 4.0);
     (shared * roominess, 2.0 * vectors(layout) + remembered + WORKSPACE_BYTES.min(40e3 * n))
 }
@@ -49,17 +50,27 @@ pub(super) fn bytes_moved(layout: &Layout) -> f64 {
     (1.0 - 1.0 / nodes) * ((copies + borders) * vectors(layout) + 16.0 * entries(layout))
 }
 
-pub(super) fn seconds(layout: &Layout, Machine { threads, flops, network }: Machine) -> f64 {
+pub(super) fn seconds(
+    layout: &Layout,
+    Machine { threads, flops, network }: Machine,
+    Difficulty(sizes): Difficulty,
+) -> f64 {
     let (shape, nodes) = (layout.shape(), layout.nodes as f64);
     let (n, workers) = (shape.n as f64, layout.nodes * threads);
     let regressing = |level: usize| {
         let (sites, patches) = (SIBLINGS.pow(level as u32) as f64, shape.patches_in(level));
+        let size = sizes[level];
         let variables = n / sites / patches as f64;
         // A lone node keeps what it generates for the upper levels, and takes it off the coarse matrix's work.
         let is_kept = level > 0 && layout.nodes == 1;
-        let nearby =
-            if is_kept { 0.0 } else { (NEARBY * (1.0 + BORDER / variables.sqrt()).powi(2)).min(n / sites) };
-        patches.div_ceil(workers) as f64 * variables * (REGRESSING + GENERATING * nearby * sites * sites)
+        let nearby = if is_kept {
+            0.0
+        } else {
+            (NEARBY * size * (1.0 + BORDER / variables.sqrt()).powi(2)).min(n / sites)
+        };
+        patches.div_ceil(workers) as f64
+            * variables
+            * (REGRESSING * size.powf(POWER) + GENERATING * nearby * sites * sites)
     };
     let multiplying = GENERATING + 3.0 * layout.vectors().next_multiple_of(tile::PANEL) as f64;
     let in_products = (shape.grid.nodes() * threads).min(shape.spans().pow(2));

@@ -17,6 +17,8 @@ impl Kernels {
         let open = if i == j { Accumulator::lower } else { Accumulator::new };
         let mut accumulator = match (stint.state, &stint.steps[0]) {
             (Some(Work::Factor(accumulator)), _) => accumulator,
+            // In all double every tile is opened long before it is finished, and counted.
+            _ if self.memory.is_at_ceiling() => return failed(Failure::Memory),
             (_, Step { task: graph::Task::Cholesky(Task::Load(seal)), operands, .. }) => {
                 match operands[0].numbers() {
                     tile if tile.checksum() == *seal => open(tile.to_dense()),

@@ -13,6 +13,8 @@ pub(crate) const QUADS_IN_PANEL: usize = PANEL / QUAD;
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
 /// A block with this many quads of predictors takes twenty times as long as a usual one.
 pub(super) const MOST_PREDICTORS: usize = 320;
+/// The method gives up if blocks that are as large as they may be leave this many times the whole matrix's budget.
+pub(crate) const HOPELESS: f64 = 4.0;
 
 /// A block's columns of the inverse factor.
 pub(crate) struct Regression {

@@ -37,6 +37,8 @@ pub struct Shape {
 }
 
 impl Shape {
+    pub(crate) const MOST_LEVELS: usize = 1 + MOST_SITES.len();
+
     pub(crate) fn choose(n: usize, nodes: usize, levels: Option<usize>) -> Self {
         let grid = grid(nodes);
         let levels = levels.unwrap_or(1 + MOST_SITES.iter().filter(|&&most| n > most).count());
@@ -83,7 +85,11 @@ impl Shape {
 
     /// How many blocks there are, at all levels.
     pub(crate) fn blocks(&self) -> usize {
-        (1..=self.levels).map(|above| self.filled() / Hierarchy::sites_in_cell(above)).sum()
+        (0..self.levels).map(|level| self.blocks_in(level)).sum()
+    }
+
+    pub(crate) fn blocks_in(&self, level: usize) -> usize {
+        self.filled() / Hierarchy::sites_in_cell(level + 1)
     }
 
     /// How many patches there are, at all levels.
@@ -93,7 +99,7 @@ impl Shape {
 
     /// As many for each node, where there are enough blocks. No bit of the factor depends on this.
     pub(crate) fn patches_in(&self, level: usize) -> usize {
-        let blocks = self.filled() / Hierarchy::sites_in_cell(level + 1);
+        let blocks = self.blocks_in(level);
         // In a gang the upper levels are dear to generate twice. One node remembers them, and may have many workers.
         let most = if self.nodes == 1 { PATCH >> level.saturating_sub(1) } else { PATCH };
         let each = (blocks * SIBLINGS * PANEL).div_ceil(most * self.nodes).next_power_of_two();

@@ -10,7 +10,7 @@ use covariance::simulate::{Case, Simulation as Draw};
 use covariance::{Dataset, Parameters};
 use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
-use likelihood::{Answer, Layout, Method, Rule, Verdict, Work};
+use likelihood::{Answer, Ceiling, Layout, Method, Rule, Verdict, Work};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
 use ptg::{Graph, Kernel, Limits, Node, Outcome, Read, Step, Stint};
 
@@ -117,12 +117,21 @@ pub struct Trial {
     pub cluster: Cluster,
     pub faults: Faults,
     pub memory: u64,
+    pub admitted: u64,
+    pub ceiling: Ceiling,
 }
 
 impl Trial {
     pub fn on(nodes: usize) -> Self {
         let gang = Gang { nodes, fast_bf16: true };
-        Self { gang, cluster: CLUSTER, faults: Faults::default(), memory: u64::MAX }
+        Self {
+            gang,
+            cluster: CLUSTER,
+            faults: Faults::default(),
+            memory: u64::MAX,
+            admitted: 0,
+            ceiling: Ceiling::NONE,
+        }
     }
 
     pub fn run(
@@ -135,7 +144,7 @@ impl Trial {
             Arc::new(Evaluation::new(problem, attempt, self.gang).map_err(|why| why.to_string())?);
         let stints = Rc::new(Cell::new(0));
         let kernel = |node| {
-            let memory = Allowance::new(Pool::new(self.memory, 1), 0);
+            let memory = Allowance::new(Pool::new(self.memory, 1, self.ceiling), self.admitted);
             Watched {
                 node,
                 kernels: Kernels::new(evaluation.clone(), memory, Tally::default),

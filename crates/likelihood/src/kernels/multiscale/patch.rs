@@ -13,10 +13,7 @@ use super::{Kernels, Open, failed};
 use crate::check::{Moments, Sums};
 use crate::graph::multiscale::{Patch, within};
 use crate::graph::{Failure, Summary};
-use crate::multiscale::{QUADS_IN_PANEL, Regression, Regressor, are_orthogonal, wavelets};
-
-/// A patch gives up if its blocks, as large as they may be, leave this many times the whole matrix's budget.
-const HOPELESS: f64 = 4.0;
+use crate::multiscale::{HOPELESS, QUADS_IN_PANEL, Regression, Regressor, are_orthogonal, wavelets};
 
 /// One block of a patch's tile.
 struct Block<'a> {
