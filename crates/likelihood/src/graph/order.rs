@@ -88,7 +88,8 @@ pub(super) fn priority(layout: &Layout, tile: Tile, step: u32) -> u64 {
         Tile::Factor { i, j } if i - j > CRITICAL_BAND => in_squad(i, j, 1 + turn(j)),
         Tile::Scout { i, j } | Tile::Sample { i, j } => in_squad(i, j, 0),
         Tile::Partial { .. } if !sweeps::is_critical(layout, tile, step) => ROUTINE + rank(layout, tile),
-        Tile::Kriged { .. } | Tile::Multiscale(_) => ROUTINE + rank(layout, tile),
+        // An urgent step is sent its inputs unasked, and the total wants only their summaries.
+        Tile::Kriged { .. } | Tile::Multiscale(_) | Tile::Total => ROUTINE + rank(layout, tile),
         _ => rank(layout, tile),
     }
 }
