@@ -13,6 +13,10 @@ use futures_util::future::{join_all, try_join_all};
 use ledger::*;
 use transport::{Endpoint, Secret};
 
+/// As in a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 const OWNERS: usize = 12;

@@ -287,11 +287,6 @@ impl Failure {
             Self::CutOff => "unavailable",
         }
     }
-
-    /// Whether the same submission could succeed.
-    pub fn retryable(&self) -> bool {
-        matches!(self.code(), "nodes_lost" | "unavailable")
-    }
 }
 
 /// How a run ended.

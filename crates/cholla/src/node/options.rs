@@ -95,17 +95,8 @@ pub struct Options {
 
 /// Reads a number of bytes, with or without a binary unit.
 pub fn parse_size(text: &str) -> Result<u64, String> {
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-    let shift = match unit.to_ascii_lowercase().as_str() {
-        "" | "b" => Some(0),
-        "k" | "kib" => Some(10),
-        "m" | "mib" => Some(20),
-        "g" | "gib" => Some(30),
-        "t" | "tib" => Some(40),
-        _ => None,
-    };
-    match (number.trim().parse::<f64>(), shift) {
-        (Ok(number), Some(shift)) if number > 0.0 => Ok((number * (1u64 << shift) as f64) as u64),
+    match parse_size::Config::new().with_binary().parse_size(text) {
+        Ok(bytes) if bytes > 0 => Ok(bytes),
         _ => Err("expected a positive size in bytes, KiB, MiB, GiB or TiB".into()),
     }
 }

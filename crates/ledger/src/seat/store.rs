@@ -306,7 +306,15 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
             }
             Write::Directory(directory) => ("directory", encode(&directory)),
             Write::Vote(vote) => ("vote", encode(&vote)),
-            Write::Snapshot(meta, bytes) => ("snapshot", encode(&(meta, bytes))),
+            Write::Snapshot(meta, bytes) => {
+                // The encoding of the pair, made in place to spare a copy of the largest thing here.
+                let head = encode(&(meta, bytes.len()));
+                let mut value = values.insert_reserve("snapshot", head.len() + bytes.len())?;
+                let (front, rest) = value.as_mut().split_at_mut(head.len());
+                front.copy_from_slice(&head);
+                rest.copy_from_slice(&bytes);
+                continue;
+            }
             Write::Purge(upto) => {
                 log.retain_in(..=upto.index, |_, _| false)?;
                 ("purged", encode(&upto))

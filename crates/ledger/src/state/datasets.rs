@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::keys::Subject;
 use super::members::Enrolled;
@@ -81,7 +81,8 @@ impl State {
     /// Rendezvous hashing: spreads files evenly, and sends a repeated upload to the same disks.
     fn ranked_for(&self, hash: Digest) -> impl Iterator<Item = &Member> {
         let mut members: Vec<_> = self.members().collect();
-        members.sort_by_cached_key(|member| (member.leaving, xxh3_64_with_seed(&hash, member.disk)));
+        members
+            .sort_by_cached_key(|member| (member.leaving, XxHash3_64::oneshot_with_seed(member.disk, &hash)));
         members.into_iter()
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use twox_hash::{XxHash3_64, XxHash3_128};
 
 use super::{Key, Order, Place};
 use crate::Error;
@@ -35,7 +35,31 @@ pub struct Keys {
 }
 
 /// Newest first. Only the newest changes, so a snapshot shares the rest.
-type Generations = VecDeque<Arc<BTreeMap<[u8; 16], (u64, Subject)>>>;
+type Generations = VecDeque<Arc<Generation>>;
+
+/// Fingerprints and subjects, in the order of their keys' digests. A tree would take twice the memory.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Generation(Vec<([u8; 16], (u64, Subject))>);
+
+impl Generation {
+    fn place(&self, digest: &[u8; 16]) -> Result<usize, usize> {
+        self.0.binary_search_by(|(kept, _)| kept.cmp(digest))
+    }
+
+    fn get(&self, digest: &[u8; 16]) -> Option<&(u64, Subject)> {
+        Some(&self.0[self.place(digest).ok()?].1)
+    }
+
+    fn insert(&mut self, digest: [u8; 16], value: (u64, Subject)) {
+        match self.place(&digest) {
+            Ok(place) => self.0[place].1 = value,
+            Err(place) => self.0.insert(place, (digest, value)),
+        }
+        if self.0.len() == GENERATION {
+            self.0.shrink_to_fit();
+        }
+    }
+}
 
 impl Keys {
     pub fn recall(&self, owner: &str, key: &Key, fingerprint: u64) -> Result<Option<Subject>, Error> {
@@ -53,7 +77,7 @@ impl Keys {
             Key::Drawn(_) => (&mut self.drawn, DRAWN_KEPT),
         };
         let generations = owners.entry(owner.to_owned()).or_default();
-        if generations.front().is_none_or(|newest| newest.len() >= GENERATION) {
+        if generations.front().is_none_or(|newest| newest.0.len() >= GENERATION) {
             generations.truncate(kept / GENERATION);
             generations.push_front(Arc::default());
         }
@@ -63,12 +87,12 @@ impl Keys {
 
 /// An owner who contrives a collision confuses only their own requests.
 fn digest(key: &Key) -> [u8; 16] {
-    xxh3_128(&encode(key)).to_le_bytes()
+    XxHash3_128::oneshot(&encode(key)).to_le_bytes()
 }
 
 /// Hashes what the client chose, and not what the node added, which may differ from one try to the next.
 pub fn fingerprint(order: &Order) -> u64 {
-    xxh3_64(&match order {
+    XxHash3_64::oneshot(&match order {
         Order::IssueToken { grantee, .. } => encode(&("token", grantee)),
         Order::RecordDataset(upload) => encode(&("dataset", upload.hash)),
         Order::Submit { fit, submission, .. } => {

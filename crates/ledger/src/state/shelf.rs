@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{Place, Reply, State};
 use crate::record::*;
@@ -31,7 +31,7 @@ pub struct Page {
 
 impl Page {
     pub fn is_intact(&self) -> bool {
-        self.id.checksum == xxh3_64(&self.bytes)
+        self.id.checksum == XxHash3_64::oneshot(&self.bytes)
     }
 }
 
@@ -87,7 +87,7 @@ impl State {
         let (first, settled) = (self.series(fit).shelved, self.series(fit).settled);
         let evaluations = self.list_up_to(PAGE_BYTES, fit, first..settled);
         let bytes = encode(&evaluations);
-        let id = PageId { number: self.pages_made, checksum: xxh3_64(&bytes) };
+        let id = PageId { number: self.pages_made, checksum: XxHash3_64::oneshot(&bytes) };
         self.pages_made += 1;
         self.new_pages.push(Page { id, bytes });
         let series = self.series_mut(fit);
