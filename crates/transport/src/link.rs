@@ -125,7 +125,9 @@ impl Link {
 
     pub fn answers_directly(&self) -> bool {
         let state = self.state.lock();
-        state.is_direct && state.pulse.is_lively()
+        // Of the nodes that are called, the one that is called all the time is the likeliest to reach everyone.
+        let is_current = matches!(self.route, Route::Parcels(_)) || state.pulse.is_fresh();
+        state.is_direct && state.pulse.is_lively() && is_current
     }
 
     /// Moves the link's time on by one tick, and returns whether it is still needed.

@@ -57,6 +57,11 @@ impl Pulse {
         self.since_heard < LATELY && self.unanswered.is_none_or(|ticks| ticks < PING)
     }
 
+    /// Whether the far end has answered in the last two seconds.
+    pub fn is_fresh(&self) -> bool {
+        self.since_heard < 2 * PING
+    }
+
     pub fn tick(&mut self) -> Due {
         self.since_wanted = self.since_wanted.saturating_add(1);
         self.since_heard = self.since_heard.saturating_add(1);
