@@ -57,10 +57,16 @@ async fn main() -> Result<()> {
         at(1.0),
         ledgers[0].status(&caller).await?.losses,
     );
+    // Snapshots come far more often here than in use, and the allocator is slow to give their buffers back.
+    tokio::time::sleep(Duration::from_secs(seconds as u64 / 20)).await;
     let status = std::fs::read_to_string("/proc/self/status")?;
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().trim();
+    let (peak, rest) = (field("VmHWM:"), field("VmRSS:"));
     let file = std::fs::metadata(folder.path().join("0/ledger.redb"))?.blocks() / 2048;
-    println!("{} saved; the process peaked at {peak}; one voter's file takes {file} MiB", times.len());
+    println!(
+        "{} saved; the process peaked at {peak} and rests at {rest}; one voter's file takes {file} MiB",
+        times.len()
+    );
     join_all(ledgers.iter().map(Ledger::shutdown)).await;
     Ok(())
 }

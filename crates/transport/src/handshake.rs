@@ -33,7 +33,8 @@ const NONCE: usize = 32;
 const PROOF: usize = 32;
 const GREETING: usize = MAGIC.len() + 8 + NONCE;
 const ANSWER: usize = 2 + 8 + NONCE;
-const SHORTEST_SECRET: usize = 16;
+/// The fewest bytes in a [`Secret`].
+pub const SHORTEST_SECRET: usize = 16;
 
 /// The key that all nodes of a cluster share. It cannot be printed or read back.
 #[derive(Clone)]

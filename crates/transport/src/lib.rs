@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 
 pub use endpoint::Endpoint;
 pub use frame::{MAX_BODY, MAX_HEAD};
-pub use handshake::{Secret, ShortSecret};
+pub use handshake::{SHORTEST_SECRET, Secret, ShortSecret};
 
 /// One incarnation of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

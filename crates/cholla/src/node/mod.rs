@@ -45,9 +45,6 @@ pub enum Error {
         /// The least length.
         shortest: usize,
     },
-    /// The transport will not take the secret.
-    #[error(transparent)]
-    WeakSecret(#[from] transport::ShortSecret),
     /// The node listens on every interface, and does not say which to dial.
     #[error("other nodes cannot dial {0}; give --advertise HOST:PORT")]
     Unadvertised(std::net::SocketAddr),

@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use ledger::Digest;
+use transport::SHORTEST_SECRET;
 
 use super::{Error, Options};
 
 /// Of the code that nodes must agree on. It is no secret.
 pub const FINGERPRINT: &str = env!("CHOLLA_FINGERPRINT");
-const SHORTEST: usize = 16;
 
 pub struct Secrets {
     operator: blake3::Hash,
@@ -21,7 +21,8 @@ impl Secrets {
         let token = read(options.token_file.as_deref(), "--token-file", "CHOLLA_TOKEN")?;
         let token_key = blake3::derive_key("cholla issued tokens", secret.as_bytes());
         // A gang of two versions would hang, each member in its own graph.
-        let mut secret = transport::Secret::new(secret)?.for_version(FINGERPRINT);
+        let mut secret =
+            transport::Secret::new(secret).expect("its length was checked").for_version(FINGERPRINT);
         if options.tls_between_nodes {
             secret = secret.encrypting().map_err(Error::doing("set up TLS"))?;
         }
@@ -53,7 +54,7 @@ fn read(file: Option<&Path>, flag: &'static str, variable: &'static str) -> Resu
         None => std::env::var(variable).unwrap_or_default(),
     };
     match text.trim() {
-        text if text.len() >= SHORTEST => Ok(text.to_owned()),
-        _ => Err(Error::NoSecret { flag, variable, shortest: SHORTEST }),
+        text if text.len() >= SHORTEST_SECRET => Ok(text.to_owned()),
+        _ => Err(Error::NoSecret { flag, variable, shortest: SHORTEST_SECRET }),
     }
 }

@@ -16,7 +16,7 @@ use super::archive;
 use super::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
 use super::store::Store;
 use crate::state::{Manifest, Outcome, Reply, State, Topic};
-use crate::wire::{decode, encode};
+use crate::wire::{decode, encode_large};
 
 /// Long polls wait on one of this many bells, so that a commit wakes few that it does not concern.
 const BELLS: usize = 1024;
@@ -37,7 +37,7 @@ impl Applied {
 
     pub fn into_snapshot(self) -> (SnapshotMeta, Bytes) {
         let meta = SnapshotMeta { last_log_id: self.last, last_membership: self.membership };
-        (meta, encode(&(self.state.manifest(), self.state)))
+        (meta, encode_large(&(self.state.manifest(), self.state)))
     }
 
     pub fn apply(&mut self, entry: Entry) -> Outcome {

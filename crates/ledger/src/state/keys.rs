@@ -37,7 +37,7 @@ pub struct Keys {
 /// Newest first. Only the newest changes, so a snapshot shares the rest.
 type Generations = VecDeque<Arc<Generation>>;
 
-/// Fingerprints and subjects, in the order of their keys' digests. A tree would take twice the memory.
+/// Gists and subjects, in the order of their keys' digests. A tree would take twice the memory.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Generation(Vec<([u8; 16], (u64, Subject))>);
 
@@ -62,16 +62,16 @@ impl Generation {
 }
 
 impl Keys {
-    pub fn recall(&self, owner: &str, key: &Key, fingerprint: u64) -> Result<Option<Subject>, Error> {
+    pub fn recall(&self, owner: &str, key: &Key, gist: u64) -> Result<Option<Subject>, Error> {
         let (owners, digest) =
             (if matches!(key, Key::Given(_)) { &self.given } else { &self.drawn }, digest(key));
         match owners.get(owner).into_iter().flatten().find_map(|generation| generation.get(&digest)) {
-            Some(&(first, _)) if first != fingerprint => Err(Error::KeyReused),
+            Some(&(first, _)) if first != gist => Err(Error::KeyReused),
             known => Ok(known.map(|&(_, subject)| subject)),
         }
     }
 
-    pub fn remember(&mut self, owner: &str, key: &Key, fingerprint: u64, subject: Subject) {
+    pub fn remember(&mut self, owner: &str, key: &Key, gist: u64, subject: Subject) {
         let (owners, kept) = match key {
             Key::Given(_) => (&mut self.given, GIVEN_KEPT),
             Key::Drawn(_) => (&mut self.drawn, DRAWN_KEPT),
@@ -81,7 +81,7 @@ impl Keys {
             generations.truncate(kept / GENERATION);
             generations.push_front(Arc::default());
         }
-        Arc::make_mut(&mut generations[0]).insert(digest(key), (fingerprint, subject));
+        Arc::make_mut(&mut generations[0]).insert(digest(key), (gist, subject));
     }
 }
 
@@ -91,7 +91,7 @@ fn digest(key: &Key) -> [u8; 16] {
 }
 
 /// Hashes what the client chose, and not what the node added, which may differ from one try to the next.
-pub fn fingerprint(order: &Order) -> u64 {
+pub fn gist(order: &Order) -> u64 {
     XxHash3_64::oneshot(&match order {
         Order::IssueToken { grantee, .. } => encode(&("token", grantee)),
         Order::RecordDataset(upload) => encode(&("dataset", upload.hash)),

@@ -118,8 +118,8 @@ impl State {
     }
 
     fn obey(&mut self, caller: &Caller, key: Key, order: Order) -> Outcome {
-        let fingerprint = keys::fingerprint(&order);
-        if let Some(earlier) = self.keys.recall(&caller.owner, &key, fingerprint).transpose() {
+        let gist = keys::gist(&order);
+        if let Some(earlier) = self.keys.recall(&caller.owner, &key, gist).transpose() {
             if let Order::RecordDataset(upload) = &order {
                 self.drop_upload(upload.hash);
                 if matches!(earlier, Ok(keys::Subject::Dataset(id)) if self.check_dataset(caller, id).is_err())
@@ -142,7 +142,7 @@ impl State {
             }
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
         }?;
-        self.keys.remember(&caller.owner, &key, fingerprint, subject);
+        self.keys.remember(&caller.owner, &key, gist, subject);
         self.show(subject)
     }
 
