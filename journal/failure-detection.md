@@ -52,5 +52,32 @@ Five node processes on a 32-core Xeon under a load average of 50 to 90, idle the
 With 300 node processes on that machine (formed in 2.6 s), three leaders in turn were killed, stopped and killed. They were
 declared lost after 6.8, 7.4 and 6.7 s, and no other node was.
 
-The leader's loss costs an election and then a whole timeout of grace. Raft's timers could be shorter, but an election
-needs two syncs in a row, and a throttled disk takes half a second over one.
+The leader's loss then cost an election and a whole timeout of grace. Raft's timers could be shorter, but an election
+needs two syncs in a row, and a throttled disk takes half a second over one. So the grace went instead.
+
+## What a silent loss costs, role by role
+
+On 512 machines one evaluation took 18.7 s when a machine was destroyed. We had kept no logs, so **the cause is not proved.** The figures say that no client
+changed its node, and that no analyst has a gap of that size in the timed window; so most of the wait fell after it. We stopped a process in each role instead
+(SIGSTOP, 16 nodes on a shared 32-core Xeon, 8,000 sites, 0.2 to 0.8 s an evaluation). The slowest evaluation of each run, in seconds:
+
+| The silent node | Before | After | What was wrong |
+|---|---|---|---|
+| a member, a gang's first, a voter | 4.2 to 4.5 (six runs) | 4.3, 4.3, 4.3 | |
+| the leader, in a gang | 7.2, 6.9, 7.1, 7.0, 6.9 | 4.5, 4.2, 4.3 | its successor gave it a new timeout |
+| a parent in the tree that spreads a dataset | 5.2, 5.3 | 4.0 | each source was waited for 5 s |
+| a holder of the dataset | 10.4, 10.1, 4.4, 5.2 | 4.2, 4.6, 4.3 | the same, at times twice over |
+| a client's own node (read, not timed) | 15; 60 in `bench/` | 5 | the client waited to be told of a lost quorum |
+
+**The last leader gets no new grace, unless some voter reaches it.** A shorter grace alone would evict a leader that is cut from three voters and still
+looking for the fourth (`tests/cluster/cuts.rs`). So its successor has every voter call it, and only if all fail counts its silence from before the election.
+That also exempts it from the leader's self-doubt, which is our best guess at the 18.7 s. If a third of the members need over 2 s to find the new
+leader, all limits are tripled: 3 s of election, up to 12 of silence, and 2 of work. On that network they may well, because each must first open a path that it has not used for 30 s.
+
+**So every node now calls every voter each 10 to 20 s,** and a connection for calls is no longer pinged between them. That is about 70 calls a second at a voter of 1,000 nodes.
+The search for a leader also skips voters that were silent; it used to come round to the dead one.
+
+**A fetch asks a second source after 1.5 s of silence,** and never has more than two. A parent's stand-in is its neighbour in the tree, so a slow network does not send a whole gang to the three holders.
+
+With 1,000 node processes on that machine (formed in 11.3 s, load average up to 57), three leaders were stopped in turn. They were declared lost after 4.1, 4.2 and 4.2 s, and no other node was.
+We also suspected the repair itself. In traces of 50,000 sites on 15 to 17 nodes it ended 0.6 to 1.3 s after the eviction. None of this has delayed first packets, which only separate machines show.

@@ -44,6 +44,7 @@ voters at once, while the direct call goes on, and the first to bring back the l
 however many voters are cut. The price is up to four more copies of each late heartbeat at a slow leader, not measured on a large cluster; joins are not copied.
 `python -m checker --analyst-sites 6000` then kept 18 of 18 rules with `--seed 104 --faults kill,cut_leader` and with
 `--seed 101 --faults cut_leader,cut_leader,cut_leader,cut_links`, one run each.
+`crates/ledger/tests/cluster/cuts.rs` now stages this, with the cut voters always first to answer. It failed three times of three on the routing as it was.
 
 ## Measured
 
