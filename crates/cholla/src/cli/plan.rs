@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use indicatif::HumanBytes;
-use likelihood::{Attempt, Difficulty, Forecast, Machine, Mode, Problem, Request};
+use likelihood::{Attempt, Difficulty, Forecast, Machine, Mode, Pool, Problem, Request};
 use serde::Serialize;
 
 use super::model::ParameterOptions;
@@ -78,8 +78,9 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
             .at(difficulty);
     let (demand, most) = (forecast.demand(), usize::from(options.nodes));
     let memory = |nodes: usize| demand.bytes / nodes as u64 + demand.bytes_per_node;
+    let capacity = Pool::capacity(options.memory, options.threads.into());
     let least = if options.all { most } else { demand.useful_nodes.min(most) };
-    let nodes = (least..most).find(|&nodes| memory(nodes) <= options.memory).unwrap_or(most);
+    let nodes = (least..most).find(|&nodes| memory(nodes) <= capacity).unwrap_or(most);
     let plan = Plan {
         sites,
         method: attempt.method().into(),
@@ -87,7 +88,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         seconds: forecast.seconds(nodes),
         bytes_moved: forecast.bytes_moved(nodes) as u64,
         bytes_per_node: memory(nodes),
-        fits_in_memory: memory(nodes) <= options.memory,
+        fits_in_memory: memory(nodes) <= capacity,
     };
     output.result(&plan, |plan| {
         let too_much = if plan.fits_in_memory { "" } else { ", which is too much: add nodes" };

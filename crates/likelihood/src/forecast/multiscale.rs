@@ -5,26 +5,28 @@ use covariance::SIBLINGS;
 use super::difficulty::POWER;
 use super::{Difficulty, Machine, entries};
 use crate::Layout;
-use crate::multiscale::Matrix;
+use crate::multiscale::{Matrix, Workspace};
 
 /// The regressions of a level take as long as this many flops for each of its variables.
-const REGRESSING: f64 = 2.2e6;
+const REGRESSING: f64 = 4.4e6;
 /// They generate the covariances of each variable with about this many others.
-const NEARBY: f64 = 1_500.0;
+const NEARBY: f64 = 790.0;
 /// A patch also generates them for a border of this many variables, which its neighbours generate too.
-const BORDER: f64 = 20.0;
+const BORDER: f64 = 36.0;
 /// Generating an entry and projecting it takes as long as this many flops.
-const GENERATING: f64 = 65.0;
-/// Each stage waits for its slowest node, which is slower by this share for each doubling of the gang.
-const STRAGGLING: f64 = 0.1;
+const GENERATING: f64 = 67.0;
+/// A pass over the matrix waits for its slowest node, which is slower by this share for each doubling of the gang.
+const STRAGGLING: f64 = 0.125;
+/// The regressions wait for their dearest patches too, by this share times the square of the doublings.
+const UNEVENNESS: f64 = 0.1;
+/// A node's patches at one level send to, or read from, this many spans of other nodes.
+const SPANS_REACHED: f64 = 60.0;
 /// Between the stages the gang waits as long as these bytes would take, for each doubling.
-const WAITING_BYTES: f64 = 4.5e6;
+const WAITING_BYTES: f64 = 3.6e6;
 /// The columns of the inverse factor, for each site, when they are on the long side.
 const FACTOR_BYTES: f64 = 6_000.0;
-/// A worker's covariances and factor. Only one is counted, however many workers a node has.
-const WORKSPACE_BYTES: f64 = 128e6;
 /// What the stages' notes take, for each other node.
-const NOTE_SECONDS: f64 = 0.003;
+const NOTE_SECONDS: f64 = 0.0035;
 
 /// One copy of the vectors on all sites.
 fn vectors(layout: &Layout) -> f64 {
@@ -38,7 +40,8 @@ pub(super) fn memory(layout: &Layout, roominess: f64, Difficulty(sizes): Difficu
     let products = (shape.products().0 + shape.products().1) as f64 * vectors(layout);
     let shared = FACTOR_BYTES * sizes[0] * n + 10.0 * vectors(layout) + products + 16.0 * entries(layout);
     let remembered = (Matrix::MOST_BYTES as f64).min(n * n / 4.0);
-    (shared * roominess, 2.0 * vectors(layout) + remembered + WORKSPACE_BYTES.min(40e3 * n))
+    // The node has set aside the workspaces of any further workers.
+    (shared * roominess, 2.0 * vectors(layout) + remembered + (Workspace::MOST_BYTES as f64).min(40e3 * n))
 }
 
 /// Each span's probes go along a row and a column of the grid, and its shares come back. At each level a node's
@@ -46,7 +49,8 @@ pub(super) fn memory(layout: &Layout, roominess: f64, Difficulty(sizes): Difficu
 pub(super) fn bytes_moved(layout: &Layout) -> f64 {
     let (shape, nodes) = (layout.shape(), layout.nodes as f64);
     let copies = 2.0 * shape.grid.readers() as f64 + 1.0;
-    let borders = (nodes * shape.levels as f64 * 40.0 / shape.spans() as f64).min(nodes * 1.5);
+    let reaching: usize = (0..shape.levels).map(|level| shape.patches_in(level).min(layout.nodes)).sum();
+    let borders = reaching as f64 * (SPANS_REACHED / shape.spans() as f64).min(1.0);
     (1.0 - 1.0 / nodes) * ((copies + borders) * vectors(layout) + 16.0 * entries(layout))
 }
 
@@ -75,8 +79,9 @@ pub(super) fn seconds(
     let multiplying = GENERATING + 3.0 * layout.vectors().next_multiple_of(tile::PANEL) as f64;
     let in_products = (shape.grid.nodes() * threads).min(shape.spans().pow(2));
     let quadratic = n * n / 2.0 * (GENERATING / workers as f64 + multiplying / in_products as f64);
-    let arithmetic = ((0..shape.levels).map(regressing).sum::<f64>() + quadratic) / flops;
-    arithmetic * (1.0 + STRAGGLING * nodes.log2())
-        + (bytes_moved(layout) / nodes + WAITING_BYTES * nodes.log2()) / network
+    let (regressions, doublings) = ((0..shape.levels).map(regressing).sum::<f64>(), nodes.log2());
+    (regressions * (1.0 + UNEVENNESS * doublings * doublings) + quadratic * (1.0 + STRAGGLING * doublings))
+        / flops
+        + (bytes_moved(layout) / nodes + WAITING_BYTES * doublings) / network
         + NOTE_SECONDS * (nodes - 1.0)
 }
