@@ -81,6 +81,15 @@ impl Buffer {
         bytemuck::cast_slice_mut(&mut bytes[old..])
     }
 
+    pub fn append<T: Pod>(&mut self, values: &[T]) {
+        let bytes = &mut self.0.bytes;
+        assert!(
+            bytes.len() + size_of_val(values) <= bytes.capacity(),
+            "a buffer that moved would lose its alignment"
+        );
+        bytes.extend_from_slice(bytemuck::cast_slice(values));
+    }
+
     pub fn set_header(&mut self, header: [u8; LINE]) {
         self.0.bytes[..LINE].copy_from_slice(&header);
     }

@@ -95,12 +95,13 @@ impl Dense {
         panels.take(shape.panels()).map(move |panel| &mut panel[..shape.cols])
     }
 
-    /// A tile that merely carries these squares, for [`Cast::all_squares`] to give back.
-    pub fn carrying(squares: &[Square]) -> Self {
-        let shape = Shape { rows: 2 * PANEL, cols: squares.len().div_ceil(2).max(1) * PANEL };
+    /// A tile that merely carries these squares, one part after another, for [`Cast::all_squares`] to give back.
+    pub fn carrying(parts: &[Vec<Square>]) -> Self {
+        let count: usize = parts.iter().map(Vec::len).sum();
+        let shape = Shape { rows: 2 * PANEL, cols: count.div_ceil(2).max(1) * PANEL };
         let mut buffer = Buffer::with_capacity::<f64>(shape.entries());
-        buffer.grow::<Square>(squares.len()).copy_from_slice(squares);
-        buffer.grow::<f64>(shape.entries() - squares.len() * PANEL * PANEL);
+        parts.iter().for_each(|squares| buffer.append(squares));
+        buffer.grow::<f64>(shape.entries() - count * PANEL * PANEL);
         Self { shape, buffer }
     }
 

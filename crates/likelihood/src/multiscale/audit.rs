@@ -7,55 +7,79 @@ use std::num::Wrapping;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use covariance::{Level, SIBLINGS};
-use tile::{Aligned, BLANK, Fingerprint, PANEL};
+use covariance::{Hierarchy, Level, SIBLINGS};
+use tile::{Aligned, BLANK, Fingerprint, PANEL, Square};
 
 use super::{Matrix, QUADS_IN_PANEL, Shape};
 
-/// What the products' fingerprints may take of a node's memory. It is enough for 260,000 sites.
-const MOST_WITNESSED_BYTES: usize = 64 << 20;
+/// The fingerprints that a node keeps, by level: enough for 32,000 sites at the finest, and 260,000 at the next.
+const MOST_PAIRS: [usize; 2] = [2 << 20, 8 << 20];
 /// In a wider gang a node's products would seldom have the entries that its patches want.
 const WIDEST_WITNESSING: usize = 8;
 /// A rotation is made orthogonal to a few roundings.
 const ORTHOGONALITY: f64 = 1e-14;
 
-/// The fingerprints of the entries between cells of the second level, as this node's products have seen them.
-/// They save generating those entries a third time. Zero stands for none.
-pub(crate) struct Witnessed(Vec<AtomicU64>);
+/// The fingerprints of the entries between the cells of one level, as this node's products have seen them. They save
+/// generating those entries a third time.
+pub(crate) struct Witnessed {
+    level: usize,
+    /// Zero stands for none.
+    pairs: Vec<AtomicU64>,
+}
 
 impl Witnessed {
     pub fn new(shape: &Shape) -> Self {
-        Self((0..Self::bytes(shape) / size_of::<AtomicU64>()).map(|_| AtomicU64::new(0)).collect())
+        let (level, pairs) = Self::choose(shape);
+        Self { level, pairs: (0..pairs).map(|_| AtomicU64::new(0)).collect() }
     }
 
     /// What they take on each node.
     pub fn bytes(shape: &Shape) -> usize {
-        let bytes = pair(shape.filled() / (SIBLINGS * PANEL), 0) * size_of::<AtomicU64>();
-        let is_useful = shape.levels > 1 && shape.nodes <= WIDEST_WITNESSING;
-        if is_useful && bytes <= MOST_WITNESSED_BYTES { bytes } else { 0 }
+        Self::choose(shape).1 * size_of::<AtomicU64>()
     }
 
-    pub fn note(&self, a: usize, b: usize, entries: Fingerprint) {
-        if let Some(slot) = self.0.get(pair(a, b)) {
-            slot.store(entries.0, Relaxed);
-        }
+    /// The finest level that there is room for, and its pairs of cells.
+    fn choose(shape: &Shape) -> (usize, usize) {
+        let pairs = |level| (level, pair(shape.filled() / Hierarchy::sites_in_cell(level), 0));
+        let mut levels = (0..MOST_PAIRS.len()).map(pairs).filter(|_| shape.nodes <= WIDEST_WITNESSING);
+        levels.find(|&(level, pairs)| pairs <= MOST_PAIRS[level]).unwrap_or((MOST_PAIRS.len() - 1, 0))
+    }
+
+    /// Takes note of a block of squares that starts at cells `a` and `b`, a row after another, and returns its
+    /// fingerprint. A square above the diagonal is left out: it is used only one way, so the probes see any fault in it.
+    pub fn note(&self, [a, b]: [usize; 2], rows: &[&[Square]]) -> Fingerprint {
+        let side = SIBLINGS.pow(self.level as u32);
+        let corners = itertools::iproduct!((0..rows.len()).step_by(side), (0..rows[0].len()).step_by(side));
+        let of_pair = |(r, c): (usize, usize)| {
+            let of_row = |r: usize| {
+                let count = if a == b { side.min(r + 1 - c) } else { side };
+                tile::fingerprint(rows[r][c..c + count].as_flattened().as_flattened())
+            };
+            let entries: Fingerprint = (r..r + side).map(of_row).sum();
+            let slot = self.pairs.get(pair((a + r) / side, (b + c) / side));
+            slot.inspect(|slot| slot.store(entries.0, Relaxed));
+            entries
+        };
+        corners.filter(|&(r, c)| a != b || r >= c).map(of_pair).sum()
     }
 
     /// The fingerprint of the entries between cells `a >= b`, from another generation than [`Matrix::between`].
     fn entries(&self, matrix: &Matrix, level: usize, a: usize, b: usize) -> Fingerprint {
-        let Some(below) = level.checked_sub(1) else { return generated::<1>(matrix, a, b..b + 1) };
-        let slot = self.0.get(pair(a, b)).filter(|_| level == 1);
+        let slot = self.pairs.get(pair(a, b)).filter(|_| level == self.level);
         if let Some(seen) = slot.map(|slot| slot.load(Relaxed)).filter(|&seen| seen != 0) {
             return Wrapping(seen);
         }
         let row = |a: usize| {
             let columns = b * SIBLINGS..(a + 1).min((b + 1) * SIBLINGS);
-            match below {
-                0 => generated::<SIBLINGS>(matrix, a, columns),
-                _ => columns.map(|b| self.entries(matrix, below, a, b)).sum(),
+            match (level, self.level) {
+                (1, 1) => generated::<SIBLINGS>(matrix, a, columns),
+                _ => columns.map(|b| self.entries(matrix, level - 1, a, b)).sum(),
             }
         };
-        let entries: Fingerprint = (a * SIBLINGS..(a + 1) * SIBLINGS).map(row).sum();
+        let entries = match level {
+            0 => generated::<1>(matrix, a, b..b + 1),
+            _ => (a * SIBLINGS..(a + 1) * SIBLINGS).map(row).sum(),
+        };
         slot.inspect(|slot| slot.store(entries.0, Relaxed));
         entries
     }

@@ -24,13 +24,24 @@ impl Member {
     }
 }
 
-/// What is known of two cells.
+/// What is known of two cells, in one word, since reading these misses the cache about as often as the quads do.
 #[derive(Clone, Copy)]
-enum Known {
-    Nothing,
+struct Known(u32);
+
+impl Known {
+    const NOTHING: Self = Self(0);
     /// Enough for cells that are far apart, at a sixth of the arithmetic and a sixteenth of the memory.
-    Smooth(QuadId),
-    All(QuadId),
+    const SMOOTH: u32 = 1;
+    const ALL: u32 = 2;
+
+    fn new(first: QuadId, extent: u32) -> Self {
+        Self((first.index() as u32) << 3 | u32::from(first.is_transposed()) << 2 | extent)
+    }
+
+    /// The first quad, if at least this much is known.
+    fn first(self, extent: u32) -> Option<QuadId> {
+        (self.0 & 3 >= extent).then(|| QuadId::new(self.0 as usize >> 3, self.0 & 4 != 0))
+    }
 }
 
 /// The part of one level's matrix that a patch has needed so far.
@@ -97,13 +108,13 @@ impl<'a> Nearby<'a> {
     /// The covariance of two members. Its bits do not depend on what was asked before.
     #[inline]
     pub fn between(&mut self, a: Member, b: Member) -> QuadId {
-        let is_smooth = a.quad == 0 && b.quad == 0;
-        let first = match self.known[a.slot as usize].get(b.slot as usize) {
-            Some(&Known::All(first)) => first,
-            Some(&Known::Smooth(first)) if is_smooth => first,
-            _ if a.cell >= b.cell => self.make(a, b, is_smooth),
-            _ => self.make(b, a, is_smooth).transposed(),
-        };
+        let extent = if a.quad | b.quad == 0 { Known::SMOOTH } else { Known::ALL };
+        let first =
+            match self.known[a.slot as usize].get(b.slot as usize).and_then(|known| known.first(extent)) {
+                Some(first) => first,
+                None if a.cell >= b.cell => self.make(a, b, extent),
+                None => self.make(b, a, extent).transposed(),
+            };
         let (row, column) = if a.cell >= b.cell { (a.quad, b.quad) } else { (b.quad, a.quad) };
         first.at(row.into(), column.into())
     }
@@ -115,27 +126,27 @@ impl<'a> Nearby<'a> {
     }
 
     #[inline(never)]
-    fn make(&mut self, a: Member, b: Member, is_smooth: bool) -> QuadId {
+    fn make(&mut self, a: Member, b: Member, extent: u32) -> QuadId {
         let (Aligned(square), Aligned(rotated)) = (&mut self.square, &mut self.rotated);
         let cells = [a.cell as usize, b.cell as usize];
         let balance = self.matrix.remember(self.level, cells[0], cells[1], square);
-        let (count, known): (_, fn(_) -> _) = if is_smooth {
+        let count = if extent == Known::SMOOTH {
             let change;
             (rotated[0], change) = self.matrix.project(self.level, cells, square);
             self.balances.push(balance + change + mark(0, false));
-            (1, Known::Smooth)
+            1
         } else {
             let changes = self.matrix.rotate(self.level, cells, square, rotated);
             self.balances.extend((0..PANEL).map(|quad| balance + changes[quad] + mark(quad, false)));
-            (PANEL, Known::All)
+            PANEL
         };
         faults::expose(Place::Kept, rotated[..count].as_flattened_mut().as_flattened_mut());
         let first = self.quads.extend(&rotated[..count]);
         let slots = self.known.len();
         for (row, column, first) in [(b, a, first.transposed()), (a, b, first)] {
             let row = &mut self.known[row.slot as usize];
-            row.resize(slots, Known::Nothing);
-            row[column.slot as usize] = known(first);
+            row.resize(slots, Known::NOTHING);
+            row[column.slot as usize] = Known::new(first, extent);
         }
         first
     }

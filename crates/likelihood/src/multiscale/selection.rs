@@ -6,15 +6,17 @@
 
 use covariance::SIBLINGS;
 use rustc_hash::FxHashSet;
-use tile::{BLANK, Pivot, QUAD, Quad, QuadId, TARGET_PANELS};
+use tile::{Pivot, QUAD, Quad, QuadId};
 
 use super::nearby::Member;
 use super::regression::{MOST_PREDICTORS, QUADS_IN_PANEL, Regressor, TARGETS};
 
-/// The quads of neighbours, and then of their details, that are taken in unasked.
+/// The smooth quads of neighbours that are taken in unasked.
 const NEAREST: usize = 24;
+/// Likewise of their details. More take as long, and on uneven sites leave a wider and less certain bound.
+const NEAREST_DETAILS: usize = 16;
 /// The most quads that a round takes in. More would be chosen less well, and fewer take more rounds.
-const ROUND: usize = 16;
+const ROUND: usize = 12;
 /// The quads of a usual regression. The gains in sight are less of the whole in one that is larger.
 const USUAL: f64 = 112.0;
 
@@ -65,7 +67,7 @@ impl Selection<'_, '_> {
         self.admit(whole_panels(self.candidates.len().min(NEAREST)), 0.0);
         self.candidates.sort_by_key(|candidate| candidate.member.quad == 0);
         let details = self.candidates.partition_point(|candidate| candidate.member.quad > 0);
-        self.admit(whole_panels(details.min(NEAREST)), 0.0);
+        self.admit(whole_panels(details.min(NEAREST_DETAILS)), 0.0);
     }
 
     fn grow(&mut self, budget: f64) -> Result<f64, Pivot> {
@@ -129,18 +131,17 @@ impl Selection<'_, '_> {
     fn weigh_candidates(&mut self) -> f64 {
         let Regressor { nearby, bordered, members, .. } = &mut *self.regressor;
         // Four sums of the standardized residuals, with scrambled signs, stand for them all.
-        let mut panel = vec![BLANK; members.len() / QUADS_IN_PANEL];
-        for (target, column) in panel[..TARGET_PANELS].as_flattened_mut().iter_mut().enumerate() {
+        let mut weights = vec![Quad::default(); members.len()];
+        for (target, four) in weights[..TARGETS].as_flattened_mut().iter_mut().enumerate() {
             let signs = (target as u64 + 1).pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
-            (0..QUAD).for_each(|sum| column[sum] = (signs >> sum & 1) as f64 - 0.5);
+            *four = std::array::from_fn(|sum| (signs >> sum & 1) as f64 - 0.5);
         }
-        bordered.express(&mut panel);
-        let weights = panel.as_flattened().chunks(QUAD);
-        let weights: Vec<Quad> =
-            weights.map(|columns| std::array::from_fn(|c| columns[c].as_chunks().0[0])).collect();
-        for Candidate { member, row, variances, gain } in &mut self.candidates {
+        bordered.express_four(&mut weights);
+        let mut rest = &mut self.candidates[..];
+        while let Some(Candidate { member, row, variances, gain }) = rest.split_off_first_mut() {
             nearby.extend(*member, row, members);
-            let squares = nearby.quads.squared_product(row, &weights);
+            let squares =
+                nearby.quads.squared_product(row, &weights, rest.first().map_or(&[], |next| &next.row));
             *gain =
                 2.0 * squares.iter().zip(variances).map(|(square, variance)| square / *variance).sum::<f64>();
         }

@@ -6,7 +6,7 @@
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
 use super::prefetch::Ahead;
-use super::quads::{QUAD, QuadId, Quads};
+use super::quads::{QUAD, Quad, QuadId, Quads};
 use super::simd::Isa;
 use super::squares::multiply;
 use super::triangular::{factor, substitute};
@@ -62,6 +62,13 @@ impl Bordered {
         assert_eq!(panel.len(), TARGET_PANELS + self.panels);
         Family::current().run(Express { factor: self, panel });
     }
+
+    /// The same for just four sets of weights, at a quarter of the arithmetic.
+    pub fn express_four(&mut self, weights: &mut [Quad]) {
+        assert_eq!(weights.len(), (TARGET_PANELS + self.panels) * ACROSS);
+        Family::current()
+            .run(ExpressFour { factor: self, weights: weights.as_flattened_mut().as_chunks_mut().0 });
+    }
 }
 
 struct Extend<'a> {
@@ -84,28 +91,26 @@ impl Job for Extend<'_> {
         } = self;
         let (side, capacity, idle) = (*capacity + TARGET_PANELS, *capacity, &mut Ahead::default());
         let (predictors, targets) = squares.entries_mut::<Square>().split_at_mut(capacity * side);
-        let Aligned(square) = &mut Aligned(BLANK);
         for i in *done..panels {
             let rows = &rows[(TARGET_PANELS + i) * ACROSS..];
             let (earlier, panel) = predictors.split_at_mut(i * side);
             for j in 0..i {
-                quads.gather(rows, TARGET_PANELS + j, &mut panel[j]);
+                quads.gather::<I, false>(isa, rows, TARGET_PANELS + j, &mut panel[j]);
                 eliminate(isa, panel, j, &earlier[j * side..], &reciprocals[j]);
             }
-            quads.gather(rows, TARGET_PANELS + i, &mut panel[i]);
+            quads.gather::<I, false>(isa, rows, TARGET_PANELS + i, &mut panel[i]);
             let (before, rest) = panel.split_at_mut(i);
             multiply::<I, true>(isa, (&mut rest[0], -1.0), before, (before, 1), idle);
             reciprocals[i] = factor(&mut rest[0], PANEL).map_err(|row| Pivot { index: i * PANEL + row })?;
             for (t, target) in targets.chunks_mut(side).enumerate() {
-                quads.gather(rows, t, square);
-                target[i] = std::array::from_fn(|c| std::array::from_fn(|r| square[r][c]));
+                quads.gather::<I, true>(isa, rows, t, &mut target[i]);
                 eliminate(isa, target, i, panel, &reciprocals[i]);
             }
         }
         for t in 0..TARGET_PANELS {
             for s in 0..=t {
                 if *done == 0 {
-                    quads.gather(&rows[t * ACROSS..], s, &mut remainder[t][s]);
+                    quads.gather::<I, false>(isa, &rows[t * ACROSS..], s, &mut remainder[t][s]);
                 }
                 let (a, b) = (&targets[t * side..][*done..panels], &targets[s * side + *done..]);
                 multiply::<I, true>(isa, (&mut remainder[t][s], -1.0), a, (b, 1), idle);
@@ -165,6 +170,71 @@ impl Job for Express<'_> {
     }
 }
 
+/// Four weights for each variable of a panel.
+type Fours = [[f64; QUAD]; PANEL];
+
+struct ExpressFour<'a> {
+    factor: &'a mut Bordered,
+    weights: &'a mut [Fours],
+}
+
+impl Job for ExpressFour<'_> {
+    type Output = ();
+
+    /// Goes up the factor a row at a time, which is how it lies in memory.
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) {
+        let Bordered { squares, reciprocals, capacity, .. } = self.factor;
+        let (side, l) = (*capacity + TARGET_PANELS, &*squares.entries_mut::<Square>());
+        let (targets, predictors) = self.weights.split_at_mut(TARGET_PANELS);
+        predictors.fill(Fours::default());
+        for t in (0..TARGET_PANELS).rev() {
+            let (row, (before, own)) = (&l[(*capacity + t) * side..], targets.split_at_mut(t));
+            substitute_fours(isa, &mut own[0], &row[*capacity + t], &reciprocals[*capacity + t]);
+            subtract_fours(isa, before, &row[*capacity..], &own[0]);
+            subtract_fours(isa, predictors, row, &own[0]);
+        }
+        for i in (0..predictors.len()).rev() {
+            let (row, (before, own)) = (&l[i * side..], predictors.split_at_mut(i));
+            substitute_fours(isa, &mut own[0], &row[i], &reciprocals[i]);
+            subtract_fours(isa, before, row, &own[0]);
+        }
+    }
+}
+
+/// Solves against a diagonal square, given the reciprocals of its diagonal.
+#[inline(always)]
+fn substitute_fours<I: Isa>(isa: I, x: &mut Fours, l: &Square, reciprocals: &[f64; PANEL]) {
+    for k in (0..PANEL).rev() {
+        x[k] = isa.add_multiple([0.0; QUAD], x[k], reciprocals[k]);
+        for j in 0..k {
+            x[j] = isa.add_multiple(x[j], x[k], -l[j][k]);
+        }
+    }
+}
+
+/// Takes `solved` times each square of a row off the `earlier` weights.
+#[inline(always)]
+fn subtract_fours<I: Isa>(isa: I, earlier: &mut [Fours], row: &[Square], solved: &Fours) {
+    const AT_ONCE: usize = 8;
+    let mut negated = Fours::default();
+    for (negated, &solved) in negated.iter_mut().zip(solved) {
+        *negated = isa.add_multiple(*negated, solved, -1.0);
+    }
+    let (earlier, row) = (earlier.as_flattened_mut(), row.as_flattened());
+    for (weights, columns) in
+        earlier.as_chunks_mut::<AT_ONCE>().0.iter_mut().zip(row.as_chunks::<AT_ONCE>().0)
+    {
+        let mut sums = *weights;
+        for (r, &negated) in negated.iter().enumerate() {
+            for (sum, column) in sums.iter_mut().zip(columns) {
+                *sum = isa.add_multiple(*sum, negated, column[r]);
+            }
+        }
+        *weights = sums;
+    }
+}
+
 /// The trace of `U A U'`, for the panels of `U` one after another and an `A` given as for [`Bordered`]; and
 /// the fingerprint of the squares of `A` that it read, which are those on and below the diagonal.
 pub fn trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> (f64, Fingerprint) {
@@ -188,7 +258,8 @@ impl Job for Trace<'_> {
             // The lower half of A with its diagonal halved gives half of the trace.
             let lower = &mut scratch.entries_mut::<Square>()[..=i];
             for (j, square) in lower.iter_mut().enumerate() {
-                self.quads.gather(rows, j, square);
+                self.quads.gather::<I, false>(isa, rows, j, square);
+                self.quads.prefetch_square(&self.rows[(i + 1) * ACROSS..], j);
                 read += fingerprint::sum(square.as_flattened());
             }
             lower[i].as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);

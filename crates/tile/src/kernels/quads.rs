@@ -36,6 +36,11 @@ impl QuadId {
         self.0 as usize / 2
     }
 
+    /// Names the quad that has this index.
+    pub fn new(index: usize, is_transposed: bool) -> Self {
+        Self(2 * index as u32 + u32::from(is_transposed))
+    }
+
     /// Another quad of the rotated square that this is the first of.
     pub fn at(self, row: usize, column: usize) -> Self {
         Self(self.0 + 2 * (column * ACROSS + row) as u32)
@@ -64,6 +69,8 @@ impl Quads {
     pub fn extend(&mut self, quads: &[Quad]) -> QuadId {
         let first = QuadId(2 * self.0.len() as u32);
         self.0.extend(quads.iter().copied().map(Aligned));
+        // The memory that comes next has long left the caches.
+        (0..quads.len() as u32).for_each(|nth| self.prefetch(QuadId(first.0 + 2 * (2 * PANEL as u32 + nth))));
         first
     }
 
@@ -82,19 +89,37 @@ impl Quads {
         if id.0 & 1 == 0 { *quad } else { std::array::from_fn(|c| std::array::from_fn(|r| quad[r][c])) }
     }
 
-    /// The sum of the squares of each row of `sum row[k] weights[k]'`.
-    pub fn squared_product(&self, row: &[QuadId], weights: &[Quad]) -> [f64; QUAD] {
-        Family::current().run(SquaredProduct { quads: &self.0, row, weights })
+    /// The sum of the squares of each row of `sum row[k] weights[k]'`. The row that is to come `next` is fetched meanwhile.
+    pub fn squared_product(&self, row: &[QuadId], weights: &[Quad], next: &[QuadId]) -> [f64; QUAD] {
+        Family::current().run(SquaredProduct { quads: self, row, weights, next })
     }
 
-    /// Square `j` of the panel that has these four rows of quads.
+    /// Square `j` of the panel that has these four rows of quads. It is transposed if `TRANSPOSED`.
     #[inline(always)]
-    pub(super) fn gather(&self, rows: &[Vec<QuadId>], j: usize, square: &mut Square) {
+    pub(super) fn gather<I: Isa, const TRANSPOSED: bool>(
+        &self,
+        isa: I,
+        rows: &[Vec<QuadId>],
+        j: usize,
+        square: &mut Square,
+    ) {
         for (r, row) in rows[..ACROSS].iter().enumerate() {
-            for (&id, columns) in row[j * ACROSS..][..ACROSS].iter().zip(square.as_chunks_mut::<QUAD>().0) {
-                for (column, part) in columns.iter_mut().zip(self.get(id)) {
-                    column.as_chunks_mut().0[r] = part;
+            for (c, id) in row[j * ACROSS..][..ACROSS].iter().enumerate() {
+                let quad = isa.transposed_if(id.is_transposed() != TRANSPOSED, &self.0[id.index()].0);
+                let (r, c) = if TRANSPOSED { (c, r) } else { (r, c) };
+                for v in 0..QUAD {
+                    square[c * QUAD + v].as_chunks_mut().0[r] = quad[v];
                 }
+            }
+        }
+    }
+
+    /// Asks for the quads of that square, if there is one.
+    #[inline(always)]
+    pub(super) fn prefetch_square(&self, rows: &[Vec<QuadId>], j: usize) {
+        for row in rows.iter().take(ACROSS) {
+            for &id in row.get(j * ACROSS..(j + 1) * ACROSS).unwrap_or_default() {
+                self.prefetch(id);
             }
         }
     }
@@ -247,7 +272,8 @@ fn combine<I: Isa>(
 }
 
 struct SquaredProduct<'a> {
-    quads: &'a [Stored],
+    quads: &'a Quads,
+    next: &'a [QuadId],
     row: &'a [QuadId],
     weights: &'a [Quad],
 }
@@ -258,19 +284,14 @@ impl Job for SquaredProduct<'_> {
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Self::Output {
         let mut sums = [[[0.0; QUAD]; QUAD]; 2];
-        for (id, weights) in self.row.iter().zip(self.weights) {
-            let quad = &self.quads[id.0 as usize / 2].0;
-            if id.0 & 1 == 0 {
-                for (c, r) in (0..QUAD * QUAD).map(|entry| (entry / QUAD, entry % QUAD)) {
-                    sums[c % 2][r] = isa.add_multiple(sums[c % 2][r], weights[c], quad[c][r]);
-                }
-            } else {
-                for (c, r) in (0..QUAD * QUAD).map(|entry| (entry / QUAD, entry % QUAD)) {
-                    sums[c % 2][r] = isa.add_multiple(sums[c % 2][r], weights[c], quad[r][c]);
-                }
+        for (k, (id, weights)) in self.row.iter().zip(self.weights).enumerate() {
+            self.quads.prefetch(*self.next.get(k).unwrap_or(id));
+            let quad = isa.transposed_if(id.is_transposed(), &self.quads.0[id.index()].0);
+            for (c, v) in (0..QUAD * QUAD).map(|entry| (entry / QUAD, entry % QUAD)) {
+                sums[c % 2][v] = isa.add_multiple(sums[c % 2][v], quad[c], weights[c][v]);
             }
         }
         let [even, odd] = &sums;
-        std::array::from_fn(|r| even[r].iter().zip(odd[r]).map(|(even, odd)| (even + odd).powi(2)).sum())
+        std::array::from_fn(|r| even.iter().zip(odd).map(|(even, odd)| (even[r] + odd[r]).powi(2)).sum())
     }
 }

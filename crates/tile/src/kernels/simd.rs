@@ -1,7 +1,7 @@
 //! The little that the kernels ask of an instruction set, and a portable way to do it.
 
-use crate::PANEL;
 use crate::format::{from_f16, to_f16};
+use crate::{PANEL, Quad};
 
 /// A register of sums, or of operands.
 ///
@@ -42,6 +42,8 @@ pub(super) trait Isa: Copy {
     fn narrow_f16(self, singles: [f32; PANEL]) -> [u16; PANEL];
     /// `sum + four * factor`, rounded as in [`Vector::mul_add`].
     fn add_multiple(self, sum: [f64; 4], four: [f64; 4], factor: f64) -> [f64; 4];
+    /// Without a branch, since the flag follows no pattern.
+    fn transposed_if(self, flag: bool, quad: &Quad) -> Quad;
 }
 
 /// Plain arrays, which the compiler maps to 128-bit registers. Products are rounded before they are added.
@@ -65,6 +67,11 @@ impl Isa for Portable {
     #[inline(always)]
     fn add_multiple(self, sum: [f64; 4], four: [f64; 4], factor: f64) -> [f64; 4] {
         std::array::from_fn(|i| four[i] * factor + sum[i])
+    }
+
+    #[inline(always)]
+    fn transposed_if(self, flag: bool, quad: &Quad) -> Quad {
+        std::array::from_fn(|c| std::array::from_fn(|r| if flag { quad[r][c] } else { quad[c][r] }))
     }
 }
 

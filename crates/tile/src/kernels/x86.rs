@@ -5,7 +5,7 @@ use std::mem::transmute;
 
 use super::family::Job;
 use super::simd::{AddTo, Isa, Solving, Vector};
-use crate::PANEL;
+use crate::{PANEL, Quad};
 
 const TO_NEAREST: i32 = _MM_FROUND_TO_NEAREST_INT;
 
@@ -54,6 +54,26 @@ impl Isa for Avx2 {
     }
 
     #[inline(always)]
+    fn transposed_if(self, flag: bool, quad: &Quad) -> Quad {
+        // Each pair of entries is loaded from where it belongs, so only 2 by 2 transposes are left.
+        let (pairs, far) = (quad.as_flattened().as_ptr(), 6 * usize::from(flag));
+        // SAFETY: `self` proves AVX2, and no load reaches past the sixteenth entry.
+        unsafe {
+            let mask = _mm256_castsi256_pd(_mm256_set1_epi64x(-i64::from(flag)));
+            let a = _mm256_loadu2_m128d(pairs.add(2 + far), pairs);
+            let b = _mm256_loadu2_m128d(pairs.add(6 + far), pairs.add(4));
+            let c = _mm256_loadu2_m128d(pairs.add(10), pairs.add(8 - far));
+            let d = _mm256_loadu2_m128d(pairs.add(14), pairs.add(12 - far));
+            bytemuck::cast([
+                _mm256_blendv_pd(a, _mm256_unpacklo_pd(a, b), mask),
+                _mm256_blendv_pd(b, _mm256_unpackhi_pd(a, b), mask),
+                _mm256_blendv_pd(c, _mm256_unpacklo_pd(c, d), mask),
+                _mm256_blendv_pd(d, _mm256_unpackhi_pd(c, d), mask),
+            ])
+        }
+    }
+
+    #[inline(always)]
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {
         let [low, high]: [__m128i; 2] = bytemuck::cast(*halves);
         // SAFETY: `self` proves F16C.
@@ -75,6 +95,11 @@ impl Isa for Avx512 {
     #[inline(always)]
     fn add_multiple(self, sum: [f64; 4], four: [f64; 4], factor: f64) -> [f64; 4] {
         Avx2.add_multiple(sum, four, factor)
+    }
+
+    #[inline(always)]
+    fn transposed_if(self, flag: bool, quad: &Quad) -> Quad {
+        Avx2.transposed_if(flag, quad)
     }
 
     #[inline(always)]

@@ -111,7 +111,7 @@ fn a_squared_product_matches_plain_sums() {
         let in_quads: Vec<_> =
             (0..rows.len()).map(|k| from_fn(|c| from_fn(|v| weights.get(v, k * QUAD + c)))).collect();
         for (i, row) in rows.iter().enumerate() {
-            for (r, found) in quads.squared_product(row, &in_quads).into_iter().enumerate() {
+            for (r, found) in quads.squared_product(row, &in_quads, &[]).into_iter().enumerate() {
                 let product = |v| sum(2 * PANEL, |c| whole.get(i * QUAD + r, c) * weights.get(v, c));
                 assert_near(found, sum(QUAD, |v| product(v).powi(2)));
             }
@@ -150,6 +150,12 @@ fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
                 for (t, panel) in u.chunks_mut(panels).enumerate() {
                     (0..PANEL).for_each(|d| panel[t][d][d] = 1.0);
                     bordered.express(panel);
+                }
+                let mut four = vec![Quad::default(); order / QUAD];
+                (0..QUAD).for_each(|v| four[3 * v][v][v] = 1.0);
+                bordered.express_four(&mut four);
+                for (c, weights) in four.as_flattened().iter().enumerate() {
+                    (0..QUAD).for_each(|v| assert_near(weights[v], entry(&u, 13 * v, c)));
                 }
                 let image =
                     Dense::from_fn(TARGETS, order, |t, c| sum(order, |r| entry(&u, t, r) * whole.get(r, c)));

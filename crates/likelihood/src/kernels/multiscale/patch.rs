@@ -44,8 +44,8 @@ impl Kernels {
                     return None;
                 }
                 self.count_flops(&regression);
-                squares.extend_from_slice(&regression.weights);
-                squares.extend(self.whiten_and_draw(level, block, &regression));
+                let probes = self.whiten_and_draw(level, block, &regression);
+                squares.extend([regression.weights, probes]);
                 logdet += regression.logdet;
                 log_pivots += regression.log_pivots;
                 fingerprint += regression.fingerprint;

@@ -1,8 +1,9 @@
 //! `Sigma X`, with every entry of the lower half generated afresh and used both ways.
 
+use arrayvec::ArrayVec;
 use covariance::SIBLINGS;
 use ptg::Outcome;
-use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Square};
+use tile::{BLANK, Cast, Dense, Fingerprint, PANEL};
 
 use super::{Kernels, Open, add, failed};
 use crate::faults::{self, Place};
@@ -57,25 +58,12 @@ impl Kernels {
                         tile::add_products(sum, &x_i.squares(panel)[r..r + height], &block[column..], SIDE);
                     }
                 }
-                *entries += self.witness([rows.start + r, columns.start + c], [height, width], &block);
+                // After their last use, so that no change to them can slip in between.
+                let used: ArrayVec<_, SIDE> =
+                    block.chunks(SIDE).take(height).map(|row| &row[..width]).collect();
+                *entries += self.witnessed().note([rows.start + r, columns.start + c], &used);
             }
         }
-    }
-
-    /// The fingerprint of a block that starts at these cells, after its last use. A square above the diagonal is
-    /// used only one way, so the probes see any fault in it.
-    fn witness(&self, [a, b]: [usize; 2], [height, width]: [usize; 2], block: &[Square]) -> Fingerprint {
-        let parents = itertools::iproduct!((0..height).step_by(SIBLINGS), (0..width).step_by(SIBLINGS));
-        let of_parents = |(r, c): (usize, usize)| {
-            let of_row = |r: usize| {
-                let count = if a == b { SIBLINGS.min(r + 1 - c) } else { SIBLINGS };
-                tile::fingerprint(block[r * SIDE + c..][..count].as_flattened().as_flattened())
-            };
-            let entries = (r..r + SIBLINGS).map(of_row).sum();
-            self.witnessed().note((a + r) / SIBLINGS, (b + c) / SIBLINGS, entries);
-            entries
-        };
-        parents.filter(|&(r, c)| a != b || r >= c).map(of_parents).sum()
     }
 
     /// Puts a product's spans side by side.
