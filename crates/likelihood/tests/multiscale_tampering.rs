@@ -116,7 +116,12 @@ impl Victim {
     }
 
     /// Shows `fault` the numbers at a place, each time with how often it was passed before.
-    fn run_with(&self, place: Place, mut fault: impl FnMut(usize, &mut [f64]) + 'static) -> Verdict {
+    fn run_with(
+        &self,
+        nodes: usize,
+        place: Place,
+        mut fault: impl FnMut(usize, &mut [f64]) + 'static,
+    ) -> Verdict {
         let mut visits = 0..;
         let at_place = move |at, numbers: &mut [f64]| {
             if at == place {
@@ -125,7 +130,7 @@ impl Victim {
         };
         // Afresh, since the rotations are kept with it.
         let problem = Problem::new(self.problem.dataset().clone());
-        faults::with(at_place, || Trial::on(2).run(&problem, self.attempt.clone(), ()).unwrap().0)
+        faults::with(at_place, || Trial::on(nodes).run(&problem, self.attempt.clone(), ()).unwrap().0)
     }
 
     fn is_stopped(&self, verdict: Verdict, tamper: impl std::fmt::Debug) -> bool {
@@ -191,7 +196,7 @@ fn a_flipped_bit_inside_any_task_is_caught_or_bounded() {
     for place in [Generated, Projected, Rotated, Remembered, Kept, Trace, Multiplied, Rotation] {
         let visits = Rc::new(Cell::new(0));
         let count = visits.clone();
-        assert!(!victim.is_stopped(victim.run_with(place, move |nth, _| count.set(nth + 1)), place));
+        assert!(!victim.is_stopped(victim.run_with(2, place, move |nth, _| count.set(nth + 1)), place));
         let mut stopped = 0;
         for (sixth, bit) in iproduct!(0..6, [0, 24, 30, 33, 36, 39, 42, 45, 63]) {
             let visit = visits.get() * sixth / 6;
@@ -200,10 +205,26 @@ fn a_flipped_bit_inside_any_task_is_caught_or_bounded() {
                 let number = &mut numbers[numbers.len().saturating_sub(2)];
                 *number = f64::from_bits(number.to_bits() ^ u64::from(nth == visit) << bit);
             };
-            stopped += usize::from(victim.is_stopped(victim.run_with(place, flip), (place, visit, bit)));
+            stopped += usize::from(victim.is_stopped(victim.run_with(2, place, flip), (place, visit, bit)));
         }
         assert!(stopped > 0, "{place:?} never mattered, so this shows nothing");
     }
+}
+
+/// There a patch's entries are generated again on another node, and the products are no witness to them.
+#[test]
+fn a_wrong_quad_is_caught_in_a_wide_gang_too() {
+    let victim = usual_victim();
+    let flip = |mut bit: u64| {
+        move |_, numbers: &mut [f64]| {
+            // The first whole square is that of a block's own details, which its trace is sure to read.
+            if let Some(detail) = numbers.get_mut(255) {
+                *detail = f64::from_bits(detail.to_bits() ^ std::mem::take(&mut bit));
+            }
+        }
+    };
+    assert!(!victim.is_stopped(victim.run_with(12, Place::Kept, flip(0)), "nothing"));
+    assert!(victim.is_stopped(victim.run_with(12, Place::Kept, flip(1)), "the last bit"));
 }
 
 /// Two towns of a span each, this far apart.

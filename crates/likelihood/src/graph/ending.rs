@@ -6,7 +6,7 @@
 use ptg::{Inputs, Plan, Reads};
 use serde::{Deserialize, Serialize};
 
-use super::multiscale::Tile::{Coarse, Defect, Image, Product};
+use super::multiscale::Tile::{Audit, Coarse, Defect, Image, Product};
 use super::sweeps::Sweep;
 use super::{Batch, Failure, Index, LikelihoodGraph, Summary, Sums, Tile};
 use crate::{Layout, Tally};
@@ -40,11 +40,11 @@ fn measured_besides(layout: &Layout) -> usize {
     if layout.multiscale.is_some() { multiscale_counts(layout).iter().sum() } else { layout.batches().into() }
 }
 
-/// The coarse tiles, the products, the images, the patches, and the blocks of the Defect sweep.
-fn multiscale_counts(layout: &Layout) -> [usize; 5] {
+/// The coarse tiles, the products, the images, the patches twice, and the blocks of the Defect sweep.
+fn multiscale_counts(layout: &Layout) -> [usize; 6] {
     let (shape, blocks) = (layout.shape(), layout.tiles());
     let (rows, columns) = shape.products();
-    [blocks * (blocks + 1) / 2, rows * columns, shape.spans(), shape.patches(), blocks]
+    [blocks * (blocks + 1) / 2, rows * columns, shape.spans(), shape.patches(), shape.patches(), blocks]
 }
 
 fn measured(layout: &Layout, mut nth: usize) -> Tile {
@@ -59,6 +59,7 @@ fn measured(layout: &Layout, mut nth: usize) -> Tile {
         1 => Product { row: (nth / columns) as Index, column: (nth % columns) as Index }.into(),
         2 => Image { span: nth as Index }.into(),
         3 => Defect { patch: nth as Index }.into(),
+        4 => Audit { patch: nth as Index }.into(),
         _ => Tile::Solved { sweep: Sweep::Defect, t: nth as Index },
     }
 }

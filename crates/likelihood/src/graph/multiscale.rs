@@ -11,6 +11,7 @@
 //! | `Image`   | node                 | its `Share`                | `Sigma X - [v 0]` on a span, in wavelets    |
 //! | `Top`     | span                 | its `Image`                | the coarse variables, for the Defect sweep  |
 //! | `Defect`  | span                 | its `Image`, the `Patch`   | the check's sums over `U'` times that       |
+//! | `Audit`   |                      | the summary of its `Patch` | its entries' fingerprint, from another pass |
 
 use std::fmt;
 use std::ops::Range;
@@ -23,7 +24,7 @@ use tile::Fingerprint;
 use super::sweeps::Sweep;
 use super::{Index, LikelihoodGraph, Summary};
 use crate::Layout;
-use crate::multiscale::Shape;
+use crate::multiscale::{QUADS_IN_PANEL, Shape};
 
 /// The tiles that only this method has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,6 +39,7 @@ pub enum Tile {
     Image { span: Index },
     Top { t: Index },
     Defect { patch: Index },
+    Audit { patch: Index },
 }
 
 /// What is announced about a patch's columns of `U`.
@@ -57,6 +59,17 @@ pub struct Patch {
     pub(crate) seal: u64,
 }
 
+impl Patch {
+    /// For each block, where its quads are among those of the patch's cells.
+    pub(crate) fn places(&self) -> impl Iterator<Item = Vec<usize>> {
+        let place = |&quad: &u32| {
+            let cell = self.cells.binary_search(&(quad / QUADS_IN_PANEL as u32)).expect("it is listed");
+            cell * QUADS_IN_PANEL + quad as usize % QUADS_IN_PANEL
+        };
+        self.quads.iter().map(move |quads| quads.iter().map(place).collect())
+    }
+}
+
 /// A task on one of these tiles.
 #[derive(Clone, Debug)]
 pub enum Task {
@@ -64,6 +77,8 @@ pub enum Task {
     Make,
     /// Multiply by a patch's columns, or by their transpose. This finishes the tile.
     Apply(Arc<Patch>),
+    /// Hold a patch's fingerprint against its entries. This finishes the tile.
+    Compare(Arc<Patch>),
     /// Add what a patch gives to these cells.
     Spread {
         /// The patch's level.
@@ -93,6 +108,7 @@ impl Tile {
             Self::Reach { .. } | Self::Probes { .. } => "back",
             Self::Product { .. } => "product",
             Self::Share { .. } | Self::Image { .. } | Self::Top { .. } | Self::Defect { .. } => "check",
+            Self::Audit { .. } => "check",
         }
     }
 }
@@ -109,6 +125,7 @@ impl fmt::Display for Tile {
             Self::Image { span } => write!(f, "the products of span {span}"),
             Self::Top { t } => write!(f, "block {t} of the coarse products"),
             Self::Defect { patch } => write!(f, "the check of patch {patch}"),
+            Self::Audit { patch } => write!(f, "the audit of patch {patch}"),
         }
     }
 }
@@ -126,6 +143,12 @@ pub(super) fn home(layout: &Layout, tile: Tile) -> Home {
         Tile::Patch { patch } | Tile::Reach { patch } | Tile::Defect { patch } => {
             shape.home_of_patch(patch.into())
         }
+        Tile::Audit { patch } => match layout.grid.nodes() {
+            busy if shape.audits_early() && 2 * busy <= layout.nodes => {
+                Home { node: busy + wide(patch) % (layout.nodes - busy), strand: patch.into() }
+            }
+            _ => shape.home_of_patch(patch.into()),
+        },
         Tile::Coarse { i, j } => dealt(wide(i) * (wide(i) + 1) / 2 + wide(j)),
         Tile::Probes { span } | Tile::Image { span } => shape.home_of_span(span.into()),
         Tile::Product { row, column } => {
@@ -143,14 +166,19 @@ pub(super) fn tiles(layout: &Layout, node: usize) -> Vec<super::Tile> {
     let (patches, spans, blocks) = (upto(shape.patches()), upto(shape.spans()), upto(layout.tiles()));
     let products = itertools::iproduct!(upto(shape.products().0), upto(shape.products().1));
     let shared = spans.clone().filter(|&span| shares_in(shape, node, span.into()));
+    let audits = |is_early| {
+        patches.clone().filter(move |_| shape.audits_early() == is_early).map(|patch| Tile::Audit { patch })
+    };
     let all = (patches.clone().flat_map(|patch| [Tile::Patch { patch }, Tile::Reach { patch }]))
         .chain(blocks.clone().flat_map(|j| (j..blocks.end).map(move |i| Tile::Coarse { i, j })))
+        .chain(audits(true))
         .chain(spans.clone().map(|span| Tile::Probes { span }))
         .chain(products.map(|(row, column)| Tile::Product { row, column }))
         .chain(shared.map(|span| Tile::Share { span, node: node as Index }))
         .chain(spans.map(|span| Tile::Image { span }))
         .chain(blocks.clone().map(|t| Tile::Top { t }))
-        .chain(patches.map(|patch| Tile::Defect { patch }));
+        .chain(patches.clone().map(|patch| Tile::Defect { patch }))
+        .chain(audits(false));
     all.filter(|&tile| home(layout, tile).node == node).map(Into::into).collect()
 }
 
@@ -187,7 +215,9 @@ fn sources<'a>(layout: &'a Layout, tile: Tile) -> Box<dyn Iterator<Item = Source
     let shape = layout.shape();
     let ((rows, columns), grid) = (shape.products(), shape.grid);
     match tile {
-        Tile::Patch { .. } | Tile::Reach { .. } | Tile::Coarse { .. } => Box::new(std::iter::empty()),
+        Tile::Patch { .. } | Tile::Reach { .. } | Tile::Coarse { .. } | Tile::Audit { .. } => {
+            Box::new(std::iter::empty())
+        }
         Tile::Probes { span } => Box::new(
             (0..shape.patches()).map(Source::Reach).chain(blocks_of(layout, span).map(Source::Solved)),
         ),
@@ -240,7 +270,13 @@ pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<Likelihoo
         }
         (Tile::Defect { patch }, Some(Source::Image(span))) => own(&[image(span), Tile::Patch { patch }]),
         (_, Some(Source::Image(span))) => own(&[image(span)]),
-        (Tile::Reach { patch } | Tile::Defect { patch }, _) => own(&[Tile::Patch { patch }]),
+        // Its `Defect` shows that the products are done.
+        (Tile::Audit { patch }, _) if !layout.shape().audits_early() => {
+            own(&[Tile::Patch { patch }, Tile::Defect { patch }])
+        }
+        (Tile::Reach { patch } | Tile::Defect { patch } | Tile::Audit { patch }, _) => {
+            own(&[Tile::Patch { patch }])
+        }
         (Tile::Image { span }, _) => own(&[Tile::Probes { span }]),
         _ => own(&[]),
     }
@@ -273,11 +309,16 @@ pub(super) fn plan(layout: &Layout, tile: Tile, step: u32, summaries: &[&Summary
             Task::Copy(span as Index, Some(regressed.cells.clone()))
         }
         (_, Some(Source::Image(span)), _) => Task::Copy(span as Index, None),
+        (Tile::Audit { .. }, _, [Summary::Patch(regressed), ..]) => Task::Compare(regressed.clone()),
         (_, _, [Summary::Patch(regressed)]) => Task::Apply(regressed.clone()),
         (Tile::Patch { .. } | Tile::Coarse { .. }, ..) => Task::Make,
         _ => Task::Close,
     };
-    let count = if matches!(task, Task::Copy(..)) { 1 } else { 2 };
+    let count = match task {
+        Task::Compare(_) => 0,
+        Task::Copy(..) => 1,
+        _ => 2,
+    };
     let reads = inputs(layout, tile, step).into_iter().take(count).map(|input| (input, Form::Whole));
     Plan::Run(super::Task::Multiscale(task), Reads::<LikelihoodGraph>::from_iter(reads))
 }

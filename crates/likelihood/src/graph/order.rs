@@ -25,6 +25,7 @@ enum Stage {
     Back,
     Check,
     Krige,
+    Audit,
     Multiply,
     Defect,
     End,
@@ -45,7 +46,7 @@ pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
         Tile::Partial { sweep, t, lane } => (sweep, usize::from(t), usize::from(lane)),
         Tile::Solved { sweep, t } => (sweep, usize::from(t), layout.nodes),
         Tile::Kriged { batch } => return key(Stage::Krige, batch.into(), layout.tiles(), 0),
-        Tile::Multiscale(tile) => return multiscale_rank(tile),
+        Tile::Multiscale(tile) => return multiscale_rank(layout, tile),
         Tile::Total => return key(Stage::End, 0, 0, 0),
         Tile::Tally { node } => return key(Stage::End, 1, 0, node.into()),
         Tile::Ending => return key(Stage::End, 2, 0, 0),
@@ -60,7 +61,7 @@ pub(super) fn rank(layout: &Layout, tile: Tile) -> u64 {
     }
 }
 
-fn multiscale_rank(tile: multiscale::Tile) -> u64 {
+fn multiscale_rank(layout: &Layout, tile: multiscale::Tile) -> u64 {
     let (stage, class, major, minor) = match tile {
         Patch { patch } => (Stage::Regress, 0, patch, 0),
         Reach { patch } => (Stage::Regress, 0, patch, 1),
@@ -71,6 +72,8 @@ fn multiscale_rank(tile: multiscale::Tile) -> u64 {
         Image { span } => (Stage::Multiply, 3, span, 0),
         Top { t } => (Stage::Multiply, 4, t, 0),
         Defect { patch } => (Stage::Multiply, 5, patch, 0),
+        Audit { patch } if layout.shape().audits_early() => (Stage::Audit, 0, patch, 0),
+        Audit { patch } => (Stage::Multiply, 6, patch, 0),
     };
     key(stage, class, major.into(), minor.into())
 }
@@ -106,7 +109,7 @@ pub(super) fn last_reader(layout: &Layout, tile: Tile) -> u64 {
         Tile::Multiscale(Coarse { .. }) => key(Stage::Krige, 0, 0, 0),
         Tile::Multiscale(Reach { .. }) => key(Stage::Multiply, 1, 0, 0),
         Tile::Multiscale(Probes { .. }) => key(Stage::Multiply, 2, 0, 0),
-        Tile::Multiscale(Share { span, .. }) => multiscale_rank(Image { span }),
+        Tile::Multiscale(Share { span, .. }) => multiscale_rank(layout, Image { span }),
         _ => rank(layout, Tile::Total),
     }
 }
@@ -198,7 +201,7 @@ fn multiscale_progress(layout: &Layout, frontier: Tile) -> f64 {
         Tile::Multiscale(Patch { patch } | Reach { patch }) => 0.3 * share(patch, layout.shape().patches()),
         Tile::Multiscale(Coarse { j, .. }) => 0.5 - 0.2 * (1.0 - share(j, layout.tiles())).powi(2),
         Tile::Multiscale(Product { row, .. }) => 0.55 + 0.4 * share(row, layout.shape().products().0),
-        _ if rank(layout, frontier) < multiscale_rank(Product { row: 0, column: 0 }) => 0.5,
+        _ if rank(layout, frontier) < multiscale_rank(layout, Product { row: 0, column: 0 }) => 0.5,
         _ => 0.95,
     }
 }

@@ -14,8 +14,6 @@ use super::{Matrix, QUADS_IN_PANEL, Shape};
 
 /// The fingerprints that a node keeps, by level: enough for 32,000 sites at the finest, and 260,000 at the next.
 const MOST_PAIRS: [usize; 2] = [2 << 20, 8 << 20];
-/// In a wider gang a node's products would seldom have the entries that its patches want.
-const WIDEST_WITNESSING: usize = 8;
 /// A rotation is made orthogonal to a few roundings.
 const ORTHOGONALITY: f64 = 1e-14;
 
@@ -41,7 +39,7 @@ impl Witnessed {
     /// The finest level that there is room for, and its pairs of cells.
     fn choose(shape: &Shape) -> (usize, usize) {
         let pairs = |level| (level, pair(shape.filled() / Hierarchy::sites_in_cell(level), 0));
-        let mut levels = (0..MOST_PAIRS.len()).map(pairs).filter(|_| shape.nodes <= WIDEST_WITNESSING);
+        let mut levels = (0..MOST_PAIRS.len()).map(pairs).filter(|_| !shape.audits_early());
         levels.find(|&(level, pairs)| pairs <= MOST_PAIRS[level]).unwrap_or((MOST_PAIRS.len() - 1, 0))
     }
 

@@ -19,6 +19,9 @@ const PRODUCT_ENTRIES: f64 = 6e8;
 /// With fewer products than this, a node with many workers could not keep them busy.
 const FEWEST_PRODUCTS: usize = 64;
 
+/// In a wider gang a node's products would seldom have the entries that its patches were made from.
+const WIDEST_WITNESSING: usize = 8;
+
 /// The shape of one attempt by the multiscale method.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -132,6 +135,12 @@ impl Shape {
 
     pub(crate) fn home_of_span(&self, span: usize) -> Home {
         Home { node: span * self.nodes / self.spans(), strand: span }
+    }
+
+    /// Whether the patches' entries are generated again while the gang waits for the coarse factor. Otherwise their
+    /// audits come last, and take what they can from the products.
+    pub(crate) fn audits_early(&self) -> bool {
+        self.nodes > WIDEST_WITNESSING
     }
 
     /// How often the sites can be cut in two, in whole cells above the top level.

@@ -63,6 +63,7 @@ impl Kernels {
                 (Tile::Defect { patch: nth }, Task::Apply(patch)) => {
                     return self.defect(nth.into(), patch, operand(0), &closed(open));
                 }
+                (Tile::Audit { patch: nth }, Task::Compare(patch)) => return self.audit(nth.into(), patch),
                 (Tile::Probes { span }, Task::Spread { level, cells }) => {
                     self.spread(span.into(), *level, cells, operand(0), &mut open);
                 }

@@ -104,18 +104,10 @@ impl Kernels {
 
     fn blocks<'a>(&self, patch: &'a Patch, tile: &'a Cast) -> impl Iterator<Item = Block<'a>> {
         let (mut squares, panels) = (tile.all_squares(), self.panels_of_vectors());
-        patch.quads.iter().map(move |quads| {
-            let place = |&quad: &u32| {
-                let cell = patch.cells.binary_search(&(quad / QUADS_IN_PANEL as u32)).expect("it is listed");
-                cell * QUADS_IN_PANEL + quad as usize % QUADS_IN_PANEL
-            };
+        patch.places().map(move |places| {
             let mut take =
                 |count| squares.split_off(..count * TARGET_PANELS).expect("the tile has every block");
-            Block {
-                places: quads.iter().map(place).collect(),
-                weights: take(quads.len() / QUADS_IN_PANEL),
-                probes: take(panels),
-            }
+            Block { weights: take(places.len() / QUADS_IN_PANEL), probes: take(panels), places }
         })
     }
 
@@ -184,10 +176,16 @@ impl Kernels {
             }
         }
         let moments = Moments::of(&g, z, layout.data_vectors);
-        let places = self.blocks(patch, tile).map(|block| block.places);
-        let unmatched = patch.fingerprint - self.witnessed().of_blocks(matrix, level, &patch.cells, places);
         let (by_weights, by_pivots) = (patch.logdet, patch.log_pivots);
-        let sums = Sums { by_weights, by_pivots, unmatched, moments, checksum, ..Sums::default() };
+        let sums = Sums { by_weights, by_pivots, moments, checksum, ..Sums::default() };
+        Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
+    }
+
+    /// Holds the entries that the patch's trace was taken from against another generation of them.
+    pub(super) fn audit(&self, nth: usize, patch: &Patch) -> Outcome<Self> {
+        let level = self.evaluation.graph.layout.shape().patch(nth).0;
+        let entries = self.witnessed().of_blocks(&self.shared.matrix, level, &patch.cells, patch.places());
+        let sums = Sums { unmatched: patch.fingerprint - entries, ..Sums::default() };
         Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
     }
 }
