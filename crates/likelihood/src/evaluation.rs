@@ -25,6 +25,8 @@ const AIM: f64 = 0.4;
 const SITES_A_TIGHTENING: f64 = 200.0;
 /// The predicted budget is stretched by this, to where the bound is about a third of the tolerance and seldom all.
 const BOLDNESS: f64 = 1.4;
+/// Likewise, for the multiscale method. More saves about what the second attempts cost (`journal/multiscale.md`).
+const MULTISCALE_BOLDNESS: f64 = 0.8;
 /// How far the pilot's log-likelihood may be off, for each site.
 const PILOT_DOUBT: f64 = 0.05;
 /// The log-likelihood for each site that is assumed when the pilot cannot tell it from zero.
@@ -237,7 +239,7 @@ fn guess_size(pilot: &Pilot, log_scale: f64) -> f64 {
 /// multiscale method it is `|F|^2` itself.
 fn predict_budget(pilot: &Pilot, layout: &Layout, per_site: f64) -> f64 {
     if let Some(shape) = layout.multiscale {
-        return check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
+        return MULTISCALE_BOLDNESS * check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
     }
     let for_variances = if layout.new_sites > 0 { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
     let tolerated = check::tolerated_norm(per_site * layout.n as f64).min(for_variances);
