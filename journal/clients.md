@@ -56,3 +56,9 @@ The map puts the peaks on Paris, Antwerp and the Ruhr.
 - I expected dropping repeated rows to give a positive nugget. It still goes to its bound, and the tutorial says so.
 - The shell's log-likelihood was 31695.467, against 31695.486 from Python and R. awk writes six digits unless told
   otherwise, and the tutorial now tells it.
+
+## Digits lost on the way in
+
+`Model("data.csv")` read the file with pandas' default parser. In pandas 2.3.3 that changed 91% of 10,000 random numbers below 0.001, by up to
+1e-12 of their size, so the cluster answered for other data than the file held. The test that files and frames give the same bits had missed
+it. pandas 3.1.2 changes none, and warns at the option that mends version 2, so the client passes it by version.
