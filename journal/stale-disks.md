@@ -126,7 +126,10 @@ A bare `cholla node` must still start with no second step, so there the flag is 
 Which cluster is the second needs no clock. Founding takes every seed, so a seed that is called *as a seed* by another cluster is in the later one.
 It halts, notes that on disk, and its answers halt its fellows. It does not join the older by itself, since it may have acknowledged results too.
 The price: after a deliberate fresh start with the same secret and seeds, one forgotten node with its old folder halts the new cluster. Nothing tells those two cases apart either.
-`tests/test_founding.py` does both to real nodes.
+At first any foreign caller did it. So a node that was started without `--seeds`, founded a cluster of its own, and was then given the seeds,
+halted a sound cluster until an operator had visited every node. Now a cluster's name holds a hash of its founder's address, and
+only a caller with the same founder, or with a voter among the seeds, counts.
+`tests/test_founding.py` does all this to real nodes.
 
 ## When the quorum is gone for good
 

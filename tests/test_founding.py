@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from cluster import Cluster, Refused, history, refusal, wait_until
+from lone_node import lone_node
 from samples import point, sites
 
 QUICK = ["--", "--failure-timeout=2"]
@@ -104,3 +105,17 @@ def test_without_explicit_founding_the_second_cluster_halts_when_the_first_calls
             cluster.resume(node)
         wipe(cluster, SEEDS)
         await_record(cluster, fit, saved)
+
+
+def test_a_node_that_once_ran_alone_does_not_halt_the_cluster_it_is_pointed_at(tmp_path):
+    with Cluster(3, tmp_path / "cluster", flags=QUICK) as cluster:
+        fit = cluster.new_fit(cluster.upload(sites(300)))
+        saved = [cluster.evaluate(fit, point(0))]
+        command, log = cluster.nodes[0]["command"], tmp_path / "node.log"
+        secret, seeds = ([flag, command[command.index(flag) + 1]] for flag in ("--secret-file", "--seeds"))
+        with lone_node(tmp_path, *secret):
+            wait_until(lambda: "founded a new cluster" in log.read_text(), "a cluster of its own")
+        with lone_node(tmp_path, *secret, *seeds):
+            wait_until(lambda: "another cluster" in log.read_text(), "a seed's answer")
+            for node in SEEDS:
+                assert history(cluster, fit, node) == saved

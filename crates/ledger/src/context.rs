@@ -110,6 +110,8 @@ impl Context {
         }
         let ours = self.directory.borrow().clone();
         let is_second = match ours.is_foreign(&theirs.directory) {
+            // A node that brings a cluster from elsewhere is a mistake, and no reason to stop this one.
+            true if !ours.is_rival(&theirs.directory, &self.config.seeds) => false,
             true => theirs.to_a_seed && !theirs.halted && self.config.seeds.contains(&self.address),
             false => theirs.halted && ours.lineage.is_some() && ours.lineage == theirs.directory.lineage,
         };

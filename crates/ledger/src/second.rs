@@ -1,6 +1,6 @@
 //! Halting a cluster that was founded over an older one.
 //!
-//! Founding needs every seed to be blank. So of two clusters with the same seeds, the one that has the seeds is
+//! Founding needs every seed to be blank. So of two clusters that began on the same seeds, the one that has the seeds is
 //! the second, and a seed knows it when the other calls. Both may have acknowledged results, so neither log is
 //! touched. See `journal/stale-disks.md`.
 

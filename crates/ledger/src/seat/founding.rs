@@ -64,7 +64,8 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     }
     let voters: Vec<_> = seeds.into_iter().take(FIRST_VOTERS).collect();
     let first = voters_entry(0, 0, &voters);
-    let directory = Directory { lineage: Some(Lineage::found()), voters, as_of: 0, witnessed: 0 };
+    let directory =
+        Directory { lineage: Some(Lineage::found(context.address)), voters, as_of: 0, witnessed: 0 };
     let writes = vec![Write::Directory(directory.clone()), Write::Append(vec![first])];
     store.write(writes).await?;
     tracing::info!(voters = ?directory.voters, "founded a new cluster");
