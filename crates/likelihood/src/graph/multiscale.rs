@@ -1,4 +1,4 @@
-//! The graph of the [multiscale](crate::multiscale) method, round the Cholesky graph of its coarse matrix.
+//! The graph of the multiscale method, round the Cholesky graph of its coarse matrix.
 //!
 //! | tile      | a step for each      | reads                      | holds                                       |
 //! |-----------|----------------------|----------------------------|---------------------------------------------|
