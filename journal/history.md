@@ -41,11 +41,32 @@ generations of 5,000 that a snapshot shares, as it shares the fits.
 | pages | 240 | 547,471 | 213 ms; 456 ms | 1.5 GB | 306 MiB |
 | pages | 900 | 1,500,279 | 314 ms; 846 ms | 2.6 GB | 770 MiB |
 
-In the long run memory was 1.65 GB after five minutes and 2.3 GB after fifteen. What still grows should be the keys, up to their
-bound of 1.26 million here, and the fits' entries. It was not profiled, and the run ended too soon after that bound to show a plateau.
+In the long run memory was 1.65 GB after five minutes and 2.3 GB after fifteen, and we took it for a leak. [It is not](#what-still-grew).
 
 Through HTTP, on 16 node processes, an evaluation of 24 sites took 8.1 ms from submitted to saved (median of 400; 16 ms for the
 slowest in 100), before this change. That was not worth cutting.
+
+## What still grew
+
+The keys, up to their bound of 105,000 an owner, and what the allocator keeps of the snapshots that hold them. Three runs of 300 s side by side (load 20 to 38), on glibc's allocator:
+
+| | Saved | Peak |
+|---|---|---|
+| twelve owners | 549,160 | 1.6 GB, rising |
+| the same, with large buffers given back at once (`MALLOC_MMAP_THRESHOLD_=1048576`) | 548,747 | 0.69 GB, rising |
+| one owner, whose keys reach the bound in a minute | 526,628 | 0.46 GB, level |
+
+A node uses mimalloc, and now `throng` does too. With twelve owners its memory then stopped rising after about ten minutes, at the keys' bound, and swung with the snapshots.
+We also put the keys in sorted arrays and spared two copies of each snapshot, with the same bytes on disk. That gained far less than we expected. Each pair ran side by side, once:
+
+| | Seconds | Saved | Peak | After 40 s of rest |
+|---|---|---|---|---|
+| trees | 900 | 1,838,857 | 2.2 GB | |
+| arrays, and one copy spared | 900 | 1,865,389 | 2.7 GB | |
+| trees | 800 | 1,742,109 | 2.5 GB | 1.17 GB |
+| arrays, and both spared | 800 | 1,802,815 | 2.3 GB | 1.13 GB |
+
+So twelve owners at their bound cost a voter about 0.2 GB at rest and 0.5 GB at a peak. To lower that, keep fewer keys or put old ones on pages. Either changes the file's format.
 
 ## Left
 
