@@ -119,3 +119,46 @@ def test_a_node_that_once_ran_alone_does_not_halt_the_cluster_it_is_pointed_at(t
             wait_until(lambda: "another cluster" in log.read_text(), "a seed's answer")
             for node in SEEDS:
                 assert history(cluster, fit, node) == saved
+
+
+def test_founding_waits_for_every_seed(tmp_path):
+    with Cluster(3, tmp_path, flags=QUICK) as cluster:
+        permits = [Path(node["data"], "found") for node in cluster.nodes]
+        wipe(cluster, SEEDS)
+        await_refusal(cluster, SEEDS, "folder is empty")
+        cluster.kill(2)
+        wait_until(lambda: not is_listening(cluster, 2), "its death")
+        for permit in permits:
+            permit.touch()
+        assert refusal(cluster.request, "GET", "/v1/fits").code == "unavailable"
+        cluster.start(2)
+        for seed in SEEDS:
+            cluster.await_ready(seed)
+        wait_until(lambda: not any(permit.exists() for permit in permits), "the files to go")
+
+
+def test_an_operator_can_keep_the_second_cluster(tmp_path):
+    with Cluster(5, tmp_path, flags=QUICK) as cluster:
+        save_and_cut_off(cluster)
+        for seed in SEEDS:
+            cluster.nodes[seed]["command"].remove("--explicit-founding")
+        wipe(cluster, SEEDS)
+        for seed in SEEDS:
+            cluster.await_ready(seed)
+        fit = cluster.new_fit(cluster.upload(sites(200)))
+        saved = [cluster.evaluate(fit, point(9))]
+        for node in OTHERS:
+            cluster.resume(node)
+        await_refusal(cluster, SEEDS, "has halted")
+        assert refusal(history, cluster, fit).code == "unavailable"
+
+        for node in range(5):
+            cluster.kill(node)
+        wait_until(lambda: not any(is_listening(cluster, node) for node in range(5)), "their deaths")
+        for node in OTHERS:
+            shutil.rmtree(cluster.nodes[node]["data"])
+        for seed in SEEDS:
+            Path(cluster.nodes[seed]["data"], "second-cluster").unlink()
+        for node in range(5):
+            cluster.start(node)
+        await_record(cluster, fit, saved)

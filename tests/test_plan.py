@@ -1,0 +1,42 @@
+"""`cholla plan`: what it takes, and that its verdict on memory is the cluster's. Its times are judged in docs/scale.md."""
+
+import json
+
+import pytest
+from cluster import Cluster, as_flags, cholla, printed
+from samples import POINT, sites
+
+
+@pytest.fixture
+def data(tmp_path):
+    (tmp_path / "data.csv").write_bytes(sites(8000))
+    return tmp_path / "data.csv"
+
+
+def test_a_harder_point_is_forecast_to_take_longer(data):
+    def seconds(**changes):
+        return printed("plan", data, "--nodes", 1, *as_flags(POINT | changes))["seconds"]
+
+    assert 0 < seconds(range=0.001, nugget=1) < seconds(range=0.3, nugget=0.001)
+
+
+def test_a_point_needs_the_dataset_and_four_valid_parameters(data):
+    for arguments, named in [
+        ([data, "--variance=1"], "all four"),
+        (["--sites=8000", *as_flags(POINT)], "dataset"),
+        ([data, *as_flags(POINT | {"smoothness": 11})], "smoothness"),
+    ]:
+        done = cholla("plan", *arguments, "--nodes", 2, "--json")
+        error = json.loads(done.stdout)["error"]
+        assert done.returncode != 0 and error["code"] == "invalid_input" and named in error["message"]
+
+
+@pytest.mark.parametrize("threads", [1, 4])
+@pytest.mark.parametrize("method", ["cholesky", "multiscale"])
+@pytest.mark.parametrize("memory, fits", [("128MiB", False), ("1GiB", True)])
+def test_what_is_said_to_fit_is_admitted_and_no_more(data, tmp_path, threads, method, memory, fits):
+    plan = printed("plan", data, "--nodes", 1, "--threads", threads, "--memory", memory, "--method", method)
+    assert plan["fits_in_memory"] == fits
+    with Cluster(1, tmp_path / "cluster", threads, flags=["--memory", memory]) as cluster:
+        evaluation = cluster.evaluate(cluster.new_fit(cluster.upload(data.read_bytes())), POINT, method=method)
+    assert evaluation.get("error", {}).get("code") == (None if fits else "too_large")
