@@ -151,6 +151,9 @@ needs a model. A fingerprint is the sum of the numbers' bits as integers, so it 
 from entries carries a *balance*: their fingerprint less its own. Each reader takes the fingerprint again from the numbers that it read, and
 adds the balance. So a change anywhere between the generator and the trace ends up in one integer, and the attempt is repeated unless that is zero.
 
+A patch's fingerprint goes to the total with its sums, and its audit sends the other side. When the audit took the difference itself, a node
+could spoil a patch, report its sums and be lost, and the audit of the remade patch vouched for them.
+
 | Other ways | Why not |
 |---|---|
 | One more vector, with coarse variables only | It costs a probe or a third panel, compares only to rounding, and says nothing of the details' entries |

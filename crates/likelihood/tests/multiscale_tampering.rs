@@ -227,6 +227,36 @@ fn a_wrong_quad_is_caught_in_a_wide_gang_too() {
     assert!(victim.is_stopped(victim.run_with(12, Place::Kept, flip(1)), "the last bit"));
 }
 
+/// Gives each audit the task that it had in a sound run.
+#[derive(Clone)]
+struct AuditsRemade(Census);
+
+impl Spy for AuditsRemade {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        if matches!(stint.tile, Tile::Multiscale(class::Tile::Audit { .. })) {
+            stint.steps[0].task = self.0.steps.borrow()[&stint.tile][0].1.clone();
+        }
+    }
+}
+
+/// As when a node spoils a patch, reports its sums, and is lost before the audit.
+#[test]
+fn the_audit_of_a_remade_patch_does_not_vouch_for_the_first() {
+    let (victim, census) = (usual_victim(), Census::default());
+    Trial::on(2).run(&victim.problem, victim.attempt.clone(), census.clone()).unwrap();
+    let is_stopped = |mut bit: u64| {
+        let flip = move |at, numbers: &mut [f64]| {
+            if let Some(detail) = numbers.get_mut(255).filter(|_| at == Place::Kept) {
+                *detail = f64::from_bits(detail.to_bits() ^ std::mem::take(&mut bit));
+            }
+        };
+        let run = || Trial::on(2).run(&victim.problem, victim.attempt.clone(), AuditsRemade(census.clone()));
+        victim.is_stopped(faults::with(flip, run).unwrap().0, bit)
+    };
+    assert!(!is_stopped(0));
+    assert!(is_stopped(1));
+}
+
 /// Two towns of a span each, this far apart.
 fn towns(gap: f64) -> Problem {
     let (case, mut csv) = (Case::Medium, String::from("x,y,value\n"));

@@ -77,7 +77,7 @@ pub enum Task {
     Make,
     /// Multiply by a patch's columns, or by their transpose. This finishes the tile.
     Apply(Arc<Patch>),
-    /// Hold a patch's fingerprint against its entries. This finishes the tile.
+    /// Take the fingerprint of a patch's entries again. This finishes the tile.
     Compare(Arc<Patch>),
     /// Add what a patch gives to these cells.
     Spread {

@@ -176,16 +176,17 @@ impl Kernels {
             }
         }
         let moments = Moments::of(&g, z, layout.data_vectors);
-        let (by_weights, by_pivots) = (patch.logdet, patch.log_pivots);
-        let sums = Sums { by_weights, by_pivots, moments, checksum, ..Sums::default() };
+        // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
+        let (by_weights, by_pivots, unmatched) = (patch.logdet, patch.log_pivots, patch.fingerprint);
+        let sums = Sums { by_weights, by_pivots, unmatched, moments, checksum, ..Sums::default() };
         Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
     }
 
-    /// Holds the entries that the patch's trace was taken from against another generation of them.
+    /// Another generation of the entries that the patch's trace was taken from, to cancel its fingerprint in the total.
     pub(super) fn audit(&self, nth: usize, patch: &Patch) -> Outcome<Self> {
         let level = self.evaluation.graph.layout.shape().patch(nth).0;
         let entries = self.witnessed().of_blocks(&self.shared.matrix, level, &patch.cells, patch.places());
-        let sums = Sums { unmatched: patch.fingerprint - entries, ..Sums::default() };
+        let sums = Sums { unmatched: -entries, ..Sums::default() };
         Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
     }
 }
