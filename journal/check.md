@@ -162,6 +162,14 @@ could spoil a patch, report its sums and be lost, and the audit of the remade pa
 | Rotating everything twice | Exact, but twice the arithmetic, and a fault that repeats would pass |
 | Generating all of a patch's entries twice | Only those that the trace read matter, and a small gang's products have already seen most of them |
 
+**What it cost.** Under `perf`, checking rotations is about 2.5% of an evaluation at 8,000 to 24,000 sites, and the audit was 2.4% at 8,000 before the
+products stood witness at the finest level too. I did not time it alone; [with the speed work that followed](multiscale.md#paying-for-the-second-witness) the main job is no slower.
+A gang of over eight generates its patches' entries again. At 150,000 sites on 16 machines that was 0.5 s of a node's 4.8, all at the end, so it became a tile
+of its own, which runs while the gang waits for the coarse factor. In 300 accuracy cases the first version answered as many by this method as before, in as many attempts.
+
+*My mistake:* the total now reads the products' summaries, and it had the critical path's priority. So every product was also *sent* to its node, and 800,000
+sites failed on real machines. No test of mine counted the bytes.
+
 **What is still trusted.** As in the first check: the sites, the covariance function's table and code, and the last sums over sites. Besides:
 
 - A rotated square may be wrong by up to 64 `eps` times the sites in its cell, which is less than its worst rounding. The most that rounding

@@ -61,8 +61,6 @@ choosing did. The choosing shares the factor and the generated entries with the 
 - **Dealing patches round the gang** left the upper levels' few dear patches on a few nodes: 11.7 s against a mean of 4.2 at
   800,000 sites on 64 machines. Each node now has a stretch of each level (8.8 against 4.5), which also halved the bytes at 150,000 on 16.
 
-Round size, the first ring and the thresholds for dropping were each varied, and moved the time by less than this machine's noise.
-
 ## What it costs
 
 One thread of the shared Xeon, µs a site, taken minutes apart: 84, 154, 256 and 173 for medium 8,000, cities 16,000, strong 24,000 and
@@ -71,6 +69,45 @@ medium 40,000. The whole factor took 186, 219, 885 and 426. [scale](scale.md) ha
 Up to about 50,000 sites the regressions are most of it, and above that the two passes. It gains least on smooth fields, since the
 details cancel only planes: smoothness 2.5 took 800 to 1,200 µs a site at 16,000. Near a log-likelihood of zero, on an
 ill-conditioned matrix, or where a block would need over 1,280 predictors, it gives way to the whole factor. Prediction always uses that.
+
+## Paying for the second witness
+
+The profile is flat. At 16,000 sites with the AVX2 kernels: the regressions' factors 16%, generating 13%, the products 13%, the trace 7%, weighing
+candidates 7%, the weights 6%, and nothing else above 5%. So only small things were left.
+
+- Quads are transposed without a branch, and fetched a row ahead. The trace went from 6.8% to 5.0%, and the weighing from 6.6% to 5.3%.
+- Candidates are weighed by four sums, which had been solved for in a panel of sixteen. The solves went from 6.4% to 5.6%.
+- A patch's weights are copied once instead of three times, and a pair of cells is looked up in four bytes instead of eight. Neither was timed alone.
+
+Then each constant was varied, on a Zen 3 with 16 processes, taking turns within each process on the same points. The figures are times against the
+mean of their batch, in three runs of 24 points (medium) and of 8 (cities). Two settings that do not differ at 16,000 sites differed by up to 14% there.
+
+| | medium 8,000 | cities 16,000 | Widest bound |
+|---|---|---|---|
+| *First batch:* 16 quads of details unasked (**chosen**) | 1.03, 1.02, 1.02 | 0.97, 1.02, 1.07 | 2.5e-9 |
+| 24, as before | 1.03, 1.01, 1.03 | 1.00, 1.05, 1.01 | 4.8e-9 |
+| 8 | 1.01, 1.03, 1.04 | 1.09, 1.02, 1.04 | 3.2e-9 |
+| 1.6 times the budget | 0.97, 0.98, 0.98 | 1.01, 0.95, 0.94 | 4.5e-9 |
+| dropping candidates 3 times as readily | 0.97, 0.99, 0.97 | 1.01, 0.98, 1.03 | 3.0e-9 |
+| 8 times | 1.00, 0.95, 0.96 | 0.92, 0.93, 0.91 | 4 second attempts |
+| patches twice as large | 1.01, 1.01, 1.01 | 0.97, 1.01, 0.99 | 2.5e-9 |
+| coarse tiles of 128 | 1.00, 1.04, 1.00 | 1.04, 1.03, 1.00 | 2.7e-9 |
+| *Second batch:* rounds of 16, as before | 0.99, 0.97, 0.99 | 1.07, 0.99, 0.98 | 2.8e-9 |
+| rounds of 12 (**chosen**) | 0.97, 0.97, 1.00 | 0.95, 0.98, 0.97 | 3.0e-9 |
+| rounds of 24 | 1.04, 1.04, 1.04 | 1.08, 1.08, 1.03 | 2.6e-9 |
+| following only gains of 0.4 budgets | 0.96, 0.97, 0.95 | 0.98, 1.05, 0.96 | 3.4e-9 |
+| two levels at 8,000 sites | 1.06, 1.07, 1.06 | the same setting | 3.3e-9 |
+
+*Wrong guess:* that the unused two thirds of the tolerance was worth much. 1.6 times the budget saves 5%, and a second attempt costs more than 100%.
+
+`bench/analysts.py --seconds 35 --warmup 10 --verify 1 --seed 701`, and so on, alternating; evaluations an hour:
+
+| | Before the second witness (d1e7255) | After | Second attempts, before and after |
+|---|---|---|---|
+| with 1.25 times the budget | 24,652, 22,520, 24,784 | 23,344, 26,202, 29,515 | none; 0.8 to 1.0% |
+| **with the budget as it was** (3a9e26f) | 31,541, 26,738, 25,368, 29,617 | 32,189, 33,197, 25,813, 25,503 | 0 to 0.7%; 0 to 1.2% |
+
+The medians are 1.06 and 1.03 times those before, which is within the noise. So the check has been paid for, and no gain beyond that is shown.
 
 ## When to give way
 
