@@ -52,3 +52,19 @@ thousand would refuse the work of all.
 Each worker once kept up to 110 MB for its regressions, and admission counted one a node. Counting one a thread in each evaluation's
 demand would count it twelve times over for twelve fits, since they share the workers. So a node now has a fixed number of workspaces, which it sets
 aside before it says what it can admit. A worker that finds none free waits for one.
+
+## The ceiling creeps
+
+Freed memory stays resident for a minute, so an attempt's ceiling is at least 1% above what it finds. Each attempt that is stopped thus
+raises the next one's. One node was shown a limit of 1,024 MiB and given `--memory 4GiB`. Three clients sent it whole factors of 30,000 sites
+for 25 s, and one client all-double ones of 22,000. Then came sound evaluations of 9,000 sites.
+
+| Rule | Peaks, MiB | The sound evaluations |
+|---|---|---|
+| 1% above what it finds (kept) | 1,126; 1,006 | saved, one at its third attempt |
+| the same, but at most 4% above the first ceiling | 936; 932 | all refused |
+| 0.1% above what it finds | 962; 920 | two of eight refused |
+| 1%, with `MIMALLOC_PURGE_DELAY=0` | 964; 931 | all saved at once |
+
+So a run of evaluations that outgrow their forecasts can still get a node killed. That costs time, where a refusal ends a sound fit.
+The cure is to have the allocator return its pages when an attempt is stopped. That is not done yet.
