@@ -100,3 +100,16 @@ fn a_mean_of_any_width_agrees_with_all_double() {
         }
     }
 }
+
+/// The products are many times the size of the vectors. They were once all sent to the node that adds up the total.
+#[test]
+fn no_node_is_sent_what_it_does_not_read() {
+    let (sites, parameters) = (4_090, Case::Medium.parameters());
+    let mut trial = Trial::on(16);
+    // So that the total is open, and asks for its inputs, before any is finished.
+    trial.cluster.limits.open_tiles = 10_000;
+    let attempt = multiscale(Request::at(parameters), 2, 16);
+    let (_, measures) = trial.run(&problem(Case::Medium, sites), attempt, ()).unwrap();
+    let copies_of_the_vectors = measures.peak_receive_bytes / (sites * 32 * 8) as u64;
+    assert!(copies_of_the_vectors < 6, "one node held {copies_of_the_vectors}");
+}
