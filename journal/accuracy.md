@@ -97,3 +97,21 @@ those within 1e-9, so an answer was possible.
 The error of 7.7e-9 (hostile 2051206681/223) is SciPy's: it is 7.8e-9 from long double, and Cholla 1.1e-10, under a bound of 4.0e-9.
 The five ratios above 0.98 all have log-likelihoods below -1e10 and bounds below 1e-10. The ratio is against long double, on the 1% of cases that
 looked worst; one multiscale case in 25 has 1,500 to 8,000 sites, and is held against SciPy alone.
+
+## Results at commit b80abcd
+
+By the auditor again, with the same command and rule, after the multiscale check gained its second witness. Every run is listed.
+
+| 1,000 cases | seed | method asked | wrong | worst error | true error / bound | refused | without cause | answered by multiscale |
+|---|---|---|---|---|---|---|---|---|
+| hostile | 4130242804 | cholesky | 0 | 1.4e-9 | 0.998 | 198 | **8** | |
+| hostile | 2763561141 | multiscale | 0 | 1.1e-9 | 0.75 | 200 | **4** | 640 |
+| varied | 1741436809 | cholesky | 0 | 1.2e-9 | 0.30 | 58 | 0 | |
+| varied | 659277282 | multiscale | 0 | 1.5e-9 | 0.19 | 59 | 0 | 547 |
+
+So 19.9% of hostile cases and 5.9% of varied ones were refused. **Both hostile runs fail, on those 12 refusals:** three log-likelihoods within 0.002 of zero,
+and nine ill-conditioned matrices. In four, SciPy is itself more than 1e-8 from long double. In six it is within 2e-9, so an answer was possible.
+Two are too large for long double.
+
+The first run printed its ratio as "1", so its cases were sent once more to read the digits; the same number were refused. The three ratios above 0.99 again have
+log-likelihoods below -1e10 and bounds below 1e-10.
