@@ -26,4 +26,8 @@ Every earlier run had Debian's packages in place. This one was in a new root (`d
 `libc6-dev`, `python3`, `git`, certificates and the Rust toolchain, held to two cores by `taskset`.
 
 `scripts/demo` worked, in 6 minutes. `scripts/test` did not: Debian ships `venv`'s installer apart from Python. The half-made `.venv`
-would then have passed for a whole one, since the script looked only for its `python`. Both are fixed. The script takes 32 minutes there.
+would then have passed for a whole one, since the script looked only for its `python`. Both are fixed.
+
+Both commands then passed at b80abcd, in another new root and a new clone, on two cores: the demo in 7 minutes and the tests in 31. Rust: 209
+passed, and `full_size` is ignored. Python: 225 passed, three that need real data were skipped, and one of `test_memory.py` failed as it is
+marked to ([admission](admission.md)). No fault was left out for want of namespaces.
