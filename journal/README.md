@@ -29,7 +29,7 @@ first from 6,000 sites.
 | [admission](admission.md) | narrow gangs against wide |
 | [transport](transport.md), [silent-links](silent-links.md), [tls](tls.md) | the wire |
 | [baseline](baseline.md) | what speed is measured against |
-| [scale](scale.md) | up to 512 machines, and the forecast |
+| [scale](scale.md) | up to 1,000 machines, and the forecast |
 
 | Service | |
 |---|---|

@@ -1,6 +1,6 @@
 # Separate machines
 
-The first part is of the whole tile factor, on up to 473 machines. [The last](#with-the-multiscale-method) is of what came of it, on 512.
+The first part is of the whole tile factor, on up to 473 machines. [The next](#with-the-multiscale-method) is of what came of it, on 512, and then on [1,000](#a-thousand-machines).
 
 One-core, 4 GiB virtual machines (AMD EPYC with AVX-512). Their traffic goes through tunnels that use that one core, and
 machines differ by up to a factor of two. Each figure is one run, some on fresh memory. The twelve fits are `bench/analysts.py
@@ -110,4 +110,32 @@ Where the time goes, in a trace of 800,000 sites on 64 machines (seconds a node;
 Three quarters of the arithmetic is the two passes over the matrix. Half of the wall time in that run was waiting (28 to 31 s in others), mostly for the
 slowest machine at the end of each stage, since tasks are dealt before they start. Letting an idle node take another's products would pay most.
 
-The evaluation that lost a machine under load took 18.7 s, where 4 s of silence and 2 s of work would be expected. We did not find why.
+The evaluation that lost a machine under load took 18.7 s, where 4 s of silence and 2 s of work would be expected. We did not find why then;
+it may have been a gang of one, as below.
+
+## A thousand machines
+
+[The runs](../docs/scale.md#a-thousand-machines), at b80abcd. Six whole fits at 800,000 sites on 256 machines took 21 minutes, so nothing measured
+now stands between us and twelve in twelve hours, on data that the model fits.
+
+The rehearsals on 16 and 64 found two faults that no test had:
+
+- **One admitted evaluation killed 12 of 16 nodes:** all double at 100,000 sites, on nodes that had worked before. A fresh node peaked at 3.4 GB where
+  3.1 was planned, and a used one held 0.5 more, which I put down to its datasets and workspace. Hence [the memory ceiling](admission.md), and 512 MiB less to admit to.
+- **Every product was sent to one node.** An urgent step is offered its inputs unasked, and the total had begun to read the products' summaries. At 100,000
+  sites that was 366 MB. At 800,000, four healthy nodes were evicted and both evaluations refused.
+
+Two more showed only on the 1,000, and **are not fixed:**
+
+- **A gang of one, among 500 idle nodes.** A fit's share was 83. Its first two evaluations took 42 and 41, so the third was due nothing, and admission
+  gave it one spare node. Thirteen evaluations ran so, for up to 19 s instead of 2 or 3. It should take more of the spare nodes, or wait.
+- **One client waited 66 s when the leader died,** though its fit's evaluations were quick. That is its two timeouts end to end, 5 s and 60 s, and none of its
+  nodes was the one destroyed. A request that hung in a node and a dead link to it would look the same, and we kept no record of requests.
+
+### The forecast, fitted again
+
+I had taken the regressions to straggle like the products. Traces show the slowest node at twice the mean or more on 64 machines, since a few patches of the top level are dear.
+With a penalty in proportion to the doublings of the gang, the fit was 30 and 36% too slow on gangs of four; with their square, 18 and 23%. Raw: `separate-machines-calibration.csv`.
+
+For a given point, the size of a sample of regressions stands for their cost. That follows smoothness (3.9 s forecast for 3.3 at 1.5, where the size alone says 1.6), but
+not range: the strong case reaches further with few more predictors, and was 15 and 42% under. Admission does not take the sample, which costs seconds.
