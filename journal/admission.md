@@ -45,6 +45,7 @@ thousand would refuse the work of all.
 
 - A gang is sized when it starts. The first of twelve fits to submit gets a wide one.
 - A batch runs one evaluation after another on its fit's share, so the last of a first simplex of five waits for four.
+- A fit that has used its share gets spare nodes one to an evaluation, however many are idle. [That cost 19 s](scale.md#a-thousand-machines) on 1,000 machines.
 - The leader computes like any other node.
 
 ## Workspaces
@@ -52,6 +53,11 @@ thousand would refuse the work of all.
 Each worker once kept up to 110 MB for its regressions, and admission counted one a node. Counting one a thread in each evaluation's
 demand would count it twelve times over for twelve fits, since they share the workers. So a node now has a fixed number of workspaces, which it sets
 aside before it says what it can admit. A worker that finds none free waits for one.
+
+## A ceiling on what is resident
+
+Admission believed its own sums, and [one evaluation had 12 of 16 nodes killed](scale.md#a-thousand-machines). More slack alone would only move that edge. So the node also
+reads its resident size, and stops large attempts at seven eighths of its limit. The same run, even with `--memory` overstated, then ended as `too_large` in 14 s, with all 16 alive.
 
 ## The ceiling creeps
 
