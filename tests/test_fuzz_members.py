@@ -57,7 +57,7 @@ class Impostor:
 
     def __init__(self, cluster, address, lane):
         secret = (cluster.directory / "secret").read_bytes().strip()
-        version = re.search(rb"fingerprint\W+([0-9a-f]{64})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
+        version = re.search(rb"build\W+([0-9a-f]{64})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
         host, port = address.split(":")
         self.socket = socket.create_connection((host, int(port)), timeout=60)
         self.incoming = self.socket.makefile("rb")

@@ -1,4 +1,4 @@
-//! Fingerprints the program, so that nodes of two versions refuse each other.
+//! Names the build by a hash of its sources, so that nodes of two versions refuse each other.
 //!
 //! Nodes must agree on the graphs, the arithmetic, the messages, the ledger's rules and the optimizer's path. Those
 //! run through every crate and several dependencies, so all Rust sources count, with the lock file. To refuse a
@@ -14,7 +14,7 @@ fn main() -> io::Result<()> {
         println!("cargo::rerun-if-changed={}", path.display());
         hash(&path, &mut hasher)?;
     }
-    println!("cargo::rustc-env=CHOLLA_FINGERPRINT={}", hasher.finalize());
+    println!("cargo::rustc-env=CHOLLA_BUILD={}", hasher.finalize());
     Ok(())
 }
 

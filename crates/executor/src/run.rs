@@ -41,15 +41,15 @@ impl Run {
         let meter = Arc::new(Meter::new(shared.busy.clone(), me, duty.attempt.request().trace));
         let gang = Gang { nodes: duty.gang.len(), fast_bf16: duty.bf16 };
         let evaluation = Arc::new(Evaluation::new(&duty.problem, duty.attempt.clone(), gang)?);
-        let layout = evaluation.graph().layout;
-        let (needed, budget) = (layout.least_receive_bytes(), shared.config.receive_budget);
+        let tiling = evaluation.graph().tiling;
+        let (needed, budget) = (tiling.least_receive_bytes(), shared.config.receive_budget);
         if gang.nodes > 1 && budget < needed {
-            return Err(Refusal::ReceiveBudget { tile: layout.tile, needed, budget });
+            return Err(Refusal::ReceiveBudget { tile: tiling.tile, needed, budget });
         }
         let limits = Limits {
             receive_bytes: 0,
             pull_bytes: PULL_BYTES,
-            open_tiles: layout.open_tiles(shared.config.threads),
+            open_tiles: tiling.open_tiles(shared.config.threads),
             stint_length: STINT_LENGTH,
             fan_out: FAN_OUT,
         };
@@ -108,7 +108,7 @@ impl Run {
     }
 
     pub fn tile_map(&self) -> TileMap {
-        TileMap::take(self.evaluation.graph().layout.tiles(), |tile| self.engine.summary(tile))
+        TileMap::take(self.evaluation.graph().tiling.tiles(), |tile| self.engine.summary(tile))
     }
 
     pub fn status(&self, run: u64) -> RunStatus {

@@ -14,7 +14,7 @@ use crate::graph::{Ending, Failure, LikelihoodGraph};
 use crate::pilot::Pilot;
 use crate::problem::Ordered;
 use crate::statistics::Targets;
-use crate::{Answer, Attempt, Layout, Method, Problem, Refusal, Report, Rule, Tally, Verdict};
+use crate::{Answer, Attempt, Method, Problem, Refusal, Report, Rule, Tally, Tiling, Verdict};
 
 /// Attempts by one method before it gives way: multiscale to the whole factor, and that to all double.
 const MIXED_ATTEMPTS: u32 = 3;
@@ -72,26 +72,26 @@ impl Evaluation {
         let scale = 2_f64.powi(-exponent);
         let (variance, nugget) = (given.variance * scale * scale, given.nugget * scale * scale);
         let matern = Arc::new(Matern::new(&Parameters { variance, nugget, ..given }));
-        let layout = Layout::choose(problem.dataset().len(), &attempt, gang.nodes);
+        let tiling = Tiling::choose(problem.dataset().len(), &attempt, gang.nodes);
         let value = |row: u32| design.vectors()[0][row as usize] * scale;
         let predicted = |per_site: Option<f64>| {
             Pilot::run(problem.sample(), &matern, value).map_or(0.0, |pilot| {
                 let per_site = per_site.unwrap_or_else(|| guess_size(&pilot, log_scale(exponent)));
-                predict_budget(&pilot, &layout, per_site.min(MOST_SIZE))
+                predict_budget(&pilot, &tiling, per_site.min(MOST_SIZE))
             })
         };
         let budget = match attempt.care {
             Care::Predicted => predicted(None),
-            Care::Informed(size) => predicted(Some(size / layout.n as f64)),
+            Care::Informed(size) => predicted(Some(size / tiling.n as f64)),
             Care::Budget(budget) => budget,
             Care::Double => 0.0,
         };
-        let (data, tile_budget, defect_budget) = match layout.multiscale {
-            None => (problem.coarse_to_fine(layout.tile), budget, 0.0),
+        let (data, tile_budget, defect_budget) = match tiling.multiscale {
+            None => (problem.coarse_to_fine(tiling.tile), budget, 0.0),
             Some(shape) => (problem.in_cells(shape.levels), 0.0, budget),
         };
         let graph =
-            Arc::new(LikelihoodGraph { layout, rule: Rule::new(layout.tile, tile_budget, gang.fast_bf16) });
+            Arc::new(LikelihoodGraph { tiling, rule: Rule::new(tiling.tile, tile_budget, gang.fast_bf16) });
         Ok(Self { graph, data, design, targets, matern, exponent, defect_budget, attempt })
     }
 
@@ -117,7 +117,7 @@ impl Evaluation {
 
     fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
         let setting = Setting {
-            sites: self.graph.layout.all_sites(),
+            sites: self.graph.tiling.all_sites(),
             recurrence: self.data.recurrence,
             log_scale: log_scale(self.exponent),
             log_volume: self.design.log_volume(),
@@ -150,7 +150,7 @@ impl Evaluation {
             coefficients,
             prediction,
             checksum: sums.checksum,
-            report: Report::new(&self.graph.layout, &spent),
+            report: Report::new(&self.graph.tiling, &spent),
             trace: self.attempt.request.trace.then_some(spent.timeline),
         })
     }
@@ -185,7 +185,7 @@ impl Evaluation {
     fn tightened(&self, factor: f64, measured: Option<&Checked>, spent: Tally) -> Verdict {
         let budget = self.graph.rule.budget().max(self.defect_budget) * factor;
         let is_hopeful = self.attempt.number + 1 < MIXED_ATTEMPTS && budget > f64::EPSILON;
-        let most_tightening = (self.graph.layout.all_sites() as f64 / SITES_A_TIGHTENING).max(30.0);
+        let most_tightening = (self.graph.tiling.all_sites() as f64 / SITES_A_TIGHTENING).max(30.0);
         Verdict::Again(match self.attempt.method {
             Method::Multiscale if !(is_hopeful && factor * most_tightening > 1.0) => {
                 let care = measured.map_or(Care::Predicted, care_after);
@@ -237,15 +237,15 @@ fn guess_size(pilot: &Pilot, log_scale: f64) -> f64 {
 
 /// The error that each tile may have, if all `tiles^2` of them are to add up to what the check tolerates. For the
 /// multiscale method it is `|F|^2` itself.
-fn predict_budget(pilot: &Pilot, layout: &Layout, per_site: f64) -> f64 {
-    if let Some(shape) = layout.multiscale {
+fn predict_budget(pilot: &Pilot, tiling: &Tiling, per_site: f64) -> f64 {
+    if let Some(shape) = tiling.multiscale {
         return MULTISCALE_BOLDNESS * check::tolerated_squared_norm(per_site * shape.n as f64, shape.n);
     }
-    let for_variances = if layout.new_sites > 0 { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
-    let tolerated = check::tolerated_norm(per_site * layout.n as f64).min(for_variances);
+    let for_variances = if tiling.new_sites > 0 { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
+    let tolerated = check::tolerated_norm(per_site * tiling.n as f64).min(for_variances);
     // The rule counts on rounding errors averaging out over a strip of columns, which a tiny tile lacks.
-    let strip = (layout.tile.min(tile::STRIP) as f64 / tile::STRIP as f64).sqrt();
-    let budget = strip * BOLDNESS * tolerated / (pilot.precision * layout.tiles() as f64);
+    let strip = (tiling.tile.min(tile::STRIP) as f64 / tile::STRIP as f64).sqrt();
+    let budget = strip * BOLDNESS * tolerated / (pilot.precision * tiling.tiles() as f64);
     if budget > f64::EPSILON { budget } else { 0.0 }
 }
 

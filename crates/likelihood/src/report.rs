@@ -124,15 +124,15 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn new(layout: &crate::Layout, tally: &Tally) -> Self {
-        let strips = layout.tile.div_ceil(tile::STRIP) as u64;
+    pub(crate) fn new(tiling: &crate::Tiling, tally: &Tally) -> Self {
+        let strips = tiling.tile.div_ceil(tile::STRIP) as u64;
         let [bf16, f16, f32, f64] = tally.strips;
         let [f16, f32, f64] = [bf16 + f16, f32, f64].map(|count| count.div_ceil(strips));
         Self {
-            method: layout.multiscale.map_or(Method::Cholesky, |_| Method::Multiscale),
-            tile: layout.tile,
+            method: tiling.multiscale.map_or(Method::Cholesky, |_| Method::Multiscale),
+            tile: tiling.tile,
             bytes_moved: tally.bytes,
-            updates: Updates { f64, f32, f16, skipped: layout.updates().saturating_sub(f64 + f32 + f16) },
+            updates: Updates { f64, f32, f16, skipped: tiling.updates().saturating_sub(f64 + f32 + f16) },
             idle_fraction: (1.0 - tally.busy_seconds / tally.worker_seconds.max(1e-9)).clamp(0.0, 1.0),
             task_seconds: tally.task_seconds,
             peak_receive_bytes: tally.peak_receive_bytes,

@@ -8,7 +8,7 @@ use common::{Trial, assert_well_formed, attempt, multiscale, problem};
 use covariance::simulate::{Case, Simulation};
 use covariance::{Dataset, Mean};
 use itertools::{Itertools, iproduct};
-use likelihood::{Answer, Attempt, Layout, Method, Mode, Problem, Request};
+use likelihood::{Answer, Attempt, Method, Mode, Problem, Request, Tiling};
 
 #[track_caller]
 fn assert_agrees(answer: &Answer, truth: &Answer, what: &str) {
@@ -52,8 +52,8 @@ fn the_factor_has_the_same_bits_on_any_gang() {
 fn every_input_is_made_once_and_ranks_before_its_reader() {
     for (n, nodes) in iproduct!([1, 700, 9_000, 120_000], [1, 2, 7, 12, 45]) {
         let request = Request { method: Some(Method::Multiscale), ..Request::at(Case::Medium.parameters()) };
-        let layout = Layout::choose(n, &Attempt::first(request, n), nodes);
-        assert_well_formed(layout);
+        let tiling = Tiling::choose(n, &Attempt::first(request, n), nodes);
+        assert_well_formed(tiling);
     }
 }
 

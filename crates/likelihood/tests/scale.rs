@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use covariance::simulate::Case;
 use likelihood::graph::{LikelihoodGraph, Norms, Summary, Task, Tile, cholesky};
-use likelihood::{Layout, Mode, Rule};
+use likelihood::{Mode, Rule, Tiling};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
 use ptg::{Graph, Home, Inputs, Kernel, Limits, Outcome, Plan, Read, Stint};
 use tile::Precision;
@@ -150,13 +150,13 @@ enum Design {
 /// Also returns the mean seconds from the last input of a diagonal tile to its factor.
 fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measures, f64) {
     let mode = if matches!(design, Design::AsBuiltForDouble) { Mode::Double } else { Mode::Mixed };
-    let layout = Layout::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), mode, TILE), nodes);
+    let tiling = Tiling::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), mode, TILE), nodes);
     // No tile is scouted or narrowed: the worst case.
-    let layout = Layout { scouted_from: None, ..layout };
+    let tiling = Tiling { scouted_from: None, ..tiling };
     let built = Limits {
         receive_bytes: budget,
         pull_bytes: 128 << 20,
-        open_tiles: layout.open_tiles(1),
+        open_tiles: tiling.open_tiles(1),
         stint_length: 4,
         fan_out: 4,
     };
@@ -169,7 +169,7 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
     };
     let arrivals = matches!(design, Design::FirstInFirstOut).then(AtomicU64::default);
     let graph = Arc::new(Scheduled {
-        graph: LikelihoodGraph { layout, rule: Rule::new(TILE, 0.0, false) },
+        graph: LikelihoodGraph { tiling, rule: Rule::new(TILE, 0.0, false) },
         arrivals,
     });
     let cluster =
@@ -179,14 +179,14 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
     let (_, measures) = Simulation::new(&graph, cluster, Faults::default(), kernel)
         .run(Tile::Ending, Time::MAX, || Time::MAX)
         .unwrap();
-    assert_eq!(tasks.get(), layout.updates() + (tiles * (tiles + 1)) as u64);
+    assert_eq!(tasks.get(), tiling.updates() + (tiles * (tiles + 1)) as u64);
     let ended = ended.take();
     let waits = (1..tiles as u16).map(|j| ended[&(j, j)] - ended[&(j, j - 1)]);
     let pivot_delay = waits.sum::<Time>() as f64 / 1e9 / (tiles - 1) as f64;
     println!(
         "{design:?}, {tiles} tiles a side on {:?}: {} tasks, {:.0} s, idle {:.3}, pivot delay {pivot_delay:.2} s, \
          moved {:.1} TB, peak receive {:.2} GiB",
-        layout.grid,
+        tiling.grid,
         tasks.get(),
         measures.elapsed as f64 / 1e9,
         measures.idle_fraction,

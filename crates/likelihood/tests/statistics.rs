@@ -9,7 +9,7 @@ use covariance::simulate::Case;
 use covariance::{Columns, Mean};
 use likelihood::graph::sweeps::Sweep;
 use likelihood::graph::{LikelihoodGraph, Tile};
-use likelihood::{Answer, Attempt, Held, Kernels, Layout, Mode, Request, Rule, Verdict};
+use likelihood::{Answer, Attempt, Held, Kernels, Mode, Request, Rule, Tiling, Verdict};
 use ptg::sim::Faults;
 use ptg::{Graph, Node, Outcome};
 use tile::Original;
@@ -97,11 +97,11 @@ fn a_flipped_bit_in_any_vector_is_caught_or_bounded() {
 #[test]
 fn kriging_is_well_formed_on_any_gang() {
     for (n, nodes) in [(5, 1), (5, 40), (400, 7), (400, 16), (400, 45)] {
-        let layout = Layout::choose(n, &attempt(Mode::Mixed), nodes);
-        let graph = LikelihoodGraph { layout, rule: Rule::new(32, 0.0, false) };
+        let tiling = Tiling::choose(n, &attempt(Mode::Mixed), nodes);
+        let graph = LikelihoodGraph { tiling, rule: Rule::new(32, 0.0, false) };
         for node in 0..nodes {
             let tiles: Vec<_> = graph.tiles(node).collect();
-            assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{layout:?}");
+            assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{tiling:?}");
             for tile in tiles {
                 let mut inputs = (0..graph.steps(tile)).flat_map(|step| graph.inputs(tile, step));
                 assert!(
@@ -118,7 +118,7 @@ fn predictions_survive_faults_in_the_least_receive_budget() {
     let truth = Trial::on(1).answer(&problem, attempt(Mode::Double));
     for (seed, nodes) in (0..60).zip([2, 3, 7, 16].into_iter().cycle()) {
         let mut trial = Trial::on(nodes);
-        let budget = Layout::choose(384, &attempt(Mode::Mixed), nodes).least_receive_bytes();
+        let budget = Tiling::choose(384, &attempt(Mode::Mixed), nodes).least_receive_bytes();
         trial.cluster.limits.receive_bytes = budget;
         let (Verdict::Answer(calm), measures) = trial.run(&problem, attempt(Mode::Mixed), ()).unwrap() else {
             panic!("no answer on {nodes} nodes")

@@ -12,7 +12,7 @@ pub struct Home {
     pub strand: usize,
 }
 
-/// A two-dimensional block-cyclic layout.
+/// A two-dimensional block-cyclic distribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grid {
     /// Tile rows are dealt over this many rows of nodes.

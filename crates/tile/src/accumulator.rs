@@ -25,7 +25,7 @@ pub struct Term<'a> {
 pub struct Accumulator {
     tile: Dense,
     part: Part,
-    /// The sum of the terms that ran on a bfloat16 unit, in single precision and in the layout of the tile.
+    /// The sum of the terms that ran on a bfloat16 unit, in single precision and in the order of the tile.
     bf16_sum: Option<Buffer>,
 }
 

@@ -4,7 +4,7 @@
 //! immutable [`Original`]. Readers take a [`Cast`] of it, in the [`Precision`] that they need.
 //!
 //! Every format is a sequence of panels of [`PANEL`] rows, each stored column after column. The kernels read
-//! this layout as it is, on either side of a product, and it is also what travels between nodes.
+//! this order as it is, on either side of a product, and it is also what travels between nodes.
 //! Entries should be at most about 1: the narrow formats give up range at the bottom, see [`Precision`].
 
 #[cfg(target_endian = "big")]

@@ -7,8 +7,8 @@ use transport::SHORTEST_SECRET;
 
 use super::{Error, Options};
 
-/// Of the code that nodes must agree on. It is no secret.
-pub const FINGERPRINT: &str = env!("CHOLLA_FINGERPRINT");
+/// A hash of the code that nodes must agree on. It is no secret.
+pub const BUILD: &str = env!("CHOLLA_BUILD");
 
 pub struct Secrets {
     operator: blake3::Hash,
@@ -21,8 +21,7 @@ impl Secrets {
         let token = read(options.token_file.as_deref(), "--token-file", "CHOLLA_TOKEN")?;
         let token_key = blake3::derive_key("cholla issued tokens", secret.as_bytes());
         // A gang of two versions would hang, each member in its own graph.
-        let mut secret =
-            transport::Secret::new(secret).expect("its length was checked").for_version(FINGERPRINT);
+        let mut secret = transport::Secret::new(secret).expect("its length was checked").for_version(BUILD);
         if options.tls_between_nodes {
             secret = secret.encrypting().map_err(Error::doing("set up TLS"))?;
         }

@@ -16,7 +16,7 @@ use transport::Endpoint;
 
 use super::datasets::Datasets;
 use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
-use super::secrets::{FINGERPRINT, Secrets};
+use super::secrets::{BUILD, Secrets};
 use super::traces::Traces;
 use super::{Error, Node, Options, host};
 
@@ -54,7 +54,7 @@ pub async fn start(
     let usable = host::usable_memory();
     let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));
     let arithmetic = tile::arithmetic();
-    tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic, fingerprint = FINGERPRINT, "starting");
+    tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic, build = BUILD, "starting");
     let capacity = likelihood::Pool::capacity(memory, threads);
     let profile = Profile {
         url,

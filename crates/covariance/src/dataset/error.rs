@@ -2,19 +2,19 @@
 
 use super::table::{MAX_BYTES, MAX_COLUMNS, MAX_FIELD_BYTES, MAX_ROWS};
 
-const LAYOUTS: &str = "`x,y,value`, `x,y,z,value` or `lon,lat,value`";
+const HEADERS: &str = "`x,y,value`, `x,y,z,value` or `lon,lat,value`";
 
 /// A file that cannot be used. Rows count from 1 below the header, which is row 0.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message is the documentation")]
 pub enum DataError {
-    #[error("the file is empty; it needs a header such as {LAYOUTS}, then one row for each measurement")]
+    #[error("the file is empty; it needs a header such as {HEADERS}, then one row for each measurement")]
     Empty,
     #[error("the file has a header but no rows; add one row for each measurement")]
     NoRows,
     #[error(
         "no column is named `{name}` in the header {header:?}; the first line must name the columns, \
-         separated by commas, with {LAYOUTS} and any covariates among them"
+         separated by commas, with {HEADERS} and any covariates among them"
     )]
     MissingColumn { name: String, header: String },
     #[error("the new sites need a column `{name}` of {rows} numbers; give every coordinate and covariate")]

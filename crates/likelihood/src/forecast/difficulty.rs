@@ -23,7 +23,7 @@ impl Difficulty {
     /// Takes a few seconds. Nothing if the attempt is by the whole factor, or is likely to give way to that.
     pub fn measure(problem: &Problem, attempt: &Attempt) -> Result<Option<Self>, Refusal> {
         let evaluation = Evaluation::new(problem, attempt.clone(), Gang { nodes: 1, fast_bf16: false })?;
-        let Some(shape) = evaluation.graph.layout.multiscale else { return Ok(None) };
+        let Some(shape) = evaluation.graph.tiling.multiscale else { return Ok(None) };
         let matrix = Matrix::new(evaluation.data.clone(), evaluation.matern.clone(), 0);
         let budget = evaluation.defect_budget / shape.blocks() as f64;
         let (workspaces, mut difficulty, mut unexplained) = (Workspaces::new(1), Self::USUAL, 0.0);

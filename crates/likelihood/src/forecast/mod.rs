@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::difficulty::Difficulty;
 use crate::attempt::Care;
-use crate::layout::grid;
-use crate::{Attempt, Layout, Method};
+use crate::tiling::grid;
+use crate::{Attempt, Method, Tiling};
 
 /// A tile in double with a copy in every narrower format.
 const MOST_BYTES_PER_ENTRY: f64 = 16.0;
@@ -72,10 +72,10 @@ impl<'a> Forecast<'a> {
 
     /// What to ask admission for.
     pub fn demand(&self) -> Demand {
-        let layout = self.layout(1);
-        let (bytes, bytes_per_node) = match layout.multiscale {
-            Some(_) => multiscale::memory(&layout, self.attempt.roominess, self.difficulty),
-            None => self.memory(&layout),
+        let tiling = self.tiling(1);
+        let (bytes, bytes_per_node) = match tiling.multiscale {
+            Some(_) => multiscale::memory(&tiling, self.attempt.roominess, self.difficulty),
+            None => self.memory(&tiling),
         };
         let widths = std::iter::successors(Some(1), |&nodes| Some(nodes + 1 + nodes / 8));
         let price = |&nodes: &usize| self.seconds(nodes) * WORTHWHILE.powf((nodes as f64).log2());
@@ -86,49 +86,49 @@ impl<'a> Forecast<'a> {
     }
 
     /// Over the whole gang, and on each node besides.
-    fn memory(&self, layout: &Layout) -> (f64, f64) {
-        let (entries, vectors) = (entries(layout), (self.n * layout.vectors() * 8) as f64);
-        let kriging = (3 * self.n * layout.new_sites * 8) as f64 * self.attempt.roominess;
+    fn memory(&self, tiling: &Tiling) -> (f64, f64) {
+        let (entries, vectors) = (entries(tiling), (self.n * tiling.vectors() * 8) as f64);
+        let kriging = (3 * self.n * tiling.new_sites * 8) as f64 * self.attempt.roominess;
         let kept = (self.by_care(8.0, 5.0, 0.6) * self.attempt.roominess).min(MOST_BYTES_PER_ENTRY);
-        let open_tiles = (64 * 12 * layout.tile * layout.tile) as f64;
+        let open_tiles = (64 * 12 * tiling.tile * tiling.tile) as f64;
         (entries * kept + 4.0 * vectors + kriging, vectors + open_tiles.min(12.0 * entries))
     }
 
     /// Bytes sent in a gang of `nodes`.
     pub fn bytes_moved(&self, nodes: usize) -> f64 {
-        let layout = self.layout(nodes);
-        self.factor_bytes(&layout) + layout.multiscale.map_or(0.0, |_| multiscale::bytes_moved(&layout))
+        let tiling = self.tiling(nodes);
+        self.factor_bytes(&tiling) + tiling.multiscale.map_or(0.0, |_| multiscale::bytes_moved(&tiling))
     }
 
     /// In mixed precision a tile's readers want less of it the more they are.
-    fn factor_bytes(&self, layout: &Layout) -> f64 {
-        let readers = layout.grid.readers() as f64;
-        entries(layout) * self.by_care(8.0 * readers, 2.0 * readers.powf(0.75), 0.45)
+    fn factor_bytes(&self, tiling: &Tiling) -> f64 {
+        let readers = tiling.grid.readers() as f64;
+        entries(tiling) * self.by_care(8.0 * readers, 2.0 * readers.powf(0.75), 0.45)
     }
 
     /// From start to verdict, on a gang of `nodes`.
     pub fn seconds(&self, nodes: usize) -> f64 {
-        let layout = self.layout(nodes);
-        self.factor_seconds(&layout)
-            + layout.multiscale.map_or(0.0, |_| multiscale::seconds(&layout, self.machine, self.difficulty))
+        let tiling = self.tiling(nodes);
+        self.factor_seconds(&tiling)
+            + tiling.multiscale.map_or(0.0, |_| multiscale::seconds(&tiling, self.machine, self.difficulty))
     }
 
     /// A node's share of the arithmetic and of the traffic, and then the chain of columns, which no number of
     /// nodes shortens.
-    fn factor_seconds(&self, layout: &Layout) -> f64 {
+    fn factor_seconds(&self, tiling: &Tiling) -> f64 {
         let Machine { threads, flops, network } = self.machine;
-        let (tile, working) = (layout.tile as f64, layout.grid.nodes() as f64);
-        let legs = 0.46 * (layout.grid.readers() as f64).powf(0.8);
-        let arithmetic = if layout.nodes * threads > 1 { 2.0 * tile.powi(3) / flops } else { 0.0 };
+        let (tile, working) = (tiling.tile as f64, tiling.grid.nodes() as f64);
+        let legs = 0.46 * (tiling.grid.readers() as f64).powf(0.8);
+        let arithmetic = if tiling.nodes * threads > 1 { 2.0 * tile.powi(3) / flops } else { 0.0 };
         let column = arithmetic + legs * (LEG_SECONDS + 8.0 * tile * tile / network);
-        (self.core_seconds(layout) / threads as f64 + self.factor_bytes(layout) / network) / working
-            + layout.tiles() as f64 * column
+        (self.core_seconds(tiling) / threads as f64 + self.factor_bytes(tiling) / network) / working
+            + tiling.tiles() as f64 * column
     }
 
-    fn core_seconds(&self, layout: &Layout) -> f64 {
-        let factor = self.by_care(0.72 * layout.n as f64, 670.0, 0.35);
-        let check = 200.0 + 8.0 * layout.vectors() as f64;
-        entries(layout) * (factor + check + 2.0 * layout.new_sites as f64) / self.machine.flops
+    fn core_seconds(&self, tiling: &Tiling) -> f64 {
+        let factor = self.by_care(0.72 * tiling.n as f64, 670.0, 0.35);
+        let check = 200.0 + 8.0 * tiling.vectors() as f64;
+        entries(tiling) * (factor + check + 2.0 * tiling.new_sites as f64) / self.machine.flops
     }
 
     /// A cost for each entry. In mixed precision it falls with size, as more of the factor vanishes.
@@ -139,13 +139,13 @@ impl<'a> Forecast<'a> {
         }
     }
 
-    fn layout(&self, nodes: usize) -> Layout {
-        Layout::choose(self.n, self.attempt, nodes)
+    fn tiling(&self, nodes: usize) -> Tiling {
+        Tiling::choose(self.n, self.attempt, nodes)
     }
 }
 
 /// In the lower half, with the tiles' padding.
-fn entries(layout: &Layout) -> f64 {
-    let tiles = layout.tiles() as f64;
-    tiles * (tiles + 1.0) / 2.0 * (layout.tile.next_multiple_of(tile::STRIP) as f64).powi(2)
+fn entries(tiling: &Tiling) -> f64 {
+    let tiles = tiling.tiles() as f64;
+    tiles * (tiles + 1.0) / 2.0 * (tiling.tile.next_multiple_of(tile::STRIP) as f64).powi(2)
 }

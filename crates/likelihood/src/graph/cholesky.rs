@@ -13,7 +13,7 @@ use ptg::{Form, Inputs, Plan, Reads};
 use super::multiscale::Tile::Coarse;
 use super::{Index, LikelihoodGraph, Norms, Summary, Tile, scouting};
 use crate::rule::Parts;
-use crate::{Layout, Rule};
+use crate::{Rule, Tiling};
 
 /// A task on a tile of the factor.
 #[derive(Clone, Debug)]
@@ -60,10 +60,10 @@ pub(super) fn steps(j: Index) -> u32 {
     u32::from(j) + 2
 }
 
-pub(super) fn inputs(layout: &Layout, i: Index, j: Index, step: u32) -> Inputs<LikelihoodGraph> {
+pub(super) fn inputs(tiling: &Tiling, i: Index, j: Index, step: u32) -> Inputs<LikelihoodGraph> {
     match class(i, j, step) {
-        Class::Generate if scouting::is_scouted(layout, i, j) => [Tile::Scout { i, j }].into_iter().collect(),
-        Class::Generate if layout.multiscale.is_some() => [Coarse { i, j }.into()].into_iter().collect(),
+        Class::Generate if scouting::is_scouted(tiling, i, j) => [Tile::Scout { i, j }].into_iter().collect(),
+        Class::Generate if tiling.multiscale.is_some() => [Coarse { i, j }.into()].into_iter().collect(),
         Class::Generate | Class::Potrf => Inputs::<LikelihoodGraph>::new(),
         Class::Update { k } => [l(i, k), l(j, k)].into(),
         Class::Trsm => [l(j, j)].into_iter().collect(),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::multiscale::Tile::{Audit, Coarse, Defect, Image, Product};
 use super::sweeps::Sweep;
 use super::{Batch, Failure, Index, LikelihoodGraph, Summary, Sums, Tile};
-use crate::{Layout, Tally};
+use crate::{Tally, Tiling};
 
 /// All that is needed for a verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,29 +27,29 @@ pub enum Task {
     Count,
 }
 
-pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
+pub(super) fn steps(tiling: &Tiling, tile: Tile) -> u32 {
     match tile {
-        Tile::Total => layout.tiles() as u32 + measured_besides(layout) as u32,
-        Tile::Ending => 1 + layout.nodes as u32,
+        Tile::Total => tiling.tiles() as u32 + measured_besides(tiling) as u32,
+        Tile::Ending => 1 + tiling.nodes as u32,
         _ => 1,
     }
 }
 
 /// How many tiles have something for the total, besides those of the Check sweep.
-fn measured_besides(layout: &Layout) -> usize {
-    if layout.multiscale.is_some() { multiscale_counts(layout).iter().sum() } else { layout.batches().into() }
+fn measured_besides(tiling: &Tiling) -> usize {
+    if tiling.multiscale.is_some() { multiscale_counts(tiling).iter().sum() } else { tiling.batches().into() }
 }
 
 /// The coarse tiles, the products, the images, the patches twice, and the blocks of the Defect sweep.
-fn multiscale_counts(layout: &Layout) -> [usize; 6] {
-    let (shape, blocks) = (layout.shape(), layout.tiles());
+fn multiscale_counts(tiling: &Tiling) -> [usize; 6] {
+    let (shape, blocks) = (tiling.shape(), tiling.tiles());
     let (rows, columns) = shape.products();
     [blocks * (blocks + 1) / 2, rows * columns, shape.spans(), shape.patches(), shape.patches(), blocks]
 }
 
-fn measured(layout: &Layout, mut nth: usize) -> Tile {
-    let Some(shape) = layout.multiscale else { return Tile::Kriged { batch: nth as Batch } };
-    let (counts, mut class) = (multiscale_counts(layout), 0);
+fn measured(tiling: &Tiling, mut nth: usize) -> Tile {
+    let Some(shape) = tiling.multiscale else { return Tile::Kriged { batch: nth as Batch } };
+    let (counts, mut class) = (multiscale_counts(tiling), 0);
     while let Some(later) = nth.checked_sub(counts[class]) {
         (class, nth) = (class + 1, later);
     }
@@ -64,10 +64,10 @@ fn measured(layout: &Layout, mut nth: usize) -> Tile {
     }
 }
 
-pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
-    let blocks = layout.tiles();
+pub(super) fn inputs(tiling: &Tiling, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
+    let blocks = tiling.tiles();
     let input = match (tile, step as usize) {
-        (Tile::Total, step) if step >= blocks => measured(layout, step - blocks),
+        (Tile::Total, step) if step >= blocks => measured(tiling, step - blocks),
         (Tile::Total, t) => Tile::Solved { sweep: Sweep::Check, t: t as Index },
         (Tile::Ending, step @ 1..) => Tile::Tally { node: (step - 1) as Index },
         _ => Tile::Total,

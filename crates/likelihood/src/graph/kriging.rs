@@ -10,7 +10,7 @@ use ptg::{Form, Inputs, Plan};
 
 use super::sweeps::Sweep;
 use super::{Batch, Index, LikelihoodGraph, Summary, Tile};
-use crate::Layout;
+use crate::Tiling;
 
 /// Multiplies by block `t` of another sweep.
 #[derive(Clone, Copy, Debug)]
@@ -23,8 +23,8 @@ pub struct Task {
     pub seal: Option<u64>,
 }
 
-pub(super) fn steps(layout: &Layout) -> u32 {
-    3 * layout.tiles() as u32
+pub(super) fn steps(tiling: &Tiling) -> u32 {
+    3 * tiling.tiles() as u32
 }
 
 fn task(step: u32) -> Task {

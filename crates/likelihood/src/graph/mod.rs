@@ -20,7 +20,7 @@ pub use self::ending::Ending;
 use self::sweeps::Sweep;
 pub use crate::check::Sums;
 pub use crate::rule::{Norms, Part};
-use crate::{Layout, Rule, Tally};
+use crate::{Rule, Tally, Tiling};
 
 /// A tile row or column, a row or column of the grid, or a node.
 pub type Index = u16;
@@ -172,7 +172,7 @@ pub enum Task {
 #[derive(Clone, Debug)]
 pub struct LikelihoodGraph {
     /// Tiles and their placement.
-    pub layout: Layout,
+    pub tiling: Tiling,
     /// The precision of each update.
     pub rule: Rule,
 }
@@ -180,7 +180,7 @@ pub struct LikelihoodGraph {
 impl LikelihoodGraph {
     /// About how much of the work is done when a node's oldest unfinished tile is `frontier`.
     pub fn progress(&self, frontier: Tile) -> f64 {
-        order::progress(&self.layout, frontier)
+        order::progress(&self.tiling, frontier)
     }
 }
 
@@ -191,58 +191,58 @@ impl Graph for LikelihoodGraph {
     type Task = Task;
 
     fn nodes(&self) -> usize {
-        self.layout.nodes
+        self.tiling.nodes
     }
 
     fn home(&self, tile: Tile) -> Home {
         match tile {
             Tile::Factor { i, j } | Tile::Sample { i, j } | Tile::Scout { i, j } => {
-                self.layout.grid.home(i.into(), j.into())
+                self.tiling.grid.home(i.into(), j.into())
             }
-            Tile::Partial { sweep, t, lane } => sweeps::partial_home(&self.layout, sweep, t, lane),
-            Tile::Solved { t, .. } => self.layout.grid.home(t.into(), t.into()),
-            Tile::Kriged { batch } => self.layout.grid.home(batch.into(), batch.into()),
-            Tile::Multiscale(tile) => multiscale::home(&self.layout, tile),
+            Tile::Partial { sweep, t, lane } => sweeps::partial_home(&self.tiling, sweep, t, lane),
+            Tile::Solved { t, .. } => self.tiling.grid.home(t.into(), t.into()),
+            Tile::Kriged { batch } => self.tiling.grid.home(batch.into(), batch.into()),
+            Tile::Multiscale(tile) => multiscale::home(&self.tiling, tile),
             Tile::Tally { node } => Home { node: node.into(), strand: 0 },
             Tile::Total | Tile::Ending => Home { node: 0, strand: 0 },
         }
     }
 
     fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = Tile> + Send> {
-        Box::new(order::tiles(self.layout, node))
+        Box::new(order::tiles(self.tiling, node))
     }
 
     fn rank(&self, tile: Tile) -> u64 {
-        order::rank(&self.layout, tile)
+        order::rank(&self.tiling, tile)
     }
 
     fn last_reader(&self, tile: Tile) -> u64 {
-        order::last_reader(&self.layout, tile)
+        order::last_reader(&self.tiling, tile)
     }
 
     fn priority(&self, tile: Tile, step: u32) -> u64 {
-        order::priority(&self.layout, tile, step)
+        order::priority(&self.tiling, tile, step)
     }
 
     fn steps(&self, tile: Tile) -> u32 {
         match tile {
             Tile::Factor { j, .. } => cholesky::steps(j),
-            Tile::Sample { .. } | Tile::Scout { .. } => scouting::steps(&self.layout, tile),
-            Tile::Partial { .. } | Tile::Solved { .. } => sweeps::steps(&self.layout, tile),
-            Tile::Kriged { .. } => kriging::steps(&self.layout),
-            Tile::Multiscale(tile) => multiscale::steps(&self.layout, tile),
-            Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::steps(&self.layout, tile),
+            Tile::Sample { .. } | Tile::Scout { .. } => scouting::steps(&self.tiling, tile),
+            Tile::Partial { .. } | Tile::Solved { .. } => sweeps::steps(&self.tiling, tile),
+            Tile::Kriged { .. } => kriging::steps(&self.tiling),
+            Tile::Multiscale(tile) => multiscale::steps(&self.tiling, tile),
+            Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::steps(&self.tiling, tile),
         }
     }
 
     fn inputs(&self, tile: Tile, step: u32) -> Inputs<Self> {
         match tile {
-            Tile::Factor { i, j } => cholesky::inputs(&self.layout, i, j, step),
-            Tile::Sample { .. } | Tile::Scout { .. } => scouting::inputs(&self.layout, tile, step),
-            Tile::Partial { .. } | Tile::Solved { .. } => sweeps::inputs(&self.layout, tile, step),
+            Tile::Factor { i, j } => cholesky::inputs(&self.tiling, i, j, step),
+            Tile::Sample { .. } | Tile::Scout { .. } => scouting::inputs(&self.tiling, tile, step),
+            Tile::Partial { .. } | Tile::Solved { .. } => sweeps::inputs(&self.tiling, tile, step),
             Tile::Kriged { batch } => kriging::inputs(batch, step),
-            Tile::Multiscale(tile) => multiscale::inputs(&self.layout, tile, step),
-            Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::inputs(&self.layout, tile, step),
+            Tile::Multiscale(tile) => multiscale::inputs(&self.tiling, tile, step),
+            Tile::Total | Tile::Tally { .. } | Tile::Ending => ending::inputs(&self.tiling, tile, step),
         }
     }
 
@@ -254,23 +254,23 @@ impl Graph for LikelihoodGraph {
             (Tile::Factor { i, j }, None) => cholesky::plan(&self.rule, i, j, step, inputs),
             (Tile::Sample { .. } | Tile::Scout { .. }, None) => scouting::plan(self, tile, step, inputs),
             (Tile::Kriged { batch }, None) => kriging::plan(batch, step, inputs),
-            (Tile::Multiscale(tile), None) => multiscale::plan(&self.layout, tile, step, inputs),
+            (Tile::Multiscale(tile), None) => multiscale::plan(&self.tiling, tile, step, inputs),
             (Tile::Partial { .. } | Tile::Solved { .. }, None) => {
-                sweeps::plan(&self.layout, tile, step, inputs)
+                sweeps::plan(&self.tiling, tile, step, inputs)
             }
         }
     }
 
     fn room(&self, (tile, form): Read<Self>, summary: &Summary) -> u64 {
-        let size = |rows, precision| Cast::size(rows, self.layout.tile, precision) as u64;
+        let size = |rows, precision| Cast::size(rows, self.tiling.tile, precision) as u64;
         let rows = match tile {
             Tile::Multiscale(tile) => {
-                let (rows, cols) = multiscale::size(&self.layout, tile, summary);
+                let (rows, cols) = multiscale::size(&self.tiling, tile, summary);
                 return Cast::size(rows, cols, Precision::F64) as u64;
             }
             Tile::Sample { .. } => scouting::SAMPLE,
-            Tile::Partial { sweep, .. } | Tile::Solved { sweep, .. } => self.layout.width(sweep),
-            _ => self.layout.tile,
+            Tile::Partial { sweep, .. } | Tile::Solved { sweep, .. } => self.tiling.width(sweep),
+            _ => self.tiling.tile,
         };
         let tile = |precision| size(rows, precision);
         match (form, summary) {

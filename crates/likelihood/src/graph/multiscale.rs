@@ -23,7 +23,7 @@ use tile::Fingerprint;
 
 use super::sweeps::Sweep;
 use super::{Index, LikelihoodGraph, Summary};
-use crate::Layout;
+use crate::Tiling;
 use crate::multiscale::{QUADS_IN_PANEL, Shape};
 
 /// The tiles that only this method has.
@@ -136,16 +136,16 @@ impl From<Tile> for super::Tile {
     }
 }
 
-pub(super) fn home(layout: &Layout, tile: Tile) -> Home {
-    let dealt = |nth: usize| Home { node: nth % layout.nodes, strand: nth / layout.nodes };
-    let (shape, wide) = (layout.shape(), usize::from);
+pub(super) fn home(tiling: &Tiling, tile: Tile) -> Home {
+    let dealt = |nth: usize| Home { node: nth % tiling.nodes, strand: nth / tiling.nodes };
+    let (shape, wide) = (tiling.shape(), usize::from);
     match tile {
         Tile::Patch { patch } | Tile::Reach { patch } | Tile::Defect { patch } => {
             shape.home_of_patch(patch.into())
         }
-        Tile::Audit { patch } => match layout.grid.nodes() {
-            busy if shape.audits_early() && 2 * busy <= layout.nodes => {
-                Home { node: busy + wide(patch) % (layout.nodes - busy), strand: patch.into() }
+        Tile::Audit { patch } => match tiling.grid.nodes() {
+            busy if shape.audits_early() && 2 * busy <= tiling.nodes => {
+                Home { node: busy + wide(patch) % (tiling.nodes - busy), strand: patch.into() }
             }
             _ => shape.home_of_patch(patch.into()),
         },
@@ -156,14 +156,14 @@ pub(super) fn home(layout: &Layout, tile: Tile) -> Home {
             Home { strand: home.strand * shape.parts + wide(column) / shape.grid.cols, ..home }
         }
         Tile::Share { span, node } => Home { node: node.into(), strand: wide(span) % shape.products().0 },
-        Tile::Top { t } => layout.grid.home(t.into(), t.into()),
+        Tile::Top { t } => tiling.grid.home(t.into(), t.into()),
     }
 }
 
 /// A node's tiles, in order of rank. There are only a few for each span or patch, so all are looked at.
-pub(super) fn tiles(layout: &Layout, node: usize) -> Vec<super::Tile> {
-    let (shape, upto) = (layout.shape(), |count: usize| 0..count as Index);
-    let (patches, spans, blocks) = (upto(shape.patches()), upto(shape.spans()), upto(layout.tiles()));
+pub(super) fn tiles(tiling: &Tiling, node: usize) -> Vec<super::Tile> {
+    let (shape, upto) = (tiling.shape(), |count: usize| 0..count as Index);
+    let (patches, spans, blocks) = (upto(shape.patches()), upto(shape.spans()), upto(tiling.tiles()));
     let products = itertools::iproduct!(upto(shape.products().0), upto(shape.products().1));
     let shared = spans.clone().filter(|&span| shares_in(shape, node, span.into()));
     let audits = |is_early| {
@@ -179,7 +179,7 @@ pub(super) fn tiles(layout: &Layout, node: usize) -> Vec<super::Tile> {
         .chain(blocks.clone().map(|t| Tile::Top { t }))
         .chain(patches.clone().map(|patch| Tile::Defect { patch }))
         .chain(audits(false));
-    all.filter(|&tile| home(layout, tile).node == node).map(Into::into).collect()
+    all.filter(|&tile| home(tiling, tile).node == node).map(Into::into).collect()
 }
 
 /// Whether a node's products can give anything to a span: it is in the span's row or column of the grid.
@@ -188,15 +188,15 @@ fn shares_in(shape: &Shape, node: usize, span: usize) -> bool {
 }
 
 /// The coarse blocks that overlap a span.
-fn blocks_of(layout: &Layout, span: Index) -> Range<usize> {
+fn blocks_of(tiling: &Tiling, span: Index) -> Range<usize> {
     let (sites, size) =
-        (layout.shape().sites(span.into()), layout.shape().sites_in_coarse_variable() * layout.tile);
+        (tiling.shape().sites(span.into()), tiling.shape().sites_in_coarse_variable() * tiling.tile);
     sites.start / size..sites.end.div_ceil(size)
 }
 
 /// The spans that overlap a coarse block.
-fn spans_of(layout: &Layout, t: Index) -> Range<usize> {
-    let (shape, variables) = (layout.shape(), layout.sites(t.into()));
+fn spans_of(tiling: &Tiling, t: Index) -> Range<usize> {
+    let (shape, variables) = (tiling.shape(), tiling.sites(t.into()));
     let size = shape.span / shape.sites_in_coarse_variable();
     variables.start / size..variables.end.div_ceil(size)
 }
@@ -211,15 +211,15 @@ enum Source {
     Image(usize),
 }
 
-fn sources<'a>(layout: &'a Layout, tile: Tile) -> Box<dyn Iterator<Item = Source> + 'a> {
-    let shape = layout.shape();
+fn sources<'a>(tiling: &'a Tiling, tile: Tile) -> Box<dyn Iterator<Item = Source> + 'a> {
+    let shape = tiling.shape();
     let ((rows, columns), grid) = (shape.products(), shape.grid);
     match tile {
         Tile::Patch { .. } | Tile::Reach { .. } | Tile::Coarse { .. } | Tile::Audit { .. } => {
             Box::new(std::iter::empty())
         }
         Tile::Probes { span } => Box::new(
-            (0..shape.patches()).map(Source::Reach).chain(blocks_of(layout, span).map(Source::Solved)),
+            (0..shape.patches()).map(Source::Reach).chain(blocks_of(tiling, span).map(Source::Solved)),
         ),
         Tile::Product { row, column } => {
             Box::new(shape.pairs(row.into(), column.into()).map(|(i, j)| Source::Pair(i, j)))
@@ -233,30 +233,30 @@ fn sources<'a>(layout: &'a Layout, tile: Tile) -> Box<dyn Iterator<Item = Source
         Tile::Image { span } => Box::new(
             (0..grid.nodes()).filter(move |&node| shares_in(shape, node, span.into())).map(Source::Share),
         ),
-        Tile::Top { t } => Box::new(spans_of(layout, t).map(Source::Image)),
+        Tile::Top { t } => Box::new(spans_of(tiling, t).map(Source::Image)),
         Tile::Defect { .. } => Box::new((0..shape.spans()).map(Source::Image)),
     }
 }
 
-fn source(layout: &Layout, tile: Tile, step: u32) -> Option<Source> {
-    let (step, shape) = (step as usize, layout.shape());
+fn source(tiling: &Tiling, tile: Tile, step: u32) -> Option<Source> {
+    let (step, shape) = (step as usize, tiling.shape());
     // The two long lists are indexed, and not walked.
     match tile {
         Tile::Probes { .. } if step < shape.patches() => Some(Source::Reach(step)),
         Tile::Defect { .. } => (step < shape.spans()).then_some(Source::Image(step)),
-        _ => sources(layout, tile).nth(step),
+        _ => sources(tiling, tile).nth(step),
     }
 }
 
-pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
-    sources(layout, tile).count() as u32 + 1
+pub(super) fn steps(tiling: &Tiling, tile: Tile) -> u32 {
+    sources(tiling, tile).count() as u32 + 1
 }
 
-pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
+pub(super) fn inputs(tiling: &Tiling, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
     let own = |tiles: &[Tile]| tiles.iter().map(|&tile| tile.into()).collect();
     let (probes, image) =
         (|span| Tile::Probes { span: span as Index }, |span| Tile::Image { span: span as Index });
-    match (tile, source(layout, tile, step)) {
+    match (tile, source(tiling, tile, step)) {
         (_, Some(Source::Reach(patch))) => own(&[Tile::Reach { patch: patch as Index }]),
         (_, Some(Source::Solved(t))) => {
             [super::Tile::Solved { sweep: Sweep::Back, t: t as Index }].into_iter().collect()
@@ -271,7 +271,7 @@ pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<Likelihoo
         (Tile::Defect { patch }, Some(Source::Image(span))) => own(&[image(span), Tile::Patch { patch }]),
         (_, Some(Source::Image(span))) => own(&[image(span)]),
         // Its `Defect` shows that the products are done.
-        (Tile::Audit { patch }, _) if !layout.shape().audits_early() => {
+        (Tile::Audit { patch }, _) if !tiling.shape().audits_early() => {
             own(&[Tile::Patch { patch }, Tile::Defect { patch }])
         }
         (Tile::Reach { patch } | Tile::Defect { patch } | Tile::Audit { patch }, _) => {
@@ -282,12 +282,12 @@ pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<Likelihoo
     }
 }
 
-pub(super) fn plan(layout: &Layout, tile: Tile, step: u32, summaries: &[&Summary]) -> Plan<LikelihoodGraph> {
-    let shape = layout.shape();
+pub(super) fn plan(tiling: &Tiling, tile: Tile, step: u32, summaries: &[&Summary]) -> Plan<LikelihoodGraph> {
+    let shape = tiling.shape();
     let touches =
         |cells: &[u32], level: usize, span: usize| !within(cells, shape.cells(level, span)).is_empty();
     let level = |patch: usize| shape.patch(patch).0;
-    let task = match (tile, source(layout, tile, step), summaries) {
+    let task = match (tile, source(tiling, tile, step), summaries) {
         (_, _, [Summary::Nothing]) => return Plan::Skip,
         (Tile::Probes { span }, Some(Source::Reach(patch)), [Summary::Reach(cells)]) => {
             if !touches(cells, level(patch), span.into()) {
@@ -319,7 +319,7 @@ pub(super) fn plan(layout: &Layout, tile: Tile, step: u32, summaries: &[&Summary
         Task::Copy(..) => 1,
         _ => 2,
     };
-    let reads = inputs(layout, tile, step).into_iter().take(count).map(|input| (input, Form::Whole));
+    let reads = inputs(tiling, tile, step).into_iter().take(count).map(|input| (input, Form::Whole));
     Plan::Run(super::Task::Multiscale(task), Reads::<LikelihoodGraph>::from_iter(reads))
 }
 
@@ -330,13 +330,13 @@ pub(crate) fn within(cells: &[u32], range: Range<usize>) -> Range<usize> {
 }
 
 /// The rows and columns of a tile's data.
-pub(super) fn size(layout: &Layout, tile: Tile, summary: &Summary) -> (usize, usize) {
-    let (span, vectors) = (layout.shape().span, layout.vectors());
+pub(super) fn size(tiling: &Tiling, tile: Tile, summary: &Summary) -> (usize, usize) {
+    let (span, vectors) = (tiling.shape().span, tiling.vectors());
     match (tile, summary) {
         (Tile::Reach { .. }, Summary::Reach(cells)) => (vectors, cells.len() * tile::PANEL),
         (Tile::Product { .. }, Summary::Product { spans, .. }) => (vectors, spans.len() * span),
-        (Tile::Coarse { .. }, _) => (layout.tile, layout.tile),
-        (Tile::Top { .. }, _) => (vectors, layout.tile),
+        (Tile::Coarse { .. }, _) => (tiling.tile, tiling.tile),
+        (Tile::Top { .. }, _) => (vectors, tiling.tile),
         (Tile::Image { .. }, _) => (vectors, span * 4 / 3),
         // A patch never travels.
         _ => (vectors, span),

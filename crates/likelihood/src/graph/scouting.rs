@@ -18,7 +18,7 @@ use tile::STRIP;
 
 use super::cholesky::{self, Task};
 use super::{Index, LikelihoodGraph, Summary, Tile};
-use crate::Layout;
+use crate::Tiling;
 
 /// The rows in a sample.
 pub(crate) const SAMPLE: usize = STRIP;
@@ -27,27 +27,27 @@ const NEIGHBOURS: Index = 3;
 /// The columns that a scout leaves out. The same on every grid, as it decides the factor's bits.
 const LAG: Index = 12;
 
-pub(super) fn is_scouted(layout: &Layout, i: Index, j: Index) -> bool {
-    layout.scouted_from.is_some_and(|first| usize::from(j) >= first) && i - j > NEIGHBOURS
+pub(super) fn is_scouted(tiling: &Tiling, i: Index, j: Index) -> bool {
+    tiling.scouted_from.is_some_and(|first| usize::from(j) >= first) && i - j > NEIGHBOURS
 }
 
-pub(super) fn is_sampled(layout: &Layout, i: Index, j: Index) -> bool {
-    layout.scouted_from.is_some() && i > j
+pub(super) fn is_sampled(tiling: &Tiling, i: Index, j: Index) -> bool {
+    tiling.scouted_from.is_some() && i > j
 }
 
 /// The first column that a scout in column `j` does not look at. It never leaves out the coarse levels.
-fn horizon(layout: &Layout, j: Index) -> Index {
-    j.saturating_sub(LAG).max(layout.scouted_from.unwrap_or(0) as Index)
+fn horizon(tiling: &Tiling, j: Index) -> Index {
+    j.saturating_sub(LAG).max(tiling.scouted_from.unwrap_or(0) as Index)
 }
 
-pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
-    if let Tile::Scout { j, .. } = tile { u32::from(horizon(layout, j)) + 2 } else { 1 }
+pub(super) fn steps(tiling: &Tiling, tile: Tile) -> u32 {
+    if let Tile::Scout { j, .. } = tile { u32::from(horizon(tiling, j)) + 2 } else { 1 }
 }
 
-pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
+pub(super) fn inputs(tiling: &Tiling, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
     match (tile, step as Index) {
         (Tile::Sample { i, j }, _) => [Tile::Factor { i, j }].into_iter().collect(),
-        (Tile::Scout { i, j }, step @ 1..) if step <= horizon(layout, j) => samples(i, j, step - 1).into(),
+        (Tile::Scout { i, j }, step @ 1..) if step <= horizon(tiling, j) => samples(i, j, step - 1).into(),
         _ => Inputs::<LikelihoodGraph>::new(),
     }
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::multiscale::Tile::{Coarse, Top};
 use super::{Batch, Index, LikelihoodGraph, Summary, Tile};
-use crate::Layout;
+use crate::Tiling;
 
 /// One of the solves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,38 +49,38 @@ pub enum Task {
     Measure { checksum: u64 },
 }
 
-pub(super) fn partial_home(layout: &Layout, sweep: Sweep, t: Index, lane: Index) -> Home {
+pub(super) fn partial_home(tiling: &Tiling, sweep: Sweep, t: Index, lane: Index) -> Home {
     match sweep {
         Sweep::Whiten | Sweep::Check | Sweep::Defect | Sweep::Krige(_) => {
-            layout.grid.home(t.into(), lane.into())
+            tiling.grid.home(t.into(), lane.into())
         }
-        Sweep::Back => Home { strand: t.into(), ..layout.grid.home(lane.into(), t.into()) },
+        Sweep::Back => Home { strand: t.into(), ..tiling.grid.home(lane.into(), t.into()) },
     }
 }
 
 /// A sweep runs along the rows of the factor, or down its columns; a lane is a node's share of one.
-fn lanes(layout: &Layout, sweep: Sweep) -> usize {
-    if sweep == Sweep::Back { layout.grid.rows } else { layout.grid.cols }
+fn lanes(tiling: &Tiling, sweep: Sweep) -> usize {
+    if sweep == Sweep::Back { tiling.grid.rows } else { tiling.grid.cols }
 }
 
 /// How many products, and then how many eliminations, a partial has.
-fn counts(layout: &Layout, sweep: Sweep, t: Index, lane: Index) -> (usize, usize) {
-    let before = |end: usize| end.saturating_sub(lane.into()).div_ceil(lanes(layout, sweep));
+fn counts(tiling: &Tiling, sweep: Sweep, t: Index, lane: Index) -> (usize, usize) {
+    let before = |end: usize| end.saturating_sub(lane.into()).div_ceil(lanes(tiling, sweep));
     match sweep {
         Sweep::Whiten | Sweep::Defect | Sweep::Krige(_) => (0, before(t.into())),
-        Sweep::Back => (0, before(layout.tiles()) - before(usize::from(t) + 1)),
-        Sweep::Check => (before(layout.tiles()), before(t.into())),
+        Sweep::Back => (0, before(tiling.tiles()) - before(usize::from(t) + 1)),
+        Sweep::Check => (before(tiling.tiles()), before(t.into())),
     }
 }
 
-pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
+pub(super) fn steps(tiling: &Tiling, tile: Tile) -> u32 {
     let steps = match tile {
         Tile::Partial { sweep, t, lane } => {
-            let (products, eliminations) = counts(layout, sweep, t, lane);
+            let (products, eliminations) = counts(tiling, sweep, t, lane);
             products + eliminations + 1
         }
         Tile::Solved { sweep, .. } => {
-            lanes(layout, sweep) + 2 + usize::from(matches!(sweep, Sweep::Check | Sweep::Defect))
+            lanes(tiling, sweep) + 2 + usize::from(matches!(sweep, Sweep::Check | Sweep::Defect))
         }
         _ => unreachable!("not a block of vectors"),
     };
@@ -88,14 +88,14 @@ pub(super) fn steps(layout: &Layout, tile: Tile) -> u32 {
 }
 
 /// Each chain takes its inputs in the order in which they are finished.
-fn task(layout: &Layout, tile: Tile, step: u32) -> Task {
+fn task(tiling: &Tiling, tile: Tile, step: u32) -> Task {
     let step = step as usize;
     match tile {
         Tile::Partial { sweep, t, lane } => {
-            let (products, eliminations) = counts(layout, sweep, t, lane);
-            let (lane, lanes) = (usize::from(lane), lanes(layout, sweep));
+            let (products, eliminations) = counts(tiling, sweep, t, lane);
+            let (lane, lanes) = (usize::from(lane), lanes(tiling, sweep));
             let upwards = |nth: usize| (lane + nth * lanes) as Index;
-            let downwards = |nth: usize| upwards((layout.tiles() - 1 - lane) / lanes - nth);
+            let downwards = |nth: usize| upwards((tiling.tiles() - 1 - lane) / lanes - nth);
             match step.checked_sub(products) {
                 None => Task::Multiply { k: downwards(step) },
                 Some(nth) if nth == eliminations => Task::Close,
@@ -104,7 +104,7 @@ fn task(layout: &Layout, tile: Tile, step: u32) -> Task {
             }
         }
         Tile::Solved { sweep, t } => {
-            let (t, lanes) = (usize::from(t), lanes(layout, sweep));
+            let (t, lanes) = (usize::from(t), lanes(tiling, sweep));
             let gather = |lane: usize| Task::Gather { lane: (lane % lanes) as Index, checksum: 0 };
             match step {
                 0 => Task::Start,
@@ -119,23 +119,23 @@ fn task(layout: &Layout, tile: Tile, step: u32) -> Task {
 }
 
 /// Whether a step of a partial is one that the next block waits for as soon as the last is solved.
-pub(super) fn is_critical(layout: &Layout, tile: Tile, step: u32) -> bool {
+pub(super) fn is_critical(tiling: &Tiling, tile: Tile, step: u32) -> bool {
     let Tile::Partial { sweep, t, .. } = tile else { return true };
     // The engine also asks about a chain that is planned to its end.
-    match task(layout, tile, step.min(steps(layout, tile) - 1)) {
+    match task(tiling, tile, step.min(steps(tiling, tile) - 1)) {
         Task::Eliminate { k } => sweep != Sweep::Whiten && k.abs_diff(t) <= 2,
         task => matches!(task, Task::Close),
     }
 }
 
-pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
+pub(super) fn inputs(tiling: &Tiling, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
     let (Tile::Partial { sweep, t, .. } | Tile::Solved { sweep, t }) = tile else {
         unreachable!("not a block of vectors")
     };
     let solved = |sweep, t| Tile::Solved { sweep, t };
     let one = |tile| [tile].into_iter().collect();
-    match (task(layout, tile, step), sweep) {
-        (Task::Multiply { k }, _) if layout.multiscale.is_some() => {
+    match (task(tiling, tile, step), sweep) {
+        (Task::Multiply { k }, _) if tiling.multiscale.is_some() => {
             [solved(Sweep::Back, k), Coarse { i: t.max(k), j: t.min(k) }.into()].into()
         }
         (Task::Multiply { k }, _) => one(solved(Sweep::Back, k)),
@@ -150,13 +150,13 @@ pub(super) fn inputs(layout: &Layout, tile: Tile, step: u32) -> Inputs<Likelihoo
     }
 }
 
-pub(super) fn plan(layout: &Layout, tile: Tile, step: u32, summaries: &[&Summary]) -> Plan<LikelihoodGraph> {
-    let task = match (task(layout, tile, step), summaries.first()) {
+pub(super) fn plan(tiling: &Tiling, tile: Tile, step: u32, summaries: &[&Summary]) -> Plan<LikelihoodGraph> {
+    let task = match (task(tiling, tile, step), summaries.first()) {
         (_, Some(Summary::Nothing)) => return Plan::Skip,
         (Task::Gather { lane, .. }, Some(&&Summary::Vectors { checksum })) => Task::Gather { lane, checksum },
         (Task::Measure { .. }, Some(&&Summary::Vectors { checksum })) => Task::Measure { checksum },
         (task, _) => task,
     };
-    let reads = inputs(layout, tile, step).into_iter().map(|input| (input, Form::Whole));
+    let reads = inputs(tiling, tile, step).into_iter().map(|input| (input, Form::Whole));
     Plan::Run(super::Task::Sweep(task), reads.collect())
 }

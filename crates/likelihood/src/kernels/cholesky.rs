@@ -55,14 +55,14 @@ impl Kernels {
 
     /// A tile of the covariance matrix.
     fn generate(&self, i: usize, j: usize) -> Dense {
-        let layout = &self.evaluation.graph.layout;
-        self.evaluation.matern.tile(&self.evaluation.data.sites, layout.sites(i), layout.sites(j))
+        let tiling = &self.evaluation.graph.tiling;
+        self.evaluation.matern.tile(&self.evaluation.data.sites, tiling.sites(i), tiling.sites(j))
     }
 
     /// The same tile, a panel at a time.
     pub(super) fn panels(&self, i: usize, j: usize) -> impl Fn(usize, &mut [[f64; PANEL]]) {
-        let layout = &self.evaluation.graph.layout;
-        self.evaluation.matern.panels(&self.evaluation.data.sites, layout.sites(i), layout.sites(j))
+        let tiling = &self.evaluation.graph.tiling;
+        self.evaluation.matern.panels(&self.evaluation.data.sites, tiling.sites(i), tiling.sites(j))
     }
 
     fn potrf(&self, j: usize, mut tile: Dense) -> Outcome<Self> {
@@ -73,7 +73,7 @@ impl Kernels {
         };
         match failure {
             None => self.keep(graph.rule.measure(&tile.strip_squares()), Original::new(tile, Precision::F64)),
-            Some(index) => failed(Failure::Pivot { site: graph.layout.sites(j).start + index }),
+            Some(index) => failed(Failure::Pivot { site: graph.tiling.sites(j).start + index }),
         }
     }
 

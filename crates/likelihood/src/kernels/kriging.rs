@@ -24,12 +24,12 @@ pub struct Products {
 
 impl Kernels {
     pub(super) fn run_kriging(&self, batch: Batch, stint: Stint<Self>) -> Outcome<Self> {
-        let layout = &self.evaluation.graph.layout;
+        let tiling = &self.evaluation.graph.tiling;
         let mut sums = match stint.state {
             Some(Work::Kriging(sums)) => sums,
             _ => {
-                let rows = layout.batch(batch).len();
-                let [whitened, direct, corrections] = [(); 3].map(|()| Dense::zeros(rows, layout.vectors()));
+                let rows = tiling.batch(batch).len();
+                let [whitened, direct, corrections] = [(); 3].map(|()| Dense::zeros(rows, tiling.vectors()));
                 Box::new(Products { whitened, direct, corrections, explained: vec![0.0; rows] })
             }
         };
@@ -57,8 +57,8 @@ impl Kernels {
                         sums.explained.fill(f64::NAN);
                     }
                     sums.corrections.add_product_transposed(1.0, operand(1), operand(0));
-                    if t + 1 == layout.tiles() {
-                        return sums.finish(layout.data_vectors);
+                    if t + 1 == tiling.tiles() {
+                        return sums.finish(tiling.data_vectors);
                     }
                 }
             }
@@ -68,11 +68,11 @@ impl Kernels {
 
     /// The covariances of a batch of new sites with the sites of tile row `t`.
     pub(super) fn generate_across(&self, batch: Batch, t: usize) -> Dense {
-        let (evaluation, layout) = (&self.evaluation, &self.evaluation.graph.layout);
+        let (evaluation, tiling) = (&self.evaluation, &self.evaluation.graph.tiling);
         let targets = evaluation.targets.as_ref().expect("only new sites are kriged");
         evaluation
             .matern
-            .between((&targets.sites, layout.batch(batch)), (&evaluation.data.sites, layout.sites(t)))
+            .between((&targets.sites, tiling.batch(batch)), (&evaluation.data.sites, tiling.sites(t)))
     }
 }
 

@@ -40,7 +40,7 @@ impl Kernels {
 
     pub(super) fn report(&self, sample: &Dense) -> Outcome<Self> {
         let graph = &self.evaluation.graph;
-        let share = (sample.rows() * sample.cols()) as f64 / graph.layout.tile.pow(2) as f64;
+        let share = (sample.rows() * sample.cols()) as f64 / graph.tiling.tile.pow(2) as f64;
         let vanishes = graph.rule.vanishes(norm(sample) / (share.sqrt() * SAMPLE_BIAS));
         Outcome::Finished(if vanishes { Summary::Nothing } else { Summary::Something }, None)
     }

@@ -55,8 +55,8 @@ impl Kernels {
             (Some(Work::Vectors(block)), _) => block,
             (_, graph::Task::Sweep(Task::Close)) => return Outcome::Finished(Summary::Nothing, None),
             _ => {
-                let layout = &self.evaluation.graph.layout;
-                let (rows, cols) = (layout.width(sweep), layout.sites(t).len());
+                let tiling = &self.evaluation.graph.tiling;
+                let (rows, cols) = (tiling.width(sweep), tiling.sites(t).len());
                 let is_large = matches!(sweep, Sweep::Krige(_));
                 if is_large && !self.memory.take(Cast::size(rows, cols, Precision::F64) as u64) {
                     return Outcome::Finished(Summary::Failed(Failure::Memory), None);
@@ -139,13 +139,13 @@ impl Kernels {
     }
 
     fn set_data(&self, t: usize, sign: f64, vectors: &mut Dense) {
-        let layout = &self.evaluation.graph.layout;
-        let value = |vector, index| match layout.multiscale {
+        let tiling = &self.evaluation.graph.tiling;
+        let value = |vector, index| match tiling.multiscale {
             Some(shape) => self.wavelet_value(vector, shape.levels, index),
             None => self.evaluation.value(vector, index),
         };
-        for (c, index) in layout.sites(t).enumerate() {
-            (0..layout.data_vectors).for_each(|r| vectors.set(r, c, sign * value(r, index)));
+        for (c, index) in tiling.sites(t).enumerate() {
+            (0..tiling.data_vectors).for_each(|r| vectors.set(r, c, sign * value(r, index)));
         }
     }
 
@@ -159,11 +159,11 @@ impl Kernels {
 
     /// The check's sums over block `t`, from the results of the three sweeps.
     fn measure(&self, t: usize, whitened: &Cast, x: &Cast, z: &Dense) -> Sums {
-        let (layout, g, data) =
-            (&self.evaluation.graph.layout, self.with_probes(t, whitened), whitened.rows());
+        let (tiling, g, data) =
+            (&self.evaluation.graph.tiling, self.with_probes(t, whitened), whitened.rows());
         // Of the coarse matrix only the trace is wanted. The rest is measured on the whole.
-        let is_whole = layout.multiscale.is_none();
-        let mut sums = if is_whole { self.measure_sites(layout.sites(t), x) } else { Sums::default() };
+        let is_whole = tiling.multiscale.is_none();
+        let mut sums = if is_whole { self.measure_sites(tiling.sites(t), x) } else { Sums::default() };
         for c in 0..z.cols() {
             let pairs = itertools::iproduct!(0..data, 0..data).filter(|_| is_whole);
             for (at, (a, b)) in pairs.enumerate() {
@@ -186,7 +186,7 @@ impl Kernels {
 
     /// Those of the check's sums that take only the data and `X`, over some sites.
     pub(super) fn measure_sites(&self, sites: Range<usize>, x: &Cast) -> Sums {
-        let data = self.evaluation.graph.layout.data_vectors;
+        let data = self.evaluation.graph.tiling.data_vectors;
         let (mut grams, mut precision) = (Grams::zeros(data), 0.0);
         for (c, site) in sites.enumerate() {
             let value = |vector| self.evaluation.value(vector, site);

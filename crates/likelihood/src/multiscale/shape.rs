@@ -6,7 +6,7 @@ use covariance::{Hierarchy, SIBLINGS};
 use ptg::{Grid, Home};
 use tile::PANEL;
 
-use crate::layout::grid;
+use crate::tiling::grid;
 
 /// The coarse matrix takes a cube of its order, and another level takes four times the generating of the last.
 const MOST_SITES: [usize; 3] = [10_000, 100_000, 1_500_000];

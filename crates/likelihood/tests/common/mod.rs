@@ -10,7 +10,7 @@ use covariance::simulate::{Case, Simulation as Draw};
 use covariance::{Dataset, Parameters};
 use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
-use likelihood::{Answer, Ceiling, Layout, Method, Rule, Verdict, Work};
+use likelihood::{Answer, Ceiling, Method, Rule, Tiling, Verdict, Work};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
 use ptg::{Graph, Kernel, Limits, Node, Outcome, Read, Step, Stint};
 
@@ -48,12 +48,12 @@ pub fn multiscale(request: Request, levels: usize, tile: usize) -> Attempt {
 }
 
 /// Every input is made once, and ranks before its reader.
-pub fn assert_well_formed(layout: Layout) {
-    let graph = LikelihoodGraph { layout, rule: Rule::new(layout.tile, 0.0, false) };
+pub fn assert_well_formed(tiling: Tiling) {
+    let graph = LikelihoodGraph { tiling, rule: Rule::new(tiling.tile, 0.0, false) };
     let mut all = BTreeSet::new();
-    for node in 0..layout.nodes {
+    for node in 0..tiling.nodes {
         let tiles: Vec<_> = graph.tiles(node).collect();
-        assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{layout:?}");
+        assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{tiling:?}");
         assert!(tiles.into_iter().all(|tile| graph.home(tile).node == node && all.insert(tile)));
     }
     for &tile in &all {

@@ -13,7 +13,7 @@ pub(super) struct Store<K: Kernel> {
     tiles: FxHashMap<Tile<K>, K::Data>,
     /// For each unfinished tile, who watches it and whether they await an offer.
     watchers: FxHashMap<Tile<K>, BTreeMap<Node, bool>>,
-    /// Who pulled each copy, in order: a tree in heap layout, with the owner as its root.
+    /// Who pulled each copy, in order: a tree in heap order, with the owner as its root.
     trees: FxHashMap<Read<K::Graph>, Vec<u32>>,
 }
 

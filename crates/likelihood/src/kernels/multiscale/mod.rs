@@ -31,7 +31,7 @@ pub(super) struct Shared {
 
 impl Shared {
     pub fn new(evaluation: &Evaluation) -> Self {
-        let witnessed_bytes = evaluation.graph.layout.multiscale.as_ref().map_or(0, Witnessed::bytes);
+        let witnessed_bytes = evaluation.graph.tiling.multiscale.as_ref().map_or(0, Witnessed::bytes);
         let matrix = Matrix::new(evaluation.data.clone(), evaluation.matern.clone(), witnessed_bytes);
         Self { matrix, witnessed: OnceLock::new(), data: OnceLock::new(), is_hopeless: false.into() }
     }
@@ -102,10 +102,10 @@ impl Kernels {
 
     fn wavelet_data(&self) -> &[Vec<Vec<f64>>] {
         self.shared.data.get_or_init(|| {
-            let (evaluation, layout) = (&self.evaluation, &self.evaluation.graph.layout);
+            let (evaluation, tiling) = (&self.evaluation, &self.evaluation.graph.tiling);
             let sites =
-                |vector| (0..layout.shape().filled()).map(|site| evaluation.value(vector, site)).collect();
-            (0..layout.data_vectors)
+                |vector| (0..tiling.shape().filled()).map(|site| evaluation.value(vector, site)).collect();
+            (0..tiling.data_vectors)
                 .map(|vector| wavelets::analyse_vector(&evaluation.data.levels, sites(vector)))
                 .collect()
         })
@@ -113,14 +113,14 @@ impl Kernels {
 
     /// A tile of the coarse matrix. One on the diagonal has both halves.
     fn generate_coarse(&self, i: usize, j: usize) -> Outcome<Self> {
-        let layout = &self.evaluation.graph.layout;
+        let tiling = &self.evaluation.graph.tiling;
         if self.is_hopeless() {
             return failed(Failure::Crowded);
         }
-        let [rows, columns] = [i, j].map(|t| layout.sites(t).start / PANEL..layout.sites(t).end / PANEL);
+        let [rows, columns] = [i, j].map(|t| tiling.sites(t).start / PANEL..tiling.sites(t).end / PANEL);
         let places = itertools::iproduct!(0..rows.len(), 0..columns.len()).filter(|&(r, c)| i != j || r >= c);
         let mut tile = Dense::zeros(rows.len() * PANEL, columns.len() * PANEL);
-        let (matrix, level, mut square) = (&self.shared.matrix, layout.shape().levels, BLANK);
+        let (matrix, level, mut square) = (&self.shared.matrix, tiling.shape().levels, BLANK);
         let mut entries = Fingerprint::default();
         for (r, c) in places.clone() {
             entries += matrix.between(level, rows.start + r, columns.start + c, &mut square);
@@ -143,12 +143,12 @@ impl Kernels {
     }
 
     fn witnessed(&self) -> &Witnessed {
-        self.shared.witnessed.get_or_init(|| Witnessed::new(self.evaluation.graph.layout.shape()))
+        self.shared.witnessed.get_or_init(|| Witnessed::new(self.evaluation.graph.tiling.shape()))
     }
 
     /// How many panels the vectors take.
     fn panels_of_vectors(&self) -> usize {
-        self.evaluation.graph.layout.vectors().div_ceil(PANEL)
+        self.evaluation.graph.tiling.vectors().div_ceil(PANEL)
     }
 
     /// The open tile, which starts as zeros on this many cells.
@@ -160,7 +160,7 @@ impl Kernels {
     }
 
     fn zeros(&self, cells: usize) -> Dense {
-        Dense::zeros(self.evaluation.graph.layout.vectors(), cells * PANEL)
+        Dense::zeros(self.evaluation.graph.tiling.vectors(), cells * PANEL)
     }
 
     fn hold(&self, summary: Summary, tile: Dense) -> Outcome<Self> {

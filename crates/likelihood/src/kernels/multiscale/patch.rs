@@ -31,7 +31,7 @@ impl Kernels {
     }
 
     pub(super) fn regress(&self, patch: usize) -> Outcome<Self> {
-        let (shape, budget) = (self.evaluation.graph.layout.shape(), self.evaluation.defect_budget);
+        let (shape, budget) = (self.evaluation.graph.tiling.shape(), self.evaluation.defect_budget);
         let (level, blocks) = shape.patch(patch);
         let (mut squares, mut quads, mut fingerprint) = (Vec::new(), Vec::new(), Fingerprint::default());
         let (mut logdet, mut log_pivots, mut unexplained) = (0.0, 0.0, 0.0);
@@ -71,7 +71,7 @@ impl Kernels {
 
     /// Counts a regression as the strips of updates that would take as many flops.
     fn count_flops(&self, regression: &Regression) {
-        let (order, tile) = (regression.quads.len() * QUAD, self.evaluation.graph.layout.tile);
+        let (order, tile) = (regression.quads.len() * QUAD, self.evaluation.graph.tiling.tile);
         let strips = order.pow(3) / (6 * tile * tile * tile::STRIP);
         self.strips[Precision::F64 as usize].fetch_add(strips as u64, Relaxed);
     }
@@ -82,7 +82,7 @@ impl Kernels {
         let mut probes = vec![BLANK; self.panels_of_vectors() * TARGET_PANELS];
         let mut draw = self.evaluation.probes(((level as u64 + 1) << 32) + block as u64);
         for (t, weights) in regression.weights.chunks(regression.weights.len() / TARGET_PANELS).enumerate() {
-            for vector in 0..self.evaluation.graph.layout.vectors() {
+            for vector in 0..self.evaluation.graph.tiling.vectors() {
                 let entries = match data.get(vector) {
                     None => std::array::from_fn(|_| draw()),
                     Some(levels) => {
@@ -138,7 +138,7 @@ impl Kernels {
         image: &Cast,
         open: &mut Option<Open>,
     ) {
-        let shape = self.evaluation.graph.layout.shape();
+        let shape = self.evaluation.graph.tiling.shape();
         let (level, copies) = (shape.patch(patch).0, self.vectors(open, cells.len()));
         for panel in 0..self.panels_of_vectors() {
             for place in within(cells, shape.cells(level, span)) {
@@ -150,8 +150,8 @@ impl Kernels {
 
     /// The check's sums over the patch's variables.
     pub(super) fn defect(&self, nth: usize, patch: &Patch, tile: &Cast, image: &Dense) -> Outcome<Self> {
-        let (layout, matrix) = (&self.evaluation.graph.layout, &self.shared.matrix);
-        let level = layout.shape().patch(nth).0;
+        let (tiling, matrix) = (&self.evaluation.graph.tiling, &self.shared.matrix);
+        let level = tiling.shape().patch(nth).0;
         let is_orthogonal =
             |&cell: &u32| are_orthogonal(matrix.levels(), level, cell as usize..cell as usize + 1);
         if tile.checksum() != patch.seal || !patch.cells.iter().all(is_orthogonal) {
@@ -175,7 +175,7 @@ impl Kernels {
                 g.squares_mut(panel)[nth * TARGET_PANELS..][..TARGET_PANELS].copy_from_slice(probes);
             }
         }
-        let moments = Moments::of(&g, z, layout.data_vectors);
+        let moments = Moments::of(&g, z, tiling.data_vectors);
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
         let (by_weights, by_pivots, unmatched) = (patch.logdet, patch.log_pivots, patch.fingerprint);
         let sums = Sums { by_weights, by_pivots, unmatched, moments, checksum, ..Sums::default() };
@@ -184,7 +184,7 @@ impl Kernels {
 
     /// Another generation of the entries that the patch's trace was taken from, to cancel its fingerprint in the total.
     pub(super) fn audit(&self, nth: usize, patch: &Patch) -> Outcome<Self> {
-        let level = self.evaluation.graph.layout.shape().patch(nth).0;
+        let level = self.evaluation.graph.tiling.shape().patch(nth).0;
         let entries = self.witnessed().of_blocks(&self.shared.matrix, level, &patch.cells, patch.places());
         let sums = Sums { unmatched: -entries, ..Sums::default() };
         Outcome::Finished(Summary::Sums(Arc::new(sums)), None)

@@ -26,7 +26,7 @@ pub struct Product {
 impl Kernels {
     /// Adds `Sigma_ij X_j` to span `i` and, unless they are one, `Sigma_ji X_i` to span `j`.
     pub(super) fn multiply(&self, [i, j]: [usize; 2], [x_i, x_j]: [&Cast; 2], open: &mut Option<Open>) {
-        let shape = self.evaluation.graph.layout.shape();
+        let shape = self.evaluation.graph.tiling.shape();
         let Open::Product(Product { spans, pairs, entries }) =
             open.get_or_insert(Open::Product(Product::default()))
         else {
@@ -68,7 +68,7 @@ impl Kernels {
 
     /// Puts a product's spans side by side.
     pub(super) fn close_product(&self, row: usize, column: usize, open: Option<Open>) -> Outcome<Self> {
-        let shape = self.evaluation.graph.layout.shape();
+        let shape = self.evaluation.graph.tiling.shape();
         let Product { spans, pairs, entries } =
             if let Some(Open::Product(product)) = open { product } else { Product::default() };
         // A pair that is lost or doubled is so both ways, and leaves no asymmetry for the probes to see.
@@ -91,7 +91,7 @@ impl Kernels {
 
     /// Adds one span of a product to a share.
     pub(super) fn take(&self, span: usize, spans: &[u32], product: &Cast, open: &mut Option<Open>) {
-        let shape = self.evaluation.graph.layout.shape();
+        let shape = self.evaluation.graph.tiling.shape();
         let first = spans.partition_point(|&other| other < span as u32) * shape.span / PANEL;
         let share = self.vectors(open, shape.cells(0, span).len());
         for panel in 0..self.panels_of_vectors() {

@@ -23,7 +23,7 @@ impl Kernels {
         reach: &Cast,
         open: &mut Option<Open>,
     ) {
-        let shape = self.evaluation.graph.layout.shape();
+        let shape = self.evaluation.graph.tiling.shape();
         let sums = self.vectors(open, places(shape, shape.levels, span).end);
         for panel in 0..self.panels_of_vectors() {
             for from in within(cells, shape.cells(level, span)) {
@@ -34,15 +34,15 @@ impl Kernels {
     }
 
     pub(super) fn spread_coarse(&self, span: usize, t: usize, block: &Cast, open: &mut Option<Open>) {
-        let layout = &self.evaluation.graph.layout;
+        let tiling = &self.evaluation.graph.tiling;
         let cells: Vec<_> =
-            layout.sites(t).step_by(PANEL).map(|variable| (variable / PANEL) as u32).collect();
-        self.spread(span, layout.shape().levels, &cells, block, open);
+            tiling.sites(t).step_by(PANEL).map(|variable| (variable / PANEL) as u32).collect();
+        self.spread(span, tiling.shape().levels, &cells, block, open);
     }
 
     /// Finishes `X` on a span.
     pub(super) fn synthesize(&self, span: usize, sums: &Dense) -> Outcome<Self> {
-        let shape = self.evaluation.graph.layout.shape();
+        let shape = self.evaluation.graph.tiling.shape();
         let cells = shape.cells(0, span);
         let mut x = self.zeros(cells.len());
         for panel in 0..self.panels_of_vectors() {
@@ -56,8 +56,8 @@ impl Kernels {
 
     /// Finishes a span's image from `Sigma X`, and takes the check's sums over its sites.
     pub(super) fn analyse(&self, span: usize, x: &Cast, mut product: Dense) -> Outcome<Self> {
-        let (layout, shape) = (&self.evaluation.graph.layout, self.evaluation.graph.layout.shape());
-        for (vector, (c, site)) in itertools::iproduct!(0..layout.data_vectors, shape.sites(span).enumerate())
+        let (tiling, shape) = (&self.evaluation.graph.tiling, self.evaluation.graph.tiling.shape());
+        for (vector, (c, site)) in itertools::iproduct!(0..tiling.data_vectors, shape.sites(span).enumerate())
         {
             product.set(vector, c, product.get(vector, c) - self.evaluation.value(vector, site));
         }
@@ -77,8 +77,8 @@ impl Kernels {
 
     /// Copies the coarse variables that a span and a block have in common.
     pub(super) fn copy_coarse(&self, t: usize, span: usize, image: &Cast, open: &mut Option<Open>) {
-        let (layout, shape) = (&self.evaluation.graph.layout, self.evaluation.graph.layout.shape());
-        let own = layout.sites(t).start / PANEL..layout.sites(t).end / PANEL;
+        let (tiling, shape) = (&self.evaluation.graph.tiling, self.evaluation.graph.tiling.shape());
+        let own = tiling.sites(t).start / PANEL..tiling.sites(t).end / PANEL;
         let copies = self.vectors(open, own.len());
         for panel in 0..self.panels_of_vectors() {
             for cell in shape.cells(shape.levels, span).filter(|cell| own.contains(cell)) {

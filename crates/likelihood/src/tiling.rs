@@ -28,7 +28,7 @@ const BATCH: usize = 128;
 
 /// The shape of one attempt. It depends on nothing that the nodes of a gang could disagree about.
 #[derive(Clone, Copy, Debug)]
-pub struct Layout {
+pub struct Tiling {
     /// The order of the matrix that is factored by tiles: the sites, or else the coarse variables.
     pub n: usize,
     /// Sites in a tile.
@@ -55,7 +55,7 @@ pub struct Layout {
     pub multiscale: Option<Shape>,
 }
 
-impl Layout {
+impl Tiling {
     /// Chooses the shape for `n` sites on `nodes` nodes.
     pub fn choose(n: usize, attempt: &Attempt, nodes: usize) -> Self {
         if attempt.method == Method::Cholesky {
