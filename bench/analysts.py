@@ -210,7 +210,8 @@ def summarize(analysts, datasets, window):
         "finished_fit_seconds": sorted(s for analyst in analysts for s in analyst.fit_seconds),
         "datasets": [summarize_dataset(dataset, counted) for dataset in datasets],
         "refusals": dict(collections.Counter(failed)),
-        "requests_resent": sum(analyst.client.resends for analyst in analysts),
+        "requests_resent": sum(len(analyst.client.resends) for analyst in analysts),
+        "resent": [resend for analyst in analysts for resend in analyst.client.resends],
         "second_attempt_share": statistics.fmean(report["attempts"] > 1 for report in reports),
         "survived_a_loss": sum(
             o.evaluation["report"]["nodes_lost"] > 0 for o in waited if is_saved(o.evaluation)

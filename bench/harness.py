@@ -24,9 +24,11 @@ CASES = {
     "strong": {"variance": 1.0, "range": 0.3, "smoothness": 0.5, "nugget": 0.05},
     "cities": {"variance": 1.0, "range": 0.05, "smoothness": 0.8, "nugget": 0.1},
 }
-ANSWER_SECONDS = 60
-# The first try at a fit's requests gets less, and its polls are shorter still, so a silent node is soon left.
+# The limits of Cholla's own clients, so that a silent node costs here what it would cost a user.
+CONNECT_SECONDS = 3
 FIRST_ANSWER_SECONDS = 5
+ANSWER_SECONDS = 15
+SLOWEST_UPLOAD_BYTES_A_SECOND = 250_000
 POLL_SECONDS = 3
 PATIENCE_SECONDS = 300
 
@@ -42,7 +44,7 @@ class Client:
         self.urls, self.token = urls, token
         self.index = first % len(urls)
         self.connection = None
-        self.resends = 0
+        self.resends = []
 
     def call(self, method, path, body=None):
         headers = {"Authorization": f"Bearer {self.token}"}
@@ -52,9 +54,11 @@ class Client:
             body = body if isinstance(body, bytes) else json.dumps(body or {}).encode()
         deadline = time.monotonic() + PATIENCE_SECONDS
         seconds = FIRST_ANSWER_SECONDS if path.startswith("/v1/fits") else ANSWER_SECONDS
+        sending = len(body or b"") / SLOWEST_UPLOAD_BYTES_A_SECOND
         while True:
+            began = time.monotonic()
             try:
-                status, answer = self._exchange(method, path, body, headers, seconds)
+                status, answer = self._exchange(method, path, body, headers, seconds + sending)
                 if status < 300:
                     return answer
                 problem = answer["error"]
@@ -64,7 +68,14 @@ class Client:
                 problem = error
             if time.monotonic() > deadline:
                 raise Refused(f"{method} {path}: no node answered: {problem}")
-            self.resends += 1
+            self.resends.append(
+                {
+                    "request": f"{method} {self.urls[self.index]}{path}",
+                    "seconds": time.monotonic() - began,
+                    "connected": self.connection.sock is not None,
+                    "problem": str(problem),
+                }
+            )
             seconds = ANSWER_SECONDS
             self.connection.close()
             self.connection = None
@@ -74,9 +85,11 @@ class Client:
     def _exchange(self, method, path, body, headers, seconds):
         if self.connection is None:
             host = urllib.parse.urlsplit(self.urls[self.index]).netloc
-            self.connection = http.client.HTTPConnection(host, timeout=seconds)
-        self.connection.request(method, path, body, headers)
+            self.connection = http.client.HTTPConnection(host, timeout=CONNECT_SECONDS)
+        if self.connection.sock is None:
+            self.connection.connect()
         self.connection.sock.settimeout(seconds)
+        self.connection.request(method, path, body, headers)
         response = self.connection.getresponse()
         return response.status, json.loads(response.read())
 

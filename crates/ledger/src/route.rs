@@ -3,16 +3,15 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{FusedFuture, join_all};
+use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Error;
 use crate::context::Context;
@@ -72,7 +71,14 @@ impl Router {
                 pause = longest_pause.min(pause * 2);
             }
         };
-        let bounded = timeout(config.call_timeout.max(each_try), tries);
+        // A join can wait, so a slow leader is spared its copies.
+        let is_at_stake = matches!(request, Request::Beat(Beat { version: Some(_), .. }));
+        let bounded = timeout(config.call_timeout.max(each_try), async {
+            tokio::select! {
+                outcome = tries => outcome,
+                outcome = self.canvass(&request, each_try), if is_at_stake => outcome,
+            }
+        });
         self.context
             .stop
             .run_until_cancelled(bounded)
@@ -130,16 +136,8 @@ impl Router {
         let call = Call { request: request.clone(), relay_to };
         let (mut proven, mut office) = (self.proven.subscribe(), self.context.office.subscribe());
         let before = *proven.borrow_and_update();
-        // A member's heartbeat that is overdue is sent by every other way, without giving up on this one.
-        let is_at_stake = matches!(request, Request::Beat(Beat { version: Some(_), .. }));
-        let hedge = async {
-            sleep(self.context.config.beat() * 3 / 2).await;
-            self.canvass(request, target, [&call.relay_to[..], &[target]].concat(), limit).await
-        };
-        let mut hedge = pin!(hedge.fuse());
         let answer = tokio::select! {
             answer = self.context.call(target, request.service(), &call, limit) => answer,
-            true = &mut hedge, if is_at_stake => return None,
             _ = proven.wait_for(|now| *now != before && *now != Some(target)) => return None,
             _ = office.wait_for(Option::is_some) => return None,
         };
@@ -156,15 +154,6 @@ impl Router {
             Err(error) if is_silence(&error) => {
                 self.guess.lock().shunned.insert(target);
                 self.retarget(target, None);
-                if matches!(request, Request::Beat(_)) && !hedge.is_terminated() {
-                    tokio::select! {
-                        _ = hedge, if is_at_stake => {}
-                        // A join can wait, so a slow leader is spared its copies.
-                        _ = self.canvass(request, target, Vec::new(), limit), if !is_at_stake => {}
-                        _ = proven.changed() => {}
-                        _ = office.wait_for(Option::is_some) => {}
-                    }
-                }
             }
             Err(_) => self.retarget(target, None),
         }
@@ -184,42 +173,46 @@ impl Router {
         Some((guess.target?, guess.shunned.iter().copied().collect()))
     }
 
-    /// Asks all the other voters at once, and aims at the first that reaches a leader in `relay_to`, or names
-    /// another. To name a silent leader is not enough: the voter may be cut off from it too.
-    async fn canvass(
-        &self,
-        request: &Request,
-        silent: SocketAddr,
-        relay_to: Vec<SocketAddr>,
-        limit: Duration,
-    ) -> bool {
-        let call = &Call { request: request.clone(), relay_to };
-        let mut voters = self.context.directory.borrow().voters.clone();
-        voters.retain(|&voter| voter != silent && voter != self.context.address);
-        let once = |voter| self.context.call(voter, request.service(), call, limit);
-        let ask = async |voter| match once(voter).await {
-            // A link that has just healed loses its old connection, and what was sent on it.
-            Err(transport::Error::Lost) => (voter, once(voter).await),
-            answer => (voter, answer),
+    /// Sends an overdue heartbeat through every voter at once, once a beat, until one brings back an answer.
+    ///
+    /// It runs beside the search for the leader, and by the clock, because that search may meet one silent
+    /// voter after another. To name the leader is not enough: a voter may be cut off from it too.
+    async fn canvass(&self, request: &Request, limit: Duration) -> Outcome {
+        let beat = self.context.config.beat();
+        let ask = async |voter, call: Call| {
+            let once = || self.context.call(voter, request.service(), &call, limit);
+            match once().await {
+                // A link that has just healed loses its old connection, and what was sent on it.
+                Err(transport::Error::Lost) => (voter, once().await),
+                answer => (voter, answer),
+            }
         };
-        let mut answers: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
-        while let Some((voter, answer)) = answers.next().await {
-            let leads_on = match &answer {
-                Ok(Answer::Settled(_)) => true,
-                Ok(Answer::Elsewhere(Some(leader))) => !call.relay_to.contains(leader),
-                _ => false,
-            };
-            if leads_on {
-                if matches!(answer, Ok(Answer::Settled(_))) {
-                    self.prove(voter);
+        let mut due = self.context.last_beat.lock().map_or_else(Instant::now, Instant::from) + beat * 3 / 2;
+        let mut answers = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                () = sleep_until(due) => {
+                    due = Instant::now() + beat;
+                    let voters = self.context.directory.borrow().voters.clone();
+                    let call = Call { request: request.clone(), relay_to: voters.clone() };
+                    let others = voters.into_iter().filter(|&voter| voter != self.context.address);
+                    answers.extend(others.map(|voter| ask(voter, call.clone())));
                 }
-                let mut guess = self.guess.lock();
-                guess.shunned.insert(silent);
-                (guess.target, guess.hearsay) = (Some(voter), false);
-                return true;
+                Some((voter, answer)) = answers.next() => if let Ok(Answer::Settled(outcome)) = answer {
+                    self.go_through(voter);
+                    return *outcome;
+                }
             }
         }
-        false
+    }
+
+    /// Turns from the target, which has been overtaken, to a voter that has shown that it reaches the leader.
+    fn go_through(&self, voter: SocketAddr) {
+        let mut guess = self.guess.lock();
+        let overtaken = guess.target.replace(voter);
+        guess.shunned.extend(overtaken);
+        drop(guess);
+        self.prove(voter);
     }
 
     fn prove(&self, target: SocketAddr) {

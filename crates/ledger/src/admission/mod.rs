@@ -146,6 +146,11 @@ impl Cluster<'_> {
         let width = width.min(self.nodes.len()).clamp(narrowest, widest);
         // Where memories differ, a width between two that fit may not fit.
         let width = (narrowest..=width).rfind(|&width| fits(width)).unwrap_or(narrowest);
+        // On the last scraps of its fit's share it would end long after it could by waiting for its siblings.
+        let if_it_waits = (share / queue.unfinished).min(demand.useful_nodes).min(widest);
+        if queue.held > 0 && forced.is_none() && 2 * width < if_it_waits {
+            return None;
+        }
 
         let entitled = queue.held == 0 || width <= due;
         let spare = self.spare >= width.saturating_sub(due);

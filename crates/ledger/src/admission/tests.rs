@@ -59,6 +59,17 @@ fn a_batch_runs_on_gangs_of_one_and_does_not_hold_up_a_small_fit() {
 }
 
 #[test]
+fn an_evaluation_waits_for_its_siblings_rather_than_start_on_scraps() {
+    let third = |held| {
+        let mut cluster = nodes(86);
+        cluster[..held].iter_mut().for_each(|node| node.runs = vec![(1, GIB)]);
+        starts(cluster, vec![Queue { held, unfinished: 3, wanted: 126, ..queue(1, 1, GIB, 42) }])
+    };
+    assert_eq!(third(84), []);
+    assert_eq!(third(60), [(1, 26)]);
+}
+
+#[test]
 fn memory_is_kept_for_a_huge_evaluation_while_small_ones_use_the_rest() {
     let mut busy = nodes(4);
     busy.iter_mut().for_each(|node| node.runs = vec![(5, 2 * GIB)]);

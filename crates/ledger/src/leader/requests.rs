@@ -42,6 +42,9 @@ impl Office {
 
     async fn beat(&self, beat: Beat) -> Option<Reply> {
         let id = beat.member.peer.id;
+        // One that is late is answered at once, or it would go on calling through all the voters.
+        let is_punctual = self.detector.lock().is_answering(id, Instant::now());
+        let hold = if is_punctual { self.context.config.beat() } else { Duration::ZERO };
         self.note(&beat);
         let version = || self.voter.record.state().assignments_version(id);
         if version().is_none() {
@@ -54,7 +57,7 @@ impl Office {
             self.detector.lock().hear(id, beat.can_vote, Instant::now());
         }
         let changed = || version().is_none_or(|version| Some(version) > beat.version);
-        match timeout(self.context.config.beat(), self.until(Topic::Member(id), changed)).await {
+        match timeout(hold, self.until(Topic::Member(id), changed)).await {
             Ok(()) => Some(self.assignments(id)),
             Err(_) => Some(Reply::Done),
         }

@@ -27,8 +27,8 @@ struct Process {
 
 pub struct Cluster {
     folder: TempDir,
-    /// A loopback network of its own, so that a port is still free when its node comes back.
-    network: [u8; 2],
+    /// A loopback address of its own, so that a port is still free when its node comes back.
+    host: [u8; 4],
     seeds: usize,
     processes: Vec<Option<Process>>,
     switchboard: Option<Switchboard>,
@@ -82,22 +82,16 @@ impl Cluster {
     fn launch(nodes: usize, seeds: usize, tune: fn(&mut Config), switchboard: Option<Switchboard>) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         drop(tracing_subscriber::fmt().with_env_filter(filter).with_thread_names(true).try_init());
-        let network = [rand::random_range(1..255), rand::random()];
-        let mut cluster = Self {
-            folder: TempDir::new().unwrap(),
-            network,
-            seeds,
-            processes: Vec::new(),
-            switchboard,
-            tune,
-        };
+        let host = [127, rand::random_range(1..255), rand::random(), rand::random()];
+        let mut cluster =
+            Self { folder: TempDir::new().unwrap(), host, seeds, processes: Vec::new(), switchboard, tune };
         (0..nodes).for_each(|node| cluster.start(node));
         cluster.settle();
         cluster
     }
 
     pub fn address(&self, node: usize) -> SocketAddr {
-        ([127, self.network[0], self.network[1], 1], 7000 + node as u16).into()
+        (self.host, 7000 + node as u16).into()
     }
 
     pub fn index(&self, address: SocketAddr) -> usize {
