@@ -10,6 +10,7 @@ mod order;
 mod parameters;
 pub mod simulate;
 mod sites;
+mod small_factor;
 
 pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS};
 pub use matern::Matern;
@@ -17,3 +18,4 @@ pub use mean::{Design, Mean, MeanError};
 pub use order::{Hierarchy, Level, SIBLINGS, curve_order, tile_order};
 pub use parameters::{ParameterError, Parameters};
 pub use sites::{Bounds, Sites};
+pub use small_factor::SmallFactor;

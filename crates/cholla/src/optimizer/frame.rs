@@ -3,9 +3,9 @@
 //! If the peak's place and shape are roughly known, a unit is a standard error in every direction. The
 //! likelihood is then nearly a round bowl, which a few points pin down.
 
+use covariance::SmallFactor;
 use tile::dot;
 
-use super::elimination::LowerHalf;
 use super::space::Space;
 
 /// The longest unit in the space's own coordinates, however flat the likelihood.
@@ -98,8 +98,8 @@ fn whitening(information: &impl Fn(usize, usize) -> f64, order: &[usize]) -> Opt
         }
         None => f64::from(r - size == c),
     };
-    let factor = LowerHalf::from_fn(2 * size, size, entry).factored()?;
-    Some((0..size).map(|r| (0..size).map(|c| factor.get(size + r, c)).collect()).collect())
+    let factor = SmallFactor::new(2 * size, size, entry)?;
+    Some((size..2 * size).map(|r| factor.row(r).to_vec()).collect())
 }
 
 fn diagonal(size: usize, entry: f64) -> Vec<Vec<f64>> {

@@ -4,7 +4,6 @@
 //! node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
 
 mod curvature;
-mod elimination;
 mod ending;
 mod frame;
 mod rehearsal;

@@ -5,12 +5,11 @@
 
 use std::ops::Range;
 
-use covariance::{Bounds, Design, Matern, Sites};
+use covariance::{Bounds, Design, Matern, Sites, SmallFactor};
 use rayon::prelude::*;
 
 use super::Value;
 use super::curvature::pairs;
-use super::elimination::LowerHalf;
 use crate::api::{Code, Error, Parameters};
 
 const BLOCK: usize = 32;
@@ -130,10 +129,10 @@ impl Term {
         let size = self.sites.len();
         let matrix = matern.tile(&self.sites, 0..size, 0..size);
         let entry = |r, c| if r < size { matrix.get(r, c) } else { self.vectors[c * width + r - size] };
-        let factor = LowerHalf::from_fn(size + width, size, entry).factored()?;
+        let factor = SmallFactor::new(size + width, size, entry)?;
         let sum = |of: &dyn Fn(usize) -> f64| self.weight * (self.given..size).map(of).sum::<f64>();
-        let products = pairs(width).map(|(a, b)| sum(&|c| factor.get(size + a, c) * factor.get(size + b, c)));
-        Some((2.0 * sum(&|c| libm::log(factor.get(c, c))), products.collect()))
+        let products = pairs(width).map(|(a, b)| sum(&|c| factor.row(size + a)[c] * factor.row(size + b)[c]));
+        Some((2.0 * sum(&|c| libm::log(factor.row(c)[c])), products.collect()))
     }
 }
 
@@ -152,9 +151,8 @@ impl Vecchia {
             pairs(width).zip(its_gram).for_each(|((a, b), its)| gram[a * width + b] += its);
         }
         // The residual comes last, so its pivot is what generalized least squares leaves of it.
-        let gram =
-            LowerHalf::from_fn(width, width, |a, b| gram[a * width + b]).factored().ok_or_else(singular)?;
-        let pivot = |r: usize| gram.get(r, r) * gram.get(r, r);
+        let gram = SmallFactor::new(width, width, |a, b| gram[a * width + b]).ok_or_else(singular)?;
+        let pivot = |r: usize| gram.row(r)[r] * gram.row(r)[r];
         if self.restricted {
             logdet += (0..width - 1).map(|r| libm::log(pivot(r))).sum::<f64>();
         }

@@ -11,7 +11,8 @@ use rayon::prelude::*;
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use crate::{Matern, Parameters, Sites};
+use crate::small_factor::dot_by_fours;
+use crate::{Matern, Parameters, Sites, SmallFactor};
 
 const EXACT_SITES: usize = 1000;
 const NEIGHBOURS: usize = 47;
@@ -25,9 +26,10 @@ pub(super) fn draw(sites: &Sites, parameters: &Parameters, random: &mut impl Rng
     let matern = Matern::new(&Parameters { variance: 1.0, nugget: JITTER, ..*parameters });
     let mut normal = || random.sample::<f64, _>(StandardNormal);
 
-    let factor = cholesky(&matern, sites, sites.len().min(EXACT_SITES));
-    let shocks: Vec<f64> = factor.iter().map(|_| normal()).collect();
-    let mut field: Vec<f64> = factor.iter().map(|row| dot_by_fours(row, &shocks)).collect();
+    let exact = sites.len().min(EXACT_SITES);
+    let factor = cholesky(&matern, sites, exact);
+    let shocks: Vec<f64> = (0..exact).map(|_| normal()).collect();
+    let mut field: Vec<f64> = (0..exact).map(|site| dot_by_fours(factor.row(site), &shocks)).collect();
     while field.len() < sites.len() {
         let batch = field.len()..sites.len().min(field.len() + field.len().min(BATCH));
         for Conditional { weights, deviation } in conditionals(&matern, sites, batch) {
@@ -53,10 +55,11 @@ fn conditionals(matern: &Matern, sites: &Sites, batch: Range<usize>) -> Vec<Cond
         let nearest = tree.nearest_neighbor_iter(sites.point(site)).map(|found| found.data);
         let mut group: Vec<u32> = nearest.filter(|&other| other < site as u32).take(NEIGHBOURS).collect();
         group.push(site as u32);
-        let mut factor = cholesky(matern, &sites.select(&group), group.len());
-        let mut weights = factor.pop().expect("the site's own row");
+        let factor = cholesky(matern, &sites.select(&group), group.len());
+        let mut weights = factor.row(group.len() - 1).to_vec();
         let deviation = weights.pop().expect("its pivot");
-        for (last, row) in factor.iter().enumerate().rev() {
+        for last in (0..weights.len()).rev() {
+            let row = factor.row(last);
             weights[last] /= row[last];
             let solved = weights[last];
             weights[..last].iter_mut().zip(row).for_each(|(weight, entry)| *weight -= solved * entry);
@@ -66,27 +69,10 @@ fn conditionals(matern: &Matern, sites: &Sites, batch: Range<usize>) -> Vec<Cond
     batch.into_par_iter().map(conditional).collect()
 }
 
-/// The rows of the lower factor for the first `count` sites. Unlike the tile kernels, it rounds
-/// alike on every CPU, so that a seed names one data set.
-fn cholesky(matern: &Matern, sites: &Sites, count: usize) -> Vec<Vec<f64>> {
+/// Of the covariance of the first `count` sites.
+fn cholesky(matern: &Matern, sites: &Sites, count: usize) -> SmallFactor {
     let covariance = matern.tile(sites, 0..count, 0..count);
-    let mut factor: Vec<Vec<f64>> = Vec::with_capacity(count);
-    for site in 0..count {
-        let mut row = Vec::with_capacity(site + 1);
-        for (earlier, above) in factor.iter().enumerate() {
-            row.push((covariance.get(earlier, site) - dot_by_fours(&row, above)) / above[earlier]);
-        }
-        row.push((covariance.get(site, site) - dot_by_fours(&row, &row)).max(JITTER).sqrt());
-        factor.push(row);
-    }
-    factor
-}
-
-/// Over the length of `short`, in four sums that the compiler can keep in one vector, unlike [`tile::dot`]'s one.
-fn dot_by_fours(short: &[f64], long: &[f64]) -> f64 {
-    let ((a, a_tail), (b, b_tail)) = (short.as_chunks::<4>(), long[..short.len()].as_chunks::<4>());
-    let sums = a.iter().zip(b).fold([0.0; 4], |sums, (a, b)| std::array::from_fn(|i| sums[i] + a[i] * b[i]));
-    sums.iter().sum::<f64>() + a_tail.iter().zip(b_tail).map(|(a, b)| a * b).sum::<f64>()
+    SmallFactor::floored(count, count, JITTER, |r, c| covariance.get(r, c))
 }
 
 #[cfg(test)]
@@ -107,9 +93,8 @@ mod tests {
             let parameters = Parameters { variance: 3.0, range, smoothness, nugget };
             let sample = Simulation { layout, parameters, sites: 2000, seed: 7 }.draw().unwrap();
             let mut white = Vec::new();
-            for (row, value) in
-                cholesky(&Matern::new(&parameters), &sample.sites(), 2000).iter().zip(sample.values())
-            {
+            let factor = cholesky(&Matern::new(&parameters), &sample.sites(), 2000);
+            for (row, value) in (0..2000).map(|site| factor.row(site)).zip(sample.values()) {
                 white.push((value - dot_by_fours(&white, row)) / row[white.len()]);
             }
             for part in white.chunks(EXACT_SITES) {
