@@ -25,6 +25,9 @@ pub type Digest = [u8; 32];
 /// Milliseconds since 1970 on the leader's clock. Never decreases, and nothing but a gang's width depends on it.
 pub type Stamp = u64;
 
+/// Of a dataset's file, on living members: one more than is promised, so that a loss leaves two.
+pub const COPIES: usize = 3;
+
 /// What a node offers to the cluster.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Profile {

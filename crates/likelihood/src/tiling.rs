@@ -26,7 +26,7 @@ const STRIDE_BYTES: usize = 64 << 20;
 /// New sites that go through a sweep together.
 const BATCH: usize = 128;
 
-/// The shape of one attempt. It depends on nothing that the nodes of a gang could disagree about.
+/// That of one attempt. It depends on nothing that the nodes of a gang could disagree about.
 #[derive(Clone, Copy, Debug)]
 pub struct Tiling {
     /// The order of the matrix that is factored by tiles: the sites, or else the coarse variables.
@@ -56,7 +56,7 @@ pub struct Tiling {
 }
 
 impl Tiling {
-    /// Chooses the shape for `n` sites on `nodes` nodes.
+    /// Chooses it for `n` sites on `nodes` nodes.
     pub fn choose(n: usize, attempt: &Attempt, nodes: usize) -> Self {
         if attempt.method == Method::Cholesky {
             return Self::of_factor(n, tile_size(n, attempt), grid(nodes), attempt.care, attempt, nodes);
@@ -179,7 +179,7 @@ fn pace(step_bytes: usize, is_right_looking: bool) -> (usize, usize) {
 }
 
 /// Does not depend on the gang, so that neither do the factor's bits.
-pub(crate) fn tile_size(n: usize, attempt: &Attempt) -> usize {
+fn tile_size(n: usize, attempt: &Attempt) -> usize {
     // Smaller tiles need fewer flops, and more bookkeeping and messages.
     let automatic = match n {
         ..32_000 => 192,

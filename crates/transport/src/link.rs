@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::Shared;
 use crate::frame::{self, Frame, Kind, Reader};
+use crate::listener::MAX_CALLS;
 use crate::outbox::Outbox;
 use crate::pulse::{Due, Pulse, TICK};
 use crate::stream::{ReadHalf, Stream, WriteHalf};
@@ -28,7 +29,6 @@ const DETOUR: Duration = Duration::from_millis(1500);
 const DETOUR_UNCONNECTED: Duration = Duration::from_millis(500);
 /// A link on a detour tries the direct way after the first of these, and then at up to the second.
 const RETURN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
-const MAX_CALLS: usize = 4096;
 
 /// Calls go to whoever is at an address; parcels only to one incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

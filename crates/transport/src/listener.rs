@@ -21,7 +21,7 @@ use crate::stream::{ReadHalf, WriteHalf};
 /// Beyond this many the oldest is dropped, so idle strangers cannot lock members out.
 const MAX_UNPROVEN: usize = 512;
 /// Calls in hand on one connection, from the request until the reply is taken for writing.
-const MAX_CALLS: usize = 4096;
+pub(crate) const MAX_CALLS: usize = 4096;
 /// Diallers close their idle connections; this clears up after those that vanished.
 pub(crate) const FORSAKEN: Duration = Duration::from_secs(300);
 

@@ -113,7 +113,7 @@ fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
     let csv = options.data.as_deref().map(read).transpose()?;
     let dataset = csv.map(|csv| covariance::Dataset::from_csv(&csv).map_err(invalid)).transpose()?;
     let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
-    let precision = if matches!(options.precision, Precision::Double) { Mode::Double } else { Mode::Mixed };
+    let precision = Mode::from(options.precision);
     let parameters = options.parameters.or(covariance::simulate::Case::Medium.parameters());
     parameters.validate().map_err(invalid)?;
     let by = |method| Attempt::first(Request { precision, method, ..Request::at(parameters) }, sites);

@@ -16,7 +16,7 @@ const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const USAGES_AT_ONCE: usize = 128;
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(150);
 /// Members of a gang keep roughly in step, so a few speak for all.
-const WITNESSES: usize = 3;
+const MOST_ASKED: usize = 3;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Usage {
@@ -96,14 +96,14 @@ impl Node {
 
     /// How far a run has come, by the mean of a few members, and what the first of them that waits is waiting for.
     pub async fn progress(&self, run: RunId, gang: &[Member]) -> (Option<f64>, Option<String>) {
-        let (witnesses, question) = (&gang[..gang.len().min(WITNESSES)], HowFar(run));
-        let asked = witnesses
+        let (few, question) = (&gang[..gang.len().min(MOST_ASKED)], HowFar(run));
+        let asked = few
             .iter()
             .map(|member| calls::ask(&self.endpoint, member.peer.address, &question, PROGRESS_TIMEOUT));
         let answers = futures_util::future::join_all(asked).await;
         let heard = answers.iter().flatten().count();
         let done = answers.iter().flatten().map(|progress| progress.done / heard as f64).reduce(|a, b| a + b);
-        let waiting_for = witnesses.iter().zip(answers).find_map(|(member, answer)| match answer {
+        let waiting_for = few.iter().zip(answers).find_map(|(member, answer)| match answer {
             Some(progress) => Some(format!("{} (on node {})", progress.waiting_for?, member.peer.address)),
             None => Some(format!("node {}, which is slow to answer", member.peer.address)),
         });

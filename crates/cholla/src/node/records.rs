@@ -59,6 +59,15 @@ pub fn attempt(record: &[u8]) -> Result<Attempt, api::Error> {
     postcard::from_bytes(record).map_err(unreadable)
 }
 
+impl From<Precision> for Mode {
+    fn from(precision: Precision) -> Self {
+        match precision {
+            Precision::Mixed => Self::Mixed,
+            Precision::Double => Self::Double,
+        }
+    }
+}
+
 impl From<api::Method> for Method {
     fn from(method: api::Method) -> Self {
         match method {
@@ -100,11 +109,7 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
     if nodes == Some(0) {
         return Err(api::invalid("nodes must be at least 1, or left out"));
     }
-    let precision = match precision {
-        Precision::Mixed => Mode::Mixed,
-        Precision::Double => Mode::Double,
-    };
-    let method = method.map(Method::from);
+    let (precision, method) = (Mode::from(precision), method.map(Method::from));
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(api::invalid)?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());

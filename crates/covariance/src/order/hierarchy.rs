@@ -14,7 +14,7 @@ use crate::Sites;
 use crate::sites::Bounds;
 
 /// The cells of a level that make one of the next.
-pub const SIBLINGS: usize = PANEL / QUAD;
+pub const SIBLINGS: usize = tile::QUADS_IN_PANEL;
 
 /// The sites, cell by cell, and the levels above them.
 pub struct Hierarchy {

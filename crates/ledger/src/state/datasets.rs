@@ -11,8 +11,6 @@ use super::{State, numbered};
 use crate::record::*;
 use crate::{Error, Kind};
 
-/// Copies kept on living members: one more than is promised, so that a loss leaves two.
-const COPIES: usize = 3;
 /// Members offered to an upload, so that it can pass over some that fail.
 const TARGETS: usize = 8;
 /// Stalled fetches of one file that are made up for. Or a file with no source would be asked of every member.

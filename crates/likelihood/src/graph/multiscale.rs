@@ -19,12 +19,12 @@ use std::sync::Arc;
 
 use ptg::{Form, Home, Inputs, Plan, Reads};
 use serde::{Deserialize, Serialize};
-use tile::Fingerprint;
+use tile::{Fingerprint, QUADS_IN_PANEL};
 
 use super::sweeps::Sweep;
 use super::{Index, LikelihoodGraph, Summary};
 use crate::Tiling;
-use crate::multiscale::{QUADS_IN_PANEL, Shape};
+use crate::multiscale::Shape;
 
 /// The tiles that only this method has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

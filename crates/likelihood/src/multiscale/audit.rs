@@ -8,9 +8,9 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use covariance::{Hierarchy, Level, SIBLINGS};
-use tile::{Aligned, BLANK, Fingerprint, PANEL, Square};
+use tile::{Aligned, BLANK, Fingerprint, PANEL, QUADS_IN_PANEL, Square};
 
-use super::{Matrix, QUADS_IN_PANEL, Shape};
+use super::{Matrix, Shape};
 
 /// The fingerprints that a node keeps, by level: enough for 32,000 sites at the finest, and 260,000 at the next.
 const MOST_PAIRS: [usize; 2] = [2 << 20, 8 << 20];

@@ -19,6 +19,6 @@ mod workspace;
 
 pub(crate) use audit::{Witnessed, are_orthogonal};
 pub(crate) use matrix::Matrix;
-pub(crate) use regression::{HOPELESS, QUADS_IN_PANEL, Regression, Regressor};
+pub(crate) use regression::{HOPELESS, Regression, Regressor};
 pub use shape::Shape;
 pub(crate) use workspace::{Workspace, Workspaces};

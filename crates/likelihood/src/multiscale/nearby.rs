@@ -2,10 +2,10 @@
 
 use covariance::Level;
 use rustc_hash::FxHashMap;
-use tile::{Aligned, BLANK, Fingerprint, PANEL, Quad, QuadId, Quads, Square};
+use tile::{Aligned, BLANK, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads, Square};
 
+use super::Matrix;
 use super::audit::mark;
-use super::{Matrix, QUADS_IN_PANEL};
 use crate::faults::{self, Place};
 
 /// Four variables of a cell: its smooth ones, or a third of its details.

@@ -1,14 +1,13 @@
 //! Regressing a block on its predictors.
 
 use covariance::SIBLINGS;
-use tile::{BLANK, Bordered, Fingerprint, PANEL, Pivot, QUAD, QuadId, Square, TARGET_PANELS};
+use tile::{BLANK, Bordered, Fingerprint, PANEL, Pivot, QUADS_IN_PANEL, QuadId, Square, TARGET_PANELS};
 
 use super::nearby::{Member, Nearby};
 use super::selection::select;
 use super::{Matrix, Workspace};
 use crate::faults::{self, Place};
 
-pub(crate) const QUADS_IN_PANEL: usize = PANEL / QUAD;
 /// The quads of a block.
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
 /// A block with this many quads of predictors takes twenty times as long as a usual one.

@@ -6,10 +6,10 @@
 
 use covariance::SIBLINGS;
 use rustc_hash::FxHashSet;
-use tile::{Pivot, QUAD, Quad, QuadId};
+use tile::{Pivot, QUAD, QUADS_IN_PANEL, Quad, QuadId};
 
 use super::nearby::Member;
-use super::regression::{MOST_PREDICTORS, QUADS_IN_PANEL, Regressor, TARGETS};
+use super::regression::{MOST_PREDICTORS, Regressor, TARGETS};
 
 /// The smooth quads of neighbours that are taken in unasked.
 const NEAREST: usize = 24;

@@ -2,9 +2,8 @@
 
 use std::sync::{Condvar, Mutex, PoisonError};
 
-use tile::{Bordered, Quads};
+use tile::{Bordered, QUADS_IN_PANEL, Quads};
 
-use super::QUADS_IN_PANEL;
 use super::regression::MOST_PREDICTORS;
 
 /// What one worker regresses in.

@@ -6,7 +6,7 @@
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
 use super::prefetch::Ahead;
-use super::quads::{QUAD, Quad, QuadId, Quads};
+use super::quads::{QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads};
 use super::simd::Isa;
 use super::squares::multiply;
 use super::triangular::{factor, substitute};
@@ -15,7 +15,6 @@ use crate::{Aligned, BLANK, PANEL, Pivot, Square};
 
 /// The targets fill this many panels.
 pub const TARGET_PANELS: usize = 3;
-const ACROSS: usize = PANEL / QUAD;
 
 /// The factor of a regression.
 ///
@@ -46,7 +45,7 @@ impl Bordered {
 
     /// Takes in the rows that are new since the last call: at least one panel.
     pub fn extend(&mut self, quads: &Quads, rows: &[Vec<QuadId>]) -> Result<(), Pivot> {
-        let panels = rows.len() / ACROSS - TARGET_PANELS;
+        let panels = rows.len() / QUADS_IN_PANEL - TARGET_PANELS;
         assert!(self.panels < panels && panels <= self.capacity);
         Family::current().run(Extend { factor: self, quads, rows, panels })
     }
@@ -65,7 +64,7 @@ impl Bordered {
 
     /// The same for just four sets of weights, at a quarter of the arithmetic.
     pub fn express_four(&mut self, weights: &mut [Quad]) {
-        assert_eq!(weights.len(), (TARGET_PANELS + self.panels) * ACROSS);
+        assert_eq!(weights.len(), (TARGET_PANELS + self.panels) * QUADS_IN_PANEL);
         Family::current()
             .run(ExpressFour { factor: self, weights: weights.as_flattened_mut().as_chunks_mut().0 });
     }
@@ -92,7 +91,7 @@ impl Job for Extend<'_> {
         let (side, capacity, idle) = (*capacity + TARGET_PANELS, *capacity, &mut Ahead::default());
         let (predictors, targets) = squares.entries_mut::<Square>().split_at_mut(capacity * side);
         for i in *done..panels {
-            let rows = &rows[(TARGET_PANELS + i) * ACROSS..];
+            let rows = &rows[(TARGET_PANELS + i) * QUADS_IN_PANEL..];
             let (earlier, panel) = predictors.split_at_mut(i * side);
             for j in 0..i {
                 quads.gather::<I, false>(isa, rows, TARGET_PANELS + j, &mut panel[j]);
@@ -110,7 +109,7 @@ impl Job for Extend<'_> {
         for t in 0..TARGET_PANELS {
             for s in 0..=t {
                 if *done == 0 {
-                    quads.gather::<I, false>(isa, &rows[t * ACROSS..], s, &mut remainder[t][s]);
+                    quads.gather::<I, false>(isa, &rows[t * QUADS_IN_PANEL..], s, &mut remainder[t][s]);
                 }
                 let (a, b) = (&targets[t * side..][*done..panels], &targets[s * side + *done..]);
                 multiply::<I, true>(isa, (&mut remainder[t][s], -1.0), a, (b, 1), idle);
@@ -252,14 +251,14 @@ impl Job for Trace<'_> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Self::Output {
-        let (panels, mut read) = (self.rows.len() / ACROSS, Fingerprint::default());
+        let (panels, mut read) = (self.rows.len() / QUADS_IN_PANEL, Fingerprint::default());
         let (mut scratch, mut sums) = (Scratch::zeros::<Square>(panels), [0.0; PANEL]);
-        for (i, rows) in self.rows.chunks(ACROSS).enumerate() {
+        for (i, rows) in self.rows.chunks(QUADS_IN_PANEL).enumerate() {
             // The lower half of A with its diagonal halved gives half of the trace.
             let lower = &mut scratch.entries_mut::<Square>()[..=i];
             for (j, square) in lower.iter_mut().enumerate() {
                 self.quads.gather::<I, false>(isa, rows, j, square);
-                self.quads.prefetch_square(&self.rows[(i + 1) * ACROSS..], j);
+                self.quads.prefetch_square(&self.rows[(i + 1) * QUADS_IN_PANEL..], j);
                 read += fingerprint::sum(square.as_flattened());
             }
             lower[i].as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);

@@ -11,7 +11,8 @@ use crate::{Aligned, PANEL, Square};
 
 /// Variables that are taken or left together.
 pub const QUAD: usize = 4;
-const ACROSS: usize = PANEL / QUAD;
+/// Along the side of a square.
+pub const QUADS_IN_PANEL: usize = PANEL / QUAD;
 
 /// Indexed by column, then by row.
 pub type Quad = [[f64; QUAD]; QUAD];
@@ -43,7 +44,7 @@ impl QuadId {
 
     /// Another quad of the rotated square that this is the first of.
     pub fn at(self, row: usize, column: usize) -> Self {
-        Self(self.0 + 2 * (column * ACROSS + row) as u32)
+        Self(self.0 + 2 * (column * QUADS_IN_PANEL + row) as u32)
     }
 }
 
@@ -103,8 +104,8 @@ impl Quads {
         j: usize,
         square: &mut Square,
     ) {
-        for (r, row) in rows[..ACROSS].iter().enumerate() {
-            for (c, id) in row[j * ACROSS..][..ACROSS].iter().enumerate() {
+        for (r, row) in rows[..QUADS_IN_PANEL].iter().enumerate() {
+            for (c, id) in row[j * QUADS_IN_PANEL..][..QUADS_IN_PANEL].iter().enumerate() {
                 let quad = isa.transposed_if(id.is_transposed() != TRANSPOSED, &self.0[id.index()].0);
                 let (r, c) = if TRANSPOSED { (c, r) } else { (r, c) };
                 for v in 0..QUAD {
@@ -117,8 +118,8 @@ impl Quads {
     /// Asks for the quads of that square, if there is one.
     #[inline(always)]
     pub(super) fn prefetch_square(&self, rows: &[Vec<QuadId>], j: usize) {
-        for row in rows.iter().take(ACROSS) {
-            for &id in row.get(j * ACROSS..(j + 1) * ACROSS).unwrap_or_default() {
+        for row in rows.iter().take(QUADS_IN_PANEL) {
+            for &id in row.get(j * QUADS_IN_PANEL..(j + 1) * QUADS_IN_PANEL).unwrap_or_default() {
                 self.prefetch(id);
             }
         }
@@ -172,7 +173,7 @@ impl Job for Rotate<'_> {
         for first in (0..PANEL).step_by(QUAD) {
             let Aligned(half) = &combine(isa, self.square, |c, v| self.columns[c][first + v]);
             let Aligned(whole) = &combine(isa, self.rows, |r, v| half[v][r]);
-            for (row, quad) in self.quads[first..][..ACROSS].iter_mut().enumerate() {
+            for (row, quad) in self.quads[first..][..QUADS_IN_PANEL].iter_mut().enumerate() {
                 *quad = std::array::from_fn(|v| whole[v].as_chunks().0[row]);
             }
         }
@@ -211,7 +212,7 @@ impl<const N: usize> Job for Reviewing<'_, N> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Review<N> {
-        let (across, mut half) = (const { N.isqrt() }, [[0.0; QUAD]; ACROSS]);
+        let (across, mut half) = (const { N.isqrt() }, [[0.0; QUAD]; QUADS_IN_PANEL]);
         for (column, weights) in self.square.iter().zip(self.columns) {
             let weights = weights.as_chunks::<QUAD>().0;
             let [a, b, c, d] = (1..across).fold(weights[0], |sum, k| isa.add_multiple(sum, weights[k], 1.0));

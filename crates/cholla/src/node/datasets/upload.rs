@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledger::{Caller, Dataset, DiskId, Upload};
+use ledger::{COPIES, Caller, Dataset, DiskId, Upload};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -12,8 +12,6 @@ use super::files::{File, Keep};
 use crate::api::{self, Code};
 use crate::node::calls;
 
-/// One more than the promise needs, so that a loss leaves time for repair.
-const COPIES: usize = 3;
 /// A transfer slower than this, in bytes a second, has stalled.
 const SLOWEST: u64 = 4 << 20;
 

@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
 use ptg::Outcome;
-use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, QUAD, Square, TARGET_PANELS};
+use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, QUAD, QUADS_IN_PANEL, Square, TARGET_PANELS};
 
 use super::{Kernels, Open, failed};
 use crate::check::{Moments, Sums};
 use crate::graph::multiscale::{Patch, within};
 use crate::graph::{Failure, Summary};
-use crate::multiscale::{HOPELESS, QUADS_IN_PANEL, Regression, Regressor, are_orthogonal, wavelets};
+use crate::multiscale::{HOPELESS, Regression, Regressor, are_orthogonal, wavelets};
 
 /// One block of a patch's tile.
 struct Block<'a> {
