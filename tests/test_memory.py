@@ -40,9 +40,25 @@ def test_an_admitted_evaluation_that_outgrows_its_nodes_is_stopped(tmp_path, nod
         after = members(cluster).values()
         assert {member["id"] for member in after} == ids
         peak = max(member["peak_rss_bytes"] for member in after)
-        if nodes > 1 and peak >= limit:
-            pytest.xfail(f"a gang's member reached {peak // MIB} MiB; see docs/audit.md")
         assert peak < limit
+
+
+def test_a_small_container_keeps_most_of_its_memory_for_evaluations(tmp_path):
+    limit = 1024 * MIB
+    with lone_node(tmp_path, "--threads", "1", wrapper=under_limit(limit)) as node:
+        assert node["memory"] == pytest.approx(0.8 * limit - limit / 8 - limit / 8, abs=MIB)
+
+
+def test_stopped_attempts_of_either_method_do_not_add_up(tmp_path):
+    limit = 384 * MIB
+    cluster = Cluster(1, tmp_path, flags=["--memory", "4GiB"])
+    cluster.command = under_limit(limit) + cluster.command
+    with cluster:
+        fit = cluster.new_fit(cluster.upload(sites(30_000)))
+        for method in ["multiscale", "cholesky", "multiscale"]:
+            assert cluster.evaluate(fit, POINT, method=method)["error"]["code"] == "too_large"
+        assert cluster.evaluate(cluster.new_fit(cluster.upload(sites(4000))), POINT)["state"] == "saved"
+        assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] < limit
 
 
 @pytest.mark.parametrize("threads, memory, workspaces", [(1, 3072, 0), (4, 3072, 3), (32, 3072, 6), (4, 400, 0)])

@@ -22,6 +22,7 @@ use transport::{Endpoint, Peer};
 
 use self::board::Board;
 use self::meter::BusyClock;
+pub use self::meter::resident_bytes;
 pub use self::tile_map::{Cell, TileMap};
 pub use self::trace::chrome_trace;
 use self::worker::or_die;

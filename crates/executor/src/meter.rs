@@ -12,6 +12,11 @@ use tile::Precision;
 /// A node's timeline travels in one note, so it stops here.
 const MOST_INTERVALS: usize = 100_000;
 
+/// The memory that this process has resident, or 0 where the system does not say.
+pub fn resident_bytes() -> u64 {
+    memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64)
+}
+
 /// The time that a node's workers have spent in tasks of any run.
 pub(crate) struct BusyClock {
     workers: usize,
@@ -81,7 +86,7 @@ impl Meter {
     }
 
     pub fn sample_memory(&self) {
-        let resident = memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64);
+        let resident = resident_bytes();
         let peak = &mut self.counts.lock().tally.peak_rss_bytes;
         *peak = resident.max(*peak);
     }

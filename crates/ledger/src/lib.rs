@@ -28,6 +28,7 @@ mod second;
 mod state;
 mod wire;
 
+pub use admission::MOST_RUNS_PER_NODE;
 pub use config::Config;
 pub use error::{Error, Kind};
 pub use handle::Ledger;

@@ -35,6 +35,8 @@ const NEAR_ZERO: f64 = 0.02;
 const MOST_SIZE: f64 = 30.0;
 /// Asking for more than this many times the usual memory would not be asking for more.
 const MOST_ROOMINESS: f64 = 30.0;
+/// An attempt that others squeezed out asks for only a little more: enough that its retries come to an end.
+const SQUEEZED_GROWTH: f64 = 1.1;
 
 /// What the graph needs to know about its nodes.
 #[derive(Clone, Copy, Debug)]
@@ -107,7 +109,8 @@ impl Evaluation {
         match &ending.sums {
             Ok(sums) if sums.unmatched.0 == 0 => self.judge(sums, spent),
             Ok(_) | Err(Failure::Damaged) => self.tightened(1.0, None, spent),
-            Err(Failure::Memory) => self.with_more_room(spent),
+            Err(Failure::Memory) => self.with_more_room(2.0, spent),
+            Err(Failure::Squeezed) => self.with_more_room(SQUEEZED_GROWTH, spent),
             Err(Failure::Pivot { site }) if self.is_double() => {
                 Verdict::Refused(Refusal::NotPositiveDefinite { row: self.data.rows[*site] as usize + 1 })
             }
@@ -196,12 +199,12 @@ impl Evaluation {
         })
     }
 
-    fn with_more_room(&self, spent: Tally) -> Verdict {
+    fn with_more_room(&self, growth: f64, spent: Tally) -> Verdict {
         if self.attempt.roominess > MOST_ROOMINESS {
             return Verdict::Refused(Refusal::OutOfMemory);
         }
         Verdict::Again(Attempt {
-            roominess: 2.0 * self.attempt.roominess,
+            roominess: growth * self.attempt.roominess,
             ..self.next(self.attempt.care, spent)
         })
     }

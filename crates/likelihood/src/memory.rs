@@ -1,12 +1,10 @@
 //! Keeps a factor that turns out denser than expected from taking down its node.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
 
+use crate::graph::Failure;
 use crate::multiscale::{Workspace, Workspaces};
-
-/// A node admits at most this many attempts, so when it is full one of them has at least such a share.
-const MOST_ATTEMPTS: u64 = 16;
 
 /// Where the system would soon kill the process. The forecasts and the pool know nothing of the allocator's waste
 /// or of the rest of the node, and every node of a gang would be killed at the same moment.
@@ -16,11 +14,15 @@ pub struct Ceiling {
     pub bytes: u64,
     /// Measures what is.
     pub resident: fn() -> u64,
+    /// Makes the allocator return the pages that it keeps for later.
+    pub release: fn(),
+    /// An attempt that was admitted with less than this is too small to blame, and is let finish.
+    pub least_blamed: u64,
 }
 
 impl Ceiling {
     /// For a process that is not watched.
-    pub const NONE: Self = Self { bytes: u64::MAX, resident: || 0 };
+    pub const NONE: Self = Self { bytes: u64::MAX, resident: || 0, release: || (), least_blamed: u64::MAX };
 }
 
 /// A node's memory for the factors of all its evaluations, and for the workspaces that they share.
@@ -29,6 +31,7 @@ pub struct Pool {
     used: AtomicU64,
     workspaces: Workspaces,
     ceiling: Ceiling,
+    releasing: Mutex<()>,
 }
 
 impl Pool {
@@ -40,12 +43,24 @@ impl Pool {
             used: AtomicU64::new(0),
             workspaces,
             ceiling,
+            releasing: Mutex::new(()),
         })
     }
 
     /// What such a node may admit evaluations to. The first workspace is in their forecasts; the rest are set aside.
     pub fn capacity(memory: u64, threads: usize) -> u64 {
         memory - further_workspaces(memory, threads) * Workspace::MOST_BYTES
+    }
+
+    /// Freed pages are dear to get back, so they are released only when nothing else would help.
+    fn is_at_ceiling(&self) -> bool {
+        let is_over = || (self.ceiling.resident)() > self.ceiling.bytes;
+        is_over() && {
+            // The allocator ignores a second caller, who would then measure too soon.
+            let _turn = self.releasing.lock();
+            (self.ceiling.release)();
+            is_over()
+        }
     }
 }
 
@@ -58,38 +73,66 @@ fn further_workspaces(memory: u64, threads: usize) -> u64 {
 pub struct Allowance {
     pool: Arc<Pool>,
     admitted: u64,
-    /// The most that may be resident, if this attempt is large enough to be blamed.
-    ceiling: Option<u64>,
     used: AtomicU64,
+    stopped: OnceLock<Failure>,
 }
 
 impl Allowance {
     /// For an attempt that was promised `admitted` bytes on this node.
     pub fn new(pool: Arc<Pool>, admitted: u64) -> Self {
-        // What its predecessors freed may still be resident. Using that again does no harm.
-        let ceiling = (admitted >= pool.capacity / MOST_ATTEMPTS)
-            .then(|| pool.ceiling.bytes.max((pool.ceiling.resident)() + pool.ceiling.bytes / 100));
-        Self { pool, admitted, ceiling, used: AtomicU64::new(0) }
+        Self { pool, admitted, used: AtomicU64::new(0), stopped: OnceLock::new() }
     }
 
     pub(crate) fn workspaces(&self) -> &Workspaces {
         &self.pool.workspaces
     }
 
-    /// False if the attempt has gone too far and must stop.
-    pub(crate) fn take(&self, bytes: u64) -> bool {
+    /// Fails if the attempt has gone too far and must stop.
+    pub(crate) fn take(&self, bytes: u64) -> Result<(), Failure> {
         let mine = self.used.fetch_add(bytes, Relaxed) + bytes;
         let all = self.pool.used.fetch_add(bytes, Relaxed) + bytes;
-        (mine <= self.admitted || all <= self.pool.capacity) && !self.is_at_ceiling()
+        if mine > self.admitted && all > self.pool.capacity {
+            return Err(*self.stopped.get_or_init(|| Failure::Memory));
+        }
+        Ok(())
     }
 
-    pub(crate) fn is_at_ceiling(&self) -> bool {
-        self.ceiling.is_some_and(|ceiling| (self.pool.ceiling.resident)() > ceiling)
+    /// Fails if the node is at its ceiling, and ever after the attempt was first stopped: its other tasks would
+    /// only take more.
+    pub(crate) fn check(&self) -> Result<(), Failure> {
+        let is_watched = self.stopped.get().is_none() && self.admitted >= self.pool.ceiling.least_blamed;
+        if is_watched && self.pool.is_at_ceiling() {
+            let others_hold_more = 2 * self.used.load(Relaxed) < self.pool.used.load(Relaxed);
+            _ = self.stopped.set(if others_hold_more { Failure::Squeezed } else { Failure::Memory });
+        }
+        self.stopped.get().map_or(Ok(()), |&failure| Err(failure))
     }
 }
 
 impl Drop for Allowance {
     fn drop(&mut self) {
         self.pool.used.fetch_sub(*self.used.get_mut(), Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_attempt_is_blamed_and_all_stay_stopped() {
+        static RESIDENT: AtomicU64 = AtomicU64::new(2);
+        let ceiling =
+            Ceiling { bytes: 1, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed: 0 };
+        let pool = Pool::new(100, 1, ceiling);
+        let [small, large] = [10, 20].map(|bytes| {
+            let allowance = Allowance::new(pool.clone(), bytes);
+            assert_eq!(allowance.take(bytes), Ok(()));
+            allowance
+        });
+        for _ in 0..2 {
+            assert_eq!([small.check(), large.check()], [Err(Failure::Squeezed), Err(Failure::Memory)]);
+            RESIDENT.store(0, Relaxed);
+        }
     }
 }

@@ -78,16 +78,20 @@ fn a_factor_that_outgrows_memory_asks_for_more_and_at_last_is_refused() {
 }
 
 #[test]
-fn a_process_that_grows_past_its_ceiling_stops_the_attempt_but_one_that_was_there_does_not() {
-    static RESIDENT: AtomicU64 = AtomicU64::new(1_000);
-    let settle = |mode, resident| {
-        let trial = Trial { admitted: u64::MAX, ceiling: Ceiling { bytes: 1_000, resident }, ..Trial::on(2) };
+fn the_ceiling_stops_a_large_attempt_unless_the_allocator_can_release_enough() {
+    static RESIDENT: AtomicU64 = AtomicU64::new(0);
+    let settle = |mode, admitted, release| {
+        RESIDENT.store(1_001, Relaxed);
+        let ceiling =
+            Ceiling { bytes: 1_000, resident: || RESIDENT.load(Relaxed), release, least_blamed: 10 };
+        let trial = Trial { admitted, ceiling, ..Trial::on(2) };
         trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.parameters(), mode, 32))
     };
     for mode in [Mode::Mixed, Mode::Double] {
-        let verdict = settle(mode, || RESIDENT.fetch_add(1, Relaxed));
+        let verdict = settle(mode, 10, || ());
         assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory)), "{verdict:?}");
-        assert!(matches!(settle(mode, || 2_000), Verdict::Answer(_)));
+        assert!(matches!(settle(mode, 10, || RESIDENT.store(0, Relaxed)), Verdict::Answer(_)));
+        assert!(matches!(settle(mode, 9, || ()), Verdict::Answer(_)));
     }
 }
 

@@ -5,6 +5,7 @@ use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 /// The most that a node keeps between evaluations: its datasets, a workspace and its copy of the ledger.
 const KEPT_BYTES: u64 = 512 << 20;
+const MOST_RECEIVE_BYTES: u64 = 512 << 20;
 
 /// The cores that affinity and the cgroup's quota allow.
 pub fn cores() -> usize {
@@ -17,9 +18,21 @@ pub fn usable_memory() -> u64 {
     all / 5 * 4 - KEPT_BYTES.min(all / 8)
 }
 
-/// Where evaluations are stopped before the system stops the node.
-pub fn ceiling() -> Ceiling {
-    Ceiling { bytes: memory() / 8 * 7, resident: || status_bytes("VmRSS:") }
+/// The default receive budget. Copies still arrive when the ceiling is reached, so it must fit above that.
+pub fn receive_budget() -> u64 {
+    MOST_RECEIVE_BYTES.min(memory() / 8)
+}
+
+/// Where evaluations are stopped before the system stops a node that admits them to `capacity`.
+pub fn ceiling(capacity: u64) -> Ceiling {
+    let bytes = memory() / 8 * 7;
+    Ceiling {
+        bytes,
+        resident: executor::resident_bytes,
+        release: || mimalloc::collect(true),
+        // When the node is full, one of its runs has at least this share.
+        least_blamed: capacity.min(bytes) / ledger::MOST_RUNS_PER_NODE as u64,
+    }
 }
 
 fn memory() -> u64 {
@@ -46,12 +59,8 @@ fn limit_files(groups: &str) -> impl Iterator<Item = String> {
 
 /// The most memory that this process has had resident, or 0 where the system does not say.
 pub fn peak_rss() -> u64 {
-    status_bytes("VmHWM:")
-}
-
-fn status_bytes(field: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix(field));
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
     line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).map_or(0, |kib| kib << 10)
 }
 

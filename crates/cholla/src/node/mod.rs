@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 use tracing_subscriber::EnvFilter;
 use transport::Endpoint;
 
-pub use host::{cores, usable_memory};
+pub use host::{cores, receive_budget, usable_memory};
 pub use options::{Options, USUAL_NETWORK_RATE, parse_size};
 pub use tls::TlsError;
 

@@ -67,9 +67,10 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
 
-    /// Most memory held by tiles received from other nodes
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "512MiB")]
-    pub receive_budget: u64,
+    /// Most memory held by tiles received from other nodes [default: 512MiB, or an eighth of what this process
+    /// may use if that is less]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub receive_budget: Option<u64>,
 
     /// What a node can send in a second while it receives as much; slower networks get narrower gangs
     /// [default: 75MiB, or 1GiB on loopback]

@@ -50,7 +50,8 @@ pub async fn start(
 
     let scheme = if options.tls_cert.is_some() { "https" } else { "http" };
     let url = format!("{scheme}://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
-    let Options { receive_budget, failure_timeout, .. } = *options;
+    let failure_timeout = options.failure_timeout;
+    let receive_budget = options.receive_budget.unwrap_or_else(host::receive_budget);
     let usable = host::usable_memory();
     let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));
     let arithmetic = tile::arithmetic();
@@ -78,7 +79,7 @@ pub async fn start(
     // The leader notices a dead peer long before this. It is for a living one that no relay can reach.
     let link_patience = 4 * failure_timeout;
     let config =
-        executor::Config { threads, receive_budget, memory, ceiling: host::ceiling(), link_patience };
+        executor::Config { threads, receive_budget, memory, ceiling: host::ceiling(capacity), link_patience };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
     let dataset_patience = 8 * failure_timeout;

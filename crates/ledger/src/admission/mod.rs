@@ -17,7 +17,7 @@ use crate::record::{Demand, RunId};
 use crate::state::{Decision, Place};
 
 /// A fit that is below its share starts at once, beside runs that cannot be taken back, up to this many.
-const MOST_RUNS_PER_NODE: usize = 16;
+pub const MOST_RUNS_PER_NODE: usize = 16;
 /// A node with many workers takes a run for each this many, since a small evaluation cannot use them all.
 const THREADS_PER_RUN: usize = 8;
 

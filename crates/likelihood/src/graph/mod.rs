@@ -102,6 +102,8 @@ pub enum Failure {
     },
     /// The factor outgrew a node's memory.
     Memory,
+    /// A node reached its ceiling, and other attempts held more of it than this one.
+    Squeezed,
     /// The multiscale method cannot do: a block needs too many predictors, or a regression is singular.
     Crowded,
     /// A tile is not what it was when it was finished, has not taken each of its steps once, or was

@@ -17,8 +17,6 @@ impl Kernels {
         let open = if i == j { Accumulator::lower } else { Accumulator::new };
         let mut accumulator = match (stint.state, &stint.steps[0]) {
             (Some(Work::Factor(accumulator)), _) => accumulator,
-            // In all double every tile is opened long before it is finished, and counted.
-            _ if self.memory.is_at_ceiling() => return failed(Failure::Memory),
             (_, Step { task: graph::Task::Cholesky(Task::Load(seal)), operands, .. }) => {
                 match operands[0].numbers() {
                     tile if tile.checksum() == *seal => open(tile.to_dense()),
@@ -98,8 +96,10 @@ impl Kernels {
     pub(super) fn keep(&self, norms: Norms, tile: Original) -> Outcome<Self> {
         let (rows, cols) = (tile.whole().rows(), tile.whole().cols());
         let formats = self.evaluation.graph.rule.narrowings(norms.kept).chain([norms.kept]);
-        if !self.memory.take(formats.map(|format| Cast::size(rows, cols, format) as u64).sum()) {
-            return failed(Failure::Memory);
+        if let Err(failure) =
+            self.memory.take(formats.map(|format| Cast::size(rows, cols, format) as u64).sum())
+        {
+            return failed(failure);
         }
         Outcome::Finished(Summary::Factor(norms), Some(Held::Whole(Arc::new(tile))))
     }

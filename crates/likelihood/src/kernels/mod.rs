@@ -127,6 +127,8 @@ impl Kernel for Kernels {
             return Outcome::Finished(summary.clone(), None);
         }
         match stint.tile {
+            Tile::Total | Tile::Tally { .. } | Tile::Ending => self.run_ending(stint),
+            _ if let Err(failure) = self.memory.check() => failed(failure),
             Tile::Factor { i, j } | Tile::Scout { i, j } => self.run_cholesky(i.into(), j.into(), stint),
             Tile::Sample { i, .. } => self.run_sample(i.into(), &stint),
             Tile::Partial { sweep, t, .. } | Tile::Solved { sweep, t } => {
@@ -134,7 +136,6 @@ impl Kernel for Kernels {
             }
             Tile::Kriged { batch } => self.run_kriging(batch, stint),
             Tile::Multiscale(tile) => self.run_multiscale(tile, stint),
-            Tile::Total | Tile::Tally { .. } | Tile::Ending => self.run_ending(stint),
         }
     }
 }

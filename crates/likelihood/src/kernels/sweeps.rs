@@ -8,10 +8,10 @@ use std::sync::Arc;
 use ptg::{Outcome, Stint};
 use tile::{Cast, Dense, Original, Precision};
 
-use super::{Held, Kernels, Work};
+use super::{Held, Kernels, Work, failed};
 use crate::check::{Grams, Moments, PROBES};
 use crate::graph::sweeps::{Sweep, Task};
-use crate::graph::{self, Failure, Summary, Sums};
+use crate::graph::{self, Summary, Sums};
 
 /// A block of vectors that is being worked on.
 pub struct Block {
@@ -58,8 +58,10 @@ impl Kernels {
                 let tiling = &self.evaluation.graph.tiling;
                 let (rows, cols) = (tiling.width(sweep), tiling.sites(t).len());
                 let is_large = matches!(sweep, Sweep::Krige(_));
-                if is_large && !self.memory.take(Cast::size(rows, cols, Precision::F64) as u64) {
-                    return Outcome::Finished(Summary::Failed(Failure::Memory), None);
+                if is_large
+                    && let Err(failure) = self.memory.take(Cast::size(rows, cols, Precision::F64) as u64)
+                {
+                    return failed(failure);
                 }
                 Block { vectors: Dense::zeros(rows, cols), checksum: 0, log_pivots: 0.0 }
             }

@@ -19,7 +19,7 @@ use super::output::{self, count};
 use super::{cannot, invalid};
 use crate::api::{Code, Error};
 use crate::client::Client;
-use crate::node::{cores, parse_size, usable_memory};
+use crate::node::{cores, parse_size, receive_budget, usable_memory};
 use ports::Ports;
 
 /// Generous, because a thousand processes may be starting on a few cores.
@@ -53,7 +53,8 @@ impl Resources {
     pub fn share(&self, nodes: usize, useful_threads: usize) -> Vec<String> {
         let threads = self.threads.map_or((cores().min(useful_threads) / nodes).max(1), usize::from);
         let share = usable_memory() / nodes as u64;
-        let budget = self.receive_budget.unwrap_or((self.memory.unwrap_or(share) / 4).clamp(1, 512 << 20));
+        let budget =
+            self.receive_budget.unwrap_or((self.memory.unwrap_or(share) / 4).clamp(1, receive_budget()));
         let memory = self.memory.unwrap_or(share - budget.min(share / 2));
         vec![
             format!("--threads={threads}"),

@@ -165,8 +165,8 @@ impl Kernels {
 
     fn hold(&self, summary: Summary, tile: Dense) -> Outcome<Self> {
         let tile = Original::new(tile, Precision::F64);
-        if !self.memory.take(tile.bytes() as u64) {
-            return failed(Failure::Memory);
+        if let Err(failure) = self.memory.take(tile.bytes() as u64) {
+            return failed(failure);
         }
         Outcome::Finished(summary, Some(Held::Whole(Arc::new(tile))))
     }
