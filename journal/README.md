@@ -26,7 +26,7 @@ first from 6,000 sites.
 | [engine](engine.md) | who knows an edge, room without deadlock, and the 512-node simulation |
 | [left-looking](left-looking.md) † | against right-looking; plain against symmetric grids |
 | [tile-size](tile-size.md) † | 192 to 512, by the size of the matrix |
-| [admission](admission.md) | narrow gangs against wide |
+| [admission](admission.md) | narrow gangs against wide; the memory ceiling |
 | [transport](transport.md), [silent-links](silent-links.md), [tls](tls.md) | the wire |
 | [baseline](baseline.md) | what speed is measured against |
 | [scale](scale.md) | up to 1,000 machines, and the forecast |

@@ -59,18 +59,46 @@ aside before it says what it can admit. A worker that finds none free waits for 
 Admission believed its own sums, and [one evaluation had 12 of 16 nodes killed](scale.md#a-thousand-machines). More slack alone would only move that edge. So the node also
 reads its resident size, and stops large attempts at seven eighths of its limit. The same run, even with `--memory` overstated, then ended as `too_large` in 14 s, with all 16 alive.
 
-## The ceiling creeps
+## The ceiling crept
 
-Freed memory stays resident for a minute, so an attempt's ceiling is at least 1% above what it finds. Each attempt that is stopped thus
-raises the next one's. One node was shown a limit of 1,024 MiB and given `--memory 4GiB`. Three clients sent it whole factors of 30,000 sites
+Freed memory stays resident for a minute, so an attempt's ceiling was at least 1% above what it found. Each attempt that was stopped thus
+raised the next one's. One node was shown a limit of 1,024 MiB and given `--memory 4GiB`. Three clients sent it whole factors of 30,000 sites
 for 25 s, and one client all-double ones of 22,000. Then came sound evaluations of 9,000 sites.
 
 | Rule | Peaks, MiB | The sound evaluations |
 |---|---|---|
-| 1% above what it finds (kept) | 1,126; 1,006 | saved, one at its third attempt |
+| 1% above what it finds | 1,126; 1,006 | saved, one at its third attempt |
 | the same, but at most 4% above the first ceiling | 936; 932 | all refused |
 | 0.1% above what it finds | 962; 920 | two of eight refused |
 | 1%, with `MIMALLOC_PURGE_DELAY=0` | 964; 931 | all saved at once |
 
-So a run of evaluations that outgrow their forecasts can still get a node killed. That costs time, where a refusal ends a sound fit.
-The cure is to have the allocator return its pages when an attempt is stopped. That is not done yet.
+No margin both kept the node alive and let sound work through. So now there is none, and there are four other changes.
+
+- **At the ceiling the allocator first returns its free pages,** and the attempt is stopped only if that is not enough. Below it the minute's delay stays.
+  Version 3 of the `mimalloc` crate has a safe call for this; 0.1 would have needed `unsafe`.
+- **Every task looks at the ceiling before it starts, and a stop is final.** Before, a regression looked only when it was done, and the others went on filling their caches.
+- **The default receive budget is at most an eighth of the machine,** which is what lies above the ceiling. It was 512 MiB on any machine.
+  That also left a 1 GiB container 346 MiB to admit to, and it refused 16,000 sites. With 563 it saves them, at a peak of 392.
+- **An attempt that holds less than the others together asks for a tenth more,** not for double: doubling can refuse a sound evaluation for its neighbour's fault.
+  Asking for the same again would have no end.
+
+They were measured together, not one by one. Peaks in MiB with `--memory 4GiB`, on one busy 32-core machine; one thread a node unless it says otherwise.
+
+| Limit | Load | Before | After |
+|---|---|---|---|
+| 1,024 | as above; with sound work beside it; on four threads | 1,125; 1,101; 1,089 | 904; 904; 906 |
+| 256 | all double, on one node; on three | 248; 267 | 226; 241 |
+| 256 | multiscale, 60,000 sites | 810 | 235 |
+| 512 | all double, on one node; on three (two runs); on three of four threads | 480; 552, 609; 538 | 449; 470, 487; 485 |
+| 512 | multiscale, 30,000 sites; 60,000; the same on four threads | 546; 768; 976 | 455; 507; 473 |
+| 2,048 | all double, on three | 2,278 | 1,813 |
+
+Twelve more runs on three nodes of 512 MiB peaked at 451 to 487; four of them were held to two cores.
+The sound evaluations that came afterwards were all saved at their first attempt; before, one took four.
+
+It costs the main job nothing that we could see. The two programs ran side by side, on a machine loaded several times over.
+`bench/analysts.py --nodes 8 --seconds 45 --warmup 10`, seeds 1 to 3, gave 10,951, 8,315 and 8,871 evaluations an hour before, and 11,589, 8,799 and 8,952 after
+(weighted by `n^2`: 5,691, 4,285, 4,450 and 5,179, 4,492, 4,310). Twenty fixed evaluations took 77, 82 and 76 CPU seconds before, and 76, 79 and 75 after.
+
+**What is left.** A running task cannot be stopped, and one multiscale run went 59 MiB past the ceiling. Small attempts are never stopped. A node whose datasets and ledger
+alone reach the ceiling stops every large attempt that it is given.
