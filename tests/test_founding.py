@@ -131,6 +131,8 @@ def test_founding_waits_for_every_seed(tmp_path):
         for permit in permits:
             permit.touch()
         assert refusal(cluster.request, "GET", "/v1/fits").code == "unavailable"
+        # A cluster that was founded too soon would refuse as well, at the gate. But its files would be gone.
+        assert all(permit.exists() for permit in permits)
         cluster.start(2)
         for seed in SEEDS:
             cluster.await_ready(seed)
