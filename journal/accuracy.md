@@ -115,3 +115,38 @@ Two are too large for long double.
 
 The first run printed its ratio as "1", so its cases were sent once more to read the digits; the same number were refused. The three ratios above 0.99 again have
 log-likelihoods below -1e10 and bounds below 1e-10.
+
+### Why those twelve are refused
+
+Both hostile seeds were run again, and gave the same twelve. Each was then factored by SciPy in 20 random orders, and in long double from
+SciPy's own entries. That parts SciPy's error into what the rounding of its *entries* did and what its *factor* did. All figures are relative.
+
+| Case | Two orders | Worst of 20 | SciPy's error | Entries | Factor | Cholla's bound |
+|---|---|---|---|---|---|---|
+| 4130242804/319, duplicates | 1.0e-14 | 1.6e-14 | **2.2e-8** | 2.3e-8 | 4.5e-8 | 1.1e-6 |
+| /320, near duplicates, no nugget | 6.8e-13 | 6.8e-13 | **2.0e-3** | 2.0e-3 | 3.3e-13 | a pivot fails |
+| /473, near duplicates | 1.9e-12 | 5.2e-8 | **1.0e-6** | 1.0e-6 | 4.6e-13 | 2.1e-6 |
+| /778, duplicates and a spike | 3.3e-16 | 3.4e-8 | **4.2e-8** | 2.8e-8 | 7.0e-8 | 3.1e-6 |
+| /462, duplicates | 7.6e-12 | 7.6e-12 | 1.1e-10 | 5.4e-11 | 5.2e-11 | 5.3e-9 |
+| /701, no nugget | 8.8e-13 | 8.3e-9 | 1.8e-9 | 5.0e-10 | 1.3e-9 | 2.1e-8 |
+| /785, log-likelihood -2e-3 | 0 | 2.4e-9 | 1.0e-9 | 3.0e-10 | 1.3e-9 | 8e-9 |
+| /928, -3e-4 | 0 | 6.6e-10 | 1.7e-10 | 3.9e-11 | 2.1e-10 | 5e-9 |
+| 2763561141/407, -1e-4 | 0 | 1.1e-9 | 5.8e-10 | 1.3e-11 | 5.7e-10 | 1.4e-8 |
+| /512, duplicates | 8.4e-15 | 1.3e-14 | 3.7e-10 | 1.4e-10 | 2.3e-10 | 1.5e-8 |
+| /274, duplicates | 5.4e-12 | 4.9e-11 | 1.3e-10 | 8.6e-11 | 4.4e-11 | 9.8e-9 |
+| /299, duplicates, 5,605 sites | 7.6e-12 | 6.0e-11 | not computed | | | 1.2e-8 |
+
+**In every case the rule's own premise holds, that double precision is unsure to 1e-11, but its two orders miss that.**
+
+- In eight, some of the 20 orders differ by more than 1e-11. The two agreed by chance, which is easy near zero: the log-likelihood is then a difference of
+  numbers near 1,000, so two results are either equal or about 1e-10 apart.
+- In the other four no order differs, and yet SciPy is 1.1e-10 to 2e-3 off. All have repeated or nearly repeated sites. Every order shares the entries, and a
+  pair of twins meets the same roundings whichever comes first.
+
+**No program can pass the first run with right answers.** In its four bold cases SciPy is more than 2e-8 from the truth, so no number is within 1e-8 of both.
+The test takes a refusal there for a fault, and would take the true value for a wrong answer.
+
+The other eight could probably be answered. Their bounds miss the 5e-9 that is allowed by at most 4.2 times, and are 8 to 75 times SciPy's error where that is known. Shaving the allowance for
+rounding would be fitting a model to these cases, and a smaller one has already given a wrong answer. Compensated sums would remove only a part of the
+allowance near zero. The sound cure is a last attempt with entries and residuals in double-double, which is a second Matérn generator. Nothing was changed,
+in the check or in the test.

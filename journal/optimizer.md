@@ -114,7 +114,11 @@ and 15 where they had taken 18, 18, 16, 14 and 15.
 - **A false convergence.** Rehearsed on *other* data, as a test now does, the search stalled on a ridge and said that it had converged. So one
   that has moved a whole unit of the space and gained 8 goes on from there as if there had been no rehearsal.
 - **The tile kernels cannot be used.** With them the start differed in the eighth digit between the portable and the AVX2 family, so a node
-  that took over would have repeated every evaluation. The rehearsal has its own small Cholesky, and sums its terms in one order.
+  that took over would have repeated every evaluation. The rehearsal uses a small Cholesky in plain arithmetic, and sums its terms in one order.
+- **One small Cholesky, not two.** The simulator had another, and a seed must go on naming the same data, so its order of sums was kept. Taken
+  a column at a time, the rows no longer wait for each other: 91 against the rehearsal's 100 microseconds at order 144 (best of 300, twice), and 11.8 to 13.0
+  against 13.3 to 13.6 core-seconds to simulate 200,000 sites. Four simulated files kept every byte. A fit of 5,000 sites took the same 15 evaluations, and
+  its range moved in the sixth digit.
 - **The trial's variance.** Any variance gives the same profile, but not at the same price. At an eighth of its best variance, one
   point of CO2 with a zero mean took five attempts and the whole factor (14.7 core-seconds). Trials now keep the nugget plus the
   field's density at the sites' spacing as they are at the best point. That point then took two attempts and 3.7 core-seconds.
