@@ -141,7 +141,10 @@ fn a_disk_that_nothing_gives_away_waits_for_the_third() {
     (0..3).for_each(|node| cluster.start(node));
     cluster.settle();
     cluster.save(fit, 0..3);
-    cluster.kill(&[0, 1, 2]);
+    // Any two disks save a result, and node 1 may lag. A write without node 2 needs it, and brings it all before.
+    cluster.kill(&[2]);
+    cluster.fit(None);
+    cluster.kill(&[0, 1]);
     for (node, old) in [0, 2].into_iter().zip(old) {
         cluster.roll_back(node, &old);
         cluster.start(node);
