@@ -72,12 +72,18 @@ impl Ledger {
         self.presence.assignments.subscribe()
     }
 
-    /// Waits until this node is a member and the cluster takes writes.
+    /// Waits until this node is a member, the cluster takes writes, and a vote of this node's can be counted on.
     pub async fn ready(&self) {
         drop(self.assignments().wait_for(|assignments| assignments.me.is_some()).await);
-        while self.read(Query::TakesWrites).await != Ok(Reply::Flag(true)) {
+        while self.read(Query::TakesWrites).await != Ok(Reply::Flag(true)) || self.is_taking_its_seat() {
             sleep(self.context.config.tick()).await;
         }
+    }
+
+    /// Whether this node is named as a voter, but is still at the gate or catching up. Until then the cluster
+    /// has one voter fewer to spare than it seems.
+    pub fn is_taking_its_seat(&self) -> bool {
+        seat::is_being_taken(&self.context)
     }
 
     /// What to tell a client while the node is not [`ready`](Self::ready).

@@ -20,6 +20,9 @@ const READY_TIMEOUT: Duration = Duration::from_secs(2);
 #[utoipa::path(get, path = "/v1/ready", tag = "cluster", security(()), responses((status = OK, body = Ready)))]
 pub async fn ready(State(app): State<App>) -> Reply<Ready> {
     let not_ready = || match app.node.ledger.outage() {
+        ledger::Error::Unavailable if app.node.ledger.is_taking_its_seat() => {
+            Error::new(Code::Unavailable, "this node is waiting for a quorum to bring its ledger up to date")
+        }
         ledger::Error::Unavailable => {
             Error::new(Code::Unavailable, "this node is not in a cluster with a quorum yet")
         }

@@ -78,6 +78,13 @@ impl Voter {
     }
 }
 
+/// Whether the node should vote and cannot yet. One whose disk has failed is not trying to.
+pub fn is_being_taken(context: &Context) -> bool {
+    let is_named = context.directory.borrow().voters.contains(&context.address);
+    let is_seated = context.voter.borrow().as_ref().is_some_and(|voter| voter.is_caught_up());
+    is_named && !is_seated && context.store.lock().is_some()
+}
+
 /// Opens the store. A node whose disk is full or failing starts without one.
 pub async fn open(dir: &Path) -> io::Result<(Option<Store>, DiskId)> {
     tokio::fs::create_dir_all(dir).await?;

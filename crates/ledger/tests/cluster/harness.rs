@@ -212,7 +212,9 @@ impl Cluster {
             let (status, awake) = (self.status(), self.awake());
             let joined =
                 |&node: &usize| status.members.iter().any(|m| Some(m.peer) == self.assignments(node).me);
-            let voting = status.voters.iter().filter(|voter| awake.contains(&self.index(**voter))).count();
+            let votes =
+                |node: &usize| awake.contains(node) && !self.on(*node, async |l| l.is_taking_its_seat());
+            let voting = status.voters.iter().map(|&voter| self.index(voter)).filter(votes).count();
             let wanted = if awake.len() >= 5 { 5 } else { awake.len().min(3) };
             (status.members.len() == awake.len() && awake.iter().all(joined) && voting >= wanted)
                 .then_some(status)
