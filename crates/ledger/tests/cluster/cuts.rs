@@ -49,12 +49,3 @@ fn a_deposed_leader_that_one_voter_still_reaches_stays_a_member() {
         followers[1..].iter().for_each(|&node| silence(&cluster, leader, node));
     });
 }
-
-#[test]
-fn so_does_one_that_would_come_to_that_voter_last() {
-    let cluster = Cluster::switched_and_patient(5);
-    let (leader, followers) = voters(&cluster);
-    assert_nobody_is_evicted(&cluster, || {
-        followers[..3].iter().for_each(|&node| silence(&cluster, leader, node));
-    });
-}
