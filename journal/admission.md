@@ -29,6 +29,11 @@ a node shares its workers equally between fits. Otherwise a small fit would wait
 **A node is kept for a fit for half a second after its last answer.** Otherwise another fit takes it as a spare in the few
 milliseconds that an optimizer thinks, and two fits end up sharing one.
 
+**An evaluation waits for its siblings rather than start on scraps.** On 1,000 machines a fit's first two points took its share of 83, and the third ran
+[on one spare node for 19 s](scale.md#a-thousand-machines). I first blamed the rule for spare nodes, since hundreds were idle while it ran. But nodes are spare in numbers only when every fit
+has all that it wants; these fell idle a moment after it had started. So there was nothing more to give it, and it now waits, unless it can have half of what it would get then
+(its fit's share, divided among that fit's unfinished evaluations). With shares of one or two, as on 16 nodes, the rule never applies.
+
 **Shares are of nodes, not of evaluations.** Serving the smallest first would multiply the count of evaluations an hour, and starve
 the large fits. The benchmark also prints the count weighted by `n^2`, so that this would show.
 
@@ -45,7 +50,6 @@ thousand would refuse the work of all.
 
 - A gang is sized when it starts. The first of twelve fits to submit gets a wide one.
 - A batch runs one evaluation after another on its fit's share, so the last of a first simplex of five waits for four.
-- A fit that has used its share gets spare nodes one to an evaluation, however many are idle. [That cost 19 s](scale.md#a-thousand-machines) on 1,000 machines.
 - The leader computes like any other node.
 
 ## Workspaces

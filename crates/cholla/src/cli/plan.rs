@@ -67,6 +67,7 @@ struct Plan {
     seconds: f64,
     bytes_moved: u64,
     bytes_per_node: u64,
+    resident_bytes: u64,
     fits_in_memory: bool,
 }
 
@@ -88,6 +89,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         seconds: forecast.seconds(nodes),
         bytes_moved: forecast.bytes_moved(nodes) as u64,
         bytes_per_node: memory(nodes),
+        resident_bytes: forecast.resident_bytes(nodes) as u64,
         fits_in_memory: memory(nodes) <= capacity,
     };
     output.result(&plan, |plan| {
@@ -97,7 +99,8 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
             ["gang".into(), count(plan.nodes as u64, "node")],
             ["time".into(), format!("{} s", rough(plan.seconds))],
             ["bytes moved".into(), HumanBytes(plan.bytes_moved).to_string()],
-            ["memory a node".into(), format!("{}{too_much}", HumanBytes(plan.bytes_per_node))],
+            ["memory a node".into(), format!("{} set aside{too_much}", HumanBytes(plan.bytes_per_node))],
+            ["at its peak".into(), format!("{} resident", HumanBytes(plan.resident_bytes))],
         ];
         format!(
             "A forecast for one evaluation on {}:\n\n{}",

@@ -22,6 +22,9 @@ const LEG_SECONDS: f64 = 1e-3;
 /// Twice the nodes must be this much faster to be worth having.
 const WORTHWHILE: f64 = 1.06;
 const WIDEST_GANG: usize = 4_096;
+const USUAL_RECEIVE_BUDGET: f64 = (512 << 20) as f64;
+/// Tiles and their copies come and go in many sizes.
+const ALLOCATOR_WASTE: f64 = 0.25;
 
 /// What one node can do.
 #[derive(Clone, Copy, Debug)]
@@ -94,6 +97,19 @@ impl<'a> Forecast<'a> {
         (entries * kept + 4.0 * vectors + kriging, vectors + open_tiles.min(12.0 * entries))
     }
 
+    /// The most that a node of a gang of `nodes` has resident, if it does nothing else.
+    pub fn resident_bytes(&self, nodes: usize) -> f64 {
+        let Demand { bytes, bytes_per_node, .. } = self.demand();
+        let set_aside = (bytes / nodes as u64 + bytes_per_node) as f64;
+        match self.attempt.method {
+            Method::Multiscale => set_aside + multiscale::UNCOUNTED_BYTES * self.n as f64,
+            Method::Cholesky => {
+                let copies = (self.bytes_moved(nodes) / nodes as f64 / 4.0).min(USUAL_RECEIVE_BUDGET);
+                (set_aside + copies) * (1.0 + ALLOCATOR_WASTE)
+            }
+        }
+    }
+
     /// Bytes sent in a gang of `nodes`.
     pub fn bytes_moved(&self, nodes: usize) -> f64 {
         let tiling = self.tiling(nodes);
@@ -118,7 +134,9 @@ impl<'a> Forecast<'a> {
     fn factor_seconds(&self, tiling: &Tiling) -> f64 {
         let Machine { threads, flops, network } = self.machine;
         let (tile, working) = (tiling.tile as f64, tiling.grid.nodes() as f64);
-        let legs = 0.46 * (tiling.grid.readers() as f64).powf(0.8);
+        // In all double a node has so much arithmetic in hand that it seldom waits for the chain.
+        let is_dense = self.attempt.method == Method::Cholesky && self.attempt.care == Care::Double;
+        let legs = if is_dense { 0.08 } else { 0.46 } * (tiling.grid.readers() as f64).powf(0.8);
         let arithmetic = if tiling.nodes * threads > 1 { 2.0 * tile.powi(3) / flops } else { 0.0 };
         let column = arithmetic + legs * (LEG_SECONDS + 8.0 * tile * tile / network);
         (self.core_seconds(tiling) / threads as f64 + self.factor_bytes(tiling) / network) / working
@@ -126,7 +144,7 @@ impl<'a> Forecast<'a> {
     }
 
     fn core_seconds(&self, tiling: &Tiling) -> f64 {
-        let factor = self.by_care(0.72 * tiling.n as f64, 670.0, 0.35);
+        let factor = self.by_care(0.57 * tiling.n as f64, 670.0, 0.35);
         let check = 200.0 + 8.0 * tiling.vectors() as f64;
         entries(tiling) * (factor + check + 2.0 * tiling.new_sites as f64) / self.machine.flops
     }

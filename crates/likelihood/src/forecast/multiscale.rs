@@ -8,25 +8,27 @@ use crate::Tiling;
 use crate::multiscale::{Matrix, Workspace};
 
 /// The regressions of a level take as long as this many flops for each of its variables.
-const REGRESSING: f64 = 4.4e6;
+const REGRESSING: f64 = 5.6e6;
 /// They generate the covariances of each variable with about this many others.
-const NEARBY: f64 = 790.0;
+const NEARBY: f64 = 490.0;
 /// A patch also generates them for a halo of this many variables, which its neighbours generate too.
-const HALO: f64 = 36.0;
+const HALO: f64 = 49.0;
 /// Generating an entry and projecting it takes as long as this many flops.
-const GENERATING: f64 = 67.0;
+const GENERATING: f64 = 63.0;
 /// A pass over the matrix waits for its slowest node, which is slower by this share for each doubling of the gang.
-const STRAGGLING: f64 = 0.125;
+const STRAGGLING: f64 = 0.03;
 /// The regressions wait for their dearest patches too, by this share times the square of the doublings.
 const UNEVENNESS: f64 = 0.1;
 /// A node's patches at one level send to, or read from, this many spans of other nodes.
-const SPANS_REACHED: f64 = 60.0;
+const SPANS_REACHED: f64 = 66.0;
 /// Between the stages the gang waits as long as these bytes would take, for each doubling.
-const WAITING_BYTES: f64 = 3.6e6;
+const WAITING_BYTES: f64 = 0.64e6;
 /// The columns of the inverse factor, for each site, when they are on the long side.
 const FACTOR_BYTES: f64 = 6_000.0;
 /// What the stages' notes take, for each other node.
-const NOTE_SECONDS: f64 = 0.0035;
+const NOTE_SECONDS: f64 = 0.005;
+/// What a node holds for each site besides what is set aside: the dataset, its order, copies and freed pages.
+pub(super) const UNCOUNTED_BYTES: f64 = 1_400.0;
 
 /// One copy of the vectors on all sites.
 fn vectors(tiling: &Tiling) -> f64 {
