@@ -9,7 +9,6 @@ import random
 import re
 import tempfile
 import time
-from pathlib import Path
 
 from checker import network, workload
 from checker.lab import Lab, default_binary
@@ -20,11 +19,6 @@ TILE = 128
 # A member that goes round the leader tries the direct way again from time to time, and must outlive that too.
 LEADER_CUT_SECONDS = 27
 SLOW_START_SECONDS = 8
-MOST_CLUSTERS = 4
-
-
-class Missed(Exception):
-    """Every answer was right, but the cuts missed the gang: admission leaves out a node whose heartbeat is late."""
 
 
 class Scene:
@@ -112,28 +106,13 @@ def no_relay(scene):
     """Three members each reach one voter and nobody else, so no third node joins any two of them."""
     for worker, voter in zip(scene.workers[:3], [scene.leader, *scene.followers]):
         scene.cut(worker, [node for node in scene.lab.nodes if node not in (worker, voter)])
+    # A heartbeat is late while it seeks its way round, and its node is then left out of a new gang.
+    assert all(map(scene.lab.await_ready, scene.workers[:3]))
     scene.evaluate("no relay", whole=False)
-    if scene.exclusions() < 2:
-        raise Missed("fewer than two members had to be taken out")
+    assert scene.exclusions() >= 2
 
 
 SCENES = {scene.__name__: scene for scene in (relays, slow_start, leader, no_relay)}
-
-
-def play(scene, names):
-    """Returns the scenes that missed what they were to show."""
-    missed = []
-    for name in names:
-        try:
-            SCENES[name](scene)
-        except Missed as why:
-            print(f"{name} must be staged again: {why}", flush=True)
-            missed.append(name)
-        scene.lab.network.heal()
-    page = scene.api.request("GET", "/metrics/cluster")
-    assert "cholla_cluster_lost_nodes_total 0" in page, page
-    print(f"{scene.total('detours'):.0f} detours, {scene.exclusions()} exclusions")
-    return missed
 
 
 def main():
@@ -151,14 +130,14 @@ def main():
     if not wiring.is_private:
         return
     flags = ["--tls-between-nodes"] if options.tls else []
-    out, names = Path(options.out or tempfile.mkdtemp(prefix="cholla-links-")), options.scenes
-    for number in range(MOST_CLUSTERS):
-        folder = out / f"cluster-{number}"
-        folder.mkdir(parents=True)
-        with Lab(default_binary(), folder, wiring, flags) as lab:
-            if not (names := play(Scene(lab, options), names)):
-                return
-    raise AssertionError(f"the cuts of {names} missed in {MOST_CLUSTERS} clusters")
+    with Lab(default_binary(), options.out or tempfile.mkdtemp(prefix="cholla-links-"), wiring, flags) as lab:
+        scene = Scene(lab, options)
+        for name in options.scenes:
+            SCENES[name](scene)
+            wiring.heal()
+        page = scene.api.request("GET", "/metrics/cluster")
+        assert "cholla_cluster_lost_nodes_total 0" in page, page
+        print(f"{scene.total('detours'):.0f} detours, {scene.exclusions()} exclusions")
 
 
 if __name__ == "__main__":
