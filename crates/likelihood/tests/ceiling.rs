@@ -1,0 +1,89 @@
+//! The memory ceiling may stop any task, also during a repair. That costs an attempt, and never the answer.
+//!
+//! `CHOLLA_STOPS=2000` tries more schedules.
+
+mod common;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use common::{Trial, attempt, multiscale, problem};
+use covariance::Columns;
+use covariance::simulate::Case;
+use likelihood::{Answer, Attempt, Ceiling, Mode, Problem, Request, Verdict};
+use ptg::sim::Faults;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+thread_local! {
+    static LOOKS: Cell<u64> = const { Cell::new(0) };
+    /// The look that finds a node full, as does the next, which follows the release.
+    static FULL_AT: Cell<u64> = const { Cell::new(u64::MAX) };
+}
+
+fn resident() -> u64 {
+    let look = LOOKS.replace(LOOKS.get() + 1);
+    u64::from(matches!(look.checked_sub(FULL_AT.get()), Some(0 | 1)))
+}
+
+/// The verdict, and how many tasks looked at the ceiling.
+fn run(trial: &Trial, problem: &Problem, attempt: &Attempt, full_at: u64) -> Result<(Verdict, u64), String> {
+    LOOKS.set(0);
+    FULL_AT.set(full_at);
+    Ok((trial.run(problem, attempt.clone(), ())?.0, LOOKS.get()))
+}
+
+fn figures(answer: &Answer) -> impl PartialEq + std::fmt::Debug + use<> {
+    let prediction = answer.prediction.as_ref().map(|it| (it.mean.clone(), it.variance.clone()));
+    (answer.checksum, answer.loglik, answer.error_bound, prediction)
+}
+
+fn may_be_stopped_anywhere(problem: &Problem, attempt: &Attempt, schedules: u64) {
+    let schedules = std::env::var("CHOLLA_STOPS").map_or(schedules, |count| count.parse().unwrap());
+    let mut stopped = 0;
+    for nodes in [2, 3, 7] {
+        let ceiling = Ceiling { bytes: 0, resident, release: || (), least_blamed: 0 };
+        let mut trial = Trial { ceiling, ..Trial::on(nodes) };
+        FULL_AT.set(u64::MAX);
+        let (Verdict::Answer(calm), measures) = trial.run(problem, attempt.clone(), ()).unwrap() else {
+            panic!("no answer on {nodes} nodes")
+        };
+        for seed in 0..schedules {
+            trial.faults = Faults::draw(seed, nodes, measures.elapsed);
+            let (_, looks) = run(&trial, problem, attempt, u64::MAX).unwrap();
+            // As often near the end as anywhere else, since the sweeps have few of the tasks.
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            let full_at = looks - 1 - (rng.random_range(0..looks) >> rng.random_range(0..8));
+            match run(&trial, problem, attempt, full_at).unwrap_or_else(|why| panic!("seed {seed}: {why}")).0
+            {
+                // A lost node's failure is forgotten with it, and nobody may need a tile that is made again.
+                Verdict::Answer(answer) if trial.faults.loss.is_some() => {
+                    assert_eq!(figures(&answer), figures(&calm), "seed {seed} on {nodes} nodes");
+                }
+                Verdict::Again(_) => stopped += 1,
+                other => panic!("seed {seed} on {nodes} nodes: {other:?}"),
+            }
+        }
+    }
+    assert!(stopped > schedules, "only {stopped} attempts were stopped");
+}
+
+#[test]
+fn a_whole_factor_and_its_predictions() {
+    let column = |step: f64| (0..140).map(|site| (f64::from(site) * step).fract()).collect();
+    let predict = Some(Arc::new(Columns([("x".into(), column(0.618)), ("y".into(), column(0.0071))].into())));
+    let request = Request { tile: Some(32), predict, ..Request::at(Case::Medium.parameters()) };
+    may_be_stopped_anywhere(&problem(Case::Medium, 300), &Attempt::first(request, 0), 20);
+}
+
+#[test]
+fn a_scouted_factor() {
+    let attempt = attempt(Case::Strong.parameters(), Mode::Mixed, 4);
+    may_be_stopped_anywhere(&problem(Case::Strong, 300), &attempt, 2);
+}
+
+#[test]
+fn the_multiscale_method() {
+    let attempt = multiscale(Request::at(Case::Cities.parameters()), 2, 24);
+    may_be_stopped_anywhere(&problem(Case::Cities, 1_530), &attempt, 4);
+}
