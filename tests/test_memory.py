@@ -1,10 +1,11 @@
 """What a node says it can hold, and what it does when an evaluation outgrows the machine."""
 
+import os
 import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, members
+from cluster import Cluster, members, wait_until
 from lone_node import lone_node
 from samples import POINT, sites
 
@@ -41,6 +42,14 @@ def test_an_admitted_evaluation_that_outgrows_its_nodes_is_stopped(tmp_path, nod
         assert {member["id"] for member in after} == ids
         peak = max(member["peak_rss_bytes"] for member in after)
         assert peak < limit
+
+
+def test_an_idle_node_returns_what_it_has_freed(tmp_path, monkeypatch):
+    monkeypatch.setenv("MIMALLOC_PURGE_DELAY", "1000")
+    with Cluster(1, tmp_path) as cluster:
+        assert cluster.evaluate(cluster.new_fit(cluster.upload(sites(8000))), POINT, precision="double")["state"] == "saved"
+        peak, pages = members(cluster)[cluster.urls[0]]["peak_rss_bytes"], Path(f"/proc/{cluster.nodes[0]['pid']}/statm")
+        wait_until(lambda: int(pages.read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") < peak / 2, "the pages to go")
 
 
 def test_a_small_container_keeps_most_of_its_memory_for_evaluations(tmp_path):

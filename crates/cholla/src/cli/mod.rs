@@ -143,13 +143,13 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
     }
 }
 
-/// The allocator returns freed pages after a second, and the kernel then spends an eighth of an evaluation
+/// The allocator returns freed pages within seconds, and the kernel then spends an eighth of an evaluation
 /// zeroing them again. It reads its settings before `main`, so the node starts over with a longer delay.
 fn keep_freed_memory() {
     const DELAY: &str = "MIMALLOC_PURGE_DELAY";
     if let (None, Ok(program)) = (std::env::var_os(DELAY), std::env::current_exe()) {
-        let _ =
-            std::process::Command::new(program).args(std::env::args_os().skip(1)).env(DELAY, "60000").exec();
+        let a_minute = [(DELAY, "60000"), ("MIMALLOC_ARENA_PURGE_MULT", "1")];
+        let _ = std::process::Command::new(program).args(std::env::args_os().skip(1)).envs(a_minute).exec();
     }
 }
 

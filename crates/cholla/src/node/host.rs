@@ -1,11 +1,15 @@
 //! What the machine, or the cgroup that confines this process, has to offer.
 
+use std::time::Duration;
+
 use likelihood::Ceiling;
+use parking_lot::Mutex;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 /// The most that a node keeps between evaluations: its datasets, a workspace and its copy of the ledger.
 const KEPT_BYTES: u64 = 512 << 20;
 const MOST_RECEIVE_BYTES: u64 = 512 << 20;
+const RELEASE_EVERY: Duration = Duration::from_secs(5);
 
 /// The cores that affinity and the cgroup's quota allow.
 pub fn cores() -> usize {
@@ -29,10 +33,26 @@ pub fn ceiling(capacity: u64) -> Ceiling {
     Ceiling {
         bytes,
         resident: executor::resident_bytes,
-        release: || mimalloc::collect(true),
+        release: || release(true),
         // When the node is full, one of its runs has at least this share.
         least_blamed: capacity.min(bytes) / ledger::MOST_RUNS_PER_NODE as u64,
     }
+}
+
+/// The allocator sees that its delay is over only while it is busy, so an idle node would stay at its peak.
+pub async fn keep_releasing() {
+    loop {
+        tokio::time::sleep(RELEASE_EVERY).await;
+        drop(tokio::task::spawn_blocking(|| release(false)).await);
+    }
+}
+
+/// Returns freed pages to the system: all of them, or those whose delay is over.
+fn release(all: bool) {
+    // The allocator would ignore the second of two callers.
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    mimalloc::collect(all);
 }
 
 fn memory() -> u64 {

@@ -117,6 +117,7 @@ async fn live(options: &Options, threads: usize) -> Result<(), Error> {
     inquiries::answer(&node);
     tile_maps::answer(&node);
     tokio::spawn(datasets::keep_sweeping(node.clone()));
+    tokio::spawn(host::keep_releasing());
     tokio::spawn(crate::http::serve(listener, tls, node.clone()));
     let duties = tokio::spawn(duties::follow(node.clone(), events));
 
