@@ -38,7 +38,7 @@ first from 6,000 sites.
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
 | [checker](checker.md) | checking the promises from outside |
-| [test-run](test-run.md) | tests side by side, and on a bare machine |
+| [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 
 | Statistics | |
 |---|---|

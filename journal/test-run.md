@@ -31,3 +31,44 @@ would then have passed for a whole one, since the script looked only for its `py
 Both commands then passed at b80abcd, in another new root and a new clone, on two cores: the demo in 7 minutes and the tests in 31. Rust: 209
 passed, and `full_size` is ignored. Python: 225 passed, three that need real data were skipped, and one of `test_memory.py` failed as it is
 marked to ([admission](admission.md)). No fault was left out for want of namespaces.
+
+## Tests that fail now and then
+
+**Problem.** One rare failure fails the whole run, and one run a day does not find it.
+
+**Method.** Each Rust test ran alone in a network namespace, up to 200 at once, on a shared 32-core machine (load 9 to 230). Plain repetition
+found only the deposed leader, which was known. So a preloaded library delayed 30% of the syncs and 5% of the socket calls, each by `limit * u^3` with
+`u` uniform. That found two more within minutes. Except on two cores, the ledger's files were in memory.
+
+| The ledger's 29 cluster tests | Runs before | Failures | Runs after | Failures |
+|---|---|---|---|---|
+| plain | 3,690 | 2 deposed leader | 6,550 | 0 |
+| 12 to 14 at once on two cores | 534 | 1 deposed leader | 494 | 0 |
+| syncs up to 100 ms, sockets 50 (after: 200 and 80) | 2,151 | 8 two old disks | 2,317 | 0 |
+| syncs up to 20 ms, sockets 150 | 858 | 1 deposed leader, 2 two old disks | | |
+| syncs up to 400 ms (after: and sockets 20) | 874 | 9 two old disks, 1 voter at the gate | 3,211 | 0 |
+| all in one process, as cargo runs them | | | 30 of all | 0 |
+
+Transport's tests passed 4,360 runs, 714 of them with delays. The property tests passed with 10,000 cases each. Of the Python tests, about half with delays, 2,323 runs passed and
+one failed, the short gang; three more failed because our copy of the program was not called `cholla`. `test_accuracy.py`, the wheel, and
+the integration tests of `likelihood` were not repeated.
+
+**A voter at the gate: the system's fault.** A node joins by its heartbeat, and takes its seat beside that. With slow syncs, three nodes looked whole
+while one had not passed [the gate](stale-disks.md). Another was killed, and the cluster waited for it for good, after a single loss. An operator who
+waits for `/v1/ready` between restarts could meet the same. Now a node that is named as a voter is not ready until it has caught up, and `cholla up`
+and the tests wait for that. This was one failure in 30 runs of its test, and none in 107 afterwards, so the evidence is more the log than the count.
+
+**Two old disks: the test's fault.** `a_disk_that_nothing_gives_away_waits_for_the_third` rolls back two disks of three, and expects every result
+from the third. But a result is saved on any two, and in 19 of 136 runs with delays the last was on just those. The test now makes a write that needs
+the third disk before it stops the nodes. It then passed 386 runs of 386 with such delays.
+
+**A short gang: the test's fault.** `silent_links.py` leaves three members one voter each, and expects two to be taken out. Once only one was. We
+guessed that two of them had had nothing to say to each other, but the ledger on the kept disks showed a gang of eight from the start. A heartbeat is up to 2.5 s late
+while it finds its voter, and admission passes over a node that has been silent for 2 s. With each cut slowed by 40 to 200 ms, 12 gangs of 48 began short. The scene
+now waits until the three answer `/v1/ready`, and none of 48 did. Our first cure, staging it again after a miss, would have hidden real failures, and was withdrawn.
+
+**Left as they are.**
+
+- The checker's test needs some evaluation to end as `nodes_lost`. In 20 runs there were one to five, so on a loaded machine there may some day be none.
+- A member learns of new voters with its next heartbeat. Left at once with only a voter that it does not know, it is evicted. That happened in one of 156
+  runs of the scene above by itself, which then begins a second after the voters change. In the test it begins a minute later.
