@@ -68,14 +68,8 @@ class Client:
                 problem = error
             if time.monotonic() > deadline:
                 raise Refused(f"{method} {path}: no node answered: {problem}")
-            self.resends.append(
-                {
-                    "request": f"{method} {self.urls[self.index]}{path}",
-                    "seconds": time.monotonic() - began,
-                    "connected": self.connection.sock is not None,
-                    "problem": str(problem),
-                }
-            )
+            request = f"{method} {self.urls[self.index]}{path}"
+            self.resends.append({"request": request, "seconds": time.monotonic() - began, "problem": str(problem)})
             seconds = ANSWER_SECONDS
             self.connection.close()
             self.connection = None
@@ -87,7 +81,10 @@ class Client:
             host = urllib.parse.urlsplit(self.urls[self.index]).netloc
             self.connection = http.client.HTTPConnection(host, timeout=CONNECT_SECONDS)
         if self.connection.sock is None:
-            self.connection.connect()
+            try:
+                self.connection.connect()
+            except OSError as error:
+                raise OSError(f"cannot connect: {error}") from error
         self.connection.sock.settimeout(seconds)
         self.connection.request(method, path, body, headers)
         response = self.connection.getresponse()
