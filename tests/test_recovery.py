@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, cholla, copies, history, refusal, wait_until
+from cluster import Cluster, Refused, cholla, copies, history, refusal, wait_until
 from samples import point, sites
 
 QUICK = ["--", "--failure-timeout=2"]
@@ -30,6 +30,28 @@ def why_not_ready(cluster, node):
     with contextlib.suppress(OSError):
         return refusal(cluster.request, "GET", "/v1/ready", node=node).message
     return ""
+
+
+def test_the_leader_may_die_as_soon_as_a_restarted_voter_is_ready(tmp_path):
+    """A voter that did not yet vote would wait for all three, and so for the dead one."""
+    with Cluster(3, tmp_path, flags=QUICK) as cluster:
+        fit, saved = cluster.new_fit(cluster.upload(sites(300))), []
+        for step in range(3):
+            head = leader(cluster)
+            voter = (head + 1) % 3
+            cluster.kill(voter)
+            saved.append(cluster.evaluate(fit, point(step), head))
+            cluster.restart(voter)
+            cluster.kill(head)
+
+            def submitted():
+                with contextlib.suppress(Refused):
+                    return [cluster.submit(fit, point(step + 3), voter, key=f"after-{step}")]
+
+            saved.append(cluster.result(fit, *wait_until(submitted, "the two to go on alone"), voter))
+            assert history(cluster, fit, voter) == saved
+            cluster.restart(head)
+        assert {evaluation["state"] for evaluation in saved} == {"saved"}
 
 
 @pytest.mark.parametrize("remedy", ["it returns", "recover"])
