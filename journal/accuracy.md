@@ -150,3 +150,21 @@ The other eight could probably be answered. Their bounds miss the 5e-9 that is a
 rounding would be fitting a model to these cases, and a smaller one has already given a wrong answer. Compensated sums would remove only a part of the
 allowance near zero. The sound cure is a last attempt with entries and residuals in double-double, which is a second Matérn generator. Nothing was changed,
 in the check or in the test.
+
+## Results at commit 45aa4ee
+
+By the auditor, with the same command and rule. Every run is listed, and each was made once.
+
+| 1,000 cases | seed | method asked | wrong | worst error | true error / bound | refused | without cause | answered by multiscale |
+|---|---|---|---|---|---|---|---|---|
+| hostile | 1085508255 | cholesky | 0 | 1.5e-9 | 0.997 | 201 | **3** | |
+| hostile | 1789921844 | multiscale | 0 | 5.8e-9 | 0.61 (printed: 1.2) | 204 | **8** | 626 |
+| varied | 3178488351 | cholesky | 0 | 9.6e-10 | 0.66 | 57 | **1** | |
+| varied | 2673689700 | multiscale | 0 | 2.4e-9 | 0.16 | 57 | 0 | 548 |
+
+So 20.3% of hostile cases and 5.7% of varied ones were refused. **Three of the four runs fail, on those 12 refusals,** which are of the kinds above: two log-likelihoods
+within 3e-4 of zero, and ten matrices with repeated or nearly repeated sites. In three SciPy is itself 4e-7 or more from long double, in one the long-double
+reference gives no number, and one is too large for it. In the other seven SciPy is within 1.4e-9, so an answer was possible.
+
+**The printed 1.2 is SciPy's error.** Case 1789921844/349 has 1,687 sites, and above 1,100 the test takes SciPy for the truth. It differs from SciPy by 5.8e-9, under a bound
+of 5.0e-9. Computed afterwards in long double, SciPy is off by 5.7e-9 and Cholla by 1.0e-10. SciPy's two orders agreed to 2.8e-11.
