@@ -32,6 +32,11 @@ Both commands then passed at b80abcd, in another new root and a new clone, on tw
 passed, and `full_size` is ignored. Python: 225 passed, three that need real data were skipped, and one of `test_memory.py` failed as it is
 marked to ([admission](admission.md)). No fault was left out for want of namespaces.
 
+They passed again at 45aa4ee, the same way and at the first try, beside other work (load 1 to 20): the demo in 8 minutes, all but 8 s of it
+the build, and the tests in 33. Rust: 216 passed, and `full_size` is ignored. Python: 229 passed, the same three were skipped, and none is marked
+to fail any more. No fault was left out. The new version of mimalloc needs only the C compiler: the root had no `g++`, `make` or `cmake` when it was built.
+`test_recovery.py` gained a test afterwards. That file alone, as of aa38d08, passed its five in the same root with the same program.
+
 ## Tests that fail now and then
 
 **Problem.** One rare failure fails the whole run, and one run a day does not find it.
