@@ -104,11 +104,13 @@ It costs the main job nothing that we could see. The two programs ran side by si
 `bench/analysts.py --nodes 8 --seconds 45 --warmup 10`, seeds 1 to 3, gave 10,951, 8,315 and 8,871 evaluations an hour before, and 11,589, 8,799 and 8,952 after
 (weighted by `n^2`: 5,691, 4,285, 4,450 and 5,179, 4,492, 4,310). Twenty fixed evaluations took 77, 82 and 76 CPU seconds before, and 76, 79 and 75 after.
 
+On a quiet machine, alternating, with all of that day's changes up to aac199f: 22,835, 22,405, 34,178 and 28,346 before, and 20,413, 30,775, 30,595 and 28,141 after. That too is no difference.
+
 **The new allocator kept freed pages for ever on an idle node.** It looks at its delay only after many allocations, and it multiplies the delay by four.
 After 9,000 sites in double, with a delay of 4 s and a small evaluation every 3 s, the old program fell from 416 MiB to 89 at once, and the new one held 418 for the
 whole minute that we watched. The ceiling does not help nodes that share a machine, as under `cholla up`. So a node now prompts the allocator every 5 s, and sets that factor to one.
 
 `crates/likelihood/tests/ceiling.rs` has the ceiling stop a task drawn at random, among crashes and repairs. Of 2,160 schedules, each ended in another attempt or in the same bits.
 
-**What is left.** A running task cannot be stopped, and one multiscale run went 59 MiB past the ceiling. Small attempts are never stopped. A node whose datasets and ledger
+**What is left.** A running task cannot be stopped, and one multiscale run went 63 MiB past the ceiling, to 511 of 512. Small attempts are never stopped. A node whose datasets and ledger
 alone reach the ceiling stops every large attempt that it is given.

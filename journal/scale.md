@@ -125,12 +125,17 @@ The rehearsals on 16 and 64 found two faults that no test had:
 - **Every product was sent to one node.** An urgent step is offered its inputs unasked, and the total had begun to read the products' summaries. At 100,000
   sites that was 366 MB. At 800,000, four healthy nodes were evicted and both evaluations refused.
 
-Two more showed only on the 1,000, and **are not fixed:**
+Two more showed only on the 1,000:
 
 - **A gang of one, among 500 idle nodes.** A fit's share was 83. Its first two evaluations took 42 and 41, so the third was due nothing, and admission
-  gave it one spare node. Thirteen evaluations ran so, for up to 19 s instead of 2 or 3. It should take more of the spare nodes, or wait.
+  gave it one spare node. Thirteen evaluations ran so, for up to 19 s instead of 2 or 3. [It now waits](admission.md#the-rest).
 - **One client waited 66 s when the leader died,** though its fit's evaluations were quick. That is its two timeouts end to end, 5 s and 60 s, and none of its
-  nodes was the one destroyed. A request that hung in a node and a dead link to it would look the same, and we kept no record of requests.
+  nodes was the one destroyed. A request that hung in a node and a dead link to it would look the same, and we kept no record of requests. **It is still unexplained.**
+  By the code, every wait on the way through a node is bounded: 10 s for each call to the ledger, and 150 ms for the gang's progress. That points to the link, and proves nothing.
+  The benchmark now has the real clients' limits, and records what it sends again. In two losses of the leader on 256 machines, three first tries timed out on living nodes, since a
+  poll of 3 s and an election are more than 5 s. One client's next node was the dead one, and cost it 3 s; under the old limits that would have been 65 s in all.
+
+*Wrong guess:* that a cluster of 256 was 20 to 37% slower than one of 64. On [the same machines](../docs/scale.md#one-evaluation) four clusters of 64 differed by as much among themselves.
 
 ### The forecast, fitted again
 
@@ -139,3 +144,21 @@ With a penalty in proportion to the doublings of the gang, the fit was 30 and 36
 
 For a given point, the size of a sample of regressions stands for their cost. That follows smoothness (3.9 s forecast for 3.3 at 1.5, where the size alone says 1.6), but
 not range: the strong case reaches further with few more predictors, and was 15 and 42% under. Admission does not take the sample, which costs seconds.
+
+### The forecast, a third time
+
+The code had become faster, and six times of 25 were off by over 30%. We fitted the constants again by least squares on the logarithms of 39 multiscale and nine all-double runs,
+now with small gangs too (`separate-machines.csv`, and seed 7 of the calibration file). The fitting was done on a throwaway copy of the model in Python, which is not kept.
+
+| On the 39 runs fitted to | Times off by over 30% | Worst | Bytes of the strong case |
+|---|---|---|---|
+| as it was | 7 | +51% | -47% at 80,000 sites |
+| **new constants** (chosen) | 2 | +53% | -46 to -54% |
+| also counting the spans that a sampled regression reaches | 2 | +52% | -34 to -49% |
+
+- The strong case's regressions do reach up to twice as many spans. But on small data a patch already reaches them all, so that cannot be where its bytes go, and we have not found where. It was not worth a second measure of difficulty.
+- Fitted without the small gangs, the model put 8,000 sites on one node and 16,000 on three, where measurement shows 10,000 to gain on eight. Those widths would have reached admission.
+- In all double the chain of columns is nearly hidden: charging it as in mixed precision had made 256 nodes 63% too slow.
+- What admission sets aside was half of a node's peak, so the plan now gives that peak too: 1,400 bytes a site more, or for a whole factor its copies and a quarter.
+
+[On new runs](../docs/scale.md#how-good-cholla-plan-is) eight of ten times were within 30%. The strong case at 120,000 sites was 55% under, so the long range is still not modelled.
