@@ -135,7 +135,7 @@ Two more showed only on the 1,000:
   The benchmark now has the real clients' limits, and records what it sends again. In two losses of the leader on 256 machines, three first tries timed out on living nodes, since a
   poll of 3 s and an election are more than 5 s. One client's next node was the dead one, and cost it 3 s; under the old limits that would have been 65 s in all.
 
-*Wrong guess:* that a cluster of 256 was 20 to 37% slower than one of 64. On [the same machines](../docs/scale.md#one-evaluation) four clusters of 64 differed by as much among themselves.
+*Wrong guess:* that a cluster of 256 was 20 to 37% slower than one of 64. On [the same machines](../docs/scale.md#one-evaluation) four clusters of 64 differed by up to 30% among themselves.
 
 ### The forecast, fitted again
 
