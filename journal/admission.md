@@ -31,8 +31,9 @@ milliseconds that an optimizer thinks, and two fits end up sharing one.
 
 **An evaluation waits for its siblings rather than start on scraps.** On 1,000 machines a fit's first two points took its share of 83, and the third ran
 [on one spare node for 19 s](scale.md#a-thousand-machines). I first blamed the rule for spare nodes, since hundreds were idle while it ran. But nodes are spare in numbers only when every fit
-has all that it wants; these fell idle a moment after it had started. So there was nothing more to give it, and it now waits, unless it can have half of what it would get then
+has all that it wants, so these must have fallen idle after it had started. There was nothing more to give it, and it now waits, unless it can have half of what it would get then
 (its fit's share, divided among that fit's unfinished evaluations). With shares of one or two, as on 16 nodes, the rule never applies.
+It has not been timed with and without on one cluster.
 
 **Shares are of nodes, not of evaluations.** Serving the smallest first would multiply the count of evaluations an hour, and starve
 the large fits. The benchmark also prints the count weighted by `n^2`, so that this would show.

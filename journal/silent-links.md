@@ -48,7 +48,7 @@ however many voters are cut. The price is up to four more copies of each late he
 
 **The heartbeat's other ways go by the clock.** That last cure hung on one try of the search for the leader, and stopped at a voter that merely named another leader.
 So a deposed leader, cut from three voters, paid 1.5 s to learn who led and 1.5 s more to learn that it could not reach that one. `cuts.rs` then failed once in CI, and in 9 of 300
-runs side by side: the call's own timeout fell on the second wait, and a third began. Lengthening that timeout would have passed the test, but left a hole: with a slow election the same steps come to 6.5 s of the 5.5 allowed.
+runs side by side: by the logs' times, the call's own timeout fell on the second wait, and a third began. We did not try lengthening that timeout, because on paper it leaves a hole: with a slow election the same steps come to 6.5 s of the 5.5 allowed.
 Now the canvass runs beside the search, from 1.5 s after the last answer and then once a second, and asks each voter to relay to whoever leads. The order in which
 silent voters are met no longer matters. To keep a thousand nodes from all canvassing a new leader, it answers a late heartbeat at once instead of holding it. Joins no longer canvass.
 The unchanged test then evicted nobody in 780 runs, at load averages up to 200. (One run's other test drew the address of a cluster beside it, so addresses now have three random bytes.)
