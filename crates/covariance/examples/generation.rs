@@ -3,8 +3,9 @@
 use std::hint::black_box;
 use std::time::Instant;
 
+use covariance::Covariance;
 use covariance::simulate::{Case, Layout, Simulation};
-use covariance::{Matern, Parameters, tile_order};
+use geometry::tile_order;
 use tile::PANEL;
 
 const WIDEST: usize = 128;
@@ -23,13 +24,14 @@ fn main() {
     let [count, tile] = arguments[..] else { panic!("usage: generation SITES TILE") };
     for layout in Layout::ALL {
         let range = if layout == Layout::Sphere { 1000.0 } else { 0.05 };
-        let parameters = Parameters { range, ..Case::Cities.parameters() };
-        let (sample, simulation) = timed(|| Simulation { layout, parameters, sites: count, seed: 1 }.draw());
+        let model = Case::Cities.model().with("range", range);
+        let (sample, simulation) = timed(|| Simulation { layout, model, sites: count, seed: 1 }.draw());
         let sites = sample.expect("a valid request").sites();
         let (sites, ordering) = timed(|| sites.select(&tile_order(&sites, tile)));
-        let matern = Matern::new(&parameters);
-        let ((), table) =
-            timed(|| (-30..3).for_each(|k| _ = matern.at_squared_distance(range * range * 2f64.powi(k + 6))));
+        let covariance = Covariance::new(&model);
+        let ((), table) = timed(|| {
+            (-30..3).for_each(|k| _ = covariance.at_squared_distance(range * range * 2f64.powi(k + 6)))
+        });
 
         let tiles = count / tile;
         let lower = (0..tiles).flat_map(|i| (0..=i).map(move |j| (i * tile, j * tile)));
@@ -39,7 +41,7 @@ fn main() {
             let mut generate = |&(i, j): &(usize, usize)| {
                 for left in (j..=j + tile - width).step_by(width) {
                     for top in (i..i + tile).step_by(PANEL) {
-                        let fill = matern.panels(&sites, top..top + PANEL, left..left + width);
+                        let fill = covariance.panels(&sites, top..top + PANEL, left..left + width);
                         fill(0, black_box(&mut panel.0[..width]));
                     }
                 }

@@ -4,10 +4,9 @@
 //! depends only on the span of the covariates and on the values modulo that span, so both are replaced:
 //! by an orthonormal basis, and by the residual of ordinary least squares. See `journal/mean-model.md`.
 
+use geometry::{Columns, DataError, Dataset};
 use serde::{Deserialize, Serialize};
 use tile::CompensatedSum;
-
-use crate::{Columns, DataError, Dataset};
 
 /// The most covariates that a mean may have.
 const MAX_COVARIATES: usize = 24;

@@ -1,10 +1,11 @@
 //! The covariance against an independent Bessel function, and tiles against single entries.
 
-use covariance::{Matern, Parameters, Sites, curve_order};
+use covariance::{Covariance, Model};
+use geometry::{Sites, curve_order};
 use proptest::prelude::*;
 
-fn model(smoothness: f64, range: f64) -> Matern {
-    Matern::new(&Parameters { variance: 1.0, range, smoothness, nugget: 0.25 })
+fn model(smoothness: f64, range: f64) -> Covariance {
+    Covariance::new(&Model::matern(1.0, range, smoothness, 0.25))
 }
 
 #[test]
@@ -36,11 +37,11 @@ fn every_piece_matches_the_closed_forms() {
 fn falls_from_the_variance_to_zero_at_the_limits_of_every_parameter() {
     for smoothness in [f64::from_bits(1), 1e-3, 1.0, 10.0] {
         for range in [1e-50, 1.0, 1e50] {
-            let matern = model(smoothness, range);
-            let mut last = matern.at_squared_distance(0.0);
+            let covariance = model(smoothness, range);
+            let mut last = covariance.at_squared_distance(0.0);
             assert_eq!(last, 1.0);
             for power in (-190..=110).step_by(3) {
-                let next = matern.at_squared_distance(10f64.powi(power));
+                let next = covariance.at_squared_distance(10f64.powi(power));
                 assert!(
                     next == 0.0 || (1e-90..=last).contains(&next),
                     "{smoothness} {range} {power}: {next}"
@@ -56,8 +57,8 @@ fn falls_from_the_variance_to_zero_at_the_limits_of_every_parameter() {
 fn an_offset_costs_no_accuracy() {
     let grid =
         |offset: f64| Sites::from_points((0..40).map(|i| [offset + f64::from(i) / 64.0, -offset, 0.0]));
-    let matern = model(0.8, 0.3);
-    let (near, far) = (matern.tile(&grid(0.0), 0..40, 0..40), matern.tile(&grid(1e9), 0..40, 0..40));
+    let covariance = model(0.8, 0.3);
+    let (near, far) = (covariance.tile(&grid(0.0), 0..40, 0..40), covariance.tile(&grid(1e9), 0..40, 0..40));
     assert!(near.panels().eq(far.panels()));
 }
 
@@ -82,11 +83,11 @@ proptest! {
         };
         let sites = sites.select(&curve_order(&sites));
         let [top, left] = cuts.map(|cut| (cut * sites.len() as f64) as usize);
-        let matern = model(smoothness, 0.2);
+        let covariance = model(smoothness, 0.2);
         let expected = tile::Dense::from_fn(sites.len() - top, sites.len() - left, |row, col| {
             let square = sites.squared_distance(left + col, top + row);
-            matern.at_squared_distance(square) + if top + row == left + col { 0.25 } else { 0.0 }
+            covariance.at_squared_distance(square) + if top + row == left + col { 0.25 } else { 0.0 }
         });
-        prop_assert!(matern.tile(&sites, top..sites.len(), left..sites.len()).panels().eq(expected.panels()));
+        prop_assert!(covariance.tile(&sites, top..sites.len(), left..sites.len()).panels().eq(expected.panels()));
     }
 }

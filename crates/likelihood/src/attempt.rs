@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use covariance::{Columns, Mean, Parameters};
+use covariance::{Mean, Model};
+use geometry::Columns;
 use serde::{Deserialize, Serialize};
 
 use crate::Tally;
@@ -33,7 +34,7 @@ pub enum Method {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     /// Where to evaluate the likelihood.
-    pub parameters: Parameters,
+    pub model: Model,
     /// Which precisions may be used.
     pub precision: Mode,
     /// What to try first; chosen automatically if not given. All double and prediction are always by Cholesky.
@@ -52,10 +53,10 @@ pub struct Request {
 
 impl Request {
     /// The likelihood with a zero mean, and every choice left to Cholla.
-    pub fn at(parameters: Parameters) -> Self {
+    pub fn at(model: Model) -> Self {
         let (precision, mean) = Default::default();
         Self {
-            parameters,
+            model,
             precision,
             method: None,
             tile: None,

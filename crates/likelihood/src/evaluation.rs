@@ -3,7 +3,7 @@
 use std::f64::consts::{LN_2, TAU};
 use std::sync::Arc;
 
-use covariance::{Design, Matern, Parameters};
+use covariance::{Covariance, Design};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
@@ -53,7 +53,7 @@ pub struct Evaluation {
     pub(crate) data: Arc<Ordered>,
     pub(crate) design: Arc<Design>,
     pub(crate) targets: Option<Targets>,
-    pub(crate) matern: Arc<Matern>,
+    pub(crate) covariance: Arc<Covariance>,
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
@@ -69,15 +69,14 @@ impl Evaluation {
         let targets =
             attempt.request.predict.as_ref().map(|new| Targets::new(problem.dataset(), &design, new));
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
-        let given = attempt.request.parameters;
-        let exponent = ((given.variance + given.nugget).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
+        let given = attempt.request.model;
+        let exponent = ((given.variance() + given.nugget()).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);
-        let (variance, nugget) = (given.variance * scale * scale, given.nugget * scale * scale);
-        let matern = Arc::new(Matern::new(&Parameters { variance, nugget, ..given }));
+        let covariance = Arc::new(Covariance::new(&given.scaled(scale * scale)));
         let tiling = Tiling::choose(problem.dataset().len(), &attempt, gang.nodes);
         let value = |row: u32| design.vectors()[0][row as usize] * scale;
         let predicted = |per_site: Option<f64>| {
-            Pilot::run(problem.sample(), &matern, value).map_or(0.0, |pilot| {
+            Pilot::run(problem.sample(), &covariance, value).map_or(0.0, |pilot| {
                 let per_site = per_site.unwrap_or_else(|| guess_size(&pilot, log_scale(exponent)));
                 predict_budget(&pilot, &tiling, per_site.min(MOST_SIZE))
             })
@@ -94,7 +93,7 @@ impl Evaluation {
         };
         let graph =
             Arc::new(LikelihoodGraph { tiling, rule: Rule::new(tiling.tile, tile_budget, gang.fast_bf16) });
-        Ok(Self { graph, data, design, targets, matern, exponent, defect_budget, attempt })
+        Ok(Self { graph, data, design, targets, covariance, exponent, defect_budget, attempt })
     }
 
     /// The graph to run.
@@ -175,8 +174,7 @@ impl Evaluation {
 
     /// Draws one stream of the probes' entries: the same on every node, and new for every point and attempt.
     pub(crate) fn probes(&self, stream: u64) -> impl FnMut() -> f64 + use<> {
-        let Parameters { variance, range, smoothness, nugget } = self.attempt.request.parameters;
-        let words = [variance, range, smoothness, nugget].map(f64::to_bits);
+        let words = self.attempt.request.model.seed();
         let bytes = words.map(|word| word.wrapping_add(self.attempt.number.into()).to_le_bytes());
         let mut rng = ChaCha8Rng::from_seed(bytes.as_flattened().try_into().expect("four words"));
         rng.set_stream(stream << 1 | u64::from(self.attempt.method == Method::Multiscale));

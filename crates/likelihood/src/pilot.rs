@@ -4,7 +4,8 @@
 //! neighbours, so the blocks show about how ill-conditioned the whole matrix is and how large the
 //! log-likelihood will be. A bad guess costs time, never accuracy: the check has the last word.
 
-use covariance::{Matern, Sites};
+use covariance::Covariance;
+use geometry::Sites;
 use tile::{Dense, Original, Precision};
 
 const BLOCK: usize = 64;
@@ -30,13 +31,13 @@ impl Pilot {
     /// Nothing if even a block cannot be factored. `value` gives that of a row of the dataset.
     pub fn run(
         (sample, sampled): (&[u32], &Sites),
-        matern: &Matern,
+        covariance: &Covariance,
         value: impl Fn(u32) -> f64,
     ) -> Option<Self> {
         let (mut precision, mut deviance, mut settled) = (0.0, 0.0, 0_u32);
         for (block, rows) in sample.chunks(BLOCK).enumerate() {
             let (size, sites) = (rows.len(), block * BLOCK..block * BLOCK + rows.len());
-            let mut factor = matern.tile(sampled, sites.clone(), sites);
+            let mut factor = covariance.tile(sampled, sites.clone(), sites);
             factor.cholesky().ok()?;
             let mut inverse = Dense::from_fn(size, size, |r, c| f64::from(r == c));
             inverse.solve_transposed(Original::new(factor, Precision::F64).whole());

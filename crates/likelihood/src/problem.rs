@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use covariance::{Dataset, Design, Hierarchy, Level, Mean, MeanError, Sites};
+use covariance::{Design, Mean, MeanError};
+use geometry::{Dataset, Hierarchy, Level, Sites};
 use itertools::Itertools;
 
 use crate::faults::{self, Place};
@@ -65,7 +66,7 @@ impl Problem {
         match &*cached {
             Some((size, ordered)) if *size == tile => ordered.clone(),
             _ => {
-                let rows = covariance::tile_order(self.dataset.sites(), tile);
+                let rows = geometry::tile_order(self.dataset.sites(), tile);
                 let mut ordered = Ordered::new(self.dataset.sites().select(&rows), rows);
                 let n = ordered.rows.len();
                 let sample = |start: usize| Sample::choose(&ordered.sites, start..n.min(start + tile));
@@ -91,7 +92,7 @@ impl Problem {
     /// The pilot's rows, and their sites.
     pub(crate) fn sample(&self) -> (&[u32], &Sites) {
         let (rows, sites) = self.sample.get_or_init(|| {
-            let rows = pilot::sample(&covariance::curve_order(self.dataset.sites()));
+            let rows = pilot::sample(&geometry::curve_order(self.dataset.sites()));
             let sites = self.dataset.sites().select(&rows);
             (rows, sites)
         });

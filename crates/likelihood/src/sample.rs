@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use covariance::{Bounds, Sites};
+use geometry::{Bounds, Sites};
 
 use crate::graph::scouting::SAMPLE;
 

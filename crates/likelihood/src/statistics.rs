@@ -1,6 +1,7 @@
 //! What an answer says besides the log-likelihood, in the units of the data.
 
-use covariance::{Columns, DataError, Dataset, Design, Sites};
+use covariance::Design;
+use geometry::{Columns, DataError, Dataset, Sites};
 use serde::{Deserialize, Serialize};
 
 use crate::Evaluation;
@@ -73,7 +74,7 @@ impl Evaluation {
     /// The predictions, if any were asked for, and the worst ratio of an error to what is allowed.
     pub(crate) fn prediction(&self, checked: &Checked, sums: &Sums) -> (Option<Prediction>, f64) {
         let Some(targets) = &self.targets else { return (None, 0.0) };
-        let (unit, sill) = (self.unit(), self.matern.at_squared_distance(0.0));
+        let (unit, sill) = (self.unit(), self.covariance.at_squared_distance(0.0));
         let (mut all, mut excess) = (Prediction::default(), 0.0_f64);
         for (index, site) in sums.kriged.iter().enumerate() {
             let mut trend: Vec<f64> = targets.trend.iter().map(|vector| vector[index]).collect();

@@ -8,8 +8,8 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use common::{Trial, attempt, multiscale, problem};
-use covariance::Columns;
 use covariance::simulate::Case;
+use geometry::Columns;
 use likelihood::{Answer, Attempt, Ceiling, Mode, Problem, Request, Verdict};
 use ptg::sim::Faults;
 use rand::{Rng, SeedableRng};
@@ -72,18 +72,18 @@ fn may_be_stopped_anywhere(problem: &Problem, attempt: &Attempt, schedules: u64)
 fn a_whole_factor_and_its_predictions() {
     let column = |step: f64| (0..140).map(|site| (f64::from(site) * step).fract()).collect();
     let predict = Some(Arc::new(Columns([("x".into(), column(0.618)), ("y".into(), column(0.0071))].into())));
-    let request = Request { tile: Some(32), predict, ..Request::at(Case::Medium.parameters()) };
+    let request = Request { tile: Some(32), predict, ..Request::at(Case::Medium.model()) };
     may_be_stopped_anywhere(&problem(Case::Medium, 300), &Attempt::first(request, 0), 20);
 }
 
 #[test]
 fn a_scouted_factor() {
-    let attempt = attempt(Case::Strong.parameters(), Mode::Mixed, 4);
+    let attempt = attempt(Case::Strong.model(), Mode::Mixed, 4);
     may_be_stopped_anywhere(&problem(Case::Strong, 300), &attempt, 2);
 }
 
 #[test]
 fn the_multiscale_method() {
-    let attempt = multiscale(Request::at(Case::Cities.parameters()), 2, 24);
+    let attempt = multiscale(Request::at(Case::Cities.model()), 2, 24);
     may_be_stopped_anywhere(&problem(Case::Cities, 1_530), &attempt, 4);
 }

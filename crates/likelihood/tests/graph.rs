@@ -5,14 +5,15 @@ mod common;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use common::{Trial, assert_well_formed, attempt, problem};
+use covariance::Model;
 use covariance::simulate::Case;
-use covariance::{Dataset, Parameters};
+use geometry::Dataset;
 use likelihood::{Ceiling, Mode, Problem, Refusal, Tiling, Verdict};
 
 #[test]
 fn every_input_is_made_once_and_ranks_before_its_reader() {
     for (n, nodes) in [(1, 1), (1, 5), (3, 40), (50, 1), (50, 7), (50, 16), (61, 23), (130, 12)] {
-        let tiling = Tiling::choose(n, &attempt(Case::Medium.parameters(), Mode::Mixed, 2), nodes);
+        let tiling = Tiling::choose(n, &attempt(Case::Medium.model(), Mode::Mixed, 2), nodes);
         assert_well_formed(tiling);
     }
 }
@@ -30,14 +31,14 @@ fn and_so_does_one_that_is_scouted() {
 #[test]
 fn and_so_does_one_in_double() {
     let problem = problem(Case::Medium, 1_000);
-    let attempt = attempt(Case::Medium.parameters(), Mode::Double, 32);
+    let attempt = attempt(Case::Medium.model(), Mode::Double, 32);
     let checksums = [1, 7, 16, 45].map(|nodes| Trial::on(nodes).answer(&problem, attempt.clone()).checksum);
     assert_eq!(checksums, [checksums[0]; 4]);
 }
 
 fn has_the_same_bits(sites: usize, tile: usize) {
     let problem = problem(Case::Cities, sites);
-    let attempt = attempt(Case::Cities.parameters(), Mode::Mixed, tile);
+    let attempt = attempt(Case::Cities.model(), Mode::Mixed, tile);
     let alone = Trial::on(1).answer(&problem, attempt.clone());
     let updates = alone.report.updates;
     assert!(updates.f64.min(updates.f32).min(updates.f16).min(updates.skipped) > 0, "{updates:?}");
@@ -51,7 +52,7 @@ fn has_the_same_bits(sites: usize, tile: usize) {
 #[test]
 fn the_least_receive_budget_is_kept_and_is_enough() {
     let problem = problem(Case::Medium, 1_200);
-    let attempt = attempt(Case::Medium.parameters(), Mode::Mixed, 64);
+    let attempt = attempt(Case::Medium.model(), Mode::Mixed, 64);
     for nodes in [3, 16] {
         let mut trial = Trial::on(nodes);
         let budget = Tiling::choose(1_200, &attempt, nodes).least_receive_bytes();
@@ -64,16 +65,15 @@ fn the_least_receive_budget_is_kept_and_is_enough() {
 
 #[test]
 fn a_singular_matrix_is_refused() {
-    let parameters = Parameters { variance: 1.0, range: 10.0, smoothness: 5.0, nugget: 0.0 };
-    let verdict = Trial::on(4).settle(&problem(Case::Medium, 500), attempt(parameters, Mode::Mixed, 32));
+    let model = Model::matern(1.0, 10.0, 5.0, 0.0);
+    let verdict = Trial::on(4).settle(&problem(Case::Medium, 500), attempt(model, Mode::Mixed, 32));
     assert!(matches!(verdict, Verdict::Refused(Refusal::NotPositiveDefinite { .. })), "{verdict:?}");
 }
 
 #[test]
 fn a_factor_that_outgrows_memory_asks_for_more_and_at_last_is_refused() {
     let trial = Trial { memory: 100_000, ..Trial::on(2) };
-    let verdict =
-        trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.parameters(), Mode::Mixed, 32));
+    let verdict = trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.model(), Mode::Mixed, 32));
     assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory)), "{verdict:?}");
 }
 
@@ -85,7 +85,7 @@ fn the_ceiling_stops_a_large_attempt_unless_the_allocator_can_release_enough() {
         let ceiling =
             Ceiling { bytes: 1_000, resident: || RESIDENT.load(Relaxed), release, least_blamed: 10 };
         let trial = Trial { admitted, ceiling, ..Trial::on(2) };
-        trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.parameters(), mode, 32))
+        trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.model(), mode, 32))
     };
     for mode in [Mode::Mixed, Mode::Double] {
         let verdict = settle(mode, 10, || ());
@@ -104,7 +104,7 @@ fn stripes_on_an_ill_conditioned_lattice_are_refused() {
     };
     let csv = format!("x,y,value\n{}", (0..72 * 72).map(row).collect::<String>());
     let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
-    let parameters = Parameters { variance: 1.0, range: 0.5, smoothness: 2.5, nugget: 2.5e-7 };
-    let verdict = Trial::on(1).settle(&problem, attempt(parameters, Mode::Double, 256));
+    let model = Model::matern(1.0, 0.5, 2.5, 2.5e-7);
+    let verdict = Trial::on(1).settle(&problem, attempt(model, Mode::Double, 256));
     assert!(matches!(verdict, Verdict::Refused(Refusal::IllConditioned { .. })), "{verdict:?}");
 }

@@ -5,8 +5,9 @@ mod common;
 use std::fmt::Write;
 
 use common::{Trial, assert_well_formed, attempt, multiscale, problem};
+use covariance::Mean;
 use covariance::simulate::{Case, Simulation};
-use covariance::{Dataset, Mean};
+use geometry::Dataset;
 use itertools::{Itertools, iproduct};
 use likelihood::{Answer, Attempt, Method, Mode, Problem, Request, Tiling};
 
@@ -25,9 +26,9 @@ fn ragged_sizes_agree_with_all_double() {
     let mut gave_way = Vec::new();
     for (nth, (sites, levels)) in iproduct!(sizes, 1..=3).enumerate() {
         let case = [Case::Medium, Case::Cities, Case::Strong][nth / 2 % 3];
-        let (problem, parameters) = (problem(case, sites), case.parameters());
-        let truth = Trial::on(1).answer(&problem, attempt(parameters, Mode::Double, 128));
-        let answer = Trial::on(1 + nth % 5).answer(&problem, multiscale(Request::at(parameters), levels, 48));
+        let (problem, model) = (problem(case, sites), case.model());
+        let truth = Trial::on(1).answer(&problem, attempt(model, Mode::Double, 128));
+        let answer = Trial::on(1 + nth % 5).answer(&problem, multiscale(Request::at(model), levels, 48));
         assert_agrees(&answer, &truth, &format!("{sites} sites, {levels} levels, {case:?}"));
         gave_way.extend((answer.report.method == Method::Cholesky).then_some((sites, levels, case)));
     }
@@ -37,8 +38,8 @@ fn ragged_sizes_agree_with_all_double() {
 #[test]
 fn the_factor_has_the_same_bits_on_any_gang() {
     for (levels, gangs) in [(1, [2, 5, 8, 11]), (2, [3, 6, 9, 12]), (3, [4, 7, 10, 45])] {
-        let (problem, parameters) = (problem(Case::Medium, 4_090), Case::Medium.parameters());
-        let attempt = multiscale(Request::at(parameters), levels, 32);
+        let (problem, model) = (problem(Case::Medium, 4_090), Case::Medium.model());
+        let attempt = multiscale(Request::at(model), levels, 32);
         let alone = Trial::on(1).answer(&problem, attempt.clone());
         for nodes in gangs {
             let answer = Trial::on(nodes).answer(&problem, attempt.clone());
@@ -51,7 +52,7 @@ fn the_factor_has_the_same_bits_on_any_gang() {
 #[test]
 fn every_input_is_made_once_and_ranks_before_its_reader() {
     for (n, nodes) in iproduct!([1, 700, 9_000, 120_000], [1, 2, 7, 12, 45]) {
-        let request = Request { method: Some(Method::Multiscale), ..Request::at(Case::Medium.parameters()) };
+        let request = Request { method: Some(Method::Multiscale), ..Request::at(Case::Medium.model()) };
         let tiling = Tiling::choose(n, &Attempt::first(request, n), nodes);
         assert_well_formed(tiling);
     }
@@ -60,7 +61,7 @@ fn every_input_is_made_once_and_ranks_before_its_reader() {
 /// With covariates `c0`, `c1` and so on. Some are smooth and some are not, and the values follow the first.
 fn with_covariates(sites: usize, count: usize) -> Problem {
     let case = Case::Medium;
-    let sample = Simulation { layout: case.layout(), parameters: case.parameters(), sites, seed: 2 };
+    let sample = Simulation { layout: case.layout(), model: case.model(), sites, seed: 2 };
     let mut csv = format!("x,y,value,{}\n", (0..count).map(|k| format!("c{k}")).join(","));
     for line in String::from_utf8(sample.draw().unwrap().to_csv()).unwrap().lines().skip(1) {
         let (x, y, value) =
@@ -85,8 +86,7 @@ fn a_mean_of_any_width_agrees_with_all_double() {
         let problem = with_covariates(1_500, 24);
         let mean = Mean { intercept: true, covariates: (0..count).map(|k| format!("c{k}")).collect() };
         for restricted in [false, true] {
-            let request =
-                Request { mean: mean.clone(), restricted, ..Request::at(Case::Medium.parameters()) };
+            let request = Request { mean: mean.clone(), restricted, ..Request::at(Case::Medium.model()) };
             let double = Attempt::first(Request { precision: Mode::Double, ..request.clone() }, 0);
             let truth = Trial::on(1).answer(&problem, double);
             let answer = Trial::on(4).answer(&problem, multiscale(request, 1 + nth % 2, 32));
@@ -104,11 +104,11 @@ fn a_mean_of_any_width_agrees_with_all_double() {
 /// The products are many times the size of the vectors. They were once all sent to the node that adds up the total.
 #[test]
 fn no_node_is_sent_what_it_does_not_read() {
-    let (sites, parameters) = (4_090, Case::Medium.parameters());
+    let (sites, model) = (4_090, Case::Medium.model());
     let mut trial = Trial::on(16);
     // So that the total is open, and asks for its inputs, before any is finished.
     trial.cluster.limits.open_tiles = 10_000;
-    let attempt = multiscale(Request::at(parameters), 2, 16);
+    let attempt = multiscale(Request::at(model), 2, 16);
     let (_, measures) = trial.run(&problem(Case::Medium, sites), attempt, ()).unwrap();
     let copies_of_the_vectors = measures.peak_receive_bytes / (sites * 32 * 8) as u64;
     assert!(copies_of_the_vectors < 6, "one node held {copies_of_the_vectors}");

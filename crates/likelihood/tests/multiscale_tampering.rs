@@ -9,8 +9,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use common::{Spy, Trial, multiscale, problem};
+use covariance::Mean;
 use covariance::simulate::{Case, Simulation};
-use covariance::{Dataset, Mean};
+use geometry::Dataset;
 use itertools::{Itertools, iproduct};
 use likelihood::faults::{self, Place};
 use likelihood::graph::multiscale::{self as class, Task::Multiply};
@@ -146,7 +147,7 @@ impl Victim {
 
 fn usual_victim() -> Victim {
     let mean = Mean { intercept: true, covariates: vec!["x".into()] };
-    let request = Request { mean, restricted: true, ..Request::at(Case::Medium.parameters()) };
+    let request = Request { mean, restricted: true, ..Request::at(Case::Medium.model()) };
     Victim::new(problem(Case::Medium, 760), request, 2)
 }
 
@@ -261,7 +262,7 @@ fn the_audit_of_a_remade_patch_does_not_vouch_for_the_first() {
 fn towns(gap: f64) -> Problem {
     let (case, mut csv) = (Case::Medium, String::from("x,y,value\n"));
     for seed in 0..2 {
-        let town = Simulation { layout: case.layout(), parameters: case.parameters(), sites: 512, seed };
+        let town = Simulation { layout: case.layout(), model: case.model(), sites: 512, seed };
         for line in String::from_utf8(town.draw().unwrap().to_csv()).unwrap().lines().skip(1) {
             let (x, rest) = line.split_once(',').unwrap();
             writeln!(csv, "{},{rest}", x.parse::<f64>().unwrap() + seed as f64 * (1.0 + gap)).unwrap();
@@ -273,9 +274,9 @@ fn towns(gap: f64) -> Problem {
 /// The product is taken both ways, so its loss leaves no asymmetry, and the probes see only its square.
 #[test]
 fn a_lost_or_doubled_product_of_distant_spans_is_caught() {
-    let parameters = Case::Medium.parameters();
+    let model = Case::Medium.model();
     for ranges in [2.0, 6.0, 8.0, 10.0] {
-        let victim = Victim::new(towns(ranges * parameters.range), Request::at(parameters), 1);
+        let victim = Victim::new(towns(ranges * model.range()), Request::at(model), 1);
         let (tile, steps) = (victim.census.steps.take().into_iter())
             .find(|(_, steps)| matches!(steps[0].1, Task::Multiscale(Multiply(i, j)) if i != j))
             .unwrap();

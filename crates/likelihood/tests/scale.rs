@@ -150,7 +150,7 @@ enum Design {
 /// Also returns the mean seconds from the last input of a diagonal tile to its factor.
 fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measures, f64) {
     let mode = if matches!(design, Design::AsBuiltForDouble) { Mode::Double } else { Mode::Mixed };
-    let tiling = Tiling::choose(tiles * TILE, &common::attempt(Case::Medium.parameters(), mode, TILE), nodes);
+    let tiling = Tiling::choose(tiles * TILE, &common::attempt(Case::Medium.model(), mode, TILE), nodes);
     // No tile is scouted or narrowed: the worst case.
     let tiling = Tiling { scouted_from: None, ..tiling };
     let built = Limits {

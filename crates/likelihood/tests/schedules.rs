@@ -120,7 +120,7 @@ fn seeds(usual: &str) -> Range<u64> {
 fn faults_change_no_bit_and_each_update_is_applied_once() {
     let problems = [(Case::Medium, 90), (Case::Strong, 300), (Case::Cities, 450)];
     let subjects = problems.map(|(case, sites)| -> Subject {
-        (problem(case, sites), Box::new(move |tile| attempt(case.parameters(), Mode::Mixed, tile)))
+        (problem(case, sites), Box::new(move |tile| attempt(case.model(), Mode::Mixed, tile)))
     });
     all_survive(seeds("0..400"), &subjects);
 }
@@ -134,7 +134,7 @@ fn nor_do_they_by_the_multiscale_method() {
         (Case::Medium, 2_040, 3),
     ];
     let subjects = problems.map(|(case, sites, levels)| -> Subject {
-        (problem(case, sites), Box::new(move |tile| multiscale(Request::at(case.parameters()), levels, tile)))
+        (problem(case, sites), Box::new(move |tile| multiscale(Request::at(case.model()), levels, tile)))
     });
     all_survive(seeds("0..48"), &subjects);
 }

@@ -5,8 +5,9 @@ mod common;
 use std::sync::Arc;
 
 use common::{Spy, Trial, problem};
+use covariance::Mean;
 use covariance::simulate::Case;
-use covariance::{Columns, Mean};
+use geometry::Columns;
 use likelihood::graph::sweeps::Sweep;
 use likelihood::graph::{LikelihoodGraph, Tile};
 use likelihood::{Answer, Attempt, Held, Kernels, Mode, Request, Rule, Tiling, Verdict};
@@ -25,7 +26,7 @@ fn attempt(precision: Mode) -> Attempt {
             mean: Mean { intercept: true, covariates: vec!["x".into(), "y".into()] },
             restricted: true,
             predict: Some(Arc::new(new_sites)),
-            ..Request::at(Case::Medium.parameters())
+            ..Request::at(Case::Medium.model())
         },
         0,
     )

@@ -5,7 +5,7 @@ mod common;
 use std::sync::Arc;
 
 use common::{Spy, Trial, attempt, drawn};
-use covariance::Parameters;
+use covariance::Model;
 use covariance::simulate::Case;
 use likelihood::graph::sweeps::Sweep;
 use likelihood::graph::{Task, Tile, cholesky};
@@ -67,16 +67,13 @@ impl Spy for Tamper {
 }
 
 fn is_caught(harm: Harm) {
-    assert!(
-        times_stopped(harm, Case::Medium.parameters()) > 0,
-        "{harm:?} never mattered, so this shows nothing"
-    );
+    assert!(times_stopped(harm, Case::Medium.model()) > 0, "{harm:?} never mattered, so this shows nothing");
 }
 
 /// Does one harm in many places. No answer may be off by more than its bound.
-fn times_stopped(harm: Harm, parameters: Parameters) -> usize {
-    let (problem, trial) = (drawn(Case::Medium, parameters, 768), Trial::on(3));
-    let with = |mode| attempt(parameters, mode, 32);
+fn times_stopped(harm: Harm, model: Model) -> usize {
+    let (problem, trial) = (drawn(Case::Medium, model, 768), Trial::on(3));
+    let with = |mode| attempt(model, mode, 32);
     let truth = trial.answer(&problem, with(Mode::Double)).loglik;
     let factor = [(1, 1), (2, 1), (5, 5), (9, 4), (12, 11), (20, 3), (21, 10), (23, 14), (23, 22), (23, 23)];
     let factor = factor.map(|(i, j)| (Tile::Factor { i, j }, [1, u32::from(j)]));
@@ -131,9 +128,9 @@ fn a_tile_cast_twice_is_caught() {
 fn a_tile_cast_the_wrong_way_is_caught() {
     is_caught(Harm::CastTheWrongWay(Precision::F16));
     // One tile in single is within the tolerance here, and only matters to a worse-conditioned matrix.
-    let (harm, medium) = (Harm::CastTheWrongWay(Precision::F32), Case::Medium.parameters());
+    let (harm, medium) = (Harm::CastTheWrongWay(Precision::F32), Case::Medium.model());
     times_stopped(harm, medium);
-    assert!(times_stopped(harm, Parameters { smoothness: 2.5, nugget: 1e-4, ..medium }) > 0);
+    assert!(times_stopped(harm, medium.with("smoothness", 2.5).with("nugget", 1e-4)) > 0);
 }
 
 #[test]

@@ -17,15 +17,20 @@ pub struct Parameters {
     pub nugget: f64,
 }
 
-impl From<Parameters> for covariance::Parameters {
+impl From<Parameters> for covariance::Model {
     fn from(Parameters { variance, range, smoothness, nugget }: Parameters) -> Self {
-        Self { variance, range, smoothness, nugget }
+        Self::matern(variance, range, smoothness, nugget)
     }
 }
 
-impl From<covariance::Parameters> for Parameters {
-    fn from(covariance::Parameters { variance, range, smoothness, nugget }: covariance::Parameters) -> Self {
-        Self { variance, range, smoothness, nugget }
+impl From<covariance::Model> for Parameters {
+    fn from(model: covariance::Model) -> Self {
+        Self {
+            variance: model.variance(),
+            range: model.range(),
+            smoothness: model.shape()[0],
+            nugget: model.nugget(),
+        }
     }
 }
 

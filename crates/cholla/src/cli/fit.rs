@@ -59,8 +59,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     };
     // The fit would say this too, but only at its end. What is wrong with a file, the session will say.
     let dataset = std::fs::metadata(&options.data).ok().filter(|file| file.is_file());
-    let dataset =
-        dataset.and_then(|_| covariance::Dataset::from_csv(&std::fs::read(&options.data).ok()?).ok());
+    let dataset = dataset.and_then(|_| geometry::Dataset::from_csv(&std::fs::read(&options.data).ok()?).ok());
     if let Some(warning) = dataset.and_then(|dataset| crate::optimizer::unbounded(&dataset, &optimize)) {
         output::note(format_args!("warning: {warning}"));
     }

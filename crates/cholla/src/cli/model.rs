@@ -1,9 +1,7 @@
 //! The flags that describe a model, and tables of estimates.
 
-use covariance::Parameters;
-
 use super::output::{self, figure};
-use crate::api::{self, Error, Estimates, Mean, invalid};
+use crate::api::{self, Error, Estimates, Mean, Parameters, invalid};
 
 #[derive(clap::Args)]
 pub struct ParameterOptions {
@@ -49,8 +47,8 @@ impl ParameterOptions {
             return Err(invalid("give --variance, --range, --smoothness and --nugget"));
         };
         let parameters = Parameters { variance, range, smoothness, nugget };
-        parameters.validate().map_err(invalid)?;
-        Ok(parameters.into())
+        covariance::Model::from(parameters).validate().map_err(invalid)?;
+        Ok(parameters)
     }
 
     pub fn or(&self, defaults: Parameters) -> Parameters {

@@ -114,10 +114,11 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
 /// The number of sites, the attempt that is likely to answer, and how hard it is.
 fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
     let csv = options.data.as_deref().map(read).transpose()?;
-    let dataset = csv.map(|csv| covariance::Dataset::from_csv(&csv).map_err(invalid)).transpose()?;
+    let dataset = csv.map(|csv| geometry::Dataset::from_csv(&csv).map_err(invalid)).transpose()?;
     let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
     let precision = Mode::from(options.precision);
-    let parameters = options.parameters.or(covariance::simulate::Case::Medium.parameters());
+    let parameters =
+        covariance::Model::from(options.parameters.or(covariance::simulate::Case::Medium.model().into()));
     parameters.validate().map_err(invalid)?;
     let by = |method| Attempt::first(Request { precision, method, ..Request::at(parameters) }, sites);
     let first = by(options.method.map(Into::into));

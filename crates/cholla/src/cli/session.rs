@@ -75,7 +75,7 @@ impl Session {
                 return Err(invalid("a running cluster has its own threads and memory; drop those flags"));
             }
             // Bad data is reported before any process is started for it.
-            let sites = covariance::Dataset::from_csv(&csv).map_err(invalid)?.len();
+            let sites = geometry::Dataset::from_csv(&csv).map_err(invalid)?.len();
             // One process shares tiles without copying them, so more nodes on one machine only cost.
             let nodes = cluster.nodes.map_or(1, usize::from);
             let share = cluster.resources.share(nodes, sites.div_ceil(SITES_A_THREAD));

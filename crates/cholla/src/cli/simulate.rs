@@ -3,14 +3,13 @@
 use std::fs::File;
 use std::path::PathBuf;
 
-use covariance::Parameters;
 use covariance::simulate::{Case, Layout, Simulation};
 use serde_json::json;
 
 use super::model::ParameterOptions;
 use super::output::{self, Output, count};
 use super::{cannot, invalid};
-use crate::api::Error;
+use crate::api::{Error, Parameters};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -43,11 +42,11 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     if let (None, Output::Json) = (&options.output, output) {
         return Err(invalid("--json takes standard output; give the CSV a place with --output FILE"));
     }
-    let parameters = options.parameters.or(options.case.parameters());
+    let parameters = options.parameters.or(options.case.model().into());
     let layout = options.layout.unwrap_or(options.case.layout());
     let (sites, seed) = (options.sites, options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let spinner = output::spinner("drawing the field");
-    let sample = Simulation { layout, parameters, sites, seed }.draw().map_err(invalid)?;
+    let sample = Simulation { layout, model: parameters.into(), sites, seed }.draw().map_err(invalid)?;
     drop(spinner);
 
     let Some(path) = &options.output else {

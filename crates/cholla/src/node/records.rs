@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use covariance::Columns;
+use geometry::Columns;
 use ledger::{Demand, Submission};
 use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Request, Verdict};
 use serde::de::DeserializeOwned;
@@ -103,8 +103,8 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
 /// Checks a request on `n` sites, and prices its first attempt.
 pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result<Submission, api::Error> {
     let &NewEvaluation { parameters, precision, method, tile, nodes, trace, ref mean, ref predict } = request;
-    let parameters = covariance::Parameters::from(parameters);
-    parameters.validate().map_err(api::invalid)?;
+    let model = covariance::Model::from(parameters);
+    model.validate().map_err(api::invalid)?;
     check_tile(tile, n)?;
     if nodes == Some(0) {
         return Err(api::invalid("nodes must be at least 1, or left out"));
@@ -115,7 +115,7 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
     let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
     let first =
-        Attempt::first(Request { parameters, precision, method, tile, trace, mean, restricted, predict }, n);
+        Attempt::first(Request { model, precision, method, tile, trace, mean, restricted, predict }, n);
     let (attempt, demand) = price(&first, n, machine);
     let asked = Asked { request: NewEvaluation { predict: None, ..request.clone() }, new_sites };
     Ok(Submission { request: encode(&asked), attempt, demand, nodes, seq: None })

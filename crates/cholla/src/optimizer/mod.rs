@@ -142,7 +142,7 @@ impl Peak {
 
 impl Search {
     /// Guesses the start and the bounds from the data.
-    pub fn new(dataset: &covariance::Dataset, options: &Optimize) -> Result<Self, Error> {
+    pub fn new(dataset: &geometry::Dataset, options: &Optimize) -> Result<Self, Error> {
         let budget = options.max_evaluations.unwrap_or(DEFAULT_EVALUATIONS);
         if !(2..=MOST_EVALUATIONS).contains(&budget) {
             let message = format!("max_evaluations is {budget}; it must be from 2 to {MOST_EVALUATIONS}");

@@ -1,7 +1,8 @@
 //! Before a search costs the cluster anything, it is run on a cheap stand-in for the likelihood. That shows
 //! about where the peak is and what shape it has. See `journal/optimizer.md`.
 
-use covariance::{Dataset, Design};
+use covariance::Design;
+use geometry::Dataset;
 use rayon::ThreadPoolBuilder;
 
 use super::curvature::{self, STEP};

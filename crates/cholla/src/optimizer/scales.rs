@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 
-use covariance::{Dataset, Design, Sites};
+use covariance::Design;
+use geometry::{Dataset, Sites};
 
 use crate::api::Optimize;
 

@@ -64,13 +64,13 @@ impl Space {
             ));
         }
         let nugget = fixed.nugget.or(start.nugget);
-        let first = covariance::Parameters {
+        let first = Parameters {
             variance: fixed.variance.or(start.variance).unwrap_or(scales.mean_square),
             range: fixed.range.or(start.range).unwrap_or(scales.diameter / 15.0),
             smoothness: fixed.smoothness.or(start.smoothness).unwrap_or(0.7),
             nugget: nugget.unwrap_or(0.0),
         };
-        first.validate().map_err(invalid)?;
+        covariance::Model::from(first).validate().map_err(invalid)?;
 
         let mut space =
             Self { fixed, axes: Vec::new(), spacing: scales.spacing, first_variance: first.variance };

@@ -1,7 +1,8 @@
 //! Searches over the real likelihood of a dataset that fits one tile.
 
+use covariance::Covariance;
 use covariance::simulate::{Case, Simulation};
-use covariance::{Dataset, Matern};
+use geometry::Dataset;
 use tile::{Dense, Original, Precision};
 
 use super::*;
@@ -10,15 +11,15 @@ use crate::api::SomeParameters;
 const SITES: usize = 300;
 
 fn dataset(variance: f64) -> Dataset {
-    let parameters = covariance::Parameters { variance, range: 0.1, smoothness: 1.0, nugget: 0.1 * variance };
-    let simulation = Simulation { layout: Case::Medium.layout(), parameters, sites: SITES, seed: 1 };
+    let model = covariance::Model::matern(variance, 0.1, 1.0, 0.1 * variance);
+    let simulation = Simulation { layout: Case::Medium.layout(), model, sites: SITES, seed: 1 };
     Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap()
 }
 
 fn evaluate(dataset: &Dataset, parameters: Parameters) -> Result<Value, Error> {
-    let parameters = covariance::Parameters::from(parameters);
+    let parameters = covariance::Model::from(parameters);
     parameters.validate().unwrap();
-    let mut factor = Matern::new(&parameters).tile(dataset.sites(), 0..SITES, 0..SITES);
+    let mut factor = Covariance::new(&parameters).tile(dataset.sites(), 0..SITES, 0..SITES);
     factor.cholesky().map_err(|_| Error::new(Code::NotPositiveDefinite, "a pivot failed"))?;
     let logdet: f64 = (0..SITES).map(|i| 2.0 * factor.get(i, i).ln()).sum();
     let mut solved = Dense::from_fn(1, SITES, |_, i| dataset.values()[i]);
@@ -101,8 +102,8 @@ fn a_rehearsal_does_not_depend_on_the_threads() {
 fn a_misleading_rehearsal_costs_only_evaluations() {
     let data = dataset(1.0);
     for (range, smoothness, nugget) in [(0.01, 0.3, 0.0), (2.0, 4.0, 1.0), (0.3, 2.5, 1e-3)] {
-        let parameters = covariance::Parameters { variance: 1.0, range, smoothness, nugget };
-        let other = Simulation { layout: Case::Medium.layout(), parameters, sites: SITES, seed: 2 };
+        let model = covariance::Model::matern(1.0, range, smoothness, nugget);
+        let other = Simulation { layout: Case::Medium.layout(), model, sites: SITES, seed: 2 };
         let other = Dataset::from_csv(&other.draw().unwrap().to_csv()).unwrap();
         let misled = Search::new(&data, &Optimize::default()).unwrap().rehearse(&other, 1);
         let estimate = run(misled, |point| evaluate(&data, point)).0.unwrap();

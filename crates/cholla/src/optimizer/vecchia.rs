@@ -5,7 +5,8 @@
 
 use std::ops::Range;
 
-use covariance::{Bounds, Design, Matern, Sites, SmallFactor};
+use covariance::{Covariance, Design, SmallFactor};
+use geometry::{Bounds, Sites};
 use rayon::prelude::*;
 
 use super::Value;
@@ -51,7 +52,7 @@ struct Term {
 
 impl<'a> Blocks<'a> {
     pub fn new(sites: &Sites, design: &'a Design) -> Self {
-        let rows = covariance::tile_order(sites, BLOCK);
+        let rows = geometry::tile_order(sites, BLOCK);
         let sites = sites.select(&rows);
         let mut blocks = Self { rows, sites, bounds: Vec::new(), design };
         let bounds = |block| Bounds::of(blocks.members(block).map(|site| blocks.sites.point(site)));
@@ -125,9 +126,9 @@ fn least(count: usize, keyed: impl Iterator<Item = (f64, usize)>) -> impl Iterat
 
 impl Term {
     /// Its share of the log-determinant, and of the whitened vectors' products, pair by pair.
-    fn sums(&self, matern: &Matern, width: usize) -> Option<(f64, Vec<f64>)> {
+    fn sums(&self, covariance: &Covariance, width: usize) -> Option<(f64, Vec<f64>)> {
         let size = self.sites.len();
-        let matrix = matern.tile(&self.sites, 0..size, 0..size);
+        let matrix = covariance.tile(&self.sites, 0..size, 0..size);
         let entry = |r, c| if r < size { matrix.get(r, c) } else { self.vectors[c * width + r - size] };
         let factor = SmallFactor::new(size + width, size, entry)?;
         let sum = |of: &dyn Fn(usize) -> f64| self.weight * (self.given..size).map(of).sum::<f64>();
@@ -138,12 +139,12 @@ impl Term {
 
 impl Vecchia {
     pub fn evaluate(&self, at: Parameters) -> Result<Value, Error> {
-        let parameters = covariance::Parameters::from(at);
+        let parameters = covariance::Model::from(at);
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
         parameters.validate().map_err(|_| singular())?;
-        let (matern, width) = (Matern::new(&parameters), self.width);
+        let (covariance, width) = (Covariance::new(&parameters), self.width);
         let (mut logdet, mut gram) = (0.0, vec![0.0; width * width]);
-        let each: Vec<_> = self.terms.par_iter().map(|term| term.sums(&matern, width)).collect();
+        let each: Vec<_> = self.terms.par_iter().map(|term| term.sums(&covariance, width)).collect();
         // In the terms' order, so that the threads leave no trace in the rounding.
         for sums in each {
             let (its_logdet, its_gram) = sums.ok_or_else(singular)?;

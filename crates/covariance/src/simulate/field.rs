@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use geometry::Sites;
 use rand::Rng;
 use rand_distr::StandardNormal;
 use rayon::prelude::*;
@@ -12,7 +13,7 @@ use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
 use crate::small_factor::dot_by_fours;
-use crate::{Matern, Parameters, Sites, SmallFactor};
+use crate::{Covariance, Model, SmallFactor};
 
 const EXACT_SITES: usize = 1000;
 const NEIGHBOURS: usize = 47;
@@ -21,25 +22,25 @@ const BATCH: usize = 1 << 16;
 /// The share of the variance that is moved from the nugget to the field, so that smooth fields factor.
 const JITTER: f64 = 1e-11;
 
-pub(super) fn draw(sites: &Sites, parameters: &Parameters, random: &mut impl Rng) -> Vec<f64> {
+pub(super) fn draw(sites: &Sites, model: &Model, random: &mut impl Rng) -> Vec<f64> {
     // Noisy neighbours screen badly, so the noise is added last.
-    let matern = Matern::new(&Parameters { variance: 1.0, nugget: JITTER, ..*parameters });
+    let covariance = Covariance::new(&model.with("variance", 1.0).with("nugget", JITTER));
     let mut normal = || random.sample::<f64, _>(StandardNormal);
 
     let exact = sites.len().min(EXACT_SITES);
-    let factor = cholesky(&matern, sites, exact);
+    let factor = cholesky(&covariance, sites, exact);
     let shocks: Vec<f64> = (0..exact).map(|_| normal()).collect();
     let mut field: Vec<f64> = (0..exact).map(|site| dot_by_fours(factor.row(site), &shocks)).collect();
     while field.len() < sites.len() {
         let batch = field.len()..sites.len().min(field.len() + field.len().min(BATCH));
-        for Conditional { weights, deviation } in conditionals(&matern, sites, batch) {
+        for Conditional { weights, deviation } in conditionals(&covariance, sites, batch) {
             let mean: f64 = weights.iter().map(|&(site, weight)| weight * field[site as usize]).sum();
             field.push(mean + deviation * normal());
         }
     }
 
-    let noise = (parameters.nugget - JITTER * parameters.variance).max(0.0).sqrt();
-    field.into_iter().map(|value| parameters.variance.sqrt() * value + noise * normal()).collect()
+    let noise = (model.nugget() - JITTER * model.variance()).max(0.0).sqrt();
+    field.into_iter().map(|value| model.variance().sqrt() * value + noise * normal()).collect()
 }
 
 /// A site's distribution, given the values at earlier sites.
@@ -48,14 +49,14 @@ struct Conditional {
     deviation: f64,
 }
 
-fn conditionals(matern: &Matern, sites: &Sites, batch: Range<usize>) -> Vec<Conditional> {
+fn conditionals(covariance: &Covariance, sites: &Sites, batch: Range<usize>) -> Vec<Conditional> {
     let points = sites.points().zip(0..batch.end as u32);
     let tree = RTree::bulk_load(points.map(|(point, site)| GeomWithData::new(point, site)).collect());
     let conditional = |site: usize| {
         let nearest = tree.nearest_neighbor_iter(sites.point(site)).map(|found| found.data);
         let mut group: Vec<u32> = nearest.filter(|&other| other < site as u32).take(NEIGHBOURS).collect();
         group.push(site as u32);
-        let factor = cholesky(matern, &sites.select(&group), group.len());
+        let factor = cholesky(covariance, &sites.select(&group), group.len());
         let mut weights = factor.row(group.len() - 1).to_vec();
         let deviation = weights.pop().expect("its pivot");
         for last in (0..weights.len()).rev() {
@@ -70,8 +71,8 @@ fn conditionals(matern: &Matern, sites: &Sites, batch: Range<usize>) -> Vec<Cond
 }
 
 /// Of the covariance of the first `count` sites.
-fn cholesky(matern: &Matern, sites: &Sites, count: usize) -> SmallFactor {
-    let covariance = matern.tile(sites, 0..count, 0..count);
+fn cholesky(covariance: &Covariance, sites: &Sites, count: usize) -> SmallFactor {
+    let covariance = covariance.tile(sites, 0..count, 0..count);
     SmallFactor::floored(count, count, JITTER, |r, c| covariance.get(r, c))
 }
 
@@ -90,10 +91,10 @@ mod tests {
             (Layout::Sphere, 1000.0, 10.0, 0.01),
         ];
         for (layout, range, smoothness, nugget) in cases {
-            let parameters = Parameters { variance: 3.0, range, smoothness, nugget };
-            let sample = Simulation { layout, parameters, sites: 2000, seed: 7 }.draw().unwrap();
+            let model = Model::matern(3.0, range, smoothness, nugget);
+            let sample = Simulation { layout, model, sites: 2000, seed: 7 }.draw().unwrap();
             let mut white = Vec::new();
-            let factor = cholesky(&Matern::new(&parameters), &sample.sites(), 2000);
+            let factor = cholesky(&Covariance::new(&model), &sample.sites(), 2000);
             for (row, value) in (0..2000).map(|site| factor.row(site)).zip(sample.values()) {
                 white.push((value - dot_by_fours(&white, row)) / row[white.len()]);
             }

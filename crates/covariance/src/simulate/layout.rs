@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand_distr::StandardNormal;
 
-use crate::Parameters;
+use crate::Model;
 
 const CITIES: u32 = 60;
 const CITY_RADIUS: f64 = 0.015;
@@ -83,13 +83,13 @@ impl Case {
     }
 
     /// Its true model.
-    pub fn parameters(self) -> Parameters {
+    pub fn model(self) -> Model {
         let (range, smoothness, nugget) = match self {
             Self::Medium => (0.1, 0.5, 0.05),
             Self::Strong => (0.3, 0.5, 0.05),
             Self::Cities => (0.05, 0.8, 0.1),
         };
-        Parameters { variance: 1.0, range, smoothness, nugget }
+        Model::matern(1.0, range, smoothness, nugget)
     }
 }
 

@@ -5,11 +5,12 @@ mod layout;
 
 use std::io::{self, BufWriter, Write};
 
+use geometry::{MAX_ROWS, Sites};
 pub use layout::{Case, Layout, UnknownName};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::{MAX_ROWS, ParameterError, Parameters, Sites};
+use crate::{Model, ModelError};
 
 /// What to draw. The same request always gives the same sample.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +18,7 @@ pub struct Simulation {
     /// Where the sites fall.
     pub layout: Layout,
     /// The true model.
-    pub parameters: Parameters,
+    pub model: Model,
     /// How many sites.
     pub sites: usize,
     /// Chooses both the sites and the values.
@@ -29,7 +30,7 @@ pub struct Simulation {
 pub enum SimulationError {
     /// The model is not valid.
     #[error(transparent)]
-    Parameter(#[from] ParameterError),
+    Parameter(#[from] ModelError),
     /// There are no sites, or too many.
     #[error("cannot simulate {0} sites; ask for 1 to {MAX_ROWS}")]
     Size(usize),
@@ -38,14 +39,14 @@ pub enum SimulationError {
 impl Simulation {
     /// Draws the sample on all cores, in time that grows with the number of sites, not its cube.
     pub fn draw(&self) -> Result<Sample, SimulationError> {
-        self.parameters.validate()?;
+        self.model.validate()?;
         if !(1..=MAX_ROWS).contains(&self.sites) {
             return Err(SimulationError::Size(self.sites));
         }
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let coordinates = self.layout.scatter(self.sites, &mut random);
         let mut sample = Sample { layout: self.layout, coordinates, values: Vec::new() };
-        sample.values = field::draw(&sample.sites(), &self.parameters, &mut random);
+        sample.values = field::draw(&sample.sites(), &self.model, &mut random);
         Ok(sample)
     }
 }

@@ -24,7 +24,7 @@ impl Difficulty {
     pub fn measure(problem: &Problem, attempt: &Attempt) -> Result<Option<Self>, Refusal> {
         let evaluation = Evaluation::new(problem, attempt.clone(), Gang { nodes: 1, fast_bf16: false })?;
         let Some(shape) = evaluation.graph.tiling.multiscale else { return Ok(None) };
-        let matrix = Matrix::new(evaluation.data.clone(), evaluation.matern.clone(), 0);
+        let matrix = Matrix::new(evaluation.data.clone(), evaluation.covariance.clone(), 0);
         let budget = evaluation.defect_budget / shape.blocks() as f64;
         let (workspaces, mut difficulty, mut unexplained) = (Workspaces::new(1), Self::USUAL, 0.0);
         for level in 0..shape.levels {

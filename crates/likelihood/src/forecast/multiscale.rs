@@ -1,6 +1,6 @@
 //! What the multiscale method costs besides the factor of its coarse matrix.
 
-use covariance::SIBLINGS;
+use geometry::SIBLINGS;
 
 use super::difficulty::POWER;
 use super::{Difficulty, Machine, entries};

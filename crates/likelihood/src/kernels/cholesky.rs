@@ -54,13 +54,13 @@ impl Kernels {
     /// A tile of the covariance matrix.
     fn generate(&self, i: usize, j: usize) -> Dense {
         let tiling = &self.evaluation.graph.tiling;
-        self.evaluation.matern.tile(&self.evaluation.data.sites, tiling.sites(i), tiling.sites(j))
+        self.evaluation.covariance.tile(&self.evaluation.data.sites, tiling.sites(i), tiling.sites(j))
     }
 
     /// The same tile, a panel at a time.
     pub(super) fn panels(&self, i: usize, j: usize) -> impl Fn(usize, &mut [[f64; PANEL]]) {
         let tiling = &self.evaluation.graph.tiling;
-        self.evaluation.matern.panels(&self.evaluation.data.sites, tiling.sites(i), tiling.sites(j))
+        self.evaluation.covariance.panels(&self.evaluation.data.sites, tiling.sites(i), tiling.sites(j))
     }
 
     fn potrf(&self, j: usize, mut tile: Dense) -> Outcome<Self> {

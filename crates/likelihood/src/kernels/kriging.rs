@@ -71,7 +71,7 @@ impl Kernels {
         let (evaluation, tiling) = (&self.evaluation, &self.evaluation.graph.tiling);
         let targets = evaluation.targets.as_ref().expect("only new sites are kriged");
         evaluation
-            .matern
+            .covariance
             .between((&targets.sites, tiling.batch(batch)), (&evaluation.data.sites, tiling.sites(t)))
     }
 }

@@ -27,11 +27,12 @@ impl Kernels {
     /// The sampled rows and columns of an off-diagonal tile of the covariance matrix. If the tile may have
     /// a peak that they miss, as where two tiles touch and the range is short, the peak is put in.
     pub(super) fn generate_sample(&self, i: usize, j: usize) -> Dense {
-        let Evaluation { data, matern, .. } = &*self.evaluation;
+        let Evaluation { data, covariance, .. } = &*self.evaluation;
         let (rows, cols) = (&data.samples[i], &data.samples[j]);
-        let mut sample = matern.between((&rows.sites, 0..rows.rows.len()), (&cols.sites, 0..cols.rows.len()));
+        let mut sample =
+            covariance.between((&rows.sites, 0..rows.rows.len()), (&cols.sites, 0..cols.rows.len()));
         let seen = sample.panels().flatten().flatten().fold(0.0, |most, &entry| entry.max(most));
-        let possible = matern.at_squared_distance(rows.bounds.squared_gap(&cols.bounds));
+        let possible = covariance.at_squared_distance(rows.bounds.squared_gap(&cols.bounds));
         if possible > PEAK * seen {
             sample.set(0, 0, possible);
         }

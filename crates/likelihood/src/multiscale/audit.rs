@@ -7,7 +7,7 @@ use std::num::Wrapping;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use covariance::{Hierarchy, Level, SIBLINGS};
+use geometry::{Hierarchy, Level, SIBLINGS};
 use tile::{Aligned, BLANK, Fingerprint, PANEL, QUADS_IN_PANEL, Square};
 
 use super::{Matrix, Shape};

@@ -8,7 +8,8 @@ use std::num::Wrapping;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use covariance::{Hierarchy, Level, Matern, SIBLINGS};
+use covariance::Covariance;
+use geometry::{Hierarchy, Level, SIBLINGS};
 use rustc_hash::FxHashMap;
 use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
 
@@ -26,7 +27,7 @@ type Remembered = Mutex<FxHashMap<u32, (Box<Square>, Fingerprint)>>;
 /// One node's view of the matrix, at every level.
 pub(crate) struct Matrix {
     data: Arc<Ordered>,
-    matern: Arc<Matern>,
+    covariance: Arc<Covariance>,
     /// Squares above the finest level, which take many entries to make and are wanted again by the next patch
     /// or level. By level, row and column. They are a function of the sites alone, so it changes no bit.
     remembered: Vec<Vec<Remembered>>,
@@ -37,12 +38,12 @@ impl Matrix {
     /// What is remembered takes at most this much, with what is [witnessed](super::Witnessed).
     pub const MOST_BYTES: usize = 256 << 20;
 
-    pub fn new(data: Arc<Ordered>, matern: Arc<Matern>, witnessed_bytes: usize) -> Self {
+    pub fn new(data: Arc<Ordered>, covariance: Arc<Covariance>, witnessed_bytes: usize) -> Self {
         let rows = |level: &Level| level.rotations.iter().map(|_| Mutex::default()).collect();
         let remembered = data.levels.iter().skip(1).map(rows).collect();
         Self {
             data,
-            matern,
+            covariance,
             remembered,
             squares_left: AtomicUsize::new((Self::MOST_BYTES - witnessed_bytes) / size_of::<Square>()),
         }
@@ -55,10 +56,10 @@ impl Matrix {
     /// The squares of the matrix of sites between cell `a` and the cells from `b` on. A site of the filling has
     /// variance 1, and is independent of all.
     pub fn generate(&self, a: usize, b: usize, squares: &mut [Square]) {
-        let Self { data, matern, .. } = self;
+        let Self { data, covariance, .. } = self;
         let (panel, n) = (squares.as_flattened_mut(), data.rows.len());
         let (rows, columns) = (a * PANEL..(a + 1) * PANEL, b * PANEL..b * PANEL + panel.len());
-        matern.panel(&data.sites, rows.start, columns.start, panel);
+        covariance.panel(&data.sites, rows.start, columns.start, panel);
         if rows.end.max(columns.end) > n {
             for (j, entries) in columns.zip(panel) {
                 let filling = rows.clone().zip(entries).filter(|&(i, _)| i.max(j) >= n);

@@ -1,6 +1,6 @@
 //! The multiscale method: a sparse *inverse* factor of the matrix in a wavelet basis, and a small dense one.
 //!
-//! In each [level](covariance::Hierarchy) the details of four cells are a *block*. A block is regressed on the
+//! In each [level](geometry::Hierarchy) the details of four cells are a *block*. A block is regressed on the
 //! few hundred earlier variables that tell most about it. The regressions are the columns of a triangular `U`
 //! with `U' Sigma U = I + F`, and they do not depend on each other. What is smooth at the top level is the
 //! *coarse* matrix, which is factored by tiles.

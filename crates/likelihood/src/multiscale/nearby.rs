@@ -1,6 +1,6 @@
 //! The rotated covariances that the blocks of one patch share, each made when it is first wanted.
 
-use covariance::Level;
+use geometry::Level;
 use rustc_hash::FxHashMap;
 use tile::{Aligned, BLANK, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads, Square};
 

@@ -1,6 +1,6 @@
 //! Regressing a block on its predictors.
 
-use covariance::SIBLINGS;
+use geometry::SIBLINGS;
 use tile::{BLANK, Bordered, Fingerprint, PANEL, Pivot, QUADS_IN_PANEL, QuadId, Square, TARGET_PANELS};
 
 use super::nearby::{Member, Nearby};

@@ -4,7 +4,7 @@
 //! So the predictors grow from the block outwards. Each round takes in the *candidates* that covary most with
 //! what is still unexplained, until all of them together would explain less than the budget.
 
-use covariance::SIBLINGS;
+use geometry::SIBLINGS;
 use rustc_hash::FxHashSet;
 use tile::{Pivot, QUAD, QUADS_IN_PANEL, Quad, QuadId};
 

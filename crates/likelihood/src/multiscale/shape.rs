@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use covariance::{Hierarchy, SIBLINGS};
+use geometry::{Hierarchy, SIBLINGS};
 use ptg::{Grid, Home};
 use tile::PANEL;
 

@@ -2,7 +2,7 @@
 //!
 //! A panel of vectors has a square for each cell.
 
-use covariance::{Level, SIBLINGS};
+use geometry::{Level, SIBLINGS};
 use tile::{BLANK, QUAD, Square};
 
 /// Each level's rotated variables, and last the coarse ones, of cells from `first` on at the finest level.

@@ -6,8 +6,9 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use covariance::Model;
 use covariance::simulate::{Case, Simulation as Draw};
-use covariance::{Dataset, Parameters};
+use geometry::Dataset;
 use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
 use likelihood::{Answer, Ceiling, Method, Rule, Tiling, Verdict, Work};
@@ -29,16 +30,16 @@ pub const CLUSTER: Cluster = Cluster {
 };
 
 pub fn problem(case: Case, sites: usize) -> Problem {
-    drawn(case, case.parameters(), sites)
+    drawn(case, case.model(), sites)
 }
 
-pub fn drawn(case: Case, parameters: Parameters, sites: usize) -> Problem {
-    let sample = Draw { layout: case.layout(), parameters, sites, seed: 1 }.draw().unwrap();
+pub fn drawn(case: Case, model: Model, sites: usize) -> Problem {
+    let sample = Draw { layout: case.layout(), model, sites, seed: 1 }.draw().unwrap();
     Problem::new(Dataset::from_csv(&sample.to_csv()).unwrap())
 }
 
-pub fn attempt(parameters: Parameters, precision: Mode, tile: usize) -> Attempt {
-    Attempt::first(Request { precision, tile: Some(tile), ..Request::at(parameters) }, 0)
+pub fn attempt(model: Model, precision: Mode, tile: usize) -> Attempt {
+    Attempt::first(Request { precision, tile: Some(tile), ..Request::at(model) }, 0)
 }
 
 /// By the multiscale method, whose coarse matrix has tiles of this size.

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use covariance::Dataset;
+use geometry::Dataset;
 use likelihood::MAX_NEW_SITES;
 use serde::Serialize;
 

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use covariance::{Columns, Dataset, MAX_ROWS};
+use geometry::{Columns, Dataset, MAX_ROWS};
 use likelihood::MAX_NEW_SITES;
 
 use crate::api::{Error, NewSites};

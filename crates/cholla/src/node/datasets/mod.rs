@@ -96,7 +96,7 @@ impl Datasets {
         let bytes = file.bytes.clone();
         let parsed = blocking(move || {
             let _permit = permit;
-            covariance::Dataset::from_csv(&bytes).map(Problem::new)
+            geometry::Dataset::from_csv(&bytes).map(Problem::new)
         });
         let problem = Arc::new(parsed.await.map_err(api::invalid)?);
 

@@ -32,7 +32,7 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(evaluation: &Evaluation) -> Self {
         let witnessed_bytes = evaluation.graph.tiling.multiscale.as_ref().map_or(0, Witnessed::bytes);
-        let matrix = Matrix::new(evaluation.data.clone(), evaluation.matern.clone(), witnessed_bytes);
+        let matrix = Matrix::new(evaluation.data.clone(), evaluation.covariance.clone(), witnessed_bytes);
         Self { matrix, witnessed: OnceLock::new(), data: OnceLock::new(), is_hopeless: false.into() }
     }
 }

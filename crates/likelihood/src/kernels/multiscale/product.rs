@@ -1,7 +1,7 @@
 //! `Sigma X`, with every entry of the lower half generated afresh and used both ways.
 
 use arrayvec::ArrayVec;
-use covariance::SIBLINGS;
+use geometry::SIBLINGS;
 use ptg::Outcome;
 use tile::{BLANK, Cast, Dense, Fingerprint, PANEL};
 

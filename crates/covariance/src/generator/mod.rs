@@ -1,18 +1,17 @@
-//! The Matérn covariance, from a table of polynomials that fills as it is used.
+//! A model's covariance, from a table of polynomials that fills as it is used.
 
 mod kernel;
-mod mixture;
 mod octave;
 
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use geometry::{PARTS, Sites};
 use kernel::{Kernel, Table};
 use octave::{OCTAVE_SHIFT, Octave};
 use tile::{Dense, PANEL};
 
-use crate::sites::PARTS;
-use crate::{Parameters, Sites};
+use crate::Model;
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
@@ -21,21 +20,21 @@ const OCTAVES: usize = 1 << 11;
 ///
 /// An entry is a pure function of the squared distance. So the matrix is exactly symmetric, and has
 /// the same bits whichever node, CPU or tile an entry is generated on.
-pub struct Matern {
-    parameters: Parameters,
+pub struct Covariance {
+    model: Model,
     octaves: Box<[OnceLock<Box<Octave>>; OCTAVES]>,
     table: Table,
     /// By the parts of a site that are used.
     kernels: [Kernel; PARTS + 1],
 }
 
-impl Matern {
-    /// Prepares the model for parameters that have passed [`Parameters::validate`].
-    pub fn new(parameters: &Parameters) -> Self {
+impl Covariance {
+    /// Prepares the model for parameters that have passed [`Model::validate`].
+    pub fn new(model: &Model) -> Self {
         Self {
-            parameters: *parameters,
+            model: *model,
             octaves: Box::new([const { OnceLock::new() }; OCTAVES]),
-            table: Table::new(parameters.range),
+            table: Table::new(model.range()),
             kernels: std::array::from_fn(|used| Kernel::new(tile::arithmetic(), used)),
         }
     }
@@ -80,7 +79,7 @@ impl Matern {
 
     fn add_nugget(&self, rows: Range<usize>, cols: Range<usize>, panel: &mut [[f64; PANEL]]) {
         for index in rows.start.max(cols.start)..rows.end.min(cols.end) {
-            panel[index - cols.start][index - rows.start] = self.parameters.variance + self.parameters.nugget;
+            panel[index - cols.start][index - rows.start] = self.model.variance() + self.model.nugget();
         }
     }
 
@@ -114,6 +113,6 @@ impl Matern {
     #[inline(always)]
     fn octave(&self, exponent: usize) -> &Octave {
         let exponent = exponent % OCTAVES;
-        self.octaves[exponent].get_or_init(|| Box::new(Octave::new(&self.parameters, exponent)))
+        self.octaves[exponent].get_or_init(|| Box::new(Octave::new(&self.model, exponent)))
     }
 }

@@ -14,12 +14,12 @@ mod table;
 
 use std::mem::MaybeUninit;
 
+use geometry::{PARTS, precise_squared_distance};
 use table::Source;
 pub(super) use table::Table;
 use tile::PANEL;
 
-use super::Matern;
-use crate::sites::{PARTS, precise_squared_distance};
+use super::Covariance;
 
 const BLOCK_COLUMNS: usize = 32;
 
@@ -32,7 +32,7 @@ type Offsets = MaybeUninit<[u32; PANEL]>;
 
 /// A way to fill panels. Holding one proves that this CPU can run it.
 #[derive(Clone, Copy)]
-pub(super) struct Kernel(unsafe fn(&Matern, &Rows, &Columns, &mut [Column]));
+pub(super) struct Kernel(unsafe fn(&Covariance, &Rows, &Columns, &mut [Column]));
 
 impl Kernel {
     /// For the [family](tile::arithmetic) of that name, and sites that are zero after `parts_used` parts.
@@ -54,9 +54,9 @@ impl Kernel {
     }
 
     #[inline(always)]
-    pub fn fill(self, matern: &Matern, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
+    pub fn fill(self, covariance: &Covariance, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
         // SAFETY: the function's features were detected when `self` was made.
-        unsafe { self.0(matern, rows, columns, panel) }
+        unsafe { self.0(covariance, rows, columns, panel) }
     }
 }
 
@@ -83,7 +83,7 @@ trait Passes {
 /// The CPU has the features of `P`.
 #[inline(always)]
 unsafe fn in_blocks<P: Passes, const USED: usize>(
-    matern: &Matern,
+    covariance: &Covariance,
     rows: &Rows,
     columns: &Columns,
     panel: &mut [Column],
@@ -94,13 +94,13 @@ unsafe fn in_blocks<P: Passes, const USED: usize>(
         let (rows, columns) = parts::<P::Vectors, USED>(rows, columns, index * BLOCK_COLUMNS, block.len());
         // SAFETY: the caller vouches for the features.
         let (least, most) = unsafe { P::measure(rows, columns, block, offsets) };
-        match matern.table.source(least, most, |exponent| matern.octave(exponent)) {
+        match covariance.table.source(least, most, |exponent| covariance.octave(exponent)) {
             // SAFETY: likewise. `measure` wrote the offsets, and the table has every piece from `least` to `most`.
             Source::Pieces(table) => unsafe { P::evaluate(table, block, offsets) },
             Source::Zeros => block.fill([0.0; PANEL]),
             Source::Elsewhere => {
                 for entry in block.as_flattened_mut() {
-                    *entry = matern.at_squared_distance(*entry);
+                    *entry = covariance.at_squared_distance(*entry);
                 }
             }
         }
@@ -123,11 +123,12 @@ fn parts<'a, V: bytemuck::Pod, const USED: usize>(
     used
 }
 
-fn one_by_one(matern: &Matern, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
+fn one_by_one(covariance: &Covariance, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
     for (index, column) in panel.iter_mut().enumerate() {
         let site = columns.map(|part| part[index]);
         for (lane, entry) in column.iter_mut().enumerate() {
-            *entry = matern.at_squared_distance(precise_squared_distance(rows.map(|part| part[lane]), site));
+            *entry =
+                covariance.at_squared_distance(precise_squared_distance(rows.map(|part| part[lane]), site));
         }
     }
 }
@@ -137,7 +138,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Parameters;
+    use crate::Model;
 
     proptest! {
         #[test]
@@ -147,8 +148,8 @@ mod tests {
             range in -5.0..7.0f64,
             coincide: bool,
         ) {
-            let matern =
-                Matern::new(&Parameters { variance: 0.7, range: 10f64.powf(range), smoothness: 1.3, nugget: 0.0 });
+            let covariance =
+                Covariance::new(&Model::matern(0.7, 10f64.powf(range), 1.3, 0.0));
             let parts: [Vec<f64>; PARTS] = std::array::from_fn(|part| {
                 sites.iter().map(|site| if part < used { site[part] } else { 0.0 }).collect()
             });
@@ -156,7 +157,7 @@ mod tests {
             let columns = parts.each_ref().map(|part| &part[PANEL - usize::from(coincide)..]);
             let [portable, narrow, wide] = ["portable", "avx2", "avx512"].map(|family| {
                 let mut panel = vec![[f64::NAN; PANEL]; columns[0].len()];
-                Kernel::new(family, used).fill(&matern, &rows, &columns, &mut panel);
+                Kernel::new(family, used).fill(&covariance, &rows, &columns, &mut panel);
                 panel.as_flattened().iter().map(|entry| entry.to_bits()).collect::<Vec<_>>()
             });
             prop_assert!(portable == narrow && portable == wide);

@@ -6,7 +6,7 @@ mod sphere;
 pub use bounds::Bounds;
 
 /// A point's three coordinates, then what rounding took from each.
-pub(crate) const PARTS: usize = 6;
+pub const PARTS: usize = 6;
 
 /// Points in 2-D or 3-D Euclidean space.
 ///
@@ -73,19 +73,21 @@ impl Sites {
         precise_squared_distance(self.parts().map(|part| part[a]), self.parts().map(|part| part[b]))
     }
 
-    pub(crate) fn parts(&self) -> [&[f64]; PARTS] {
+    /// The three coordinates of every site, and then what rounding took from each of the three.
+    pub fn parts(&self) -> [&[f64]; PARTS] {
         let [a, b, c, d, e, f] = &self.parts;
         [a, b, c, d, e, f]
     }
 
-    pub(crate) fn parts_used(&self) -> usize {
+    /// How many of the [parts](Self::parts) a distance needs: 2 in the plane, 3 in space, all on the sphere.
+    pub fn parts_used(&self) -> usize {
         self.parts_used
     }
 }
 
 /// The one order of operations that every kernel follows. Symmetric in its arguments, bit for bit.
 #[inline(always)]
-pub(crate) fn precise_squared_distance(a: [f64; PARTS], b: [f64; PARTS]) -> f64 {
+pub fn precise_squared_distance(a: [f64; PARTS], b: [f64; PARTS]) -> f64 {
     let gap = |axis: usize| (a[axis] - b[axis]) + (a[axis + 3] - b[axis + 3]);
     gap(2).mul_add(gap(2), gap(1).mul_add(gap(1), gap(0) * gap(0)))
 }

@@ -3,8 +3,8 @@
 //! The bits of the squared distance are the index: its exponent picks the octave, the top of its
 //! mantissa the piece, and the rest is the argument. No root or logarithm is ever taken.
 
-use super::mixture::{Correlation, Mixture};
-use crate::Parameters;
+use crate::Model;
+use crate::family::matern::mixture::{Correlation, Mixture};
 
 pub(super) const PIECES: usize = 256;
 pub(super) const OCTAVE_SHIFT: u32 = 52;
@@ -32,14 +32,14 @@ pub(super) struct Octave([Piece; PIECES]);
 
 impl Octave {
     /// The octave of squared distances whose biased exponent is `exponent`.
-    pub fn new(parameters: &Parameters, exponent: usize) -> Self {
+    pub fn new(model: &Model, exponent: usize) -> Self {
         let mut pieces = [Piece([0.0; 4]); PIECES];
-        let start = f64::from_bits((exponent as u64) << OCTAVE_SHIFT) / parameters.range / parameters.range;
+        let start = f64::from_bits((exponent as u64) << OCTAVE_SHIFT) / model.range() / model.range();
         if exponent == 0 {
-            pieces.fill(Piece([parameters.variance, 0.0, 0.0, 0.0]));
+            pieces.fill(Piece([model.variance(), 0.0, 0.0, 0.0]));
         } else if start < FURTHEST {
             // The floors keep the weights finite. No valid dataset reaches the first.
-            let (start, smoothness) = (start.max(1e-300), parameters.smoothness.max(1e-200));
+            let (start, smoothness) = (start.max(1e-300), model.shape()[0].max(1e-200));
             let mixture = Mixture::new(smoothness, start);
             for (index, group) in pieces.as_chunks_mut::<GROUP>().0.iter_mut().enumerate() {
                 let middle = 1.0 + ((2 * index + 1) * GROUP) as f64 * HALF_WIDTH;
@@ -47,7 +47,7 @@ impl Octave {
                 if correlation.value < NEGLIGIBLE {
                     break;
                 }
-                *group = expand(smoothness, parameters.variance, start, middle, correlation);
+                *group = expand(smoothness, model.variance(), start, middle, correlation);
             }
         }
         Self(pieces)

@@ -4,15 +4,20 @@ use std::arch::x86_64::*;
 
 use super::table::{OFFSET_MASK, OFFSET_SHIFT};
 use super::{Column, Columns, Offsets, PARTS, Passes, Rows, in_blocks};
-use crate::Matern;
-use crate::matern::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
+use crate::Covariance;
+use crate::generator::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
 
 const WIDTH: usize = 4;
 
 #[target_feature(enable = "avx2,fma")]
-pub(super) fn fill<const USED: usize>(matern: &Matern, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
+pub(super) fn fill<const USED: usize>(
+    covariance: &Covariance,
+    rows: &Rows,
+    columns: &Columns,
+    panel: &mut [Column],
+) {
     // SAFETY: this function has the features.
-    unsafe { in_blocks::<Avx2, USED>(matern, rows, columns, panel) }
+    unsafe { in_blocks::<Avx2, USED>(covariance, rows, columns, panel) }
 }
 
 struct Avx2;

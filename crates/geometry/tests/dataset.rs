@@ -2,10 +2,9 @@
 
 use std::io::Write;
 
-use covariance::simulate::{Case, Layout, Simulation};
-use covariance::{CellProblem, DataError, Dataset, MAX_ROWS};
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use geometry::{CellProblem, DataError, Dataset, MAX_ROWS};
 use proptest::prelude::*;
 
 fn gzip(text: &[u8]) -> Vec<u8> {
@@ -26,16 +25,6 @@ fn reads_what_spreadsheets_and_r_write() {
         let data = Dataset::from_csv(bytes).unwrap();
         assert_eq!(data.values(), [1.5, -2e-3]);
         assert!(data.sites().points().eq([[3.0, 2.0, 0.0], [0.5, 4.0, 0.0]]));
-    }
-}
-
-#[test]
-fn simulated_files_read_back_bit_for_bit() {
-    for layout in Layout::ALL {
-        let simulation = Simulation { layout, parameters: Case::Cities.parameters(), sites: 200, seed: 1 };
-        let data = Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap();
-        let again = simulation.draw().unwrap();
-        assert_eq!((data.sites(), data.values()), (&again.sites(), again.values()));
     }
 }
 

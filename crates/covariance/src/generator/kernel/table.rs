@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::sync::Once;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::matern::octave::{FURTHEST, OCTAVE_SHIFT, Octave, PIECE_SHIFT, PIECES, Piece};
+use crate::generator::octave::{FURTHEST, OCTAVE_SHIFT, Octave, PIECE_SHIFT, PIECES, Piece};
 
 /// Distances from a millionth of the range to four thousand ranges.
 const SLOTS: usize = 64;
@@ -16,7 +16,7 @@ pub(super) const OFFSET_SHIFT: u32 = PIECE_SHIFT - 32 - size_of::<Piece>().ilog2
 pub(super) const OFFSET_MASK: u32 = ((SLOTS * PIECES - 1) * size_of::<Piece>()) as u32;
 
 /// An octave is copied in when it is first wanted, to the slot of its exponent modulo [`SLOTS`].
-pub(in crate::matern) struct Table {
+pub(in crate::generator) struct Table {
     slots: Box<[MaybeUninit<UnsafeCell<Octave>>]>,
     copied: [Once; SLOTS],
     /// Bit `k` says that the octave `first + k` is in its slot.

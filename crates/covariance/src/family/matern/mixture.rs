@@ -13,7 +13,7 @@ const DENSITY: i32 = 5;
 /// Nodes end at `u = 2^8`, where the Gamma density is below 1e-90.
 const LAST_DOUBLING: i32 = 8;
 
-pub(super) struct Mixture {
+pub(crate) struct Mixture {
     /// `(1 / 4u, weight)`.
     nodes: Vec<(f64, f64)>,
     /// The weight of all the nodes below the first, whose Gaussians have died out.
@@ -22,7 +22,7 @@ pub(super) struct Mixture {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Correlation {
+pub(crate) struct Correlation {
     /// `f(t)`.
     pub value: f64,
     /// What rounding took from the value, where that is known.

@@ -1,0 +1,258 @@
+//! A family of covariances, with a value for each of its parameters.
+
+use std::fmt::{self, Debug, Display};
+
+use itertools::Itertools;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::family::matern::Matern;
+use crate::{Domain, FAMILIES, Family, Parameter, Role};
+
+/// The most parameters that a model may have. A fixed limit lets a model be copied like a number.
+const MOST_PARAMETERS: usize = 16;
+
+/// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
+///
+/// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
+/// family's shape, `nugget`. Values are not checked until [`validate`](Self::validate).
+#[derive(Clone, Copy)]
+pub struct Model {
+    family: &'static dyn Family,
+    values: [f64; MOST_PARAMETERS],
+}
+
+/// Why some names and numbers are not a model.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ModelError {
+    /// No family has this name.
+    #[error("covariance `{0}` is unknown; choose one of {all}", all = FAMILIES.iter().map(|it| it.name()).join(", "))]
+    UnknownFamily(String),
+    /// The model has no parameter of this name.
+    #[error("the covariance `{}` has no parameter `{name}`; it has {}", model.name(), model.names().join(", "))]
+    UnknownParameter {
+        /// The name given.
+        name: String,
+        /// A model of the family that was asked for.
+        model: Box<Model>,
+    },
+    /// A parameter was given no value.
+    #[error("parameter `{name}` is missing; the covariance `{}` needs {}", model.name(), model.names().join(", "))]
+    Missing {
+        /// Which parameter.
+        name: &'static str,
+        /// A model of the family that was asked for.
+        model: Box<Model>,
+    },
+    /// A parameter is outside its domain.
+    #[error("parameter `{name}` is {value:?}, but must be {domain}")]
+    Outside {
+        /// Which parameter.
+        name: &'static str,
+        /// What it was.
+        value: f64,
+        /// What it may be.
+        domain: Domain,
+    },
+}
+
+impl Model {
+    /// The Matérn model.
+    pub fn matern(variance: f64, range: f64, smoothness: f64, nugget: f64) -> Self {
+        Self::of(&Matern).with_values(&[variance, range, smoothness, nugget])
+    }
+
+    /// A model of this family with variance 1, range 1, no nugget, and the shape that a search starts from.
+    pub fn of(family: &'static dyn Family) -> Self {
+        let mut model = Self { family, values: [0.0; MOST_PARAMETERS] };
+        for (index, parameter) in model.parameters().enumerate() {
+            model.values[index] = match parameter.role {
+                Role::Variance | Role::Range => 1.0,
+                Role::Shape(search) => search.start,
+                Role::Nugget => 0.0,
+            };
+        }
+        model
+    }
+
+    /// [Such a model](Self::of) of the covariance that users call `name`.
+    pub fn named(name: &str) -> Result<Self, ModelError> {
+        let family = FAMILIES.iter().find(|family| family.name() == name);
+        family.map(|&family| Self::of(family)).ok_or_else(|| ModelError::UnknownFamily(name.into()))
+    }
+
+    /// What users call its covariance.
+    pub fn name(&self) -> String {
+        self.family.name().into()
+    }
+
+    /// Its family.
+    pub fn family(&self) -> &'static dyn Family {
+        self.family
+    }
+
+    /// Its parameters, in order.
+    pub fn parameters(&self) -> impl Iterator<Item = &'static Parameter> + Clone + use<> {
+        [&Parameter::VARIANCE, &Parameter::RANGE]
+            .into_iter()
+            .chain(self.family.shape())
+            .chain([&Parameter::NUGGET])
+    }
+
+    /// The names of its parameters, in order.
+    pub fn names(&self) -> impl Iterator<Item = &'static str> + use<> {
+        self.parameters().map(|parameter| parameter.name)
+    }
+
+    /// The values of its parameters, in order.
+    pub fn values(&self) -> &[f64] {
+        &self.values[..self.family.shape().len() + 3]
+    }
+
+    /// The variance of the field, without the nugget.
+    pub fn variance(&self) -> f64 {
+        self.values[0]
+    }
+
+    /// The scale of distance, in the units of the coordinates; km for longitude and latitude.
+    pub fn range(&self) -> f64 {
+        self.values[1]
+    }
+
+    /// The values of the family's [shape parameters](Family::shape).
+    pub fn shape(&self) -> &[f64] {
+        &self.values[2..][..self.family.shape().len()]
+    }
+
+    /// The variance of the measurement error.
+    pub fn nugget(&self) -> f64 {
+        self.values[2 + self.family.shape().len()]
+    }
+
+    /// The place of a parameter in the order.
+    pub fn index(&self, name: &str) -> Result<usize, ModelError> {
+        let unknown = || ModelError::UnknownParameter { name: name.into(), model: Box::new(*self) };
+        self.names().position(|known| known == name).ok_or_else(unknown)
+    }
+
+    /// The same model with another value for one parameter.
+    ///
+    /// # Panics
+    /// If it has no such parameter. For names that come from users there is [`with_some`](Self::with_some).
+    pub fn with(self, name: &str, value: f64) -> Self {
+        self.with_some([(name, value)]).expect("the program names only parameters that exist")
+    }
+
+    /// The same model with other values for some parameters.
+    pub fn with_some<'a>(
+        mut self,
+        given: impl IntoIterator<Item = (&'a str, f64)>,
+    ) -> Result<Self, ModelError> {
+        for (name, value) in given {
+            self.values[self.index(name)?] = value;
+        }
+        Ok(self)
+    }
+
+    /// A valid model of the same family, from a value for every parameter.
+    pub fn with_all<'a>(self, given: impl IntoIterator<Item = (&'a str, f64)>) -> Result<Self, ModelError> {
+        let given: Vec<_> = given.into_iter().collect();
+        let model = self.with_some(given.iter().copied())?;
+        match self.names().find(|&name| given.iter().all(|pair| pair.0 != name)) {
+            Some(name) => Err(ModelError::Missing { name, model: Box::new(self) }),
+            None => model.validate().map(|()| model),
+        }
+    }
+
+    /// A model of the same family with these [values](Self::values), of which there must be as many.
+    pub fn with_values(mut self, values: &[f64]) -> Self {
+        let count = self.values().len();
+        self.values[..count].copy_from_slice(values);
+        self
+    }
+
+    /// The model whose covariance matrix is `factor` times this one's.
+    pub fn scaled(mut self, factor: f64) -> Self {
+        for (parameter, value) in self.parameters().zip(&mut self.values) {
+            if matches!(parameter.role, Role::Variance | Role::Nugget) {
+                *value *= factor;
+            }
+        }
+        self
+    }
+
+    /// Checks each value against its parameter's domain.
+    pub fn validate(&self) -> Result<(), ModelError> {
+        let mut pairs = self.parameters().zip(self.values);
+        match pairs.find(|(parameter, value)| !parameter.domain.contains(*value)) {
+            Some((&Parameter { name, domain, .. }, value)) => {
+                Err(ModelError::Outside { name, value, domain })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Four words that depend on every value, for seeding a random generator.
+    pub fn seed(&self) -> [u64; 4] {
+        let mut words = [0_u64; 4];
+        for (index, value) in self.values().iter().enumerate() {
+            words[index % 4] = words[index % 4].rotate_left(29) ^ value.to_bits();
+        }
+        words
+    }
+}
+
+impl PartialEq for Model {
+    fn eq(&self, other: &Self) -> bool {
+        self.family.name() == other.family.name() && self.values() == other.values()
+    }
+}
+
+/// As in `variance 1, range 0.1, smoothness 0.5, nugget 0.05`.
+impl Display for Model {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut pairs = self.names().zip(self.values()).map(|(name, value)| format!("{name} {value}"));
+        out.pad(&pairs.join(", "))
+    }
+}
+
+impl Debug for Model {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}({self})", self.name())
+    }
+}
+
+/// Between nodes a model travels by its names, so that nodes with different lists of families cannot mistake it.
+impl Serialize for Model {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.name(), self.names().zip(self.values()).collect_vec()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Model {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (name, pairs) = <(String, Vec<(String, f64)>)>::deserialize(deserializer)?;
+        let pairs = pairs.iter().map(|(name, value)| (name.as_str(), *value));
+        Self::named(&name).and_then(|model| model.with_all(pairs)).map_err(serde::de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errors_name_the_parameter() {
+        let good = Model::matern(1.0, 0.1, 10.0, 0.0);
+        assert_eq!(good.validate(), Ok(()));
+        for name in good.names() {
+            for bad in [f64::NAN, f64::INFINITY, -1.0, 1e300] {
+                let message = good.with(name, bad).validate().unwrap_err().to_string();
+                assert!(message.starts_with(&format!("parameter `{name}` is")), "{message}");
+            }
+        }
+        let message = good.with("smoothness", 0.0).validate().unwrap_err().to_string();
+        assert_eq!(message, "parameter `smoothness` is 0.0, but must be above 0 and at most 10");
+        assert!(matches!(good.with_all([("variance", 1.0)]), Err(ModelError::Missing { name: "range", .. })));
+        assert!(matches!(good.with_some([("sill", 1.0)]), Err(ModelError::UnknownParameter { .. })));
+    }
+}

@@ -1,0 +1,11 @@
+//! Where the measurements are: datasets, their sites, orders of the sites, and a wavelet basis over them.
+//!
+//! Every result has the same bits on every CPU, because nodes that never compare notes must agree on the order.
+
+mod dataset;
+mod order;
+mod sites;
+
+pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS};
+pub use order::{Hierarchy, Level, SIBLINGS, curve_order, tile_order};
+pub use sites::{Bounds, PARTS, Sites, precise_squared_distance};
