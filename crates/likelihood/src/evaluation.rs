@@ -118,9 +118,10 @@ impl Evaluation {
     }
 
     fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
+        let model = self.attempt.request.model;
         let setting = Setting {
             sites: self.graph.tiling.all_sites(),
-            recurrence: self.data.recurrence,
+            diagonal: (model.variance() + model.nugget()) / self.unit() / self.unit(),
             log_scale: log_scale(self.exponent),
             log_volume: self.design.log_volume(),
             restricted: self.attempt.request.restricted,
@@ -222,7 +223,7 @@ fn care_after(checked: &Checked) -> Care {
     let size = checked.loglik.abs() - checked.error();
     if !size.is_finite() || size <= 0.0 {
         Care::Predicted
-    } else if TOLERANCE * size < checked.rounding_error / check::ROTATED_ROUNDINGS {
+    } else if TOLERANCE * size < checked.rounding_error {
         // Rounding alone will use up the tolerance.
         Care::Double
     } else {

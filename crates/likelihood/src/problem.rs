@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use covariance::{Design, Mean, MeanError};
 use geometry::{Dataset, Hierarchy, Level, Sites};
-use itertools::Itertools;
 
 use crate::faults::{self, Place};
 use crate::pilot;
@@ -23,9 +22,6 @@ pub(crate) struct Ordered {
     pub samples: Vec<Sample>,
     /// If the order is one of cells. The sites then end with the filling.
     pub levels: Vec<Level>,
-    /// How often the commonest distance between consecutive sites occurs: once if they are scattered, and
-    /// about as often as there are sites on a lattice.
-    pub recurrence: usize,
 }
 
 /// A dataset that is ready to be evaluated on.
@@ -102,13 +98,6 @@ impl Problem {
 
 impl Ordered {
     fn new(sites: Sites, rows: Vec<u32>) -> Self {
-        Self { recurrence: recurrence(&sites), sites, rows, samples: Vec::new(), levels: Vec::new() }
+        Self { sites, rows, samples: Vec::new(), levels: Vec::new() }
     }
-}
-
-/// Distances that agree to ten digits count as one. Zero does not count: its covariance is exact.
-fn recurrence(sites: &Sites) -> usize {
-    let distances = (1..sites.len()).map(|site| sites.squared_distance(site - 1, site));
-    let classes = distances.filter(|&distance| distance > 0.0).map(|distance| distance.to_bits() >> 20);
-    classes.sorted_unstable().dedup_with_count().map(|(count, _)| count).max().unwrap_or(1)
 }

@@ -13,12 +13,12 @@ use super::{NORM_MARGIN, PROBES, accumulate};
 pub(crate) struct Grams {
     /// `v'x - w'z`: the quadratic form, but for `z' inv(I + F) z`.
     pub quadratic: Vec<f64>,
-    /// `w'z`, which is `w'Fw`.
-    pub correction: Vec<f64>,
     /// `z'z`.
     pub residual: Vec<f64>,
     /// `x'x`.
     pub solution: Vec<f64>,
+    /// The 1-norm of `x`: one number for each vector.
+    pub absolute: Vec<f64>,
     /// `v'v`.
     pub data: Vec<f64>,
     /// `g'z - w'Fg`, a column for each probe. `F` is symmetric, so this is `g'` times the error in `z`.
@@ -41,16 +41,10 @@ pub(crate) struct Direction {
     pub reach: Reach,
 }
 
-impl Direction {
-    /// Whether it is the values' residual, rather than a combination of the mean's terms alone.
-    pub fn has_values(&self) -> bool {
-        self.weights[0] != 0.0
-    }
-}
-
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reach {
     pub whitened: f64,
+    /// In the 1-norm.
     pub solution: f64,
     /// Zero for a zero mean, whose values are exactly as given.
     pub data: f64,
@@ -59,14 +53,15 @@ pub(crate) struct Reach {
 impl Grams {
     pub fn zeros(vectors: usize) -> Self {
         let square = vec![0.0; vectors * vectors];
-        let [quadratic, correction, residual, solution, data] = std::array::from_fn(|_| square.clone());
-        Self { quadratic, correction, residual, solution, data, asymmetry: vec![0.0; vectors * PROBES] }
+        let [quadratic, residual, solution, data] = std::array::from_fn(|_| square.clone());
+        let (absolute, asymmetry) = (vec![0.0; vectors], vec![0.0; vectors * PROBES]);
+        Self { quadratic, residual, solution, absolute, data, asymmetry }
     }
 
     pub fn add(&mut self, other: &Self) {
         let pairs = [
             (&mut self.quadratic, &other.quadratic),
-            (&mut self.correction, &other.correction),
+            (&mut self.absolute, &other.absolute),
             (&mut self.residual, &other.residual),
             (&mut self.solution, &other.solution),
             (&mut self.data, &other.data),
@@ -120,7 +115,7 @@ impl Grams {
             solution: length(&self.solution),
             reach: Reach {
                 whitened: reach(&self.quadratic),
-                solution: reach(&self.solution),
+                solution: weights.iter().zip(&self.absolute).map(|(weight, norm)| weight.abs() * norm).sum(),
                 data: if weights.len() > 1 { reach(&self.data) } else { 0.0 },
             },
             weights,

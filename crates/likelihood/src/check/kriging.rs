@@ -33,17 +33,17 @@ pub(crate) struct Predicted {
 impl Checked {
     /// At a site where the field has variance `sill`, and the data's vectors would be `trend` for a value of 0.
     pub fn predict(&self, site: &Kriged, trend: &[f64], sill: f64) -> Predicted {
-        let Defects { norm, precision, entry_roundings, .. } = self.defects;
+        let Defects { norm, precision, entry_error, sites, .. } = self.defects;
         let length = site.explained.sqrt() + site.slip;
-        // The kriging weights are no longer than this; they magnify the roundings of the matrix's entries.
-        let weights = 1.0 + length * precision.sqrt();
+        // The kriging weights have at most this 1-norm; they magnify the roundings of the matrix's entries.
+        let weights = 1.0 + length * (sites * precision).sqrt();
         let gap = |along: &Direction| dot(&along.weights, &site.vectors) - dot(&along.weights, trend);
         let gap_error = |along: &Direction| {
             let size: f64 = along.weights.iter().zip(trend).map(|(weight, term)| (weight * term).abs()).sum();
-            let rounding = entry_roundings * weights * along.reach.solution + 4.0 * size;
             (site.slip + length * norm / (1.0 - norm)) * along.residual
                 + length * along.z_error
-                + ROUNDOFF * rounding
+                + entry_error * weights * self.defects.absolute(along)
+                + 4.0 * ROUNDOFF * size
         };
         // What not knowing the coefficients adds to the variance.
         let doubt: f64 = self.basis.iter().map(|along| gap(along).powi(2)).sum();
@@ -51,7 +51,7 @@ impl Checked {
         let most_doubt = (doubt.sqrt() + doubt_error).powi(2);
         let variance_error = (length * length / (1.0 - norm) - site.explained)
             + (most_doubt / (1.0 - self.basis_error) - doubt)
-            + ROUNDOFF * entry_roundings * weights * weights;
+            + entry_error * weights * weights;
         Predicted {
             mean: gap(&self.residual),
             variance: (sill - site.explained).max(0.0) + doubt,

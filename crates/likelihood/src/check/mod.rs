@@ -7,16 +7,18 @@
 mod grams;
 mod kriging;
 mod moments;
+mod rounding;
 
 use std::f64::consts::TAU;
 
 use serde::{Deserialize, Serialize};
 use tile::Fingerprint;
 
+use self::grams::Direction;
 pub(crate) use self::grams::Grams;
-use self::grams::{Direction, form};
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 pub(crate) use self::moments::Moments;
+pub(crate) use self::rounding::Sensitivity;
 
 /// With the values and an intercept, the probes make a block of 32 vectors.
 pub(crate) const PROBES: usize = 30;
@@ -30,10 +32,6 @@ pub(crate) const TOLERANCE: f64 = 5e-9;
 /// In the multiscale method only the coarse part of the trace is left to the probes, and that part of `F` is
 /// mere rounding. So its margin can be widened until its chance of failing counts for nothing.
 const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
-/// An entry in the wavelet basis has been through several rotations, each of which rounds.
-pub(crate) const ROTATED_ROUNDINGS: f64 = 10.0;
-/// Rounding leaves an error in `z` of up to this many roundoffs, times the sizes of `x` and of the inverse factor.
-const Z_ROUNDINGS: f64 = 200.0;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 
 /// What the sweeps measure, summed over sites.
@@ -55,8 +53,7 @@ pub struct Sums {
     pub(crate) trace: f64,
     /// `|Fg|^2`, over all probes.
     pub(crate) defect: f64,
-    /// `|inv(L)' g|^2`, over all probes.
-    pub(crate) precision: f64,
+    pub(crate) sensitivity: Sensitivity,
     /// Of the factor's tiles.
     pub(crate) checksum: u64,
     /// Of the one block of `Z` that these sums were taken from, for kriging to tell that it reads the same.
@@ -75,7 +72,7 @@ impl Sums {
         self.moments.add(&other.moments);
         self.trace += other.trace;
         self.defect += other.defect;
-        self.precision += other.precision;
+        self.sensitivity.add(&other.sensitivity);
         self.checksum = self.checksum.wrapping_add(other.checksum);
         self.kriged.extend_from_slice(&other.kriged);
     }
@@ -90,8 +87,8 @@ fn accumulate(sums: &mut Vec<f64>, more: &[f64]) {
 /// What the check needs to know besides its sums.
 pub(crate) struct Setting {
     pub sites: usize,
-    /// How often the commonest distance among them occurs.
-    pub recurrence: usize,
+    /// The diagonal of the scaled matrix, which no entry exceeds.
+    pub diagonal: f64,
     /// The diagonal was brought near 1 by a factor `exp(-log_scale)`.
     pub log_scale: f64,
     /// That of the [design](covariance::Design::log_volume).
@@ -112,14 +109,11 @@ struct Defects {
     norm: f64,
     /// The share of `z'z` that the quadratic form may be off by.
     remainder: f64,
-    /// About the trace of `inv(Sigma)`.
+    /// A bound on the largest eigenvalue of `inv(Sigma)`, if the whole matrix was factored.
     precision: f64,
-    /// An entry of Sigma is itself only good to a few roundings, which no factor can mend or see. On a
-    /// lattice the same rounding recurs n times, and data with a pattern can line those up.
-    entry_roundings: f64,
+    /// The most by which an entry of `Sigma` is off, which no factor can mend or see.
+    entry_error: f64,
     sites: f64,
-    /// Whether a factor that passes leaves so small a correction to the quadratic form that it can bound damage.
-    corrects_little: bool,
 }
 
 impl Defects {
@@ -128,56 +122,45 @@ impl Defects {
         let (probes, log_pivots) = (PROBES as f64, sums.log_pivots + sums.by_weights);
         let (defect, second_order) = ((sums.defect / probes).sqrt(), sums.moments.judge(grams));
         let norm = second_order.as_ref().map_or(NORM_MARGIN * defect, |f| f.largest);
-        let (remainder, second_term, error, roundings) = match &second_order {
-            None => (1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), 1.0),
-            Some(f) => (norm, -f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, ROTATED_ROUNDINGS),
+        let (sites, entry_error) = (setting.sites as f64, rounding::entry_error(setting.diagonal));
+        let unseen = entry_error * sums.sensitivity.total(sites);
+        let (remainder, second_term, error, size) = match &second_order {
+            None => (1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), norm),
+            Some(f) => {
+                let size = (f.squared_norm + 2.0 * f.error).sqrt();
+                (norm + unseen, -f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, size)
+            }
         };
-        let (sites, precision) = (setting.sites as f64, sums.precision / probes);
-        let rescaling = sites * setting.log_scale;
+        let (norm, rescaling) = (norm + unseen, sites * setting.log_scale);
         let terms = sites * TAU.ln() + rescaling.abs() + log_pivots.abs();
         let logdet = LogDeterminant {
             value: log_pivots + sums.trace / probes + second_term + rescaling,
             factor_error: error + (sums.by_weights - sums.by_pivots).abs(),
-            rounding_error: roundings * ROUNDOFF * (6.0 * precision + 4.0 * terms),
+            rounding_error: unseen * (1.0 + 2.0 * (size + unseen)) + 4.0 * ROUNDOFF * terms,
         };
-        let defects = Self {
-            norm,
-            remainder: remainder / (1.0 - norm),
-            precision,
-            entry_roundings: 16.0 + 4.0 * ((setting.recurrence - 1) as f64).sqrt(),
-            sites,
-            corrects_little: second_order.is_none(),
-        };
-        (defects, logdet)
+        let precision = sums.sensitivity.inverse_norm();
+        (Self { norm, remainder: remainder / (1.0 - norm), precision, entry_error, sites }, logdet)
+    }
+
+    /// A bound on the 1-norm of a direction's `x`.
+    fn absolute(&self, along: &Direction) -> f64 {
+        along.reach.solution.min(self.sites.sqrt() * along.solution)
     }
 
     /// Bounds the error in `a' inv(Sigma) b`: what a better factor would remove, and what rounding adds.
-    fn error(&self, grams: &Grams, a: &Direction, b: &Direction) -> (f64, f64) {
+    fn error(&self, a: &Direction, b: &Direction) -> (f64, f64) {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
-        // The correction is first order in z, so damage to z must show. Either measure of it will do, and
-        // each is small when the other is not: one for a good factor, and one for a well-conditioned matrix.
-        // Damage could hide in the first by cancelling it, so it counts for no less than damage of the measured
-        // size would do without lining up with the data. Only the quadratic form has the slack for that.
-        let by_asymmetry = both_ways(|a, b| a.z_error * b.quadratic.abs().sqrt());
-        let (correction, unaligned) =
-            (form(&grams.correction, &a.weights, &b.weights), by_asymmetry / self.sites.sqrt());
-        // A large correction bounds nothing. But an error in z that rounding explains does not line up either.
-        let is_rounding =
-            |a: &Direction| a.z_error <= Z_ROUNDINGS * ROUNDOFF * a.solution * self.precision.sqrt();
-        let damage = match (a.has_values() && b.has_values(), self.corrects_little) {
-            (true, true) => correction.abs().max(unaligned).min(by_asymmetry),
-            (true, false) if is_rounding(a) && is_rounding(b) => (2.0 * unaligned).min(by_asymmetry),
-            _ => by_asymmetry,
-        };
-        let roundings = self.entry_roundings * both_ways(|a, b| a.solution * b.reach.solution)
-            + 2.0 * both_ways(|a, b| a.solution * b.reach.data)
-            + 4.0 * a.reach.whitened * b.reach.whitened;
-        (a.residual * b.residual * self.remainder + damage, ROUNDOFF * roundings)
+        // The error in `z` is measured, and is taken to line up with the data.
+        let arithmetic = both_ways(|a, b| a.z_error * b.quadratic.abs().sqrt());
+        let entries = self.entry_error * self.absolute(a) * self.absolute(b) / (1.0 - self.norm);
+        let sums =
+            2.0 * both_ways(|a, b| a.solution * b.reach.data) + 4.0 * a.reach.whitened * b.reach.whitened;
+        (a.residual * b.residual * self.remainder + arithmetic, entries + ROUNDOFF * sums)
     }
 
     /// The Frobenius norm of those bounds between some directions and others.
-    fn block_error(&self, grams: &Grams, some: &[Direction], others: &[Direction]) -> f64 {
-        let errors = some.iter().flat_map(|a| others.iter().map(move |b| self.error(grams, a, b)));
+    fn block_error(&self, some: &[Direction], others: &[Direction]) -> f64 {
+        let errors = some.iter().flat_map(|a| others.iter().map(move |b| self.error(a, b)));
         errors.map(|(factor, rounding)| (factor + rounding).powi(2)).sum::<f64>().sqrt()
     }
 }
@@ -207,14 +190,14 @@ impl Checked {
     pub fn new(sums: &Sums, setting: &Setting) -> Self {
         let (mut grams, &Setting { log_scale, log_volume, restricted, .. }) = (sums.grams.clone(), setting);
         let (defects, logdet) = Defects::measure(sums, &mut grams, setting);
-        let (grams, regression) = (&grams, grams.regress());
+        let regression = grams.regress();
         let is_usable = regression.is_some() && defects.norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
-        let basis_error = defects.block_error(grams, &basis, &basis);
-        let coupling = defects.block_error(grams, std::slice::from_ref(&residual), &basis);
+        let basis_error = defects.block_error(&basis, &basis);
+        let coupling = defects.block_error(std::slice::from_ref(&residual), &basis);
 
         let mut deviance = defects.sites * TAU.ln() + logdet.value + residual.quadratic;
-        let (mut factor, mut rounding) = defects.error(grams, &residual, &residual);
+        let (mut factor, mut rounding) = defects.error(&residual, &residual);
         factor += logdet.factor_error;
         factor += coupling * coupling / (1.0 - basis_error);
         rounding += logdet.rounding_error;
@@ -225,7 +208,7 @@ impl Checked {
         if restricted {
             deviance += logdet_information - basis.len() as f64 * TAU.ln();
             factor += basis_error * basis_error / 2.0 / (1.0 - basis_error);
-            for (by_factor, by_rounding) in basis.iter().map(|along| defects.error(grams, along, along)) {
+            for (by_factor, by_rounding) in basis.iter().map(|along| defects.error(along, along)) {
                 (factor, rounding) = (factor + by_factor, rounding + by_rounding);
             }
         }
@@ -270,7 +253,7 @@ mod tests {
     use super::*;
 
     const PLAIN: Setting =
-        Setting { sites: 100, recurrence: 1, log_scale: 0.0, log_volume: 0.0, restricted: false };
+        Setting { sites: 100, diagonal: 1.0, log_scale: 0.0, log_volume: 0.0, restricted: false };
 
     #[test]
     fn the_margins_have_the_stated_confidence() {
@@ -290,7 +273,7 @@ mod tests {
     }
 
     #[test]
-    fn damage_cannot_hide_by_cancelling_the_correction() {
+    fn measured_damage_is_charged_in_full() {
         let passes = |z_error: f64| {
             let asymmetry = vec![z_error; PROBES];
             let grams = Grams { quadratic: vec![100.0], asymmetry, ..Grams::zeros(1) };

@@ -9,7 +9,7 @@ use tile::{Dense, PANEL};
 use super::{Grams, PROBES, TRACE_MARGIN, accumulate};
 
 /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes.
-const OVERLAP_MARGIN: f64 = 18.5;
+pub(super) const OVERLAP_MARGIN: f64 = 18.5;
 /// The mean of `|Fg|^2` is at most this many times `|F^2|` below `|F|^2`, or twice as many above.
 const SQUARE_MARGIN: f64 = 1.95;
 /// Damage to the sweeps is taken to be at most this many times the asymmetry that it leaves.
@@ -70,7 +70,7 @@ impl Moments {
         for (a, b) in itertools::iproduct!(0..data, 0..data) {
             // `z' inv(I + F) z` is `z'z` but for third powers, so it is counted too.
             grams.quadratic[a * data + b] += squares(a, b) - across(a, b);
-            (grams.correction[a * data + b], grams.residual[a * data + b]) = (across(a, b), squares(a, b));
+            grams.residual[a * data + b] = squares(a, b);
         }
         for (a, probe) in itertools::iproduct!(0..data, 0..PROBES) {
             grams.asymmetry[a * PROBES + probe] = across(data + probe, a) - across(a, data + probe);

@@ -9,7 +9,7 @@ use ptg::{Outcome, Stint};
 use tile::{Cast, Dense, Original, Precision};
 
 use super::{Held, Kernels, Work, failed};
-use crate::check::{Grams, Moments, PROBES};
+use crate::check::{Grams, Moments, PROBES, Sensitivity};
 use crate::graph::sweeps::{Sweep, Task};
 use crate::graph::{self, Summary, Sums};
 
@@ -166,12 +166,11 @@ impl Kernels {
         // Of the coarse matrix only the trace is wanted. The rest is measured on the whole.
         let is_whole = tiling.multiscale.is_none();
         let mut sums = if is_whole { self.measure_sites(tiling.sites(t), x) } else { Sums::default() };
+        sums.sensitivity = Sensitivity::of_probes(x);
         for c in 0..z.cols() {
             let pairs = itertools::iproduct!(0..data, 0..data).filter(|_| is_whole);
             for (at, (a, b)) in pairs.enumerate() {
-                let correction = g.get(a, c) * z.get(b, c);
-                sums.grams.quadratic[at] -= correction;
-                sums.grams.correction[at] += correction;
+                sums.grams.quadratic[at] -= g.get(a, c) * z.get(b, c);
                 sums.grams.residual[at] += z.get(a, c) * z.get(b, c);
             }
             for (probe, r) in (data..data + PROBES).enumerate() {
@@ -189,7 +188,7 @@ impl Kernels {
     /// Those of the check's sums that take only the data and `X`, over some sites.
     pub(super) fn measure_sites(&self, sites: Range<usize>, x: &Cast) -> Sums {
         let data = self.evaluation.graph.tiling.data_vectors;
-        let (mut grams, mut precision) = (Grams::zeros(data), 0.0);
+        let mut grams = Grams::zeros(data);
         for (c, site) in sites.enumerate() {
             let value = |vector| self.evaluation.value(vector, site);
             for (at, (a, b)) in itertools::iproduct!(0..data, 0..data).enumerate() {
@@ -197,8 +196,8 @@ impl Kernels {
                 grams.solution[at] += x.get(a, c) * x.get(b, c);
                 grams.data[at] += value(a) * value(b);
             }
-            precision += (data..data + PROBES).map(|r| x.get(r, c).powi(2)).sum::<f64>();
+            (0..data).for_each(|a| grams.absolute[a] += x.get(a, c).abs());
         }
-        Sums { grams, precision, ..Sums::default() }
+        Sums { grams, ..Sums::default() }
     }
 }

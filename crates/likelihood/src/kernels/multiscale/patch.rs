@@ -10,7 +10,7 @@ use ptg::Outcome;
 use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, QUAD, QUADS_IN_PANEL, Square, TARGET_PANELS};
 
 use super::{Kernels, Open, failed};
-use crate::check::{Moments, Sums};
+use crate::check::{Moments, Sensitivity, Sums};
 use crate::graph::multiscale::{Patch, within};
 use crate::graph::{Failure, Summary};
 use crate::multiscale::{HOPELESS, Regression, Regressor, are_orthogonal, wavelets};
@@ -162,7 +162,11 @@ impl Kernels {
             .blocks(patch, tile)
             .fold(0, |sum: u64, block| sum.wrapping_add(tile::checksum(block.weights)));
         let (mut g, mut z, mut gathered) = (self.zeros(cells), self.zeros(cells), Vec::new());
+        let mut sensitivity = Sensitivity::default();
         for (nth, Block { places, weights, probes }) in self.blocks(patch, tile).enumerate() {
+            for panel in weights.chunks(weights.len() / TARGET_PANELS) {
+                sensitivity.add_regressions(level, panel);
+            }
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let quads = image.squares(panel).as_flattened().as_chunks::<QUAD>().0;
                 gathered.clear();
@@ -178,7 +182,8 @@ impl Kernels {
         let moments = Moments::of(&g, z, tiling.data_vectors);
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
         let (by_weights, by_pivots, unmatched) = (patch.logdet, patch.log_pivots, patch.fingerprint);
-        let sums = Sums { by_weights, by_pivots, unmatched, moments, checksum, ..Sums::default() };
+        let sums =
+            Sums { by_weights, by_pivots, unmatched, moments, sensitivity, checksum, ..Sums::default() };
         Outcome::Finished(Summary::Sums(Arc::new(sums)), None)
     }
 
