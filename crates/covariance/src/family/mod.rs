@@ -1,16 +1,35 @@
 //! The families of covariance functions: the trait that each implements, and the list of them.
+//!
+//! `CONTRIBUTING.md` says how to add one.
+
+#[cfg(test)]
+mod tests;
 
 use crate::Parameter;
+use crate::generator::{Octave, Profile, interpolate};
 
-pub(crate) mod matern;
+/// Declares each module, and lists the unit struct in it. So a new family is one line.
+macro_rules! families {
+    ($($module:ident::$family:ident,)*) => {
+        $(pub(crate) mod $module;)*
 
-/// Every family. The first is the default.
-pub const FAMILIES: &[&dyn Family] = &[&matern::Matern];
+        /// Every family. The first is the default.
+        pub const FAMILIES: &[&dyn Family] = &[$(&$module::$family),*];
+    };
+}
+
+families! {
+    matern::Matern,
+}
 
 /// A family of isotropic correlation functions.
 ///
 /// A [`Model`](crate::Model) adds a `variance`, a `range` and a `nugget` to it, so a family states only its
-/// further parameters, which are called its *shape*.
+/// further parameters, which are called its *shape*. In every method, `shape` has their values in the order of
+/// [`shape`](Self::shape), each within its domain, and `t` is `(distance / range)^2`, positive and finite.
+///
+/// The methods may be slow, as a [`Covariance`](crate::Covariance) calls them only to fill its tables. But they must
+/// give the same bits on every CPU, so elementary functions must come from `libm`, not from `f64`.
 pub trait Family: Sync {
     /// What `--covariance` calls it: lower case, with underscores between words.
     fn name(&self) -> &'static str;
@@ -18,6 +37,48 @@ pub trait Family: Sync {
     /// One sentence for users, with the formula.
     fn description(&self) -> &'static str;
 
-    /// The shape parameters.
+    /// The shape parameters. There may be none.
     fn shape(&self) -> &'static [Parameter];
+
+    /// The correlation. It tends to 1 as `t` tends to 0, and is positive definite in three dimensions.
+    fn correlation(&self, shape: &[f64], t: f64) -> f64;
+
+    /// A bound on the absolute error of [`correlation`](Self::correlation), which the error bound of every
+    /// log-likelihood relies on. It must allow for a relative error of `f64::EPSILON` in `t`.
+    fn accuracy(&self) -> f64;
+
+    /// The derivative of the correlation by `shape[index]`, to about 1e-12.
+    fn by_shape(&self, shape: &[f64], index: usize, t: f64) -> f64;
+
+    /// `t` times the derivative of the correlation by `t`, to about 1e-12. The default takes central differences,
+    /// which will not do for a correlation with a corner, such as the end of a compact support.
+    fn slope(&self, shape: &[f64], t: f64) -> f64 {
+        const STEP: f64 = 1.0 / 4096.0;
+        let at = |step: f64| self.correlation(shape, t * (1.0 + step));
+        (8.0 * (at(STEP) - at(-STEP)) - (at(2.0 * STEP) - at(-2.0 * STEP))) / (12.0 * STEP)
+    }
+
+    /// A `t` from which the correlation and its derivatives are below 1e-30. Entries that far out then cost nothing.
+    fn reach(&self, _shape: &[f64]) -> f64 {
+        f64::INFINITY
+    }
+
+    /// The smoothness of the Matérn that it most resembles at short distances. Only the optimizer uses this, to
+    /// choose its coordinates, so a rough value will do. The default measures how fast the correlation leaves 1.
+    fn smoothness(&self, shape: &[f64]) -> f64 {
+        const NEAR: f64 = 1e-8;
+        let loss = |t| (1.0 - self.correlation(shape, t)).max(f64::EPSILON);
+        (libm::log2(loss(2.0 * NEAR) / loss(NEAR))).clamp(0.01, 1.0)
+    }
+
+    /// One octave of the generator's table, from `t = start` to twice that, or `None` if a table would not be
+    /// accurate enough there. The default interpolates the methods above and checks the result against them.
+    fn tabulate(&self, profile: &Profile, start: f64) -> Option<Box<Octave>> {
+        interpolate::octave(profile, start)
+    }
+
+    /// A bound on the error of a generated correlation. A family that makes its own tables states its own bound.
+    fn table_accuracy(&self) -> f64 {
+        self.accuracy() + interpolate::tolerance(self.accuracy())
+    }
 }

@@ -1,14 +1,18 @@
 //! A model's covariance, from a table of polynomials that fills as it is used.
 
+pub(crate) mod interpolate;
 mod kernel;
-mod octave;
+pub(crate) mod octave;
+mod profile;
 
 use std::ops::Range;
 use std::sync::OnceLock;
 
 use geometry::{PARTS, Sites};
 use kernel::{Kernel, Table};
-use octave::{OCTAVE_SHIFT, Octave};
+use octave::OCTAVE_SHIFT;
+pub(crate) use octave::Octave;
+pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
 use tile::{Dense, PANEL};
 
 use crate::Model;
@@ -16,13 +20,14 @@ use crate::Model;
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
 
-/// One model's covariance, to a few units in the last place of its variance.
+/// One model's covariance, to a few units in the last place of its variance, or a [derivative](Self::derivative).
 ///
 /// An entry is a pure function of the squared distance. So the matrix is exactly symmetric, and has
 /// the same bits whichever node, CPU or tile an entry is generated on.
 pub struct Covariance {
-    model: Model,
-    octaves: Box<[OnceLock<Box<Octave>>; OCTAVES]>,
+    profile: Profile,
+    /// `None` where a table would not be accurate enough.
+    octaves: Box<[OnceLock<Option<Box<Octave>>>; OCTAVES]>,
     table: Table,
     /// By the parts of a site that are used.
     kernels: [Kernel; PARTS + 1],
@@ -31,10 +36,32 @@ pub struct Covariance {
 impl Covariance {
     /// Prepares the model for parameters that have passed [`Model::validate`].
     pub fn new(model: &Model) -> Self {
+        Self::of(Profile::covariance(*model))
+    }
+
+    /// The derivative of the model's covariance by the parameter at `index` in [`Model::parameters`].
+    ///
+    /// Every method then gives that derivative in place of the covariance. For the Matérn it is good to about 1e-14 of
+    /// the variance (over the range, for the range), and for an interpolated family to about 1e-10.
+    pub fn derivative(&self, index: usize) -> Self {
+        Self::of(Profile::derivative(self.profile.model, index))
+    }
+
+    /// The model that it was prepared for.
+    pub fn model(&self) -> &Model {
+        &self.profile.model
+    }
+
+    /// A bound on the error of an entry of the covariance, as a share of the variance.
+    pub fn accuracy(&self) -> f64 {
+        self.profile.model.family().table_accuracy()
+    }
+
+    fn of(profile: Profile) -> Self {
         Self {
-            model: *model,
+            profile,
             octaves: Box::new([const { OnceLock::new() }; OCTAVES]),
-            table: Table::new(model.range()),
+            table: Table::new(profile.model.range(), profile.reach()),
             kernels: std::array::from_fn(|used| Kernel::new(tile::arithmetic(), used)),
         }
     }
@@ -42,7 +69,10 @@ impl Covariance {
     /// The covariance of two different measurements, so without the nugget.
     #[inline(always)]
     pub fn at_squared_distance(&self, squared_distance: f64) -> f64 {
-        self.octave((squared_distance.to_bits() >> OCTAVE_SHIFT) as usize).at(squared_distance)
+        match self.octave((squared_distance.to_bits() >> OCTAVE_SHIFT) as usize) {
+            Some(octave) => octave.at(squared_distance),
+            None => self.profile.at(squared_distance),
+        }
     }
 
     /// A block of the covariance matrix, with the nugget wherever the row's index is the column's.
@@ -79,7 +109,7 @@ impl Covariance {
 
     fn add_nugget(&self, rows: Range<usize>, cols: Range<usize>, panel: &mut [[f64; PANEL]]) {
         for index in rows.start.max(cols.start)..rows.end.min(cols.end) {
-            panel[index - cols.start][index - rows.start] = self.model.variance() + self.model.nugget();
+            panel[index - cols.start][index - rows.start] = self.profile.diagonal;
         }
     }
 
@@ -111,8 +141,21 @@ impl Covariance {
     }
 
     #[inline(always)]
-    fn octave(&self, exponent: usize) -> &Octave {
+    fn octave(&self, exponent: usize) -> Option<&Octave> {
         let exponent = exponent % OCTAVES;
-        self.octaves[exponent].get_or_init(|| Box::new(Octave::new(&self.model, exponent)))
+        self.octaves[exponent].get_or_init(|| self.tabulate(exponent)).as_deref()
+    }
+
+    /// The octave of squared distances whose biased exponent is `exponent`.
+    fn tabulate(&self, exponent: usize) -> Option<Box<Octave>> {
+        let start = self.profile.in_ranges(f64::from_bits((exponent as u64) << OCTAVE_SHIFT));
+        if exponent == 0 {
+            Some(Octave::constant(self.profile.at_zero()))
+        } else if start < self.profile.reach() {
+            // The floor keeps a family's arithmetic finite. No valid dataset reaches it.
+            self.profile.model.family().tabulate(&self.profile, start.max(1e-300))
+        } else {
+            Some(Octave::constant(0.0))
+        }
     }
 }

@@ -1,10 +1,7 @@
-//! The covariance over one doubling of the squared distance, as 256 polynomials of degree four.
+//! A function over one doubling of the squared distance, as 256 polynomials of degree four.
 //!
 //! The bits of the squared distance are the index: its exponent picks the octave, the top of its
 //! mantissa the piece, and the rest is the argument. No root or logarithm is ever taken.
-
-use crate::Model;
-use crate::family::matern::mixture::{Correlation, Mixture};
 
 pub(super) const PIECES: usize = 256;
 pub(super) const OCTAVE_SHIFT: u32 = 52;
@@ -13,49 +10,40 @@ pub(super) const ARGUMENT_BITS: u64 = (1 << PIECE_SHIFT) - 1;
 pub(super) const HALF_WIDTH: f64 = 0.5 / PIECES as f64;
 /// The leading bits of a word that hold the cubic coefficient. The rest hold the quartic one.
 pub(super) const CUBIC_BITS: u32 = 36;
-/// At 128 ranges even the smoothest model is negligible.
-pub(super) const FURTHEST: f64 = 128.0 * 128.0;
-/// The mixture is slow, so it is summed at a few points, and a series from each reaches this many pieces.
-const GROUP: usize = 32;
-const GROUP_TERMS: usize = 15;
-/// Smaller correlations become zero, which keeps subnormal numbers out of the factorization.
-const NEGLIGIBLE: f64 = 1e-30;
+/// A family is slow, so one longer polynomial is found for this many pieces, and they are cut from it.
+pub(crate) const GROUP: usize = 32;
+pub(crate) const GROUP_TERMS: usize = 15;
+
+/// A power series in the mantissa of the squared distance, about the middle of a group.
+pub(crate) type Series = [f64; GROUP_TERMS];
 
 /// Five coefficients in one 256-bit load. The last two terms are below 2e-9, so they can share a word.
 #[derive(Clone, Copy)]
 #[repr(C, align(32))]
-pub(super) struct Piece(pub [f64; 4]);
+pub(crate) struct Piece([f64; 4]);
 
+/// The pieces of one doubling.
 #[derive(Clone)]
 #[repr(transparent)]
-pub(super) struct Octave([Piece; PIECES]);
+pub struct Octave([Piece; PIECES]);
 
 impl Octave {
-    /// The octave of squared distances whose biased exponent is `exponent`.
-    pub fn new(model: &Model, exponent: usize) -> Self {
-        let mut pieces = [Piece([0.0; 4]); PIECES];
-        let start = f64::from_bits((exponent as u64) << OCTAVE_SHIFT) / model.range() / model.range();
-        if exponent == 0 {
-            pieces.fill(Piece([model.variance(), 0.0, 0.0, 0.0]));
-        } else if start < FURTHEST {
-            // The floors keep the weights finite. No valid dataset reaches the first.
-            let (start, smoothness) = (start.max(1e-300), model.shape()[0].max(1e-200));
-            let mixture = Mixture::new(smoothness, start);
-            for (index, group) in pieces.as_chunks_mut::<GROUP>().0.iter_mut().enumerate() {
-                let middle = 1.0 + ((2 * index + 1) * GROUP) as f64 * HALF_WIDTH;
-                let correlation = mixture.at(start * middle);
-                if correlation.value < NEGLIGIBLE {
-                    break;
-                }
-                *group = expand(smoothness, model.variance(), start, middle, correlation);
-            }
+    pub(super) fn constant(value: f64) -> Box<Self> {
+        Box::new(Self([Piece([value, 0.0, 0.0, 0.0]); PIECES]))
+    }
+
+    /// From the pieces of each group in turn. After the first `None`, all is zero.
+    pub(crate) fn from_groups(group: impl FnMut(usize) -> Option<[Piece; GROUP]>) -> Box<Self> {
+        let mut octave = Self::constant(0.0);
+        for (slot, pieces) in octave.0.as_chunks_mut().0.iter_mut().zip((0..).map_while(group)) {
+            *slot = pieces;
         }
-        Self(pieces)
+        octave
     }
 
     /// The covariance at a squared distance in this octave. Every kernel gives these same bits.
     #[inline(always)]
-    pub fn at(&self, squared_distance: f64) -> f64 {
+    pub(super) fn at(&self, squared_distance: f64) -> f64 {
         let bits = squared_distance.to_bits();
         let Piece(lower) = self.0[(bits >> PIECE_SHIFT) as usize % PIECES];
         let argument = f64::from_bits(bits & ARGUMENT_BITS | 1f64.to_bits()) - (1.0 + HALF_WIDTH);
@@ -68,7 +56,7 @@ impl Piece {
     /// From a Taylor series about the piece's middle, whose constant is `value` plus its first term.
     ///
     /// What is cut from a coefficient goes to lower powers as a Chebyshev polynomial does, the least change.
-    fn new(value: f64, mut series: [f64; 7]) -> Self {
+    pub fn new(value: f64, mut series: [f64; 7]) -> Self {
         let cancel = |series: &mut [f64; 7], degree: usize, kept: f64| {
             let mut term = series[degree] - kept;
             for step in 1..=degree / 2 {
@@ -88,43 +76,29 @@ impl Piece {
     }
 }
 
-/// The pieces round the point `start * middle`, where the correlation is known.
-fn expand(smoothness: f64, variance: f64, start: f64, middle: f64, known: Correlation) -> [Piece; GROUP] {
-    let series: [f64; GROUP_TERMS] = taylor(smoothness, start, middle, known.value, known.slope / middle);
-    // Kept apart until the end, so that a piece's constant is rounded once.
-    let value = variance * known.value;
-    let remainder = variance.mul_add(known.value, -value) + variance * known.remainder;
-    let offsets: [f64; GROUP] =
-        std::array::from_fn(|piece| ((2 * piece + 1) as f64 - GROUP as f64) * HALF_WIDTH);
-    let (mut rises, mut slopes) = ([0.0; GROUP], [0.0; GROUP]);
-    for term in series[1..].iter().rev() {
-        for ((rise, slope), offset) in rises.iter_mut().zip(&mut slopes).zip(offsets) {
-            let sum = *rise + variance * term;
-            (*rise, *slope) = (sum * offset, *slope * offset + sum);
-        }
-    }
-    std::array::from_fn(|piece| {
-        let mut series =
-            taylor(smoothness, start, middle + offsets[piece], value + rises[piece], slopes[piece]);
-        series[0] = rises[piece] + remainder;
-        Piece::new(value, series)
-    })
+/// The mantissa at the middle of a group.
+pub(crate) fn group_middle(group: usize) -> f64 {
+    1.0 + ((2 * group + 1) * GROUP) as f64 * HALF_WIDTH
 }
 
-/// The series of `f(start (middle + x))` in `x`, from Bessel's equation `4t f'' + 4(1 - nu) f' = f`.
-fn taylor<const TERMS: usize>(
-    smoothness: f64,
-    start: f64,
-    middle: f64,
-    value: f64,
-    slope: f64,
-) -> [f64; TERMS] {
-    let (mut series, inverse) = ([0.0; TERMS], 1.0 / middle);
-    (series[0], series[1]) = (value, slope);
-    for power in 1..TERMS - 1 {
-        let k = power as f64;
-        let sum = 0.25 * start * series[power - 1] - k * (k - smoothness) * series[power];
-        series[power + 1] = sum * (inverse * (1.0 / (k * (k + 1.0))));
-    }
-    series
+/// How far the middle of a piece is from that of its group.
+pub(crate) fn piece_offset(piece: usize) -> f64 {
+    ((2 * piece + 1) as f64 - GROUP as f64) * HALF_WIDTH
+}
+
+/// The pieces of a group over which the function is `factor * (value + series)`.
+pub(crate) fn pieces(factor: f64, value: f64, series: Series) -> [Piece; GROUP] {
+    // Kept apart until the end, so that a piece's constant is rounded once.
+    let constant = factor * value;
+    let remainder = factor.mul_add(value, -constant);
+    std::array::from_fn(|piece| {
+        // Horner's rule, repeated, moves the series to the piece's middle.
+        let (mut moved, offset) = (series, piece_offset(piece));
+        let mut terms = std::array::from_fn(|power| {
+            (power..GROUP_TERMS - 1).rev().for_each(|term| moved[term] += offset * moved[term + 1]);
+            factor * moved[power]
+        });
+        terms[0] += remainder;
+        Piece::new(constant, terms)
+    })
 }

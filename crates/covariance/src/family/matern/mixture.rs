@@ -12,17 +12,22 @@ use tile::CompensatedSum;
 const DENSITY: i32 = 5;
 /// Nodes end at `u = 2^8`, where the Gamma density is below 1e-90.
 const LAST_DOUBLING: i32 = 8;
+/// From one node to the next, in `log u`.
+const STEP: f64 = LN_2 / DENSITY as f64;
 
-pub(crate) struct Mixture {
+pub(super) struct Mixture {
     /// `(1 / 4u, weight)`.
     nodes: Vec<(f64, f64)>,
     /// The weight of all the nodes below the first, whose Gaussians have died out.
     spent: f64,
     total: f64,
+    smoothness: f64,
+    /// The first node is at `u = 2^first_doubling`.
+    first_doubling: i32,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Correlation {
+pub(super) struct Correlation {
     /// `f(t)`.
     pub value: f64,
     /// What rounding took from the value, where that is known.
@@ -42,9 +47,10 @@ impl Mixture {
                 (0.25 / u, libm::pow(u, smoothness) * libm::exp(-u))
             })
             .collect();
-        let spent = weight_below(libm::scalbn(1.0, first_doubling), smoothness);
+        let below = weights_below(first_doubling, smoothness);
+        let spent = below.fold(CompensatedSum::default(), |sum, (weight, _)| sum.plus(weight)).value();
         let total = nodes.iter().fold(CompensatedSum::from(spent), |sum, node| sum.plus(node.1)).value();
-        Self { nodes, spent, total }
+        Self { nodes, spent, total, smoothness, first_doubling }
     }
 
     pub fn at(&self, t: f64) -> Correlation {
@@ -69,15 +75,39 @@ impl Mixture {
             if lost < kept { (1.0 - lost, 1.0 - (1.0 - lost) - lost) } else { (kept, 0.0) };
         Correlation { value, remainder, slope: slope / self.total }
     }
+
+    /// The derivatives of `f(t)` and of `t f'(t)` by the smoothness, where `known` is the correlation at `t`.
+    ///
+    /// A node's weight is in proportion to `u^nu`, so its derivative is the weight times `log u` less the mean of that.
+    pub fn by_smoothness(&self, t: f64, known: Correlation) -> (f64, f64) {
+        let logs = (self.first_doubling * DENSITY..).map(|step| f64::from(step) * STEP);
+        let nodes =
+            self.nodes.iter().zip(logs).map(|(&(rate, weight), log)| (rate, weight / self.total, log));
+        let below = weights_below(self.first_doubling, self.smoothness);
+        let spent_log: f64 = below.map(|(weight, log)| weight / self.total * log).sum();
+        let mean_log = spent_log + nodes.clone().map(|(_, weight, log)| weight * log).sum::<f64>();
+        let (mut kept, mut lost, mut slope) = (0.0, spent_log - self.spent / self.total * mean_log, 0.0);
+        for (rate, weight, log) in nodes {
+            let (exponent, change) = (t * rate, weight * (log - mean_log));
+            let gaussian = libm::exp(-exponent);
+            kept += change * gaussian;
+            lost -= change * libm::expm1(-exponent);
+            slope -= change * exponent * gaussian;
+        }
+        // The two add up to zero. The one with the smaller terms has the smaller rounding error.
+        (if known.value > 0.5 { -lost } else { kept }, slope)
+    }
 }
 
-/// Expands `exp(-u)`, which turns the endless nodes below `u <= 1/8` into geometric series.
-fn weight_below(u: f64, smoothness: f64) -> f64 {
-    let step = LN_2 / f64::from(DENSITY);
-    let (mut sum, mut term) = (CompensatedSum::default(), libm::pow(u, smoothness));
-    for power in (0..12).map(f64::from) {
-        sum = sum.plus(term / libm::expm1(step * (smoothness + power)));
+/// Expands `exp(-u)`, which turns the endless nodes below `u = 2^doubling <= 1/8` into geometric series. Gives the
+/// weight of each series, and the mean of `log u` under it.
+fn weights_below(doubling: i32, smoothness: f64) -> impl Iterator<Item = (f64, f64)> {
+    let u = libm::scalbn(1.0, doubling);
+    let mut term = libm::pow(u, smoothness);
+    (0..12).map(f64::from).map(move |power| {
+        let growth = libm::expm1(STEP * (smoothness + power));
+        let weight = term / growth;
         term *= -u / (power + 1.0);
-    }
-    sum.value()
+        (weight, f64::from(doubling) * LN_2 - STEP * (1.0 + 1.0 / growth))
+    })
 }

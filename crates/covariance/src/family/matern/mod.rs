@@ -1,8 +1,12 @@
 //! The Matérn family.
 
-pub(crate) mod mixture;
+mod mixture;
+mod series;
+
+use mixture::Mixture;
 
 use super::Family;
+use crate::generator::{Octave, Profile};
 use crate::{Domain, Parameter, Role, Search, Transform};
 
 pub(crate) struct Matern;
@@ -26,4 +30,44 @@ impl Family for Matern {
     fn shape(&self) -> &'static [Parameter] {
         &[SMOOTHNESS]
     }
+
+    fn correlation(&self, shape: &[f64], t: f64) -> f64 {
+        Mixture::new(order(shape), t).at(t).value
+    }
+
+    /// Measured against mpmath and the closed forms (`journal/matern.md`).
+    fn accuracy(&self) -> f64 {
+        f64::EPSILON
+    }
+
+    fn by_shape(&self, shape: &[f64], _index: usize, t: f64) -> f64 {
+        let mixture = Mixture::new(order(shape), t);
+        mixture.by_smoothness(t, mixture.at(t)).0
+    }
+
+    fn slope(&self, shape: &[f64], t: f64) -> f64 {
+        Mixture::new(order(shape), t).at(t).slope
+    }
+
+    /// At 128 ranges even the smoothest model is negligible.
+    fn reach(&self, _shape: &[f64]) -> f64 {
+        128.0 * 128.0
+    }
+
+    fn smoothness(&self, shape: &[f64]) -> f64 {
+        shape[0]
+    }
+
+    fn tabulate(&self, profile: &Profile, start: f64) -> Option<Box<Octave>> {
+        Some(series::octave(profile, order(profile.model.shape()), start))
+    }
+
+    fn table_accuracy(&self) -> f64 {
+        self.accuracy()
+    }
+}
+
+/// The smoothness, with a floor that keeps the mixture's weights finite.
+fn order(shape: &[f64]) -> f64 {
+    shape[0].max(1e-200)
 }

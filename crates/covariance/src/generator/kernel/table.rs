@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::sync::Once;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::generator::octave::{FURTHEST, OCTAVE_SHIFT, Octave, PIECE_SHIFT, PIECES, Piece};
+use crate::generator::octave::{OCTAVE_SHIFT, Octave, PIECE_SHIFT, PIECES, Piece};
 
 /// Distances from a millionth of the range to four thousand ranges.
 const SLOTS: usize = 64;
@@ -34,25 +34,31 @@ pub(super) enum Source {
     /// Offsets from this address, which is good for as long as the table.
     Pieces(*const u8),
     Zeros,
-    /// Some sites coincide, or are very close or very far apart.
+    /// Some sites coincide, or are very close or very far apart, or an octave has no table.
     Elsewhere,
 }
 
 impl Table {
-    pub fn new(range: f64) -> Self {
+    /// For a function that is zero where `(distance / range)^2` is `reach` or more.
+    pub fn new(range: f64, reach: f64) -> Self {
         Self {
             slots: Box::new_uninit_slice(SLOTS),
             copied: [const { Once::new() }; SLOTS],
             ready: AtomicU64::new(0),
             first: octave_of(range * range).saturating_sub(SLOTS_BELOW_RANGE),
             // One to round up, and one to be clear of rounding errors.
-            vanishing: octave_of(range * range * FURTHEST) + 2,
+            vanishing: octave_of(range * range * reach) + 2,
         }
     }
 
     /// Prepares for squared distances whose upper halves lie from `least` to `most`.
     #[inline(always)]
-    pub(super) fn source<'a>(&self, least: u32, most: u32, octave: impl Fn(usize) -> &'a Octave) -> Source {
+    pub(super) fn source<'a>(
+        &self,
+        least: u32,
+        most: u32,
+        octave: impl Fn(usize) -> Option<&'a Octave>,
+    ) -> Source {
         let [least, most] = [least, most].map(|half| (half >> (OCTAVE_SHIFT - 32)) as usize);
         if least >= self.vanishing {
             return Source::Zeros;
@@ -61,7 +67,10 @@ impl Table {
         }
         let wanted = u64::MAX >> (SLOTS - 1 - (most - least)) << (least - self.first);
         if wanted & !self.ready.load(Ordering::Acquire) != 0 {
-            (least..=most).for_each(|exponent| self.copy(exponent, octave(exponent)));
+            for exponent in least..=most {
+                let Some(octave) = octave(exponent) else { return Source::Elsewhere };
+                self.copy(exponent, octave);
+            }
         }
         Source::Pieces(self.slots.as_ptr().cast())
     }

@@ -1,0 +1,78 @@
+//! The function of distance that a generator tabulates: a model's covariance, or one of its derivatives.
+
+use crate::{Model, Role};
+
+/// Smaller correlations become zero, which keeps subnormal numbers out of the factorization.
+pub(crate) const NEGLIGIBLE: f64 = 1e-30;
+
+/// Which of a family's functions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Curve {
+    /// [`Family::correlation`](crate::Family::correlation).
+    Correlation,
+    /// [`Family::slope`](crate::Family::slope).
+    Slope,
+    /// [`Family::by_shape`](crate::Family::by_shape), with this index.
+    ByShape(usize),
+}
+
+/// Between two measurements, `factor * curve((distance / range)^2)`. A measurement with itself has `diagonal`.
+#[derive(Clone, Copy, Debug)]
+pub struct Profile {
+    pub(crate) model: Model,
+    pub(crate) curve: Curve,
+    pub(crate) factor: f64,
+    pub(crate) diagonal: f64,
+}
+
+impl Profile {
+    pub(crate) fn covariance(model: Model) -> Self {
+        let (factor, diagonal) = (model.variance(), model.variance() + model.nugget());
+        Self { model, curve: Curve::Correlation, factor, diagonal }
+    }
+
+    /// The derivative of the covariance by the model's parameter at `index`.
+    pub(super) fn derivative(model: Model, index: usize) -> Self {
+        let is_shape = |parameter: &&crate::Parameter| matches!(parameter.role, Role::Shape(_));
+        let shapes_before = model.parameters().take(index).filter(is_shape).count();
+        let (curve, factor, diagonal) = match model.parameters().nth(index).expect("such a parameter").role {
+            Role::Variance => (Curve::Correlation, 1.0, 1.0),
+            Role::Range => (Curve::Slope, -2.0 * model.variance() / model.range(), 0.0),
+            Role::Shape(_) => (Curve::ByShape(shapes_before), model.variance(), 0.0),
+            Role::Nugget => (Curve::Correlation, 0.0, 1.0),
+        };
+        Self { model, curve, factor, diagonal }
+    }
+
+    /// The value between two measurements at one site.
+    pub(super) fn at_zero(&self) -> f64 {
+        if self.curve == Curve::Correlation { self.factor } else { 0.0 }
+    }
+
+    /// The `t` from which every value is zero.
+    pub(super) fn reach(&self) -> f64 {
+        if self.factor == 0.0 { 0.0 } else { self.model.family().reach(self.model.shape()) }
+    }
+
+    /// `(distance / range)^2`.
+    pub(super) fn in_ranges(&self, squared_distance: f64) -> f64 {
+        squared_distance / self.model.range() / self.model.range()
+    }
+
+    /// The curve at `t`, from the family itself, without the factor.
+    pub(super) fn curve_at(&self, t: f64) -> f64 {
+        let (family, shape) = (self.model.family(), self.model.shape());
+        let value = match self.curve {
+            Curve::Correlation => family.correlation(shape, t),
+            Curve::Slope => family.slope(shape, t),
+            Curve::ByShape(index) => family.by_shape(shape, index, t),
+        };
+        if value.abs() < NEGLIGIBLE { 0.0 } else { value }
+    }
+
+    /// The value from the family itself, for where there is no table.
+    #[cold]
+    pub(super) fn at(&self, squared_distance: f64) -> f64 {
+        self.factor * self.curve_at(self.in_ranges(squared_distance))
+    }
+}
