@@ -122,6 +122,7 @@ impl Evaluation {
         let setting = Setting {
             sites: self.graph.tiling.all_sites(),
             diagonal: (model.variance() + model.nugget()) / self.unit() / self.unit(),
+            accuracy: self.covariance.accuracy(),
             log_scale: log_scale(self.exponent),
             log_volume: self.design.log_volume(),
             restricted: self.attempt.request.restricted,

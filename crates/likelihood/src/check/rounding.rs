@@ -17,9 +17,10 @@ const ENTRY_ROUNDINGS: f64 = 8.0;
 /// each smooth one.
 const ROTATION_ROUNDINGS: f64 = 4.0 * 2.0 * PANEL as f64;
 
-/// The most by which an entry of a matrix with this diagonal is off.
-pub(super) fn entry_error(diagonal: f64) -> f64 {
-    ENTRY_ROUNDINGS * ROUNDOFF * diagonal
+/// The most by which an entry of a matrix with this diagonal is off. [`ENTRY_ROUNDINGS`] allows for a generator
+/// whose `accuracy` is `f64::EPSILON`, as the Matérn's is. What another family's is beyond that is added.
+pub(super) fn entry_error(diagonal: f64, accuracy: f64) -> f64 {
+    (ENTRY_ROUNDINGS * ROUNDOFF + (accuracy - f64::EPSILON).max(0.0)) * diagonal
 }
 
 /// How much the inverse factor magnifies errors in the entries.
