@@ -5,7 +5,7 @@ back, and no node may be killed for lack of memory. The policy is one pure funct
 
 ## Few wide gangs or many narrow
 
-1. *Two runs on every node* (the `baseline` tag). One computes while the other waits for tiles, so nothing idles and shares are even.
+1. *Two runs on every node* ([the baseline](baseline.md), commit ab7a414). One computes while the other waits for tiles, so nothing idles and shares are even.
    Twelve fits on 16 nodes get gangs of three.
 2. **A node to each run.** The nodes are divided between the fits, and a fit's share between its evaluations. Twelve fits on 16
    nodes get gangs of one, and the four spare nodes go to whoever asks first. Chosen.

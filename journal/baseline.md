@@ -1,7 +1,7 @@
 # The baseline
 
-Speed is measured against commit ab7a414, tagged `baseline`. It is no plain dense Cholesky: it already had the
-coarse-to-fine order, skipped updates and the AMX kernels. So the largest gain was in it before it was tagged, and
+Speed is measured against commit ab7a414, *the baseline*. It is no plain dense Cholesky: it already had the
+coarse-to-fine order, skipped updates and the AMX kernels. So the largest gain was in it before it was chosen, and
 "three times the baseline" asks for three times more on top of that.
 
 `bench/analysts.py --seconds 45`, 16 one-thread nodes on a 32-core AMD EPYC (Zen 3, AVX2, so AMX plays no part),

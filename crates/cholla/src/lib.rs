@@ -3,6 +3,7 @@
 pub mod api;
 pub mod cli;
 pub mod client;
+mod daemon;
 mod http;
 pub mod node;
 pub mod optimizer;

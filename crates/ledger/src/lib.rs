@@ -25,6 +25,7 @@ mod record;
 mod route;
 mod seat;
 mod second;
+mod share;
 mod state;
 mod wire;
 
@@ -34,3 +35,4 @@ pub use error::{Error, Kind};
 pub use handle::Ledger;
 pub use record::*;
 pub use seat::{Recovered, force_recovery, permit_founding};
+pub use share::share_of;

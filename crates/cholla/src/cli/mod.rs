@@ -125,7 +125,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
             if options.tethered {
                 local::scratch::tether();
             }
-            Ok(node::run(options).map_err(invalid)?)
+            Ok(crate::daemon::run(options).map_err(invalid)?)
         }
         Command::Status(server) => block_on(admin::status(server, output)),
         Command::Fits(options) => block_on(admin::fits(options, output)),

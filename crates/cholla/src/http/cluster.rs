@@ -8,9 +8,10 @@ use axum::extract::State;
 use ledger::{FitState, Member, Role};
 use serde::Deserialize;
 
+use super::app::App;
 use super::errors::{Reply, not_found};
 use super::extract::{Bearer, Path, Query, operator};
-use super::{App, fits};
+use super::fits;
 use crate::api::{self, Code, Error, NodeRole, Ready, Status};
 use crate::node::inquiries::Usage;
 
@@ -53,6 +54,7 @@ pub async fn status(
     Bearer(caller): Bearer,
     Query(detail): Query<Detail>,
 ) -> Reply<Status> {
+    let _turn = app.listings.take(&caller, 1).await?;
     let (status, mut fits) =
         tokio::try_join!(app.node.ledger.status(&caller), app.node.ledger.fits(&caller))?;
     fits.retain(|fit| fit.state == FitState::Open && (fit.spec.is_some() || fit.settled < fit.submitted));

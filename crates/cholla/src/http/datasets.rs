@@ -1,21 +1,19 @@
 //! `/v1/datasets`.
 
-use std::time::Duration;
-
 use axum::Json;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::State;
 use ledger::DatasetId;
 
-use super::App;
+use super::app::App;
+use super::body;
 use super::errors::Reply;
-use super::extract::{self, Bearer, Key, Path};
-use crate::api::{Code, Dataset, Datasets, Error, StoredDataset};
+use super::extract::{Bearer, Key, Path};
+use crate::api::{Dataset, Datasets, StoredDataset};
 use crate::node::datasets::LARGEST_FILE;
 
-/// The bytes of all uploads in hand: one of the largest, and small ones beside it.
-pub const UPLOAD_ROOM: usize = LARGEST_FILE / 2 * 3;
-const ROOM_TIMEOUT: Duration = Duration::from_secs(20);
+/// What the smallest upload counts as, in MiB. However small it is, it takes threads and syncs of three disks.
+const LEAST_CHARGE: u64 = 16;
 
 /// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
 #[utoipa::path(post, path = "/v1/datasets", tag = "datasets",
@@ -26,15 +24,9 @@ pub async fn upload(
     Key(key): Key,
     body: Body,
 ) -> Reply<Dataset> {
-    let length = body.size_hint().exact().unwrap_or(LARGEST_FILE as u64);
-    if length > LARGEST_FILE as u64 {
-        return Err(extract::too_long(LARGEST_FILE));
-    }
-    let Ok(_room) = tokio::time::timeout(ROOM_TIMEOUT, app.upload_room.acquire_many(length as u32)).await
-    else {
-        return Err(Error::new(Code::Unavailable, "too many uploads are under way here; try another node"));
-    };
-    let csv = extract::read(body, LARGEST_FILE).await?;
+    let charge = body::mebibytes(body::longest(&body, LARGEST_FILE)?).max(LEAST_CHARGE);
+    let room = app.uploads.take(&caller, charge).await?;
+    let csv = body::read(body, LARGEST_FILE, Some(&room)).await?;
     let dataset = app.node.datasets.upload(&caller, key, csv).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
@@ -42,6 +34,7 @@ pub async fn upload(
 /// List your datasets, or all of them for an operator.
 #[utoipa::path(get, path = "/v1/datasets", tag = "datasets", responses((status = OK, body = Datasets)))]
 pub async fn list_datasets(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Datasets> {
+    let _turn = app.listings.take(&caller, 1).await?;
     Ok(Json(Datasets { datasets: app.node.ledger.datasets(&caller).await?.into_iter().map(show).collect() }))
 }
 

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use ledger::{Caller, EvaluationState, FitId};
 use serde::Deserialize;
 
-use super::App;
+use super::app::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path, Query};
 use crate::api::{self, Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
@@ -53,6 +53,7 @@ pub async fn list_evaluations(
 }
 
 pub async fn all(app: &App, caller: &Caller, fit: FitId, from: u64) -> Result<Vec<Evaluation>, Error> {
+    let _turn = app.listings.take(caller, 1).await?;
     let brief = |evaluation| Ok(Evaluation { prediction: None, ..show(evaluation)? });
     app.node.ledger.evaluations(caller, fit, from).await?.iter().map(brief).collect()
 }
@@ -73,7 +74,7 @@ pub async fn follow_evaluation(
     Path((id, seq)): Path<(FitId, u64)>,
     Query(Wait { wait }): Query<Wait>,
 ) -> Reply<Evaluation> {
-    let (wait, _place) = app.wait(wait)?;
+    let (wait, _place) = app.wait(&caller, wait)?;
     let evaluation = app.node.ledger.evaluation(&caller, id, seq, wait).await?;
     let mut shown = show(&evaluation)?;
     match (shown.state, evaluation.run) {
@@ -117,6 +118,7 @@ pub async fn trace(
     };
     let location =
         records::decode::<Saved>(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
+    let _turn = app.listings.take(&caller, 1).await?;
     let json = app
         .node
         .traces

@@ -1,18 +1,13 @@
 //! The parts of a request, each bounded and each refused in the documented shape.
 
-use std::time::Duration;
-
-use axum::body::Body;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::header;
 use axum::http::request::Parts;
-use bytes::Bytes;
-use http_body_util::BodyExt;
 use ledger::{Caller, Role};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout_at};
 
-use super::App;
+use super::app::App;
+use super::body;
 use super::errors::not_found;
 use super::room::Pass;
 use crate::api::{Code, Error, invalid};
@@ -22,9 +17,6 @@ use crate::node::secrets::Secrets;
 pub const OPERATOR: &str = "operator";
 const LONGEST_JSON: usize = 16 << 10;
 const LONGEST_KEY: usize = 255;
-/// A body must keep up this many bytes a second, after a head start.
-const SLOWEST_BODY: f64 = 32e3;
-const HEAD_START: Duration = Duration::from_secs(20);
 
 /// Whom the token that the nodes were started with stands for.
 pub fn operator() -> Caller {
@@ -51,7 +43,8 @@ impl FromRequestParts<App> for Bearer {
         } else {
             app.node.ledger.authenticate(hash).await?.ok_or_else(unknown)?
         };
-        parts.extensions.get().inspect(|pass: &&Pass| pass.vouch());
+        parts.extensions.get().inspect(|pass: &&Pass| pass.vouch(&caller.owner));
+        parts.extensions.insert(caller.clone());
         Ok(Self(caller))
     }
 }
@@ -96,46 +89,24 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// A JSON body, whatever its `Content-Type` says, so that a bare `curl -d` works.
+/// A JSON body, whatever its `Content-Type` says, so that a bare `curl -d` works. It must follow a [`Bearer`].
 pub struct Document<T, const LIMIT: usize = LONGEST_JSON>(pub T);
 
-impl<S: Sync, T: DeserializeOwned, const LIMIT: usize> FromRequest<S> for Document<T, LIMIT> {
+impl<T: DeserializeOwned, const LIMIT: usize> FromRequest<App> for Document<T, LIMIT> {
     type Rejection = Error;
 
-    async fn from_request(request: Request, _: &S) -> Result<Self, Error> {
-        let bytes = read(request.into_body(), LIMIT).await?;
+    async fn from_request(request: Request, app: &App) -> Result<Self, Error> {
+        let (parts, body) = request.into_parts();
+        let length = body::longest(&body, LIMIT)?;
+        let room = match parts.extensions.get::<Caller>().filter(|_| length > LONGEST_JSON as u64) {
+            Some(caller) => Some(app.documents.take(caller, body::mebibytes(length)).await?),
+            None => None,
+        };
+        let bytes = body::read(body, LIMIT, room.as_ref()).await?;
         let mut json = serde_json::Deserializer::from_slice(&bytes);
         let document = serde_path_to_error::deserialize(&mut json)
             .map_err(|error| invalid(format!("in the body: {error}")))?;
         json.end().map_err(|error| invalid(format!("in the body: {error}")))?;
         Ok(Self(document))
     }
-}
-
-pub fn too_long(limit: usize) -> Error {
-    Error::new(
-        Code::TooLarge,
-        format!("the body is longer than the limit of {limit} bytes; send less, or gzip a dataset"),
-    )
-}
-
-/// A whole body of at most `limit` bytes.
-pub async fn read(mut body: Body, limit: usize) -> Result<Bytes, Error> {
-    let started = Instant::now();
-    let mut bytes = Vec::new();
-    loop {
-        let deadline = started + HEAD_START + Duration::from_secs_f64(bytes.len() as f64 / SLOWEST_BODY);
-        let stalled = |_| Error::new(Code::Unavailable, "the body came too slowly; send it again");
-        let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(stalled)? else { break };
-        let data = frame
-            .map_err(|error| invalid(format!("the body is cut short: {error}")))?
-            .into_data()
-            .unwrap_or_default();
-        if bytes.len() + data.len() > limit {
-            return Err(too_long(limit));
-        }
-        bytes.extend_from_slice(&data);
-    }
-    bytes.shrink_to_fit();
-    Ok(bytes.into())
 }

@@ -5,11 +5,12 @@ use axum::extract::State;
 use ledger::{Caller, DatasetId, FitId};
 use serde::Deserialize;
 
+use super::app::App;
 use super::errors::{Reply, not_found};
+use super::evaluations;
 use super::extract::{Bearer, Document, Key, Path, Query};
-use super::{App, evaluations};
 use crate::api::{DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
-use crate::node::{blocking, records};
+use crate::node::records;
 use crate::optimizer::{Estimate, Peak, Search, Value};
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
@@ -36,13 +37,15 @@ async fn check_search(
 ) -> Result<(), Error> {
     let dataset = app.node.ledger.dataset(caller, dataset).await?;
     records::check_tile(optimize.tile, dataset.n)?;
+    let _turn = app.checks.take(caller, 1).await?;
     let problem = app.node.datasets.load(&dataset, &[]).await?;
-    blocking(move || Search::new(problem.dataset(), &optimize).map(drop)).await
+    app.node.datasets.scan(&caller.owner, move || Search::new(problem.dataset(), &optimize).map(drop)).await
 }
 
 /// List your fits, or all of them for an operator.
 #[utoipa::path(get, path = "/v1/fits", tag = "fits", responses((status = OK, body = Fits)))]
 pub async fn list_fits(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Fits> {
+    let _turn = app.listings.take(&caller, 1).await?;
     let fits = app.node.ledger.fits(&caller).await?;
     Ok(Json(Fits { fits: fits.iter().map(show).collect::<Result<_, _>>()? }))
 }
@@ -65,7 +68,7 @@ pub async fn follow_fit(
     Path(id): Path<FitId>,
     Query(follow): Query<Follow>,
 ) -> Reply<Fit> {
-    let (wait, _place) = app.wait(follow.wait)?;
+    let (wait, _place) = app.wait(&caller, follow.wait)?;
     let fit = app.node.ledger.fit_beyond(&caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
     let mut shown = show(&fit)?;
     if shown.loglik.is_none() && fit.settled > 0 {

@@ -7,8 +7,9 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use ledger::FitId;
 
+use super::app::App;
 use super::extract::{Bearer, Path};
-use super::{App, evaluations, fits};
+use super::{evaluations, fits};
 use crate::api::{Code, Error, Evaluation, Optimize, Parameters, Report};
 use crate::node::records;
 

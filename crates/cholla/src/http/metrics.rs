@@ -6,27 +6,17 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::header;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use prometheus_client::encoding::{EncodeLabelSet, text};
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::family::Family;
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
-use super::App;
+use super::app::{App, Exchange, Requests};
 use super::extract::{Bearer, operator};
 use crate::api::{Code, Error};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-/// The route is its pattern, such as `/v1/fits/{id}`, so that no client can make new series.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-pub struct Exchange {
-    route: String,
-    status: u16,
-}
-
-pub type Requests = Family<Exchange, Counter>;
 
 /// Counts and logs each request.
 pub async fn observe(State(requests): State<Requests>, request: Request, next: Next) -> Response {

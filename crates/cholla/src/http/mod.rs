@@ -1,5 +1,7 @@
 //! The HTTP API. Every node serves all of it, and keeps nothing between requests.
 
+mod app;
+mod body;
 mod cluster;
 mod datasets;
 mod errors;
@@ -16,52 +18,21 @@ mod server;
 mod tokens;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::TlsAcceptor;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::api::{Code, Error, invalid};
+use self::app::App;
 use crate::node::Node;
 
-const LONGEST_WAIT: f64 = 300.0;
-const WAITERS: usize = 2048;
-
-/// What handlers share.
-#[derive(Clone)]
-struct App {
-    node: Arc<Node>,
-    waiters: Arc<Semaphore>,
-    /// One permit for each byte of the uploads in hand.
-    upload_room: Arc<Semaphore>,
-    requests: metrics::Requests,
-}
-
-impl App {
-    /// How long a long poll may last, and its place among those that wait.
-    fn wait(&self, seconds: Option<f64>) -> Result<(Duration, SemaphorePermit<'_>), Error> {
-        let seconds = seconds.unwrap_or(0.0);
-        if seconds.is_nan() || seconds < 0.0 {
-            return Err(invalid("wait must be a number of seconds, zero or more"));
-        }
-        let crowded =
-            |_| Error::new(Code::Unavailable, "too many requests are waiting here; try another node");
-        let place = self.waiters.try_acquire_many(u32::from(seconds > 0.0)).map_err(crowded)?;
-        Ok((Duration::from_secs_f64(seconds.min(LONGEST_WAIT)), place))
-    }
-}
-
 pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
-    let waiters = Arc::new(Semaphore::new(WAITERS));
-    let upload_room = Arc::new(Semaphore::new(datasets::UPLOAD_ROOM));
-    let requests = metrics::Requests::default();
-    let router = router().layer(middleware::from_fn_with_state(requests.clone(), metrics::observe));
-    server::accept(listener, tls, router.with_state(App { node, waiters, upload_room, requests })).await;
+    let app = App::new(node);
+    let router = router().layer(middleware::from_fn_with_state(app.requests.clone(), metrics::observe));
+    server::accept(listener, tls, router.with_state(app)).await;
 }
 
 fn router() -> Router<App> {

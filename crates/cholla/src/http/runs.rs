@@ -8,7 +8,7 @@ use executor::Cell;
 use ledger::FitId;
 use tile::Precision;
 
-use super::App;
+use super::app::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Path};
 use crate::api::{Run, Runs, TileMap};

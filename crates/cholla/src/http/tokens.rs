@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use ledger::{Caller, Role};
 
-use super::App;
+use super::app::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, OPERATOR, Path};
 use crate::api::{NewToken, Token, Tokens, invalid};

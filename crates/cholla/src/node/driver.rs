@@ -11,8 +11,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use ledger::{Drive, EvaluationState};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
-use super::{Node, blocking, records};
+use super::{Node, records};
 use crate::api::{self, Code, NewEvaluation, Optimize, Parameters};
 use crate::optimizer::{Estimate, Search, Step, Value};
 
@@ -56,20 +57,28 @@ enum Halt {
 
 async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     let spec: Optimize = records::decode(&drive.spec)?;
-    let deadline = Instant::now() + node.dataset_patience * RESUBMISSIONS;
-    let problem = loop {
+    let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
+    let (problem, turn) = loop {
+        // Taken before the dataset is loaded, so that a fit holds no memory while it waits.
+        let turn = node.searches.take(&drive.caller.owner, 1).await;
         // The dataset's sources change as nodes come and go.
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
         match node.datasets.load(&latest.ok_or(ledger::Error::Superseded)?.dataset, &[]).await {
-            Err(error) if error.retryable && Instant::now() < deadline => sleep(PAUSE).await,
-            loaded => break loaded?,
+            Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
+            loaded => break (loaded?, turn),
         }
+        drop(turn);
+        sleep(PAUSE).await;
     };
     let mut driver = Driver { node, drive, spec: spec.clone(), next_seq: 0 };
     let threads = node.machine.threads;
-    let begin =
-        move || Search::new(problem.dataset(), &spec).map(|new| new.rehearse(problem.dataset(), threads));
-    let mut search = blocking(begin).await?;
+    // A cancellation drops this future, which cannot stop another thread. The guard tells that thread to stop.
+    let stop = CancellationToken::new();
+    let _stop_when_dropped = stop.clone().drop_guard();
+    let begin = move || {
+        Search::new(problem.dataset(), &spec).map(|new| new.rehearse(problem.dataset(), threads, &stop))
+    };
+    let mut search = turn.hold_during(begin).await?;
     loop {
         match search.ask() {
             Step::Evaluate(points) => {

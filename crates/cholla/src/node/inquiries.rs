@@ -66,7 +66,7 @@ pub(super) fn answer(node: &Arc<Node>) {
     calls::answer(&node.endpoint, move |Leave(id)| {
         let meant = this.endpoint.me().id == id;
         if meant {
-            this.asked_to_leave.notify_one();
+            this.ask_to_leave();
         }
         ready(meant)
     });

@@ -1,8 +1,11 @@
 //! From flags to the parts of a node.
 
+use std::fs::{self, Permissions};
 use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +20,7 @@ use transport::Endpoint;
 use super::datasets::Datasets;
 use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
 use super::secrets::{BUILD, Secrets};
+use super::shares::Shares;
 use super::traces::Traces;
 use super::{Error, Node, Options, host};
 
@@ -24,6 +28,9 @@ use super::{Error, Node, Options, host};
 const SEED_LOOKUPS: usize = 60;
 /// Freeing gigabytes of tiles takes a killed process a while.
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
+/// Searches for a starting point that run at once: two, and one more for every two threads up to this many.
+const SEARCHES: u64 = 2;
+const MOST_SEARCH_THREADS: usize = 8;
 
 pub async fn start(
     options: &Options,
@@ -56,6 +63,7 @@ pub async fn start(
     let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));
     let arithmetic = tile::arithmetic();
     tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic, build = BUILD, "starting");
+    close_to_others(&options.data);
     let capacity = likelihood::Pool::capacity(memory, threads);
     let profile = Profile {
         url,
@@ -94,9 +102,20 @@ pub async fn start(
         endpoint,
         executor,
         dataset_patience,
+        searches: Shares::new(SEARCHES + threads.min(MOST_SEARCH_THREADS) as u64 / 2),
         asked_to_leave: Notify::new(),
     };
     Ok((Arc::new(node), events, listener))
+}
+
+/// Earlier versions left the folder open to all users. Closing it shuts them out of everything inside.
+fn close_to_others(folder: &Path) {
+    match fs::set_permissions(folder, Permissions::from_mode(0o700)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            tracing::warn!(folder = %folder.display(), %error, "cannot close the data folder to other users");
+        }
+        _ => {}
+    }
 }
 
 /// A node that is restarted at once finds its ports and files still held by the process that is dying.

@@ -29,7 +29,7 @@ pub enum TlsError {
 }
 
 /// `None` if the API is to be plain HTTP.
-pub(super) fn acceptor(options: &Options) -> Result<Option<TlsAcceptor>, TlsError> {
+pub fn acceptor(options: &Options) -> Result<Option<TlsAcceptor>, TlsError> {
     let (Some(chain), Some(key)) = (&options.tls_cert, &options.tls_key) else { return Ok(None) };
     let unreadable = |flag, path: &Path| {
         let path = path.display().to_string();

@@ -4,6 +4,7 @@
 use covariance::Design;
 use geometry::Dataset;
 use rayon::ThreadPoolBuilder;
+use tokio_util::sync::CancellationToken;
 
 use super::curvature::{self, STEP};
 use super::frame::Frame;
@@ -25,15 +26,16 @@ const EVALUATIONS_A_ROUND: usize = MOST_EVALUATIONS as usize / 4;
 impl Search {
     /// Moves a new search from its start to near the peak. That takes seconds on a large dataset.
     /// The result does not depend on the number of `threads`.
-    pub fn rehearse(mut self, dataset: &Dataset, threads: usize) -> Self {
+    /// Once `stop` is cancelled it returns soon, with a search that must not be used.
+    pub fn rehearse(mut self, dataset: &Dataset, threads: usize, stop: &CancellationToken) -> Self {
         let Ok(design) = Design::new(dataset, &Mean::model(self.options.mean.as_ref())) else { return self };
         let blocks = Blocks::new(dataset.sites(), &design);
         let restricted = self.options.mean.as_ref().is_some_and(|mean| mean.reml);
         let pool = ThreadPoolBuilder::new().num_threads(threads).build().expect("a node can start threads");
         pool.install(|| {
-            self.learn(&blocks.vecchia(FEW_BLOCKS, restricted));
-            if blocks.count() > FEW_BLOCKS {
-                self.learn(&blocks.vecchia(MANY_BLOCKS, restricted));
+            self.learn(&blocks.vecchia(FEW_BLOCKS, restricted, stop));
+            if blocks.count() > FEW_BLOCKS && !stop.is_cancelled() {
+                self.learn(&blocks.vecchia(MANY_BLOCKS, restricted, stop));
             }
         });
         self

@@ -35,7 +35,7 @@ fn search(
     options: &Optimize,
     objective: impl Fn(Parameters) -> Result<Value, Error>,
 ) -> (Result<Estimate, Error>, Vec<Parameters>) {
-    run(Search::new(dataset, options).unwrap().rehearse(dataset, 1), objective)
+    run(Search::new(dataset, options).unwrap().rehearse(dataset, 1, &Default::default()), objective)
 }
 
 fn run(
@@ -94,7 +94,9 @@ fn a_rehearsal_saves_evaluations_and_ends_on_the_same_peak() {
 #[test]
 fn a_rehearsal_does_not_depend_on_the_threads() {
     let data = dataset(1.0);
-    let opening = |threads| Search::new(&data, &Optimize::default()).unwrap().rehearse(&data, threads).ask();
+    let opening = |threads| {
+        Search::new(&data, &Optimize::default()).unwrap().rehearse(&data, threads, &Default::default()).ask()
+    };
     assert_eq!(opening(1), opening(3));
 }
 
@@ -105,7 +107,8 @@ fn a_misleading_rehearsal_costs_only_evaluations() {
         let model = covariance::Model::matern(1.0, range, smoothness, nugget);
         let other = Simulation { layout: Case::Medium.layout(), model, sites: SITES, seed: 2 };
         let other = Dataset::from_csv(&other.draw().unwrap().to_csv()).unwrap();
-        let misled = Search::new(&data, &Optimize::default()).unwrap().rehearse(&other, 1);
+        let misled =
+            Search::new(&data, &Optimize::default()).unwrap().rehearse(&other, 1, &Default::default());
         let estimate = run(misled, |point| evaluate(&data, point)).0.unwrap();
         assert!(estimate.converged && (estimate.loglik - maximum(&data).loglik).abs() < 0.01, "{estimate:?}");
     }

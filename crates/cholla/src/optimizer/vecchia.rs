@@ -8,6 +8,7 @@ use std::ops::Range;
 use covariance::{Covariance, Design, SmallFactor};
 use geometry::{Bounds, Sites};
 use rayon::prelude::*;
+use tokio_util::sync::CancellationToken;
 
 use super::Value;
 use super::curvature::pairs;
@@ -37,6 +38,8 @@ pub struct Vecchia {
     restricted: bool,
     /// The number of sites, less that of coefficients if the likelihood is restricted.
     observations: f64,
+    /// Once this is cancelled, every evaluation fails at once.
+    stop: CancellationToken,
 }
 
 /// One block's density, given its neighbours.
@@ -65,7 +68,7 @@ impl<'a> Blocks<'a> {
     }
 
     /// The likelihood from about `most` blocks. Each level gets a like share, as each tells of its own scale.
-    pub fn vecchia(&self, most: usize, restricted: bool) -> Vecchia {
+    pub fn vecchia(&self, most: usize, restricted: bool, stop: &CancellationToken) -> Vecchia {
         let (mut sample, mut start) = (Vec::new(), 0);
         for coarseness in (0..4).rev() {
             let end = self.count() / COARSER.pow(coarseness);
@@ -78,7 +81,13 @@ impl<'a> Blocks<'a> {
         let terms = sample.par_iter().map(|&(block, weight)| self.term(block, weight)).collect();
         let width = self.design.vectors().len();
         let coefficients = if restricted { width - 1 } else { 0 };
-        Vecchia { terms, width, restricted, observations: (self.rows.len() - coefficients) as f64 }
+        Vecchia {
+            terms,
+            width,
+            restricted,
+            observations: (self.rows.len() - coefficients) as f64,
+            stop: stop.clone(),
+        }
     }
 
     fn members(&self, block: usize) -> Range<usize> {
@@ -140,6 +149,9 @@ impl Term {
 impl Vecchia {
     pub fn evaluate(&self, at: Parameters) -> Result<Value, Error> {
         let parameters = covariance::Model::from(at);
+        if self.stop.is_cancelled() {
+            return Err(Error::new(Code::Cancelled, "the fit was cancelled"));
+        }
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
         parameters.validate().map_err(|_| singular())?;
         let (covariance, width) = (Covariance::new(&parameters), self.width);

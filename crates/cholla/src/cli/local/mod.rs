@@ -5,9 +5,9 @@ mod ports;
 pub mod scratch;
 pub mod up;
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -214,7 +214,9 @@ fn launch(
     log: &Path,
     adjust: impl Fn(&mut Command) -> io::Result<()>,
 ) -> io::Result<Child> {
-    let log = File::options().create(true).append(true).open(log)?;
+    let log = File::options().create(true).append(true).mode(0o600).open(log)?;
+    // An earlier version may have made it.
+    log.set_permissions(Permissions::from_mode(0o600))?;
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
     adjust(&mut command)?;

@@ -5,8 +5,10 @@
 //! the command and all the nodes have let go of the *lease*.
 
 use std::ffi::OsString;
+use std::fs::Permissions;
 use std::io::{self, BufRead, BufReader, PipeWriter, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -74,7 +76,8 @@ fn lease_folder() -> io::Result<(Keeper, PipeWriter, PathBuf)> {
 
 /// The whole life of the keeper.
 pub fn keep() -> io::Result<()> {
-    let folder = tempfile::Builder::new().prefix("cholla-").tempdir()?;
+    let folder =
+        tempfile::Builder::new().prefix("cholla-").permissions(Permissions::from_mode(0o700)).tempdir()?;
     io::stdout().write_all(&[folder.path().as_os_str().as_bytes(), b"\n"].concat())?;
     io::copy(&mut io::stdin(), &mut io::sink())?;
     folder.close()

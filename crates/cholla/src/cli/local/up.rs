@@ -1,5 +1,6 @@
 //! `cholla up`: a lasting cluster in a folder.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -37,7 +38,11 @@ pub struct Options {
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut interrupts = Interrupts::catch()?;
     let nodes = usize::from(options.nodes);
-    let dir = fs::create_dir_all(&options.dir).and_then(|()| std::path::absolute(&options.dir));
+    let dir = fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&options.dir)
+        .and_then(|()| std::path::absolute(&options.dir));
     let dir = dir.map_err(cannot(format!("make {}", options.dir.display())))?;
     let ports = claim_ports(&dir, nodes)?;
     // Its presence says that the cluster takes work.

@@ -1,62 +1,50 @@
 //! Datasets on a node: uploads, the copies that the ledger asks for, and a cache of parsed ones.
 
+mod cache;
 mod disk;
 mod files;
 mod spread;
 mod sweep;
 mod upload;
 
-use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use ledger::{Dataset, Digest, Ledger};
 use likelihood::Problem;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use transport::{Endpoint, Peer};
 
+use cache::Cache;
 pub use files::LARGEST_FILE;
 use files::{File, Files};
 use spread::Sources;
 pub(super) use sweep::keep_sweeping;
 
-use super::blocking;
+use super::shares::Shares;
 use crate::api::{self, Code};
 
-/// What the cache may hold beside its newest entry.
-const CACHE_BYTES: usize = 192 << 20;
-/// A parsed site, with an ordering for each method and the multiscale method's rotations.
-const BYTES_PER_SITE: usize = 384;
-
-struct Cached {
-    /// Kept for the rest of the gang, even if this node's disk is full.
-    file: File,
-    problem: Arc<Problem>,
-}
+/// A parse may inflate its file many times over, so few run at once. One analyst may have two of these.
+const SCANS: u64 = 3;
 
 pub struct Datasets {
     ledger: Ledger,
     endpoint: Endpoint,
     files: Arc<Files>,
-    /// Most recently used first.
-    cache: Mutex<VecDeque<Cached>>,
-    /// A parse may inflate its file many times over, so few run at once.
-    parsers: Arc<Semaphore>,
+    cache: Mutex<Cache>,
+    /// Turns at reading through a whole dataset.
+    scans: Shares,
 }
 
 impl Datasets {
     pub fn open(folder: PathBuf, ledger: Ledger, endpoint: Endpoint) -> Self {
         let files = Files::start(endpoint.clone(), disk::Disk::open(folder), ledger.disk());
-        Self { ledger, endpoint, files, cache: Mutex::default(), parsers: Arc::new(Semaphore::new(2)) }
+        Self { ledger, endpoint, files, cache: Mutex::default(), scans: Shares::new(SCANS) }
     }
 
     /// The parsed dataset, if it is at hand.
     pub fn cached(&self, hash: &Digest) -> Option<Arc<Problem>> {
-        let mut cache = self.cache.lock();
-        let place = cache.iter().position(|cached| cached.file.hash == *hash)?;
-        cache.make_contiguous()[..=place].rotate_right(1);
-        Some(cache[0].problem.clone())
+        self.cache.lock().get(hash)
     }
 
     /// The parsed dataset, fetched if need be along with the rest of `gang`.
@@ -65,7 +53,7 @@ impl Datasets {
             return Ok(problem);
         }
         let file = self.obtain(dataset, gang).await?;
-        let problem = self.parse(file.clone()).await?;
+        let problem = self.parse(&dataset.owner, file.clone()).await?;
         // This copy only spares a later fetch, so nothing waits for it.
         let files = self.files.clone();
         tokio::spawn(async move { files.save(file).await });
@@ -88,25 +76,20 @@ impl Datasets {
         })
     }
 
-    async fn parse(&self, file: File) -> Result<Arc<Problem>, api::Error> {
-        let permit = self.parsers.clone().acquire_owned().await;
+    /// Runs `work`, which reads through a dataset, on another thread and in `owner`'s turn.
+    pub async fn scan<T: Send + 'static>(&self, owner: &str, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.scans.take(owner, 1).await.hold_during(work).await
+    }
+
+    async fn parse(&self, owner: &str, file: File) -> Result<Arc<Problem>, api::Error> {
+        let turn = self.scans.take(owner, 1).await;
         if let Some(problem) = self.cached(&file.hash) {
             return Ok(problem);
         }
         let bytes = file.bytes.clone();
-        let parsed = blocking(move || {
-            let _permit = permit;
-            geometry::Dataset::from_csv(&bytes).map(Problem::new)
-        });
+        let parsed = turn.hold_during(move || geometry::Dataset::from_csv(&bytes).map(Problem::new));
         let problem = Arc::new(parsed.await.map_err(api::invalid)?);
-
-        let mut cache = self.cache.lock();
-        let mut bytes = 0;
-        cache.retain(|cached| {
-            bytes += cached.file.bytes.len() + BYTES_PER_SITE * cached.problem.dataset().len().max(1024);
-            bytes <= CACHE_BYTES && cached.file.hash != file.hash
-        });
-        cache.push_front(Cached { file, problem: problem.clone() });
+        self.cache.lock().insert(owner, file, problem.clone());
         Ok(problem)
     }
 }

@@ -30,9 +30,9 @@ impl Datasets {
         let disk = self.files.disk().clone();
         let (inventory, disk) = blocking(move || (disk.inventory(), disk)).await;
         let mut held = inventory.hashes.clone();
-        held.extend(self.cache.lock().iter().map(|cached| cached.file.hash));
+        held.extend(self.cache.lock().hashes());
         let Ok(condemned) = self.ledger.condemned(&held).await else { return false };
-        self.cache.lock().retain(|cached| !condemned.contains(&cached.file.hash));
+        self.cache.lock().forget(&condemned);
         blocking(move || disk.erase(&condemned, &inventory)).await
     }
 }

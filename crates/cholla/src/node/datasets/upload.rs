@@ -24,7 +24,7 @@ impl Datasets {
         csv: Bytes,
     ) -> Result<Dataset, api::Error> {
         let file = self.files.adopt(csv).await;
-        let n = self.parse(file.clone()).await?.dataset().len();
+        let n = self.parse(&caller.owner, file.clone()).await?.dataset().len();
         let era = self.ledger.expect_upload(file.hash).await?;
         let holders = self.replicate(&file).await?;
         let upload = Upload { hash: file.hash, n, size: file.bytes.len() as u64, holders, era };

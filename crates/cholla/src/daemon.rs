@@ -1,0 +1,63 @@
+//! The process behind `cholla node`: a node, with the HTTP API in front of it, until a signal stops it.
+
+use std::io;
+use std::time::Duration;
+
+use rustix::fs::Mode;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::http;
+use crate::node::{self, Error, Options};
+
+/// How long a node drains its runs after SIGTERM. Service managers kill at 30 s or later.
+const TERMINATION_GRACE: Duration = Duration::from_secs(20);
+
+/// Runs a node on a runtime of its own. SIGINT stops it at once, and SIGTERM after it has left the cluster.
+pub fn run(options: Options) -> Result<(), Error> {
+    let filter = EnvFilter::try_from_env("CHOLLA_LOG").unwrap_or_else(|_| "info,openraft=off".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(false);
+    // A log on a full disk must not take the node down.
+    let log = log.log_internal_errors(false);
+    drop(if options.log_json { log.json().try_init() } else { log.try_init() });
+    // Datasets and the ledger are for the analysts whom the API admits, not for other users of the machine.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    let threads = options.threads.map_or_else(node::cores, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.min(2))
+        .max_blocking_threads(32)
+        .thread_name("cholla-io")
+        .enable_all()
+        .build()
+        .map_err(Error::doing("start threads"))?;
+    let outcome = runtime.block_on(live(&options, threads));
+    runtime.shutdown_timeout(Duration::from_millis(500));
+    outcome
+}
+
+async fn live(options: &Options, threads: usize) -> Result<(), Error> {
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::doing("catch SIGINT"))?;
+    let mut terminate = signal(SignalKind::terminate()).map_err(Error::doing("catch SIGTERM"))?;
+    let tls = node::tls::acceptor(options)?;
+    let (node, events, listener) = tokio::select! {
+        started = node::start(options, threads) => started?,
+        _ = interrupt.recv() => return Ok(()),
+        _ = terminate.recv() => return Ok(()),
+    };
+    let work = node::work(&node, events);
+    tokio::spawn(http::serve(listener, tls, node.clone()));
+
+    let outcome = tokio::select! {
+        _ = work => Err(Error::Broken),
+        _ = interrupt.recv() => Ok(()),
+        () = node.leave_when_asked() => Ok(()),
+        () = async {
+            terminate.recv().await;
+            node.ask_to_leave();
+            drop(tokio::time::timeout(TERMINATION_GRACE, terminate.recv()).await);
+        } => Ok(()),
+    };
+    drop(tokio::time::timeout(Duration::from_secs(1), node.ledger.shutdown()).await);
+    tracing::info!("stopped");
+    outcome
+}
