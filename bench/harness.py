@@ -18,6 +18,7 @@ import urllib.parse
 import uuid
 from pathlib import Path
 
+BINARY = os.environ.get("CHOLLA_BIN", str(Path(__file__).resolve().parent.parent / "target/release/cholla"))
 TOLERANCE = 1e-8
 CASES = {
     "medium": {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.05},
@@ -103,10 +104,11 @@ class Client:
     def read(self, fit, seq, wait=0):
         return self.call("GET", f"/v1/fits/{fit}/evaluations/{seq}?wait={wait}")
 
-    def outcome(self, fit, seq):
+    def outcome(self, fit, seq, is_late=lambda: False):
+        """The evaluation once it has ended, or as it stands when `is_late` says so."""
         while True:
             evaluation = self.read(fit, seq, wait=POLL_SECONDS)
-            if evaluation["state"] in ("saved", "failed"):
+            if evaluation["state"] in ("saved", "failed") or is_late():
                 return evaluation
 
     def evaluate(self, fit, parameters, **options):
@@ -130,6 +132,11 @@ class Cluster:
         else:
             subprocess.run(self.kill_command.replace("{url}", url), shell=True, check=True)
 
+    def core_seconds(self):
+        """The processor time that the started nodes have used, the kernel's share included."""
+        stats = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in self.pids.values())
+        return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
     def workers(self):
         """Each live node's threads, busy seconds and peak memory, by its id."""
         nodes = self.client().call("GET", "/v1/status")["nodes"]
@@ -137,25 +144,26 @@ class Cluster:
 
 
 def add_cluster_arguments(parser):
-    built = Path(__file__).resolve().parent.parent / "target/release/cholla"
     parser.add_argument("--server", help="URL[,URL...] of a running cluster; token in CHOLLA_TOKEN")
     parser.add_argument("--nodes", type=int, default=16, help="nodes to start without --server")
     parser.add_argument("--threads", type=int, default=1, help="workers on each started node")
-    parser.add_argument("--binary", default=os.environ.get("CHOLLA_BIN", str(built)))
+    parser.add_argument("--binary", default=BINARY)
     parser.add_argument("--kill-command", help="with --server: shell command that kills {url}")
     parser.add_argument("--seed", type=int, default=int.from_bytes(os.urandom(3), "big"))
     parser.add_argument("--json", metavar="FILE", help="also write the figures here")
 
 
-@contextlib.contextmanager
 def cluster_from(options):
     if options.server:
         urls = options.server.split(",")
-        yield Cluster(urls, os.environ["CHOLLA_TOKEN"], kill_command=options.kill_command)
-        return
+        return contextlib.nullcontext(Cluster(urls, os.environ["CHOLLA_TOKEN"], kill_command=options.kill_command))
+    return local_cluster(options.binary, options.nodes, options.threads)
+
+
+@contextlib.contextmanager
+def local_cluster(binary, nodes, threads, flags=()):
     with tempfile.TemporaryDirectory(prefix="cholla-bench-") as folder:
-        command = [options.binary, "up", "--dir", folder]
-        command += ["--nodes", str(options.nodes), "--threads", str(options.threads)]
+        command = [binary, "up", "--dir", folder, "--nodes", str(nodes), "--threads", str(threads), *flags]
         log = Path(folder, "up.log")
         with log.open("w") as output:
             up = subprocess.Popen(command, stdout=output, stderr=output)
