@@ -17,6 +17,7 @@ first from 6,000 sites.
 | [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |
 | [scouting](scouting.md) † | not computing the tiles that will vanish |
 | [ordering](ordering.md) † | coarse to fine |
+| [families](families.md) | a covariance in one file, with named parameters |
 | [matern](matern.md) | a Bessel function in a nanosecond |
 | [half-precision](half-precision.md) † | rounding once |
 | [kernels](kernels.md), [real-mix](real-mix.md) † | the products, alone and in an evaluation |

@@ -151,7 +151,7 @@ def test_a_large_fit_is_multiscale_and_its_prediction_is_not(cluster, tmp_path):
         assert done.returncode == 0, done.stderr
         saved.write_text(done.stdout)
         last = cluster.request("GET", "/v1/fits")["fits"][-1]["id"]
-        return {row.split(",")[-1] for row in cluster.request("GET", f"/v1/fits/{last}/history").splitlines()[1:]}
+        return {row.split(",")[-2] for row in cluster.request("GET", f"/v1/fits/{last}/history").splitlines()[1:]}
 
     assert methods("fit", data, "--max-evaluations", 2, "--method", "cholesky") == {"cholesky"}
     assert methods("fit", data, "--max-evaluations", 2) == {"multiscale"}

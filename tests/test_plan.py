@@ -22,7 +22,7 @@ def test_a_harder_point_is_forecast_to_take_longer(data):
 
 def test_a_point_needs_the_dataset_and_four_valid_parameters(data):
     for arguments, named in [
-        ([data, "--variance=1"], "all four"),
+        ([data, "--variance=1"], "all the parameters"),
         (["--sites=8000", *as_flags(POINT)], "dataset"),
         ([data, *as_flags(POINT | {"smoothness": 11})], "smoothness"),
     ]:

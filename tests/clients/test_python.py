@@ -2,6 +2,7 @@
 
 import json
 import os
+import pickle
 import signal
 import sys
 import threading
@@ -173,3 +174,16 @@ def test_either_method_gives_the_same_fit_which_predicts_after_it_is_deleted(sur
     with pytest.raises(cholla.ChollaError, match="fit"):
         other.history()
     assert other.predict(survey[:3]).mean == pytest.approx(fit.predict(survey[:3]).mean, abs=0.01)
+
+
+def test_the_cluster_names_the_parameters(survey, connection):
+    covariance = cholla.Model(survey, cluster=connection).covariance
+    assert covariance.names == POINT._fields
+    assert covariance.allows(POINT._replace(nugget=0)) and not covariance.allows(POINT._replace(smoothness=0))
+    assert covariance.parameters(dict(reversed(POINT._asdict().items()))) == POINT
+    other = cholla.Parameters(variance=1, range=2, power=1.5, nugget=0)
+    assert pickle.loads(pickle.dumps(other)).power == 1.5
+    with pytest.raises(cholla.InvalidInput, match="smoothness and nugget"):
+        covariance.parameters(other)
+    with pytest.raises(cholla.InvalidInput, match="choose one of matern"):
+        cholla.Model(survey, covariance="unheard of", cluster=connection)

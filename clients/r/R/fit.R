@@ -1,7 +1,7 @@
 #' Fit a spatial model by exact maximum likelihood
 #'
-#' The response is a linear mean, plus a Gaussian field with a Matern covariance, plus independent noise. At distance
-#' `d`, with `u = d / range` and `nu = smoothness`, the field's covariance is
+#' The response is a linear mean, plus a Gaussian field plus independent noise. At distance `d`, with `u = d / range`
+#' and `nu = smoothness`, the default (Matern) covariance of the field is
 #' `variance * 2^(1 - nu) / gamma(nu) * u^nu * besselK(u, nu)`. The noise has variance `nugget`.
 #'
 #' The cluster runs the search. An interrupt cancels it.
@@ -18,6 +18,7 @@
 #' @param precision Both keep the log-likelihood to 1e-8, but `"double"` suits finite differences better.
 #' @param method What to try first, `"cholesky"` or `"multiscale"`; by default the latter for a large dataset. Both keep
 #'   the log-likelihood to 1e-8. Prediction and `precision = "double"` always use the whole Cholesky factor.
+#' @param covariance The field's covariance, by a name that `cholla covariances` lists at the shell.
 #' @param cluster See [cholla_connect()].
 #' @param progress Show how the work advances.
 #' @return An object of class `cholla`, with [methods][summary.cholla] and a [predict()][predict.cholla] method. It
@@ -29,21 +30,23 @@
 #' @export
 cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE, fixed = NULL, start = NULL,
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
-                   cluster = NULL, progress = interactive(), method = NULL) {
+                   cluster = NULL, progress = interactive(), method = NULL, covariance = "matern") {
   model <- new_model(formula, data, coords, geographic, reml)
+  if (is.null(cluster)) cluster <- default_cluster()
+  covariance <- describe_covariance(cluster, covariance)
   optimize <- list(
-    mean = model[["mean"]], fixed = some_parameters(fixed), start = some_parameters(start),
+    covariance = covariance$name, mean = model[["mean"]],
+    fixed = some_parameters(fixed, covariance), start = some_parameters(start, covariance),
     standard_errors = standard_errors, max_evaluations = max_evaluations, precision = match.arg(precision),
     method = as_method(method)
   )
-  if (is.null(cluster)) cluster <- default_cluster()
   fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = optimize))
   fit <- follow(cluster, fit, progress)
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   mean <- estimates(fit[["coefficients"]], model$labels)
   structure(class = "cholla", list(
     call = match.call(), terms = model$terms, na.action = model$na.action, spatial = model,
-    parameters = unlist(fit$parameters)[PARAMETERS] + 0, coefficients = mean$estimates,
+    covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
     loglik = fit$loglik, df = fit$degrees_of_freedom, reml = reml, converged = fit$converged,
     evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster)

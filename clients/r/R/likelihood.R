@@ -5,7 +5,8 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' For an optimizer or a sampler of your own. The mean's coefficients are profiled out.
 #'
 #' @inheritParams cholla
-#' @return A function of `c(variance, range, smoothness, nugget)`, by name or in that order, or of a matrix or data
+#' @return A function of the parameters, by name or in order (`c(variance, range, smoothness, nugget)` for the Matern
+#'   covariance), or of a matrix or data
 #'   frame with such a point in each row, which the cluster evaluates side by side. It returns `-Inf` outside the
 #'   parameters' domain and where the matrix is numerically singular, so that a search backs away. With
 #'   `strict = TRUE` it stops there instead, and says why.
@@ -17,17 +18,22 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' exp(optim(log(c(5e4, 500, 2000)), profile, control = list(fnscale = -1, reltol = 1e-4))$par)
 #' @export
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
-                              precision = c("mixed", "double"), cluster = NULL, method = NULL) {
+                              precision = c("mixed", "double"), cluster = NULL, method = NULL,
+                              covariance = "matern") {
   method <- as_method(method)
   precision <- match.arg(precision)
   model <- new_model(formula, data, coords, geographic, reml)
   if (is.null(cluster)) cluster <- default_cluster()
+  covariance <- describe_covariance(cluster, covariance)
   series <- open_series(cluster, upload(cluster, model))
   function(parameters, strict = FALSE) {
-    points <- as_points(parameters)
-    inside <- which(strict | in_domain(points))
+    points <- as_points(parameters, covariance)
+    inside <- which(strict | in_domain(points, covariance))
     requests <- lapply(inside, function(row) {
-      list(parameters = as.list(points[row, ]), mean = model[["mean"]], precision = precision, method = method)
+      list(
+        covariance = covariance$name, parameters = as.list(points[row, ]), mean = model[["mean"]],
+        precision = precision, method = method
+      )
     })
     value <- function(evaluation) {
       singular <- isTRUE(evaluation[["error"]]$code %in% c("not_positive_definite", "inaccurate"))
@@ -36,20 +42,4 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
     evaluations <- run_series(cluster, series, requests, EVALUATIONS_IN_FLIGHT)
     replace(rep(-Inf, nrow(points)), inside, vapply(evaluations, value, 0))
   }
-}
-
-as_points <- function(parameters) {
-  points <- if (is.null(dim(parameters))) t(unlist(parameters)) else as.matrix(parameters)
-  if (ncol(points) != 4 || !all(is.finite(points))) invalid("give four finite numbers: ", toString(PARAMETERS))
-  if (setequal(colnames(points), PARAMETERS)) return(points[, PARAMETERS, drop = FALSE])
-  if (any(colnames(points) %in% PARAMETERS & colnames(points) != PARAMETERS)) {
-    invalid("name all the parameters, or give them in order: ", toString(PARAMETERS))
-  }
-  `colnames<-`(points, PARAMETERS)
-}
-
-in_domain <- function(points) {
-  within <- function(name, least, most) points[, name] >= least & points[, name] <= most
-  within("variance", 1e-100, 1e100) & within("range", 1e-50, 1e50) & within("nugget", 0, 1e100) &
-    points[, "smoothness"] > 0 & points[, "smoothness"] <= 10
 }

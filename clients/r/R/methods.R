@@ -3,7 +3,7 @@
 #' [AIC()], [BIC()], [confint()] and [update()] work through these methods.
 #'
 #' @param object,x A fit from [cholla()].
-#' @param which `"mean"` for the coefficients, or `"covariance"` for the variance, range, smoothness and nugget.
+#' @param which `"mean"` for the coefficients, or `"covariance"` for the covariance's parameters.
 #'   `vcov()` leaves out those that are fixed or on a bound.
 #' @param digits How many significant digits to show.
 #' @param ... Ignored.
@@ -38,7 +38,8 @@ print.cholla <- function(x, digits = max(3, getOption("digits") - 3), ...) {
 }
 
 report <- function(fit, parameters, print_mean, digits) {
-  cat(sprintf("Matern model of %d sites, fitted by %s\n", stats::nobs(fit), if (fit$reml) "REML" else "ML"))
+  name <- sub("^(.)", "\\U\\1", c(fit[["covariance"]], "matern")[1], perl = TRUE)
+  cat(sprintf("%s model of %d sites, fitted by %s\n", name, stats::nobs(fit), if (fit$reml) "REML" else "ML"))
   if (length(fit$na.action)) cat("(", stats::naprint(fit$na.action), ")\n", sep = "")
   cat("\nCall:", deparse(fit$call), sep = "\n")
   cat("\nCovariance", if (fit$spatial$geographic) " (range in km)", ":\n", sep = "")

@@ -1,4 +1,3 @@
-PARAMETERS <- c("variance", "range", "smoothness", "nugget")
 # A covariate under one of these names would be read as something else.
 RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
 
@@ -66,13 +65,4 @@ upload <- function(cluster, model) {
   rows <- do.call(paste, c(lapply(unname(model$columns), exact), sep = ","))
   csv <- enc2utf8(paste0(c(header, rows), "\n", collapse = ""))
   request(cluster, "POST", "/v1/datasets", charToRaw(csv))$id
-}
-
-some_parameters <- function(given) {
-  given <- unlist(given)
-  if (!length(given)) return(NULL)
-  if (is.null(names(given)) || !all(names(given) %in% PARAMETERS) || !all(is.finite(given))) {
-    invalid("parameters must be finite, and named from among ", toString(PARAMETERS))
-  }
-  as.list(given)
 }

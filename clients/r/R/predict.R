@@ -37,8 +37,8 @@ predict.cholla <- function(object, newdata, precision = c("mixed", "double"), cl
   if (!length(complete)) invalid("`newdata` has no complete row")
   requests <- lapply(unname(split(complete, (seq_along(complete) - 1) %/% SITES_A_PREDICTION)), function(rows) {
     list(
-      parameters = as.list(object$parameters), mean = model[["mean"]], precision = precision,
-      predict = lapply(columns, function(column) I(column[rows]))
+      covariance = object[["covariance"]], parameters = as.list(object$parameters), mean = model[["mean"]],
+      precision = precision, predict = lapply(columns, function(column) I(column[rows]))
     )
   })
   if (is.null(cluster)) cluster <- recall(object$cluster)

@@ -17,7 +17,8 @@ cholla(
   precision = c("mixed", "double"),
   cluster = NULL,
   progress = interactive(),
-  method = NULL
+  method = NULL,
+  covariance = "matern"
 )
 }
 \arguments{
@@ -46,14 +47,16 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 
 \item{method}{What to try first, \code{"cholesky"} or \code{"multiscale"}; by default the latter for a large dataset. Both keep
 the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always use the whole Cholesky factor.}
+
+\item{covariance}{The field's covariance, by a name that \verb{cholla covariances} lists at the shell.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It
 can be saved, and holds no token unless its formula's environment does.
 }
 \description{
-The response is a linear mean, plus a Gaussian field with a Matern covariance, plus independent noise. At distance
-\code{d}, with \code{u = d / range} and \code{nu = smoothness}, the field's covariance is
+The response is a linear mean, plus a Gaussian field plus independent noise. At distance \code{d}, with \code{u = d / range}
+and \code{nu = smoothness}, the default (Matern) covariance of the field is
 \code{variance * 2^(1 - nu) / gamma(nu) * u^nu * besselK(u, nu)}. The noise has variance \code{nugget}.
 }
 \details{

@@ -12,7 +12,8 @@ cholla_likelihood(
   reml = FALSE,
   precision = c("mixed", "double"),
   cluster = NULL,
-  method = NULL
+  method = NULL,
+  covariance = "matern"
 )
 }
 \arguments{
@@ -33,9 +34,12 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 
 \item{method}{What to try first, \code{"cholesky"} or \code{"multiscale"}; by default the latter for a large dataset. Both keep
 the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always use the whole Cholesky factor.}
+
+\item{covariance}{The field's covariance, by a name that \verb{cholla covariances} lists at the shell.}
 }
 \value{
-A function of \code{c(variance, range, smoothness, nugget)}, by name or in that order, or of a matrix or data
+A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern
+covariance), or of a matrix or data
 frame with such a point in each row, which the cluster evaluates side by side. It returns \code{-Inf} outside the
 parameters' domain and where the matrix is numerically singular, so that a search backs away. With
 \code{strict = TRUE} it stops there instead, and says why.

@@ -31,7 +31,7 @@
 
 \item{digits}{How many significant digits to show.}
 
-\item{which}{\code{"mean"} for the coefficients, or \code{"covariance"} for the variance, range, smoothness and nugget.
+\item{which}{\code{"mean"} for the coefficients, or \code{"covariance"} for the covariance's parameters.
 \code{vcov()} leaves out those that are fixed or on a bound.}
 }
 \value{

@@ -8,9 +8,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::family::matern::Matern;
 use crate::{Domain, FAMILIES, Family, Parameter, Role};
 
-/// The most parameters that a model may have. A fixed limit lets a model be copied like a number.
-const MOST_PARAMETERS: usize = 16;
-
 /// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
 ///
 /// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
@@ -18,7 +15,7 @@ const MOST_PARAMETERS: usize = 16;
 #[derive(Clone, Copy)]
 pub struct Model {
     family: &'static dyn Family,
-    values: [f64; MOST_PARAMETERS],
+    values: [f64; Model::MOST_PARAMETERS],
 }
 
 /// Why some names and numbers are not a model.
@@ -56,6 +53,9 @@ pub enum ModelError {
 }
 
 impl Model {
+    /// The most parameters that a model may have. A fixed limit lets a model be copied like a number.
+    pub const MOST_PARAMETERS: usize = 16;
+
     /// The Matérn model.
     pub fn matern(variance: f64, range: f64, smoothness: f64, nugget: f64) -> Self {
         Self::of(&Matern).with_values(&[variance, range, smoothness, nugget])
@@ -63,7 +63,7 @@ impl Model {
 
     /// A model of this family with variance 1, range 1, no nugget, and the shape that a search starts from.
     pub fn of(family: &'static dyn Family) -> Self {
-        let mut model = Self { family, values: [0.0; MOST_PARAMETERS] };
+        let mut model = Self { family, values: [0.0; Model::MOST_PARAMETERS] };
         for (index, parameter) in model.parameters().enumerate() {
             model.values[index] = match parameter.role {
                 Role::Variance | Role::Range => 1.0,

@@ -4,6 +4,7 @@ The computing is done by a Cholla cluster: the one in $CHOLLA_SERVER, or else on
 """
 
 from .cluster import Cluster
+from .covariance import Covariance, Parameters
 from .errors import (
     Cancelled,
     ChollaError,
@@ -19,12 +20,13 @@ from .errors import (
 )
 from .fit import Fit
 from .model import Model
-from .records import Estimates, Evaluation, Parameters, Prediction
+from .records import Estimates, Evaluation, Prediction
 
 __all__ = [
     "Cancelled",
     "ChollaError",
     "Cluster",
+    "Covariance",
     "Estimates",
     "Evaluation",
     "Fit",

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 import pandas as pd
 from numpy.typing import ArrayLike
 
-from .records import Estimates, Parameters, Precision, Prediction
+from .records import Estimates, Precision, Prediction
 from .table import Table
 
 if TYPE_CHECKING:
@@ -34,7 +34,7 @@ class Fit:
     def __init__(self, model: "Model", json: Any) -> None:
         self.model = model
         self.id: str = json["id"]
-        self.parameters = Parameters(**json["parameters"])
+        self.parameters = model.covariance.parameters(json["parameters"])
         self.uncertainty = Estimates.from_json(json.get("uncertainty"))
         self.coefficients = Estimates.from_json(json.get("coefficients"), model.coefficient_names)
         self.loglik: float = json["loglik"]
@@ -54,7 +54,8 @@ class Fit:
         tables = {"Covariance (range in km)" if self.model.geographic else "Covariance": covariance}
         if self.model.coefficient_names:
             tables["Mean"] = self.coefficients.table()
-        lines = [f"Matérn model of {self.model.n:,} sites, fitted by {'REML' if self.model.reml else 'ML'}"]
+        name = self.model.covariance.name.capitalize().replace("Matern", "Matérn")
+        lines = [f"{name} model of {self.model.n:,} sites, fitted by {'REML' if self.model.reml else 'ML'}"]
         for title, table in tables.items():
             lines += ["", title, table.to_string(float_format="{:.5g}".format, na_rep="-")]
         outcome = "converged" if self.converged else "NOT converged"

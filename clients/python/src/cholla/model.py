@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from os import PathLike
 from typing import TYPE_CHECKING, Any, Self
+from urllib.parse import quote
 
 import numpy as np
 import pandas as pd
@@ -12,8 +13,9 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import errors
 from .cluster import Cluster, default_cluster
+from .covariance import Covariance, Parameters, Point
 from .fit import Fit
-from .records import Estimates, Evaluation, Method, Parameters, Point, Precision, Prediction, as_parameters
+from .records import Estimates, Evaluation, Method, Precision, Prediction
 from .series import Series, progress_bar
 from .table import EUCLIDEAN, GEOGRAPHIC, Columns, Table, as_frame, numeric
 
@@ -26,13 +28,14 @@ SITES_A_PREDICTION = 4096
 
 
 class Model:
-    """Values at sites, as a linear mean plus a Matérn field plus noise. Making one uploads the data.
+    """Values at sites, as a linear mean plus a Gaussian field plus noise. Making one uploads the data.
 
     Args:
         data: A frame, a mapping of columns, or the path of a CSV file.
         value: The column to model.
         coordinates: The columns that hold the sites; by default `lon, lat` or `x, y[, z]`.
         geographic: Whether they are longitude and latitude in degrees; by default, if they are so named.
+        covariance: The field's, by a name that `cholla covariances` lists.
         covariates: Numeric columns of the mean, which may include coordinates.
         intercept: Without it and without covariates, the mean is zero.
         reml: Use the restricted likelihood.
@@ -49,6 +52,7 @@ class Model:
         *,
         coordinates: Sequence[str] | None = None,
         geographic: bool | None = None,
+        covariance: str = "matern",
         covariates: Sequence[str] = (),
         intercept: bool = True,
         reml: bool = False,
@@ -67,6 +71,7 @@ class Model:
         mean = {"intercept": intercept, "covariates": self._columns.sent_covariates, "reml": reml}
         self._mean = {"mean": mean} if self.coefficient_names else {}
         self.cluster = cluster or default_cluster()
+        self.covariance = Covariance(self.cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}"))
         self.dataset: str = self.cluster.request("POST", "/v1/datasets", csv)["id"]
 
     @classmethod
@@ -101,7 +106,7 @@ class Model:
         )
 
     def loglik(self, parameters: Point) -> float:
-        """The log-likelihood at (variance, range, smoothness, nugget), for an optimizer of your own.
+        """The log-likelihood at a point, by name or in the order of `covariance.names`, for an optimizer of your own.
 
         It is minus infinity outside the parameters' domain and where the matrix is numerically singular, so that a
         search backs away. `evaluate` raises there instead, and says why.
@@ -115,8 +120,8 @@ class Model:
     def logliks(self, points: Iterable[Point] | pd.DataFrame, *, progress: bool | None = None) -> NDArray[np.float64]:
         """`loglik` at many points, which the cluster evaluates side by side."""
         rows: Iterable[Any] = (row for _, row in points.iterrows()) if isinstance(points, pd.DataFrame) else points
-        batch = [as_parameters(point) for point in rows]
-        inside = [index for index, point in enumerate(batch) if _in_domain(point)]
+        batch = [self.covariance.parameters(point) for point in rows]
+        inside = [index for index, point in enumerate(batch) if self.covariance.allows(point)]
         requests = [self._request(batch[index], self.precision) for index in inside]
         logliks = np.full(len(batch), -np.inf)
         for index, json in zip(inside, self._series.run(requests, EVALUATIONS_IN_FLIGHT, progress), strict=True):
@@ -153,6 +158,7 @@ class Model:
     ) -> str:
         """Starts a fit that goes on without this session, and returns its id for `wait`."""
         optimize = self._mean | {
+            "covariance": self.covariance.name,
             "fixed": {name: float(value) for name, value in (fixed or {}).items()},
             "start": {name: float(value) for name, value in (start or {}).items()},
             "standard_errors": standard_errors,
@@ -177,7 +183,8 @@ class Model:
         if json["state"] == "cancelled":
             raise errors.Cancelled(f"fit {fit} was cancelled")
         _raise_if_failed(json)
-        if (json["state"], json["dataset"], json.get("mean")) != ("done", self.dataset, self._mean.get("mean")):
+        found = json["state"], json["dataset"], json.get("covariance", "matern"), json.get("mean")
+        if found != ("done", self.dataset, self.covariance.name, self._mean.get("mean")):
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         result = Fit(self, json)
         for warning in result.warnings:
@@ -240,13 +247,8 @@ class Model:
         return Series(self.cluster, self.dataset)
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
-        point = as_parameters(parameters)._asdict()
-        return {"parameters": point, "precision": precision, "method": self.method, **self._mean}
-
-
-def _in_domain(point: Parameters) -> bool:
-    scales = 1e-100 <= point.variance <= 1e100 and 1e-50 <= point.range <= 1e50 and 0 <= point.nugget <= 1e100
-    return scales and 0 < point.smoothness <= 10
+        point = {"covariance": self.covariance.name, "parameters": self.covariance.parameters(parameters)._asdict()}
+        return {**point, "precision": precision, "method": self.method, **self._mean}
 
 
 def _raise_if_failed(json: Any) -> Any:

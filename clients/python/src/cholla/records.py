@@ -2,43 +2,19 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
 import numpy as np
 import pandas as pd
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
-from .errors import InvalidInput
+from .covariance import Parameters
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
 Method: TypeAlias = Literal["cholesky", "multiscale"]
 Precision: TypeAlias = Literal["mixed", "double"]
-
-
-class Parameters(NamedTuple):
-    """The Matérn covariance. `range` is in km for longitudes and latitudes, and `nugget` is a variance."""
-
-    variance: float
-    range: float
-    smoothness: float
-    nugget: float
-
-
-Point: TypeAlias = Parameters | Mapping[str, float] | ArrayLike
-
-
-def as_parameters(point: Point) -> Parameters:
-    try:
-        named = isinstance(point, Mapping) or (isinstance(point, pd.Series) and point.index.inferred_type == "string")
-        given: Any = point
-        parameters = Parameters(*map(float, Parameters(**given) if named else given))
-    except (TypeError, ValueError):
-        raise InvalidInput(f"give variance, range, smoothness and nugget, by name or in order: {point!r}") from None
-    if not np.isfinite(parameters).all():
-        raise InvalidInput(f"the parameters must be finite, not {parameters}")
-    return parameters
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,9 +1,10 @@
 //! Evaluations, as they are asked for and answered.
 
+use covariance::Model;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Error, Estimates, Mean, NewSites, Parameters, Prediction, Report};
+use super::{Error, Estimates, Mean, NewSites, Parameters, Prediction, Report, covariance_of};
 
 /// The arithmetic that an evaluation may use. Both keep the 1e-8 promise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
@@ -31,7 +32,10 @@ pub enum Method {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewEvaluation {
-    /// Where to evaluate.
+    /// A name from `GET /v1/covariances`; `matern` unless given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covariance: Option<String>,
+    /// Where to evaluate: a value for every parameter of the covariance.
     pub parameters: Parameters,
     /// Mixed unless told otherwise.
     #[serde(default)]
@@ -60,9 +64,10 @@ pub struct NewEvaluation {
 
 impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
-    pub fn new(parameters: Parameters, mean: Option<Mean>, precision: Precision) -> Self {
+    pub fn new(model: &Model, mean: Option<Mean>, precision: Precision) -> Self {
         Self {
-            parameters,
+            covariance: covariance_of(model),
+            parameters: model.into(),
             precision,
             method: None,
             tile: None,
@@ -71,6 +76,11 @@ impl NewEvaluation {
             mean,
             predict: None,
         }
+    }
+
+    /// Its covariance and parameters, if they are valid.
+    pub fn model(&self) -> Result<Model, Error> {
+        self.parameters.model(self.covariance.as_deref())
     }
 }
 
@@ -102,6 +112,9 @@ pub struct Evaluation {
     pub seq: u64,
     /// Where it stands.
     pub state: State,
+    /// Its covariance, unless that is `matern`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covariance: Option<String>,
     /// Where it is evaluated.
     pub parameters: Parameters,
     /// Its mean, unless that is zero.

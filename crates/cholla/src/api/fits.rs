@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Error, Inference, Mean, Method, Parameters, Precision, SomeParameters};
+use super::{Error, Inference, Mean, Method, Parameters, Precision};
 
 /// A request to open a fit.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -20,10 +20,13 @@ pub struct NewFit {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Optimize {
+    /// A name from `GET /v1/covariances`; `matern` unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub covariance: Option<String>,
     /// Where to start; the rest is guessed from the data. The first steps are taken on a quick approximation.
-    pub start: SomeParameters,
+    pub start: Parameters,
     /// Parameters to hold at these values.
-    pub fixed: SomeParameters,
+    pub fixed: Parameters,
     /// Give up after this many evaluations.
     pub max_evaluations: Option<u32>,
     /// For every evaluation.
@@ -73,6 +76,9 @@ pub struct Fit {
     pub evaluations: u64,
     /// How many of them are final.
     pub ended: u64,
+    /// The covariance that `parameters` belong to, unless that is `matern`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covariance: Option<String>,
     /// The estimate once it is done; until then, the best point so far.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parameters: Option<Parameters>,

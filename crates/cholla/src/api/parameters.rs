@@ -1,46 +1,169 @@
-//! The covariance parameters.
+//! Covariances and their parameters, by name.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::ops::Bound;
+
+use covariance::{FAMILIES, Model, Role};
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-/// The parameters of the Matérn covariance.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Parameters {
-    /// The variance of the field.
-    pub variance: f64,
-    /// The distance that scales the correlation; in km for longitudes and latitudes.
-    pub range: f64,
-    /// In (0, 10].
-    pub smoothness: f64,
-    /// The variance of the measurement error.
-    pub nugget: f64,
-}
+use super::{Error, invalid};
 
-impl From<Parameters> for covariance::Model {
-    fn from(Parameters { variance, range, smoothness, nugget }: Parameters) -> Self {
-        Self::matern(variance, range, smoothness, nugget)
+/// Values of parameters, by name. `GET /v1/covariances` lists the names; those of the Matérn covariance are
+/// `variance`, `range`, `smoothness` and `nugget`.
+#[derive(Clone, Debug, Default, PartialEq, ToSchema)]
+#[schema(value_type = std::collections::BTreeMap<String, f64>)]
+pub struct Parameters(Vec<(String, f64)>);
+
+impl Parameters {
+    /// The names and values, in the order in which they were given.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), *value))
+    }
+
+    /// The value of one parameter, if it was given.
+    pub fn get(&self, name: &str) -> Option<f64> {
+        self.iter().find(|pair| pair.0 == name).map(|pair| pair.1)
+    }
+
+    /// The valid model that has just these parameters, of the covariance of this name.
+    pub fn model(&self, covariance: Option<&str>) -> Result<Model, Error> {
+        model_named(covariance)?.with_all(self.iter()).map_err(invalid)
     }
 }
 
-impl From<covariance::Model> for Parameters {
-    fn from(model: covariance::Model) -> Self {
+/// A model of the covariance of this name, or of the default one. Its values are [placeholders](Model::of).
+pub fn model_named(covariance: Option<&str>) -> Result<Model, Error> {
+    covariance.map_or(Ok(Model::of(FAMILIES[0])), Model::named).map_err(invalid)
+}
+
+/// What a `covariance` field says of this model: nothing, if that is the default.
+pub fn covariance_of(model: &Model) -> Option<String> {
+    Some(model.name()).filter(|name| name != FAMILIES[0].name())
+}
+
+impl From<&Model> for Parameters {
+    fn from(model: &Model) -> Self {
+        model.names().zip(model.values().iter().copied()).collect()
+    }
+}
+
+/// A name that comes again replaces its earlier value.
+impl<'a> FromIterator<(&'a str, f64)> for Parameters {
+    fn from_iter<I: IntoIterator<Item = (&'a str, f64)>>(pairs: I) -> Self {
+        let mut all = Vec::<(String, f64)>::new();
+        for (name, value) in pairs {
+            all.retain(|pair| pair.0 != name);
+            all.push((name.into(), value));
+        }
+        Self(all)
+    }
+}
+
+impl Serialize for Parameters {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for Parameters {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+/// A null counts as left out.
+impl<'de> Visitor<'de> for Parameters {
+    type Value = Self;
+
+    fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("an object of numbers, by name")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(mut self, mut map: M) -> Result<Self, M::Error> {
+        while let Some((name, value)) = map.next_entry::<String, Option<f64>>()? {
+            if self.get(&name).is_some() {
+                return Err(de::Error::custom(format_args!("parameter `{name}` is given twice")));
+            } else if self.0.len() == Model::MOST_PARAMETERS {
+                return Err(de::Error::custom("no covariance has so many parameters"));
+            }
+            self.0.extend(value.map(|value| (name, value)));
+        }
+        Ok(self)
+    }
+}
+
+/// The covariances that this program can fit.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Covariances {
+    /// The first is the default.
+    pub covariances: Vec<Covariance>,
+}
+
+/// A covariance, and the parameters that it takes.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Covariance {
+    /// What a `covariance` field calls it.
+    pub name: String,
+    /// What it is.
+    pub description: String,
+    /// In the order that results follow.
+    pub parameters: Vec<Parameter>,
+}
+
+/// One parameter of a covariance.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Parameter {
+    /// Its key in `parameters`.
+    pub name: String,
+    /// What it is.
+    pub description: String,
+    /// Its valid values, in words.
+    pub domain: String,
+    /// Where those begin, unless they have no lower end.
+    pub lower: Option<Limit>,
+    /// Where they stop, unless they have no upper end.
+    pub upper: Option<Limit>,
+    /// Where a search starts, unless that is guessed from the data.
+    pub start: Option<f64>,
+}
+
+/// One end of a parameter's domain.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Limit {
+    /// Where it is.
+    pub value: f64,
+    /// Whether that value is itself valid.
+    pub included: bool,
+}
+
+impl Covariances {
+    /// Every family.
+    pub fn all() -> Self {
+        Self { covariances: FAMILIES.iter().map(|&family| Covariance::from(&Model::of(family))).collect() }
+    }
+}
+
+impl From<&Model> for Covariance {
+    fn from(model: &Model) -> Self {
+        let limit = |bound| match bound {
+            Bound::Included(value) => Some(Limit { value, included: true }),
+            Bound::Excluded(value) => Some(Limit { value, included: false }),
+            Bound::Unbounded => None,
+        };
+        let parameters = model.parameters().map(|parameter| Parameter {
+            name: parameter.name.into(),
+            description: parameter.description.into(),
+            domain: parameter.domain.to_string(),
+            lower: limit(parameter.domain.lower),
+            upper: limit(parameter.domain.upper),
+            start: if let Role::Shape(search) = parameter.role { Some(search.start) } else { None },
+        });
         Self {
-            variance: model.variance(),
-            range: model.range(),
-            smoothness: model.shape()[0],
-            nugget: model.nugget(),
+            name: model.name(),
+            description: model.family().description().into(),
+            parameters: parameters.collect(),
         }
     }
-}
-
-/// Any subset of the parameters.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-#[expect(missing_docs, reason = "the fields of `Parameters`")]
-pub struct SomeParameters {
-    pub variance: Option<f64>,
-    pub range: Option<f64>,
-    pub smoothness: Option<f64>,
-    pub nugget: Option<f64>,
 }

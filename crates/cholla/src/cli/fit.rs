@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use super::evaluation::MethodOptions;
 use super::invalid;
-use super::model::{self, MeanOptions};
+use super::model::{self, CovarianceOption, MeanOptions, settings};
 use super::output::{self, Failure, Output, count};
 use super::session::{ClusterOptions, Interrupts, Session};
-use crate::api::{self, Code, Error, Fit, FitState, SomeParameters};
+use crate::api::{self, Code, Error, Fit, FitState};
 use crate::client::Client;
 
 #[derive(clap::Args)]
@@ -15,6 +15,9 @@ use crate::client::Client;
 pub struct Options {
     /// CSV, plain or gzipped, with columns x,y[,z],value or lon,lat,value
     data: PathBuf,
+
+    #[command(flatten)]
+    covariance: CovarianceOption,
 
     /// Hold parameters fixed, as in smoothness=0.5,nugget=0
     #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
@@ -48,6 +51,7 @@ pub struct Options {
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let optimize = api::Optimize {
+        covariance: options.covariance.covariance,
         start: settings(&options.start)?,
         fixed: settings(&options.fix)?,
         max_evaluations: options.max_evaluations,
@@ -57,6 +61,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         mean: options.mean.mean(),
         standard_errors: !options.no_standard_errors,
     };
+    // A mistyped name should not wait for a cluster to start.
+    let named = optimize.start.iter().chain(optimize.fixed.iter());
+    api::model_named(optimize.covariance.as_deref())?.with_some(named).map_err(invalid)?;
     // The fit would say this too, but only at its end. What is wrong with a file, the session will say.
     let dataset = std::fs::metadata(&options.data).ok().filter(|file| file.is_file());
     let dataset = dataset.and_then(|_| geometry::Dataset::from_csv(&std::fs::read(&options.data).ok()?).ok());
@@ -85,25 +92,6 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
 }
 
-fn settings(pairs: &[String]) -> Result<SomeParameters, Error> {
-    let mut some = SomeParameters::default();
-    for pair in pairs {
-        let malformed =
-            || invalid(format!("`{pair}` is not NAME=NUMBER for variance, range, smoothness or nugget"));
-        let (name, value) = pair.split_once('=').ok_or_else(malformed)?;
-        let slot = match name.trim() {
-            "variance" => &mut some.variance,
-            "range" => &mut some.range,
-            "smoothness" => &mut some.smoothness,
-            "nugget" => &mut some.nugget,
-            _ => return Err(malformed()),
-        };
-        *slot =
-            Some(value.trim().parse().ok().filter(|value: &f64| value.is_finite()).ok_or_else(malformed)?);
-    }
-    Ok(some)
-}
-
 /// Shows each clear improvement until the search is over.
 pub async fn follow(client: &mut Client, id: &str) -> Result<Fit, Error> {
     let spinner = output::spinner("waiting for the first evaluation");
@@ -129,7 +117,7 @@ pub async fn follow(client: &mut Client, id: &str) -> Result<Fit, Error> {
 
 /// Prints the estimates of a fit that is over, or says why it has none.
 pub fn conclude(fit: &Fit, output: Output) -> Result<(), Failure> {
-    let (parameters, loglik) = match (fit.state, fit.parameters, fit.loglik) {
+    let (parameters, loglik) = match (fit.state, &fit.parameters, fit.loglik) {
         (FitState::Done | FitState::Open, Some(parameters), Some(loglik)) => (parameters, loglik),
         (FitState::Cancelled, ..) => {
             return Err(Failure::of(fit, Error::new(Code::Cancelled, "the fit was cancelled")));
@@ -141,11 +129,8 @@ pub fn conclude(fit: &Fit, output: Output) -> Result<(), Failure> {
     };
     output.result(fit, |fit| {
         let api::Inference { mean, coefficients, uncertainty, aic, .. } = &fit.inference;
-        let api::Parameters { variance, range, smoothness, nugget } = parameters;
-        let named =
-            [("variance", variance), ("range", range), ("smoothness", smoothness), ("nugget", nugget)];
         let mut rows: Vec<_> = coefficients.iter().flat_map(model::rows).collect();
-        rows.extend(named.map(|(name, value)| model::row(name, value, uncertainty.as_ref())));
+        rows.extend(parameters.iter().map(|(name, value)| model::row(name, value, uncertainty.as_ref())));
         let kind = if mean.as_ref().is_some_and(|mean| mean.reml) { " (REML)" } else { "" };
         rows.push([format!("  log-likelihood{kind}"), format!("{loglik:.4}"), String::new()]);
         rows.extend(aic.map(|aic| ["  AIC".into(), format!("{aic:.2}"), String::new()]));

@@ -40,15 +40,13 @@ pub struct Options {
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let MethodOptions { precision, method, tile } = options.how;
+    let mean = options.mean.mean().filter(|_| options.mean.any());
     let request = api::NewEvaluation {
-        parameters: options.parameters.all()?,
-        precision,
         method,
         tile,
         nodes: options.gang.or(options.cluster.nodes.map(usize::from)),
         trace: options.trace.is_some(),
-        mean: options.mean.mean().filter(|_| options.mean.any()),
-        predict: None,
+        ..api::NewEvaluation::new(&options.parameters.all()?, mean, precision)
     };
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &options.data)).await?;

@@ -1,6 +1,7 @@
 //! The command line. Results go to standard output, and everything else to standard error.
 
 mod admin;
+mod covariances;
 mod datasets;
 mod evaluation;
 mod fit;
@@ -47,7 +48,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Find the maximum-likelihood mean, variance, range, smoothness and nugget
+    /// Find the maximum-likelihood mean and covariance parameters
     Fit(fit::Options),
     /// Evaluate one log-likelihood
     Loglik(loglik::Options),
@@ -57,6 +58,8 @@ enum Command {
     Plan(plan::Options),
     /// Write a dataset drawn from the model
     Simulate(simulate::Options),
+    /// List the covariances and their parameters
+    Covariances,
     /// Run a whole cluster on this machine until interrupted
     Up(local::up::Options),
     /// Run one node of a cluster
@@ -119,6 +122,10 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Predict(options) => block_on(predict::run(options, output)),
         Command::Plan(options) => Ok(plan::run(&options, output)?),
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),
+        Command::Covariances => {
+            covariances::run(output);
+            Ok(())
+        }
         Command::Up(options) => block_on(local::up::run(options, output)),
         Command::Node(options) => {
             keep_freed_memory();

@@ -1,5 +1,7 @@
 //! The flags that describe a model, and tables of estimates.
 
+use covariance::Model;
+
 use super::output::{self, figure};
 use crate::api::{self, Error, Estimates, Mean, Parameters, invalid};
 
@@ -13,52 +15,83 @@ pub struct ParameterOptions {
     #[arg(long)]
     range: Option<f64>,
 
-    /// In (0, 10]; 0.5 is the exponential covariance
+    /// Of the Matérn covariance, in (0, 10]; 0.5 is the exponential covariance
     #[arg(long)]
     smoothness: Option<f64>,
 
     /// The variance of the measurement error
     #[arg(long)]
     nugget: Option<f64>,
+
+    #[command(flatten)]
+    covariance: CovarianceOption,
+
+    /// The covariance's further parameters
+    #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
+    with: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct CovarianceOption {
+    /// One of those that `cholla covariances` lists [default: matern]
+    #[arg(long, value_name = "NAME")]
+    pub covariance: Option<String>,
 }
 
 impl ParameterOptions {
-    pub const FLAGS: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
+    /// The parameters that have flags of their own.
+    const NAMED: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
+    pub const FLAGS: [&str; 6] = ["variance", "range", "smoothness", "nugget", "covariance", "with"];
 
-    /// For a command that takes the parameters from nowhere else.
+    /// For a command that needs every parameter. What other covariances need is checked by [`Self::all`].
     pub fn require(flag: clap::Arg) -> clap::Arg {
-        if Self::FLAGS.contains(&flag.get_id().as_str()) { flag.required(true) } else { flag }
+        let is_named = Self::NAMED.contains(&flag.get_id().as_str());
+        if is_named { flag.required_unless_present_any(["covariance", "with"]) } else { flag }
     }
 
-    /// Whether any was given.
+    /// Whether any value was given.
     pub fn any(&self) -> bool {
-        self.variance.or(self.range).or(self.smoothness).or(self.nugget).is_some()
+        self.flagged().next().is_some() || !self.with.is_empty()
     }
 
-    /// All four, if they were given and are valid.
-    pub fn all(&self) -> Result<api::Parameters, Error> {
-        let Self {
-            variance: Some(variance),
-            range: Some(range),
-            smoothness: Some(smoothness),
-            nugget: Some(nugget),
-        } = *self
-        else {
-            return Err(invalid("give --variance, --range, --smoothness and --nugget"));
-        };
-        let parameters = Parameters { variance, range, smoothness, nugget };
-        covariance::Model::from(parameters).validate().map_err(invalid)?;
-        Ok(parameters)
+    /// The model, if every parameter was given and is valid.
+    pub fn all(&self) -> Result<Model, Error> {
+        self.given()?.model(self.covariance.covariance.as_deref())
     }
 
-    pub fn or(&self, defaults: Parameters) -> Parameters {
-        Parameters {
-            variance: self.variance.unwrap_or(defaults.variance),
-            range: self.range.unwrap_or(defaults.range),
-            smoothness: self.smoothness.unwrap_or(defaults.smoothness),
-            nugget: self.nugget.unwrap_or(defaults.nugget),
+    /// The model, with what was not given taken from `defaults`, or else from the covariance itself.
+    pub fn or(&self, defaults: Model) -> Result<Model, Error> {
+        let model = api::model_named(self.covariance.covariance.as_deref())?;
+        let (defaults, given) = (Parameters::from(&defaults), self.given()?);
+        let shared = defaults.iter().filter(|(name, _)| model.index(name).is_ok());
+        let model = model.with_some(shared.chain(given.iter())).map_err(invalid)?;
+        model.validate().map(|()| model).map_err(invalid)
+    }
+
+    fn flagged(&self) -> impl Iterator<Item = (&'static str, f64)> {
+        let values = [self.variance, self.range, self.smoothness, self.nugget];
+        Self::NAMED.into_iter().zip(values).filter_map(|(name, value)| Some((name, value?)))
+    }
+
+    fn given(&self) -> Result<Parameters, Error> {
+        let with = settings(&self.with)?;
+        if let Some((name, _)) = self.flagged().find(|(name, _)| with.get(name).is_some()) {
+            return Err(invalid(format!("`{name}` is given both as --{name} and in --with; drop one")));
         }
+        Ok(self.flagged().map(|(name, value)| (name as &str, value)).chain(with.iter()).collect())
     }
+}
+
+/// Reads pairs such as `range=0.1`.
+pub fn settings(pairs: &[String]) -> Result<Parameters, Error> {
+    fn read(pair: &str) -> Option<(&str, f64)> {
+        let (name, value) = pair.split_once('=')?;
+        Some((name.trim(), value.trim().parse().ok().filter(|value: &f64| value.is_finite())?))
+    }
+    pairs
+        .iter()
+        .map(|pair| read(pair).ok_or_else(|| invalid(format!("`{pair}` is not NAME=NUMBER"))))
+        .collect()
 }
 
 #[derive(clap::Args)]

@@ -127,7 +127,5 @@ pub fn count(number: u64, noun: &str) -> String {
 }
 
 pub fn point(parameters: &Parameters) -> String {
-    let Parameters { variance, range, smoothness, nugget } = *parameters;
-    let [variance, range, smoothness, nugget] = [variance, range, smoothness, nugget].map(figure);
-    format!("variance {variance}  range {range}  smoothness {smoothness}  nugget {nugget}")
+    parameters.iter().map(|(name, value)| format!("{name} {}", figure(value))).collect::<Vec<_>>().join("  ")
 }

@@ -15,7 +15,7 @@ use crate::node::parse_size;
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
 pub struct Options {
-    /// The dataset. With all four parameters, a few of its regressions are tried
+    /// The dataset. With all the parameters, a few of its regressions are tried
     #[arg(required_unless_present = "sites", conflicts_with = "sites")]
     data: Option<PathBuf>,
 
@@ -117,16 +117,14 @@ fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
     let dataset = csv.map(|csv| geometry::Dataset::from_csv(&csv).map_err(invalid)).transpose()?;
     let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
     let precision = Mode::from(options.precision);
-    let parameters =
-        covariance::Model::from(options.parameters.or(covariance::simulate::Case::Medium.model().into()));
-    parameters.validate().map_err(invalid)?;
-    let by = |method| Attempt::first(Request { precision, method, ..Request::at(parameters) }, sites);
+    let model = options.parameters.or(covariance::simulate::Case::Medium.model())?;
+    let by = |method| Attempt::first(Request { precision, method, ..Request::at(model) }, sites);
     let first = by(options.method.map(Into::into));
     if !options.parameters.any() {
         return Ok((sites, first, Difficulty::USUAL));
     }
     let (Some(dataset), Ok(_)) = (dataset, options.parameters.all()) else {
-        return Err(invalid("to plan for a point, give the dataset and all four parameters"));
+        return Err(invalid("to plan for a point, give the dataset and all the parameters"));
     };
     let _spinner = output::spinner("trying a few regressions");
     Ok(match Difficulty::measure(&Problem::new(dataset), &first).map_err(invalid)? {

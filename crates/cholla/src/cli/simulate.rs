@@ -42,11 +42,11 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     if let (None, Output::Json) = (&options.output, output) {
         return Err(invalid("--json takes standard output; give the CSV a place with --output FILE"));
     }
-    let parameters = options.parameters.or(options.case.model().into());
+    let model = options.parameters.or(options.case.model())?;
     let layout = options.layout.unwrap_or(options.case.layout());
     let (sites, seed) = (options.sites, options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let spinner = output::spinner("drawing the field");
-    let sample = Simulation { layout, model: parameters.into(), sites, seed }.draw().map_err(invalid)?;
+    let sample = Simulation { layout, model, sites, seed }.draw().map_err(invalid)?;
     drop(spinner);
 
     let Some(path) = &options.output else {
@@ -54,16 +54,13 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     };
     let file = path.display().to_string();
     File::create(path).and_then(|file| sample.write_csv(file)).map_err(cannot(format!("write {file}")))?;
-    let Parameters { variance, range, smoothness, nugget } = parameters;
     let layout = layout.to_string();
-    let record =
-        json!({ "output": file, "n": sites, "seed": seed, "layout": layout, "parameters": parameters });
+    let record = json!({
+        "output": file, "n": sites, "seed": seed, "layout": layout,
+        "covariance": model.name(), "parameters": Parameters::from(&model),
+    });
     output.result(&record, |_| {
-        format!(
-            "Wrote {} to {file}: {layout}, variance {variance}, range {range}, smoothness {smoothness}, \
-             nugget {nugget}, seed {seed}",
-            count(sites as u64, "site")
-        )
+        format!("Wrote {} to {file}: {layout}, {model}, seed {seed}", count(sites as u64, "site"))
     });
     Ok(())
 }

@@ -129,10 +129,12 @@ pub async fn trace(
 }
 
 fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
-    let NewEvaluation { parameters, mean, .. } = records::decode::<Asked>(&evaluation.request)?.request;
+    let NewEvaluation { covariance, parameters, mean, .. } =
+        records::decode::<Asked>(&evaluation.request)?.request;
     let queued = Evaluation {
         seq: evaluation.seq,
         state: api::State::Queued,
+        covariance,
         parameters,
         mean,
         loglik: None,

@@ -9,7 +9,7 @@ use super::app::App;
 use super::errors::{Reply, not_found};
 use super::evaluations;
 use super::extract::{Bearer, Document, Key, Path, Query};
-use crate::api::{DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
+use crate::api::{self, DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
 use crate::node::records;
 use crate::optimizer::{Estimate, Peak, Search, Value};
 
@@ -78,7 +78,10 @@ pub async fn follow_fit(
             .iter()
             .filter_map(|it| peak(spec.as_ref(), fit.n, it))
             .max_by(|a, b| a.loglik.total_cmp(&b.loglik));
-        (shown.parameters, shown.loglik) = best.map(|best| (best.parameters, best.loglik)).unzip();
+        if let Some(Peak { model, loglik }) = best {
+            shown.covariance = api::covariance_of(&model);
+            (shown.parameters, shown.loglik) = (Some((&model).into()), Some(loglik));
+        }
     }
     Ok(Json(shown))
 }
@@ -87,9 +90,10 @@ pub async fn follow_fit(
 pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Peak> {
     let logdet = it.logdet? + it.logdet_information.unwrap_or(0.0);
     let value = Value { loglik: it.loglik?, logdet, quadratic: it.quadratic?, coefficients: None };
+    let model = it.parameters.model(it.covariance.as_deref()).ok()?;
     Some(match spec {
-        Some(spec) => Peak::of(spec, n as f64, it.parameters, &value),
-        None => Peak { parameters: it.parameters, loglik: value.loglik },
+        Some(spec) => Peak::of(spec, n as f64, model, &value),
+        None => Peak { model, loglik: value.loglik },
     })
 }
 
@@ -123,6 +127,7 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         state: FitState::Open,
         evaluations: fit.submitted,
         ended: fit.settled,
+        covariance: None,
         parameters: None,
         loglik: None,
         converged: None,
@@ -135,8 +140,9 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         ledger::FitState::Open => Fit { state: FitState::Running, ..open },
         ledger::FitState::Cancelled => Fit { state: FitState::Cancelled, ..open },
         ledger::FitState::Finished(result) => match records::decode(result)? {
-            Ok(Estimate { parameters, loglik, converged, warnings, inference }) => Fit {
+            Ok(Estimate { covariance, parameters, loglik, converged, warnings, inference }) => Fit {
                 state: FitState::Done,
+                covariance,
                 parameters: Some(parameters),
                 loglik: Some(loglik),
                 converged: Some(converged),

@@ -3,6 +3,7 @@
 mod app;
 mod body;
 mod cluster;
+mod covariances;
 mod datasets;
 mod errors;
 mod evaluations;
@@ -39,6 +40,8 @@ fn router() -> Router<App> {
     let (router, document) = OpenApiRouter::with_openapi(openapi::outline())
         .routes(routes!(datasets::upload, datasets::list_datasets))
         .routes(routes!(datasets::delete_dataset))
+        .routes(routes!(covariances::list_covariances))
+        .routes(routes!(covariances::describe_covariance))
         .routes(routes!(fits::open_fit, fits::list_fits))
         .routes(routes!(fits::follow_fit, fits::delete_fit))
         .routes(routes!(fits::cancel_fit))

@@ -8,13 +8,14 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use covariance::Model;
 use futures_util::FutureExt;
 use ledger::{Drive, EvaluationState};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{Node, records};
-use crate::api::{self, Code, NewEvaluation, Optimize, Parameters};
+use crate::api::{self, Code, NewEvaluation, Optimize};
 use crate::optimizer::{Estimate, Search, Step, Value};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -99,7 +100,7 @@ struct Driver<'a> {
 
 impl Driver<'_> {
     /// A lasting outcome for each point, which are computed side by side.
-    async fn evaluate(&mut self, points: &[Parameters]) -> Result<Vec<Result<Value, api::Error>>, Halt> {
+    async fn evaluate(&mut self, points: &[Model]) -> Result<Vec<Result<Value, api::Error>>, Halt> {
         let mut outcomes = vec![None; points.len()];
         let mut refusals = vec![0; points.len()];
         while outcomes.iter().any(Option::is_none) {
@@ -108,10 +109,10 @@ impl Driver<'_> {
                 submitted.push((point, self.submit(points[point]).await?));
             }
             for (point, evaluation) in submitted {
-                let (parameters, outcome) = self.outcome(evaluation).await?;
+                let (model, outcome) = self.outcome(evaluation).await?;
                 match outcome {
                     // An earlier driver's machine rounded differently. Its value is not ours to use.
-                    _ if parameters != points[point] => {}
+                    _ if model != points[point] => {}
                     Err(error) if error.retryable && refusals[point] == RESUBMISSIONS => {
                         return Err(error.into());
                     }
@@ -123,9 +124,9 @@ impl Driver<'_> {
         Ok(outcomes.into_iter().flatten().collect())
     }
 
-    async fn submit(&mut self, parameters: Parameters) -> Result<ledger::Evaluation, Halt> {
+    async fn submit(&mut self, model: Model) -> Result<ledger::Evaluation, Halt> {
         let Optimize { precision, method, tile, mean, .. } = self.spec.clone();
-        let request = NewEvaluation { method, tile, ..NewEvaluation::new(parameters, mean, precision) };
+        let request = NewEvaluation { method, tile, ..NewEvaluation::new(&model, mean, precision) };
         let mut submission = records::submission(&request, self.drive.dataset.n, self.node.machine)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;
@@ -136,7 +137,7 @@ impl Driver<'_> {
     async fn outcome(
         &self,
         mut evaluation: ledger::Evaluation,
-    ) -> Result<(Parameters, Result<Value, api::Error>), Halt> {
+    ) -> Result<(Model, Result<Value, api::Error>), Halt> {
         let request: NewEvaluation = records::decode(&evaluation.request)?;
         let (fit, seq) = (evaluation.fit, evaluation.seq);
         let outcome = loop {
@@ -154,7 +155,7 @@ impl Driver<'_> {
                 }
             }
         };
-        Ok((request.parameters, outcome))
+        Ok((request.model()?, outcome))
     }
 }
 

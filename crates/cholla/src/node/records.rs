@@ -48,7 +48,7 @@ pub struct Saved {
 }
 
 pub fn encode(record: &impl Serialize) -> Bytes {
-    serde_json::to_vec(record).expect("records have no maps").into()
+    serde_json::to_vec(record).expect("the keys of records are strings").into()
 }
 
 pub fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T, api::Error> {
@@ -102,9 +102,8 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
 
 /// Checks a request on `n` sites, and prices its first attempt.
 pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result<Submission, api::Error> {
-    let &NewEvaluation { parameters, precision, method, tile, nodes, trace, ref mean, ref predict } = request;
-    let model = covariance::Model::from(parameters);
-    model.validate().map_err(api::invalid)?;
+    let &NewEvaluation { precision, method, tile, nodes, trace, ref mean, ref predict, .. } = request;
+    let model = request.model()?;
     check_tile(tile, n)?;
     if nodes == Some(0) {
         return Err(api::invalid("nodes must be at least 1, or left out"));
@@ -117,7 +116,12 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
     let first =
         Attempt::first(Request { model, precision, method, tile, trace, mean, restricted, predict }, n);
     let (attempt, demand) = price(&first, n, machine);
-    let asked = Asked { request: NewEvaluation { predict: None, ..request.clone() }, new_sites };
+    // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
+    let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
+    let asked = Asked {
+        request: NewEvaluation { covariance, parameters, predict: None, ..request.clone() },
+        new_sites,
+    };
     Ok(Submission { request: encode(&asked), attempt, demand, nodes, seq: None })
 }
 

@@ -3,14 +3,14 @@
 //! The differences are taken in the search's own coordinates, where the likelihood is nearly quadratic, and
 //! carried over to the parameters by the delta method. A profiled variance needs no evaluations of its own.
 
+use covariance::Role;
 use tile::{Dense, Original, Precision};
 
 use super::Peak;
-use crate::api::{Estimates, Parameters};
+use crate::api::Estimates;
 
 /// In the search's coordinates, which are logarithms.
 pub const STEP: f64 = 0.03;
-const NAMES: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
 
 /// A step each way along every axis and every diagonal of two axes.
 pub fn stencil(centre: &[f64], axes: &[usize]) -> Vec<Vec<f64>> {
@@ -43,34 +43,35 @@ pub fn uncertainty(
     centre: Peak,
     stencil: &[Peak],
     observations: Option<f64>,
-    reported: [bool; 4],
+    reported: &[bool],
 ) -> Option<Estimates> {
-    let axes = stencil.len().isqrt();
+    let (axes, count) = (stencil.len().isqrt(), reported.len());
     let slope = |axis, parameter: usize| {
-        let [up, down] = [0, 1].map(|end| listed(ends(stencil, axis, axis)[end].parameters)[parameter]);
+        let [up, down] = [0, 1].map(|end| ends(stencil, axis, axis)[end].model.values()[parameter]);
         (up - down) / (2.0 * STEP)
     };
     // Independent errors of unit variance, as what each does to the parameters.
-    let mut errors: Vec<[f64; 4]> = Vec::new();
+    let mut errors: Vec<Vec<f64>> = Vec::new();
     if axes > 0 {
         let mut information = Dense::from_fn(axes, axes, |a, b| information(centre, stencil, a, b));
         information.cholesky().ok()?;
-        let mut slopes = Dense::from_fn(4, axes, |parameter, axis| slope(axis, parameter));
+        let mut slopes = Dense::from_fn(count, axes, |parameter, axis| slope(axis, parameter));
         slopes.solve_transposed(Original::new(information, Precision::F64).whole());
-        errors.extend((0..axes).map(|axis| [0, 1, 2, 3].map(|parameter| slopes.get(parameter, axis))));
+        errors
+            .extend((0..axes).map(|axis| (0..count).map(|parameter| slopes.get(parameter, axis)).collect()));
     }
-    let Parameters { variance, nugget, .. } = centre.parameters;
-    errors.extend(observations.map(|n| [variance, 0.0, 0.0, nugget].map(|size| size * (2.0 / n).sqrt())));
+    let (parameters, values): (Vec<_>, _) = (centre.model.parameters().collect(), centre.model.values());
+    let scales = |parameter: usize| matches!(parameters[parameter].role, Role::Variance | Role::Nugget);
+    let size = |parameter| if scales(parameter) { values[parameter] } else { 0.0 };
+    errors.extend(
+        observations.map(|n| (0..count).map(|parameter| size(parameter) * (2.0 / n).sqrt()).collect()),
+    );
 
-    let shown = || (0..4).filter(|&parameter| reported[parameter]);
+    let shown = || (0..count).filter(|&parameter| reported[parameter]);
     let covariance = |a: usize, b: usize| errors.iter().map(|error| error[a] * error[b]).sum();
     Some(Estimates::new(
-        shown().map(|parameter| NAMES[parameter].into()).collect(),
-        shown().map(|parameter| listed(centre.parameters)[parameter]).collect(),
+        shown().map(|parameter| parameters[parameter].name.into()).collect(),
+        shown().map(|parameter| values[parameter]).collect(),
         shown().map(|a| shown().map(|b| covariance(a, b)).collect()).collect(),
     ))
-}
-
-fn listed(Parameters { variance, range, smoothness, nugget }: Parameters) -> [f64; 4] {
-    [variance, range, smoothness, nugget]
 }

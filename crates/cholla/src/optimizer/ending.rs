@@ -2,7 +2,7 @@
 
 use super::curvature::{self, STEP};
 use super::{Estimate, Peak, Purpose, Query, Search, Step, Trial, ends_the_search, observations};
-use crate::api::{Estimates, Inference, Mean, invalid};
+use crate::api::{Estimates, Inference, Mean, covariance_of, invalid};
 
 /// A refused point this close to the estimate, along every axis, may have stopped the search.
 const BESIDE: f64 = 0.05;
@@ -51,20 +51,27 @@ impl Search {
             degrees_of_freedom: Some(freedom as u64),
             aic: Some(2.0 * (freedom as f64 - loglik)),
         };
-        let parameters = peak.parameters;
-        Some(Step::Done(Box::new(Estimate { parameters, loglik, converged: is_peak, warnings, inference })))
+        let (covariance, parameters) = (covariance_of(&peak.model), (&peak.model).into());
+        Some(Step::Done(Box::new(Estimate {
+            covariance,
+            parameters,
+            loglik,
+            converged: is_peak,
+            warnings,
+            inference,
+        })))
     }
 
     /// The stencil and the estimates themselves, as one batch, unless they are known.
     fn ask_for_the_last(&mut self, x: &[f64], peak: Peak, wants_errors: bool) {
         if wants_errors && self.stencil.is_empty() {
             for point in curvature::stencil(x, &self.space.interior(x, STEP).0) {
-                let parameters = self.trial(&point);
-                self.asked.push_back(Query { purpose: Purpose::Curvature, parameters });
+                let model = self.trial(&point);
+                self.asked.push_back(Query { purpose: Purpose::Curvature, model });
             }
         }
         if self.confirmation.is_none() && self.space.profiles() {
-            self.asked.push_back(Query { purpose: Purpose::Confirmation, parameters: peak.parameters });
+            self.asked.push_back(Query { purpose: Purpose::Confirmation, model: peak.model });
         }
     }
 
@@ -74,7 +81,7 @@ impl Search {
         let stencil =
             stencil.map_err(|error| format!("{none}, as a point beside them was refused: {error}"))?;
         let profiled = self.space.profiles().then(|| observations(&self.options, self.scales.sites));
-        curvature::uncertainty(peak, &stencil, profiled, self.space.interior(x, STEP).1)
+        curvature::uncertainty(peak, &stencil, profiled, &self.space.interior(x, STEP).1)
             .filter(|found| found.covariance.iter().flatten().all(|entry| entry.is_finite()))
             .ok_or_else(|| format!("{none}, as the likelihood is flat in some direction; fix one of them"))
     }

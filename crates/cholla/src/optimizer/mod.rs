@@ -16,6 +16,7 @@ mod vecchia;
 use std::collections::VecDeque;
 
 use bobyqa::{Bobyqa, Config, Status};
+use covariance::Model;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Code, Error, Estimates, Inference, Mean, Optimize, Parameters, invalid};
@@ -47,6 +48,9 @@ pub struct Value {
 /// The end of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Estimate {
+    /// Unless it is the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covariance: Option<String>,
     /// The best point found.
     pub parameters: Parameters,
     /// The log-likelihood there.
@@ -64,7 +68,7 @@ pub struct Estimate {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
     /// Evaluate these, side by side, and tell their outcomes in order.
-    Evaluate(Vec<Parameters>),
+    Evaluate(Vec<Model>),
     /// Nothing: this is the maximum.
     Done(Box<Estimate>),
     /// Nothing: there is no estimate to be had.
@@ -95,7 +99,7 @@ pub struct Search {
 #[derive(Clone, Debug)]
 struct Query {
     purpose: Purpose,
-    parameters: Parameters,
+    model: Model,
 }
 
 #[derive(Clone, Debug)]
@@ -120,21 +124,21 @@ struct Trial {
 #[derive(Clone, Copy, Debug)]
 pub struct Peak {
     /// The point, at its best variance.
-    pub parameters: Parameters,
+    pub model: Model,
     /// The log-likelihood there.
     pub loglik: f64,
 }
 
 impl Peak {
     /// Scaling the matrix by `s` adds `n log s` to the log-determinant and divides the quadratic by `s`.
-    pub fn of(options: &Optimize, sites: f64, at: Parameters, value: &Value) -> Self {
+    pub fn of(options: &Optimize, sites: f64, at: Model, value: &Value) -> Self {
         if !space::profiles(&options.fixed) {
-            return Self { parameters: at, loglik: value.loglik };
+            return Self { model: at, loglik: value.loglik };
         }
         let n = observations(options, sites);
         let scale = value.quadratic / n;
         Self {
-            parameters: Parameters { variance: at.variance * scale, nugget: at.nugget * scale, ..at },
+            model: at.scaled(scale),
             loglik: -0.5 * (value.logdet + n * (libm::log(std::f64::consts::TAU * scale) + 1.0)),
         }
     }
@@ -196,7 +200,7 @@ impl Search {
             let queries = wanted
                 .into_iter()
                 .take(self.room())
-                .map(|x| Query { parameters: self.trial(&x), purpose: Purpose::Trial(x) });
+                .map(|x| Query { model: self.trial(&x), purpose: Purpose::Trial(x) });
             self.asked = queries.collect();
             if self.asked.is_empty()
                 && let Some(end) = self.conclude(converged)
@@ -204,25 +208,25 @@ impl Search {
                 return end;
             }
         }
-        Step::Evaluate(self.asked.iter().map(|query| query.parameters).collect())
+        Step::Evaluate(self.asked.iter().map(|query| query.model).collect())
     }
 
     /// Takes the final outcome of the oldest point that was asked for and not yet told.
     pub fn tell(&mut self, outcome: Result<Value, Error>) {
-        let Some(Query { purpose, parameters }) = self.asked.pop_front() else { return };
+        let Some(Query { purpose, model }) = self.asked.pop_front() else { return };
         self.told += 1;
         let inaccurate = outcome.as_ref().is_err_and(|error| error.code == Code::Inaccurate);
-        let peak = |value: &Value| Peak::of(&self.options, self.scales.sites, parameters, value);
+        let peak = |value: &Value| Peak::of(&self.options, self.scales.sites, model, value);
         match purpose {
             Purpose::Curvature => self.stencil.push(outcome.map(|value| peak(&value))),
             Purpose::Confirmation => self.confirmation = Some(outcome),
             Purpose::Trial(x) if inaccurate && self.space.profiles() && self.room() > 0 => {
-                let parameters = self.space.parameters(&x, parameters.variance * AWAY_FROM_ZERO);
-                self.asked.push_back(Query { purpose: Purpose::SecondChance(x), parameters });
+                let model = self.space.model(&x, model.variance() * AWAY_FROM_ZERO);
+                self.asked.push_back(Query { purpose: Purpose::SecondChance(x), model });
             }
             Purpose::Trial(x) | Purpose::SecondChance(x) => {
                 let coefficients = outcome.as_ref().ok().and_then(|value| {
-                    let scale = peak(value).parameters.variance / parameters.variance;
+                    let scale = peak(value).model.variance() / model.variance();
                     value.coefficients.clone().map(|coefficients| ending::rescaled(coefficients, scale))
                 });
                 self.trials.push(Trial { x, outcome: outcome.map(|value| peak(&value)), coefficients });
@@ -242,12 +246,12 @@ impl Search {
 
     /// Any variance gives the same profile. But the tolerance is relative to the log-likelihood, so one
     /// near zero is slow or refused, and the search steps aside from it.
-    fn trial(&self, x: &[f64]) -> Parameters {
+    fn trial(&self, x: &[f64]) -> Model {
         let Some(peak) = self.best().map(|(_, peak)| peak).or(self.expected) else {
-            return self.space.parameters(x, self.space.first_variance());
+            return self.space.model(x, self.space.first_variance());
         };
         let aside = if peak.loglik.abs() < 0.5 * self.scales.sites { AWAY_FROM_ZERO } else { 1.0 };
-        self.space.parameters(x, aside * self.space.variance_like(x, peak.parameters))
+        self.space.model(x, aside * self.space.variance_like(x, peak.model))
     }
 
     /// Runs BOBYQA from its start over the known trials. Returns the points that it wants next, and

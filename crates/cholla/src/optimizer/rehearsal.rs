@@ -84,7 +84,7 @@ impl Search {
     fn frame_round(&self, likelihood: &Vecchia, x: &[f64], peak: Peak) -> Option<Frame> {
         let inside = self.space.interior(x, STEP).0;
         let beside = |x: &Vec<f64>| {
-            let at = self.space.parameters(x, peak.parameters.variance);
+            let at = self.space.model(x, peak.model.variance());
             Some(Peak::of(&self.options, self.scales.sites, at, &likelihood.evaluate(at).ok()?))
         };
         let stencil: Vec<_> = curvature::stencil(x, &inside).iter().map(beside).collect::<Option<_>>()?;

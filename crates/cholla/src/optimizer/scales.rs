@@ -51,7 +51,7 @@ pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
     let mut rows = dataset.sites().points().zip(dataset.values());
     let all_agree = rows.all(|(site, value)| *first.entry(site.map(f64::to_bits)).or_insert(value) == value);
     let repeats = dataset.len() - first.len();
-    (all_agree && repeats > 0 && options.fixed.nugget.is_none()).then(|| {
+    (all_agree && repeats > 0 && options.fixed.get("nugget").is_none()).then(|| {
         format!(
             "the site and the value of an earlier row recur in {repeats} of the rows, so the likelihood grows \
              without limit as the nugget falls, and the search is slow; drop the repeats, or fix the nugget"

@@ -6,18 +6,16 @@ use geometry::Dataset;
 use tile::{Dense, Original, Precision};
 
 use super::*;
-use crate::api::SomeParameters;
 
 const SITES: usize = 300;
 
 fn dataset(variance: f64) -> Dataset {
-    let model = covariance::Model::matern(variance, 0.1, 1.0, 0.1 * variance);
+    let model = Model::matern(variance, 0.1, 1.0, 0.1 * variance);
     let simulation = Simulation { layout: Case::Medium.layout(), model, sites: SITES, seed: 1 };
     Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap()
 }
 
-fn evaluate(dataset: &Dataset, parameters: Parameters) -> Result<Value, Error> {
-    let parameters = covariance::Model::from(parameters);
+fn evaluate(dataset: &Dataset, parameters: Model) -> Result<Value, Error> {
     parameters.validate().unwrap();
     let mut factor = Covariance::new(&parameters).tile(dataset.sites(), 0..SITES, 0..SITES);
     factor.cholesky().map_err(|_| Error::new(Code::NotPositiveDefinite, "a pivot failed"))?;
@@ -33,15 +31,15 @@ fn evaluate(dataset: &Dataset, parameters: Parameters) -> Result<Value, Error> {
 fn search(
     dataset: &Dataset,
     options: &Optimize,
-    objective: impl Fn(Parameters) -> Result<Value, Error>,
-) -> (Result<Estimate, Error>, Vec<Parameters>) {
+    objective: impl Fn(Model) -> Result<Value, Error>,
+) -> (Result<Estimate, Error>, Vec<Model>) {
     run(Search::new(dataset, options).unwrap().rehearse(dataset, 1, &Default::default()), objective)
 }
 
 fn run(
     mut search: Search,
-    objective: impl Fn(Parameters) -> Result<Value, Error>,
-) -> (Result<Estimate, Error>, Vec<Parameters>) {
+    objective: impl Fn(Model) -> Result<Value, Error>,
+) -> (Result<Estimate, Error>, Vec<Model>) {
     let mut path = Vec::new();
     loop {
         let step = search.ask();
@@ -57,6 +55,10 @@ fn run(
     }
 }
 
+fn top(estimate: &Estimate) -> Model {
+    estimate.parameters.model(estimate.covariance.as_deref()).unwrap()
+}
+
 fn maximum(dataset: &Dataset) -> Estimate {
     search(dataset, &Optimize::default(), |point| evaluate(dataset, point)).0.unwrap()
 }
@@ -65,17 +67,14 @@ fn maximum(dataset: &Dataset) -> Estimate {
 fn the_estimate_is_a_peak_and_was_itself_evaluated() {
     let data = dataset(1.0);
     let (estimate, path) = search(&data, &Optimize::default(), |point| evaluate(&data, point));
-    let Estimate { parameters: top, loglik, converged, warnings, .. } = estimate.unwrap();
+    let estimate = estimate.unwrap();
+    let (top, Estimate { loglik, converged, warnings, .. }) = (top(&estimate), estimate);
     assert!(converged && warnings.is_empty(), "{warnings:?}");
     assert_eq!(path.last(), Some(&top));
     assert_eq!(evaluate(&data, top).unwrap().loglik, loglik);
     for by in [0.98, 1.02] {
-        for neighbour in [
-            Parameters { variance: top.variance * by, ..top },
-            Parameters { range: top.range * by, ..top },
-            Parameters { smoothness: top.smoothness * by, ..top },
-            Parameters { nugget: top.nugget * by, ..top },
-        ] {
+        for (name, value) in top.names().zip(top.values()) {
+            let neighbour = top.with(name, value * by);
             assert!(evaluate(&data, neighbour).unwrap().loglik < loglik);
         }
     }
@@ -104,7 +103,7 @@ fn a_rehearsal_does_not_depend_on_the_threads() {
 fn a_misleading_rehearsal_costs_only_evaluations() {
     let data = dataset(1.0);
     for (range, smoothness, nugget) in [(0.01, 0.3, 0.0), (2.0, 4.0, 1.0), (0.3, 2.5, 1e-3)] {
-        let model = covariance::Model::matern(1.0, range, smoothness, nugget);
+        let model = Model::matern(1.0, range, smoothness, nugget);
         let other = Simulation { layout: Case::Medium.layout(), model, sites: SITES, seed: 2 };
         let other = Dataset::from_csv(&other.draw().unwrap().to_csv()).unwrap();
         let misled =
@@ -119,21 +118,14 @@ fn fixing_any_parameters_at_their_estimates_finds_the_same_peak() {
     let data = dataset(1.0);
     let Estimate { parameters: top, loglik, .. } = maximum(&data);
     for subset in 1..16 {
-        let hold = |bit: u32, value| (subset >> bit & 1 == 1).then_some(value);
-        let fixed = SomeParameters {
-            variance: hold(0, top.variance),
-            range: hold(1, top.range),
-            smoothness: hold(2, top.smoothness),
-            nugget: hold(3, top.nugget),
-        };
+        let held = top.iter().enumerate().filter(|(bit, _)| subset >> bit & 1 == 1);
+        let fixed: Parameters = held.map(|(_, pair)| pair).collect();
         let (estimate, path) =
-            search(&data, &Optimize { fixed, ..Optimize::default() }, |p| evaluate(&data, p));
+            search(&data, &Optimize { fixed: fixed.clone(), ..Optimize::default() }, |p| evaluate(&data, p));
         let estimate = estimate.unwrap();
         assert!(estimate.converged && (estimate.loglik - loglik).abs() < 1e-3, "{fixed:?}: {estimate:?}");
         for point in path {
-            let held = [fixed.variance, fixed.range, fixed.smoothness, fixed.nugget];
-            let used = [point.variance, point.range, point.smoothness, point.nugget];
-            assert!(held.iter().zip(used).all(|(held, used)| held.is_none_or(|held| held == used)));
+            assert_eq!(point.with_some(fixed.iter()), Ok(point));
         }
     }
 }
@@ -142,11 +134,11 @@ fn fixing_any_parameters_at_their_estimates_finds_the_same_peak() {
 fn refused_points_are_gone_round_even_at_the_start() {
     let data = dataset(1.0);
     let best = maximum(&data);
-    let objective = |point: Parameters| match point.smoothness < 0.8 * best.parameters.smoothness {
+    let objective = |point: Model| match point.shape()[0] < 0.8 * top(&best).shape()[0] {
         true => Err(Error::new(Code::NotPositiveDefinite, "refused")),
         false => evaluate(&data, point),
     };
-    let start = SomeParameters { smoothness: Some(0.75 * best.parameters.smoothness), ..Default::default() };
+    let start = Parameters::from_iter([("smoothness", 0.75 * top(&best).shape()[0])]);
     let estimate = search(&data, &Optimize { start, ..Optimize::default() }, objective).0.unwrap();
     assert!((estimate.loglik - best.loglik).abs() < 0.01, "{estimate:?} against {best:?}");
     assert!(estimate.converged);
@@ -155,8 +147,8 @@ fn refused_points_are_gone_round_even_at_the_start() {
 #[test]
 fn a_search_stopped_by_refusals_has_not_converged() {
     let data = dataset(1.0);
-    let wall = 0.8 * maximum(&data).parameters.smoothness;
-    let objective = |point: Parameters| match point.smoothness > wall {
+    let wall = 0.8 * top(&maximum(&data)).shape()[0];
+    let objective = |point: Model| match point.shape()[0] > wall {
         true => Err(Error::new(Code::NotPositiveDefinite, "a pivot failed")),
         false => evaluate(&data, point),
     };
@@ -173,7 +165,7 @@ fn a_maximum_of_zero_is_found_though_nothing_near_zero_is_answered() {
     };
     let estimate = search(&data, &Optimize::default(), objective).0.unwrap();
     assert!(estimate.converged && estimate.loglik.abs() < 0.01, "{estimate:?}");
-    assert!((evaluate(&data, estimate.parameters).unwrap().loglik - estimate.loglik).abs() < 1e-8);
+    assert!((evaluate(&data, top(&estimate)).unwrap().loglik - estimate.loglik).abs() < 1e-8);
     assert!(estimate.warnings[0].contains("rescaled"));
 }
 

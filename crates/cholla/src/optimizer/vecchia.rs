@@ -5,14 +5,14 @@
 
 use std::ops::Range;
 
-use covariance::{Covariance, Design, SmallFactor};
+use covariance::{Covariance, Design, Model, SmallFactor};
 use geometry::{Bounds, Sites};
 use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
 
 use super::Value;
 use super::curvature::pairs;
-use crate::api::{Code, Error, Parameters};
+use crate::api::{Code, Error};
 
 const BLOCK: usize = 32;
 /// The sites that a block is conditioned on: the nearest of all earlier ones, then the nearest of ever coarser
@@ -147,14 +147,13 @@ impl Term {
 }
 
 impl Vecchia {
-    pub fn evaluate(&self, at: Parameters) -> Result<Value, Error> {
-        let parameters = covariance::Model::from(at);
+    pub fn evaluate(&self, model: Model) -> Result<Value, Error> {
         if self.stop.is_cancelled() {
             return Err(Error::new(Code::Cancelled, "the fit was cancelled"));
         }
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
-        parameters.validate().map_err(|_| singular())?;
-        let (covariance, width) = (Covariance::new(&parameters), self.width);
+        model.validate().map_err(|_| singular())?;
+        let (covariance, width) = (Covariance::new(&model), self.width);
         let (mut logdet, mut gram) = (0.0, vec![0.0; width * width]);
         let each: Vec<_> = self.terms.par_iter().map(|term| term.sums(&covariance, width)).collect();
         // In the terms' order, so that the threads leave no trace in the rounding.

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
+use covariance::Model;
 use geometry::Dataset;
 use likelihood::MAX_NEW_SITES;
 use serde::Serialize;
@@ -33,7 +34,7 @@ pub struct Options {
 
     /// Take the parameters and the mean from what `cholla fit --json` printed
     #[arg(long, value_name = "FILE", conflicts_with_all = ParameterOptions::FLAGS)]
-    #[arg(required_unless_present_all = ParameterOptions::FLAGS)]
+    #[arg(required_unless_present_any = ParameterOptions::FLAGS)]
     fit: Option<PathBuf>,
 
     #[command(flatten)]
@@ -64,6 +65,8 @@ pub struct Options {
 /// What `--json` prints.
 #[derive(Serialize)]
 struct Summary {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    covariance: Option<String>,
     parameters: Parameters,
     sites: usize,
     mean_error_bound: f64,
@@ -74,7 +77,7 @@ struct Summary {
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
-    let (parameters, mean) = options.model()?;
+    let (model, mean) = options.model()?;
     let dataset = Dataset::from_csv(&read(&options.data)?).map_err(invalid)?;
     let places = Places::new(&options.places, &dataset, &Mean::model(mean.as_ref()).covariates)?;
     if options.map.is_some() && places.axes.len() > 2 {
@@ -88,17 +91,17 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &options.data)).await?;
     let fit = session.open_fit(&mut interrupts, None).await?.id;
-    let request = NewEvaluation::new(parameters, mean, options.precision);
+    let request = NewEvaluation::new(&model, mean, options.precision);
     let outcome =
         session.attend(&mut interrupts, async |client| krige(client, &fit, &request, &places).await).await;
     if outcome.is_err() {
         session.withdraw(&fit).await;
     }
-    Ok(options.present(parameters, &places, outcome?, output)?)
+    Ok(options.present(&model, &places, outcome?, output)?)
 }
 
 impl Options {
-    fn model(&self) -> Result<(Parameters, Option<Mean>), Error> {
+    fn model(&self) -> Result<(Model, Option<Mean>), Error> {
         let Some(path) = &self.fit else {
             return Ok((self.parameters.all()?, self.mean.mean()));
         };
@@ -106,9 +109,13 @@ impl Options {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
         match serde_json::from_slice(&read(path)?) {
-            Ok(api::Fit { state: api::FitState::Done, parameters: Some(parameters), inference, .. }) => {
-                Ok((parameters, inference.mean))
-            }
+            Ok(api::Fit {
+                state: api::FitState::Done,
+                covariance,
+                parameters: Some(parameters),
+                inference,
+                ..
+            }) => Ok((parameters.model(covariance.as_deref())?, inference.mean)),
             _ => Err(invalid(format!(
                 "{} is not a finished fit; save what `cholla fit --json` prints",
                 path.display()
@@ -116,13 +123,7 @@ impl Options {
         }
     }
 
-    fn present(
-        &self,
-        parameters: Parameters,
-        places: &Places,
-        all: Prediction,
-        output: Output,
-    ) -> Result<(), Error> {
+    fn present(&self, model: &Model, places: &Places, all: Prediction, output: Output) -> Result<(), Error> {
         if let Some(path) = &self.out {
             File::create(path).and_then(|file| write_csv(file, places, &all)).map_err(unwritable(path))?;
         }
@@ -143,8 +144,9 @@ impl Options {
             return write_csv(std::io::stdout(), places, &all).map_err(cannot("write the predictions"));
         }
         let prediction = self.out.is_none().then_some(all);
+        let (covariance, parameters) = (api::covariance_of(model), model.into());
         output.result(
-            &Summary { parameters, sites, mean_error_bound, variance_error_bound, prediction },
+            &Summary { covariance, parameters, sites, mean_error_bound, variance_error_bound, prediction },
             |_| text,
         );
         Ok(())

@@ -1,0 +1,94 @@
+"""Covariances and their parameters. The cluster says which exist, so a new one needs no change here."""
+
+import math
+from collections.abc import Mapping
+from typing import Any, Self, TypeAlias
+
+import pandas as pd
+from numpy.typing import ArrayLike
+
+from .errors import InvalidInput
+
+MATERN = ("variance", "range", "smoothness", "nugget")
+
+
+class Parameters(tuple[float, ...]):
+    """The values of a covariance's parameters: a named tuple, whose names depend on the covariance.
+
+    Values without names are the Matérn's: variance, range, smoothness, nugget. `range` is in km for longitudes and
+    latitudes, and `nugget` is a variance.
+    """
+
+    _fields: tuple[str, ...]
+
+    def __new__(cls, *values: float, **named: float) -> Self:
+        given = dict(**dict(zip(MATERN[: len(values)], values, strict=True)), **named)
+        names = MATERN if set(given) == set(MATERN) else tuple(given)
+        self = super().__new__(cls, (given[name] for name in names))
+        self._fields = names
+        return self
+
+    def __getnewargs_ex__(self) -> tuple[tuple[()], dict[str, float]]:
+        return (), self._asdict()
+
+    def __getattr__(self, name: str) -> float:
+        if name.startswith("_") or name not in self._fields:
+            raise AttributeError(name)
+        return self[self._fields.index(name)]
+
+    def __repr__(self) -> str:
+        return f"Parameters({', '.join(f'{name}={value!r}' for name, value in self._asdict().items())})"
+
+    def _asdict(self) -> dict[str, float]:
+        return dict(zip(self._fields, self, strict=True))
+
+    def _replace(self, **changed: float) -> Self:
+        return type(self)(**self._asdict() | changed)
+
+
+Point: TypeAlias = Parameters | Mapping[str, float] | ArrayLike
+
+
+class Covariance:
+    """A covariance, as its cluster describes it.
+
+    Attributes:
+        names: Of its parameters, in the order that points and results follow.
+        bounds: The least and the greatest valid value of each, as `scipy.optimize.minimize` takes them.
+    """
+
+    def __init__(self, json: Any) -> None:
+        self.name: str = json["name"]
+        self.description: str = json["description"]
+        self.names: tuple[str, ...] = tuple(parameter["name"] for parameter in json["parameters"])
+        self.bounds = [(_end(each["lower"], -math.inf), _end(each["upper"], math.inf)) for each in json["parameters"]]
+
+    def __repr__(self) -> str:
+        return f"Covariance({self.name!r}: {', '.join(self.names)})"
+
+    def parameters(self, point: Point) -> Parameters:
+        """Reads a value for every parameter, by name or in order."""
+        given: Any = point._asdict() if isinstance(point, Parameters) else point
+        named = isinstance(given, Mapping) or (isinstance(given, pd.Series) and given.index.inferred_type == "string")
+        try:
+            values = dict(given) if named else dict(zip(self.names, given, strict=True))
+            parameters = Parameters(**{name: float(values.pop(name)) for name in self.names})
+            if values:
+                raise KeyError(values)
+        except (TypeError, ValueError, KeyError):
+            *most, last = self.names
+            raise InvalidInput(f"give {', '.join(most)} and {last}, by name or in order: {point!r}") from None
+        if not all(map(math.isfinite, parameters)):
+            raise InvalidInput(f"the parameters must be finite, not {parameters}")
+        return parameters
+
+    def allows(self, parameters: Parameters) -> bool:
+        """Whether every value is in its parameter's domain."""
+        return all(least <= value <= most for value, (least, most) in zip(parameters, self.bounds, strict=True))
+
+
+def _end(limit: Any, outward: float) -> float:
+    """The outermost valid value at one end of a domain."""
+    if limit is None:
+        return outward
+    return float(limit["value"]) if limit["included"] else math.nextafter(limit["value"], -outward)

@@ -1,0 +1,40 @@
+# The cluster says which covariances exist, so a new one needs no change here.
+describe_covariance <- function(cluster, name) {
+  if (!is.character(name) || !length(name) || anyNA(name)) invalid("give the covariance by name, as in \"matern\"")
+  json <- request(cluster, "GET", paste0("/v1/covariances/", curl::curl_escape(paste(name, collapse = ","))))
+  list(name = json$name, names = vapply(json$parameters, `[[`, "", "name"), parameters = json$parameters)
+}
+
+# A matrix with a point in each row, and the covariance's parameters as its columns.
+as_points <- function(parameters, covariance) {
+  names <- covariance$names
+  points <- if (is.null(dim(parameters))) t(unlist(parameters)) else as.matrix(parameters)
+  if (ncol(points) != length(names) || !all(is.finite(points))) {
+    invalid("give ", length(names), " finite numbers: ", toString(names))
+  }
+  if (setequal(colnames(points), names)) return(points[, names, drop = FALSE])
+  if (any(colnames(points) %in% names & colnames(points) != names)) {
+    invalid("name all the parameters, or give them in order: ", toString(names))
+  }
+  `colnames<-`(points, names)
+}
+
+in_domain <- function(points, covariance) {
+  within <- function(parameter) {
+    values <- points[, parameter$name]
+    clears <- function(limit, beyond) {
+      if (is.null(limit)) TRUE else beyond(values, limit$value) | (limit$included & values == limit$value)
+    }
+    clears(parameter$lower, `>`) & clears(parameter$upper, `<`)
+  }
+  Reduce(`&`, lapply(covariance$parameters, within))
+}
+
+some_parameters <- function(given, covariance) {
+  given <- unlist(given)
+  if (!length(given)) return(NULL)
+  if (is.null(names(given)) || !all(names(given) %in% covariance$names) || !all(is.finite(given))) {
+    invalid("parameters must be finite, and named from among ", toString(covariance$names))
+  }
+  as.list(given)
+}
