@@ -59,4 +59,4 @@ as well, was not measured.
 
 ## Limits
 
-- The nodes of a cluster must run the same release. A file in another format is refused, not converted.
+- The nodes of a cluster must run the same release. Older files are [converted](upgrades.md).

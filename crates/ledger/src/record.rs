@@ -330,6 +330,8 @@ pub struct Run {
     pub lost: Option<usize>,
     /// Bytes admitted on each member.
     pub memory: u64,
+    /// What was asked, from which an attempt that another release stored can be made again.
+    pub request: Bytes,
     /// The attempt.
     pub attempt: Bytes,
     /// Whether every member has fast bf16.

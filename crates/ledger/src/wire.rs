@@ -66,18 +66,8 @@ pub enum Answer {
     Awaiting(Vec<SocketAddr>),
 }
 
-const ENCODABLE: &str = "the ledger's types all have lengths known in advance";
-
 pub fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect(ENCODABLE).into()
-}
-
-/// Measures first: a buffer that grows leaves all its earlier sizes with the allocator.
-pub fn encode_large(message: &impl Serialize) -> Bytes {
-    let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
-    let mut bytes = vec![0; size.expect(ENCODABLE)];
-    postcard::to_slice(message, &mut bytes).expect(ENCODABLE);
-    bytes.into()
+    postcard::to_stdvec(message).expect("the ledger's types all have lengths known in advance").into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {

@@ -22,7 +22,7 @@ pub async fn list_runs(State(app): State<App>, Bearer(caller): Bearer) -> Reply<
         fit: run.fit.to_string(),
         seq: run.seq,
         n: run.dataset.n as u64,
-        method: records::attempt(&run.attempt).ok().map(|attempt| attempt.method().into()),
+        method: records::attempt(&run.attempt).map(|attempt| attempt.method().into()),
         nodes: run.gang.len() as u64,
         recovering: run.lost.is_some(),
     });

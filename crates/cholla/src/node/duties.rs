@@ -106,7 +106,13 @@ impl<K: Eq + Hash> Tasks<K> {
 }
 
 fn duty(node: &Node, run: &Run, problem: Arc<Problem>) -> Option<Duty> {
-    let attempt = records::attempt(&run.attempt).inspect_err(|error| refuse(node, run.run, error)).ok()?;
+    let Some(attempt) = records::attempt(&run.attempt) else {
+        match records::start_afresh(run, node.machine) {
+            Ok(again) => hand_in(node, run.run, again),
+            Err(error) => refuse(node, run.run, &error),
+        }
+        return None;
+    };
     let &Run { run: id, fit, lost, memory, bf16, .. } = run;
     Some(Duty { run: id, fit, gang: run.gang.to_vec(), lost, memory, attempt, bf16, problem })
 }
@@ -167,7 +173,11 @@ async fn repair(node: Arc<Node>, hash: Digest) {
 
 fn refuse(node: &Node, run: RunId, error: &api::Error) {
     tracing::warn!(run, %error, "refusing a run");
-    let (ledger, verdict) = (node.ledger.clone(), records::refusal(error));
+    hand_in(node, run, records::refusal(error));
+}
+
+fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
+    let ledger = node.ledger.clone();
     tokio::spawn(async move { ledger.report(run, verdict).await });
 }
 

@@ -1,6 +1,8 @@
 //! The bytes that the ledger keeps without reading them: requests, attempts and answers.
 //!
-//! What outlives a run is JSON, which keeps every bit of a float and lets later versions add fields.
+//! What outlives a run is JSON, which keeps every bit of a float and lets later versions add fields. A new field
+//! needs a default, and one in a request must be left out while it has that default, or a request that is sent again
+//! after an upgrade would not be recognized. An attempt is only read by the build that wrote it, so it may change freely.
 
 use std::sync::Arc;
 
@@ -11,6 +13,7 @@ use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Reques
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::secrets::BUILD;
 use super::traces::Location;
 use crate::api::{self, Code, Estimates, Mean, NewEvaluation, Precision};
 
@@ -55,8 +58,25 @@ pub fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T, api::Error> {
     serde_json::from_slice(record).map_err(unreadable)
 }
 
-pub fn attempt(record: &[u8]) -> Result<Attempt, api::Error> {
-    postcard::from_bytes(record).map_err(unreadable)
+/// The attempt, unless another build stored it.
+pub fn attempt(record: &[u8]) -> Option<Attempt> {
+    postcard::from_bytes(record.strip_prefix(attempt_mark())?).ok()
+}
+
+/// Begins every attempt that this build stores.
+fn attempt_mark() -> &'static [u8] {
+    &BUILD.as_bytes()[..16]
+}
+
+/// Replaces an attempt that another build stored by this build's first attempt at the same request.
+pub fn start_afresh(run: &ledger::Run, machine: Machine) -> Result<ledger::Verdict, api::Error> {
+    let asked: Asked = decode(&run.request)?;
+    if asked.new_sites.is_some() {
+        let message = "the cluster was upgraded before this prediction was finished; submit it again";
+        return Err(api::Error::new(Code::Unavailable, message));
+    }
+    let Submission { attempt, demand, .. } = submission(&asked.request, run.dataset.n, machine)?;
+    Ok(ledger::Verdict::Again { attempt, demand })
 }
 
 impl From<Precision> for Mode {
@@ -143,7 +163,7 @@ fn check_new_sites(columns: &api::NewSites, mean: &covariance::Mean) -> Result<A
 fn price(attempt: &Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     let likelihood::Demand { bytes, bytes_per_node, useful_nodes } =
         Forecast::new(n, attempt, machine).demand();
-    let attempt = postcard::to_stdvec(attempt).expect("attempts are plain data");
+    let attempt = postcard::to_extend(attempt, attempt_mark().to_vec()).expect("attempts are plain data");
     (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes })
 }
 

@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use super::raft::SnapshotMeta;
 use super::store::{Store, Write};
 use crate::state::{Manifest, Page, PageId};
-use crate::wire::decode;
+use crate::stored::decode;
 
 /// The writes that keep these pages.
 pub async fn pack(pages: Vec<Page>) -> io::Result<Vec<Write>> {
@@ -48,7 +48,7 @@ pub fn lacking(store: &Store, mut ids: Vec<PageId>) -> Vec<PageId> {
 
 /// The pages that a snapshot needs. It begins with their list.
 pub fn manifest(snapshot: &[u8]) -> io::Result<Manifest> {
-    decode(snapshot).map_err(io::Error::other)
+    decode(snapshot)
 }
 
 /// The writes that keep a snapshot. Pages of deleted fits go only now, so the stored snapshot never lacks one.

@@ -16,7 +16,7 @@ use super::archive;
 use super::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
 use super::store::Store;
 use crate::state::{Manifest, Outcome, Reply, State, Topic};
-use crate::wire::{decode, encode_large};
+use crate::stored::{decode_pair, encode_pair};
 
 /// Long polls wait on one of this many bells, so that a commit wakes few that it does not concern.
 const BELLS: usize = 1024;
@@ -31,13 +31,13 @@ pub struct Applied {
 
 impl Applied {
     pub fn from_snapshot(meta: &SnapshotMeta, bytes: &[u8]) -> io::Result<Self> {
-        let (_, state): (Manifest, _) = decode(bytes).map_err(io::Error::other)?;
+        let (_, state): (Manifest, _) = decode_pair(bytes)?;
         Ok(Self { state, last: meta.last_log_id, membership: meta.last_membership.clone() })
     }
 
     pub fn into_snapshot(self) -> (SnapshotMeta, Bytes) {
         let meta = SnapshotMeta { last_log_id: self.last, last_membership: self.membership };
-        (meta, encode_large(&(self.state.manifest(), self.state)))
+        (meta, encode_pair(&self.state.manifest(), &self.state))
     }
 
     pub fn apply(&mut self, entry: Entry) -> Outcome {

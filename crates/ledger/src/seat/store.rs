@@ -20,7 +20,8 @@ use super::raft::{Entry, LogId, SnapshotMeta, Vote};
 use crate::directory::Directory;
 use crate::record::DiskId;
 use crate::state::PageId;
-use crate::wire::{decode, encode};
+use crate::stored::{FORMAT, decode, encode, format8};
+use crate::wire;
 
 const FILE: &str = "ledger.redb";
 /// A file that cannot be used is renamed, never deleted: it may hold the last copy of something.
@@ -31,9 +32,6 @@ const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const FENCES: TableDefinition<&[u8], Raising> = TableDefinition::new("fences");
 const PAGES: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("pages");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
-
-/// Raise this with any change to a stored type, or to what a logged command does.
-const FORMAT: u32 = 8;
 
 const QUEUED_WRITES: usize = 1024;
 const CACHE_BYTES: usize = 8 << 20;
@@ -195,6 +193,7 @@ fn load(path: &Path) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
         let database =
             Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+        upgrade(&database)?;
         let contents = read(&database)?;
         Ok((database, contents))
     };
@@ -213,6 +212,56 @@ fn load(path: &Path) -> io::Result<(Database, Contents)> {
     })
 }
 
+/// Brings a file of an earlier format up to this release's. It is one transaction, so a node that is killed meanwhile
+/// finds the file as it was.
+fn upgrade(database: &Database) -> Result<(), redb::Error> {
+    let refusal = |why: String| io::Error::new(io::ErrorKind::Unsupported, why);
+    let format: u32 = match database.begin_read()?.open_table(VALUES) {
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok(()),
+        values => match values?.get("format")? {
+            Some(format) => wire::decode(format.value()).unwrap_or(u32::MAX),
+            // Format 8 could write its first values a moment before its number.
+            None => format8::FORMAT,
+        },
+    };
+    match format {
+        FORMAT => return Ok(()),
+        format8::FORMAT..FORMAT => {}
+        _ => {
+            let why = format!(
+                "the ledger's file has format {format}, and this release of Cholla reads formats {} to {FORMAT}; \
+                 run the release that wrote it",
+                format8::FORMAT
+            );
+            return Err(refusal(why).into());
+        }
+    }
+    tracing::info!(from = format, to = FORMAT, "converting the ledger's file");
+    let transaction = database.begin_write()?;
+    let (mut values, mut log) = (transaction.open_table(VALUES)?, transaction.open_table(LOG)?);
+    if format == format8::FORMAT {
+        // The file has passed its checksums, so this is not damage, and the file must not be set aside.
+        let unreadable =
+            |error| refusal(format!("the ledger's file cannot be converted ({error}), and is unchanged"));
+        let old = database.begin_read()?;
+        for row in old.open_table(VALUES)?.iter()? {
+            let (name, value) = row?;
+            for (name, value) in format8::value(name.value(), value.value()).map_err(unreadable)? {
+                values.insert(name, &*value)?;
+            }
+        }
+        for row in old.open_table(LOG)?.iter()? {
+            let (index, entry) = row?;
+            log.insert(index.value(), &*format8::entry(entry.value()).map_err(unreadable)?)?;
+        }
+    }
+    values.insert("format", &*wire::encode(&FORMAT))?;
+    drop((values, log));
+    transaction.commit()?;
+    tracing::info!("converted the ledger's file");
+    Ok(())
+}
+
 fn read(database: &Database) -> Result<Contents, redb::Error> {
     fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
         decode(bytes).map_err(|error| redb::Error::Corrupted(error.to_string()))
@@ -223,10 +272,6 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
         Err(redb::TableError::TableDoesNotExist(_)) => return Ok(contents),
         table => table?,
     };
-    if values.get("format")?.is_some_and(|format| format.value() != encode(&FORMAT)) {
-        let advice = "the ledger's file was written by another release of Cholla; run that release";
-        return Err(io::Error::new(io::ErrorKind::Unsupported, advice).into());
-    }
     for row in values.iter()? {
         let (name, value) = row?;
         match name.value() {
@@ -234,13 +279,17 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "directory" => contents.directory = parse(value.value())?,
             "vote" => contents.vote = Some(parse(value.value())?),
             "purged" => contents.purged = Some(parse(value.value())?),
-            "snapshot" => contents.snapshot = Some(parse(value.value())?),
+            "snapshot_meta" => {
+                let snapshot = values.get("snapshot")?.ok_or(redb::Error::Corrupted("no snapshot".into()))?;
+                contents.snapshot = Some((parse(value.value())?, Bytes::copy_from_slice(snapshot.value())));
+            }
             _ => {}
         }
     }
     for row in transaction.open_table(FENCES)?.iter()? {
         let (voter, raising) = row?;
-        contents.fences.insert(parse(voter.value())?, raising.value());
+        let voter = wire::decode(voter.value()).map_err(|error| redb::Error::Corrupted(error.to_string()))?;
+        contents.fences.insert(voter, raising.value());
     }
     for row in transaction.open_table(LOG)?.iter()? {
         let (index, entry) = row?;
@@ -298,33 +347,28 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     let (mut values, mut log) = (transaction.open_table(VALUES)?, transaction.open_table(LOG)?);
     let (mut fences, mut pages) = (transaction.open_table(FENCES)?, transaction.open_table(PAGES)?);
+    if values.get("format")?.is_none() {
+        values.insert("format", &*wire::encode(&FORMAT))?;
+    }
     for write in writes {
         let (name, value) = match write {
-            Write::Disk(disk) => {
-                values.insert("format", &*encode(&FORMAT))?;
-                ("disk", encode(&disk))
-            }
+            Write::Disk(disk) => ("disk", encode(&disk)),
             Write::Directory(directory) => ("directory", encode(&directory)),
             Write::Vote(vote) => ("vote", encode(&vote)),
             Write::Snapshot(meta, bytes) => {
-                // The encoding of the pair, made in place to spare a copy of the largest thing here.
-                let head = encode(&(meta, bytes.len()));
-                let mut value = values.insert_reserve("snapshot", head.len() + bytes.len())?;
-                let (front, rest) = value.as_mut().split_at_mut(head.len());
-                front.copy_from_slice(&head);
-                rest.copy_from_slice(&bytes);
-                continue;
+                values.insert("snapshot_meta", &*encode(&meta))?;
+                ("snapshot", bytes)
             }
             Write::Purge(upto) => {
                 log.retain_in(..=upto.index, |_, _| false)?;
                 ("purged", encode(&upto))
             }
             Write::Fence(voter, raising) => {
-                fences.insert(&*encode(&voter), raising)?;
+                fences.insert(&*wire::encode(&voter), raising)?;
                 continue;
             }
             Write::Lift(voter, _) => {
-                fences.remove(&*encode(&voter))?;
+                fences.remove(&*wire::encode(&voter))?;
                 continue;
             }
             Write::Page(id, bytes) => {

@@ -49,7 +49,7 @@ impl Series {
 /// An evaluation, as it is stored.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Step {
-    request: Bytes,
+    pub request: Bytes,
     pub attempts: u32,
     pub losses: Vec<Loss>,
     pub nodes: usize,

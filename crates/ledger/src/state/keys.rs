@@ -91,6 +91,9 @@ fn digest(key: &Key) -> [u8; 16] {
 }
 
 /// Hashes what the client chose, and not what the node added, which may differ from one try to the next.
+///
+/// Gists are stored, so an order must keep its gist from release to release. An order that gains a field needs an arm
+/// of its own here, which hashes the same bytes as before while that field has its default.
 pub fn gist(order: &Order) -> u64 {
     XxHash3_64::oneshot(&match order {
         Order::IssueToken { grantee, .. } => encode(&("token", grantee)),

@@ -12,6 +12,8 @@ use crate::{Error, Kind};
 
 /// Roughly the most that one reply lists, in bytes. The caller asks again for the rest.
 const LISTED_BYTES: usize = 1 << 20;
+/// What an evaluation counts for beside its request and answer. It decides where pages end, so it must not change.
+const EVALUATION_BYTES: usize = 192;
 /// Fits or datasets in one reply.
 const LISTED_ITEMS: usize = 512;
 
@@ -121,7 +123,7 @@ impl State {
         let mut bytes = 0;
         let has_room = |evaluation: &Evaluation| {
             let room = bytes < limit;
-            bytes += size_of::<Evaluation>() + evaluation.request.len();
+            bytes += EVALUATION_BYTES + evaluation.request.len();
             if let EvaluationState::Saved(answer) = &evaluation.state {
                 bytes += answer.len();
             }

@@ -241,7 +241,8 @@ impl State {
     pub(super) fn show_run(&self, run: RunId) -> Run {
         let Underway { place: (fit, seq), ref task, ref gang, lost, memory, bf16, .. } = self.runs[&run];
         let dataset = self.show_dataset(self.series(fit).dataset);
-        Run { run, fit, seq, dataset, gang: gang.clone(), lost, memory, attempt: task.attempt.clone(), bf16 }
+        let (request, attempt) = (self.step((fit, seq)).request.clone(), task.attempt.clone());
+        Run { run, fit, seq, dataset, gang: gang.clone(), lost, memory, request, attempt, bf16 }
     }
 
     /// The fits with work, as admission sees them.

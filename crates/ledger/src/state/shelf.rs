@@ -8,14 +8,14 @@ use twox_hash::XxHash3_64;
 
 use super::{Place, Reply, State};
 use crate::record::*;
-use crate::wire::{decode, encode};
+use crate::stored::{decode_page, encode_page};
 
 /// A page is closed once it is this long. Reading one evaluation reads its whole page.
 const PAGE_BYTES: usize = 64 << 10;
 /// Pages behind one reply to a listing.
 const PAGES_LISTED: usize = 16;
 
-/// Names a page alike on every voter.
+/// Names a page alike on every voter, unless two releases with different encodings have each made it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PageId {
     /// Never reused.
@@ -44,9 +44,10 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// Whether neither this record nor any later one needs the page.
+    /// Whether neither this record nor any later one needs the page. The checksum is ignored, because the leader may
+    /// be sending a snapshot that names the same page as another release encoded it.
     pub fn has_dropped(&self, page: &PageId) -> bool {
-        page.number < self.made && self.pages.binary_search(page).is_err()
+        page.number < self.made && self.pages.binary_search_by_key(&page.number, |kept| kept.number).is_err()
     }
 }
 
@@ -62,7 +63,7 @@ pub struct Reference {
 impl Reference {
     /// The reply, given the pages that it names.
     pub fn resolve(&self, pages: &[Page]) -> Option<Reply> {
-        let decoded = pages.iter().map(|page| decode::<Vec<Evaluation>>(&page.bytes).ok());
+        let decoded = pages.iter().map(|page| decode_page(&page.bytes).ok());
         let decoded: Vec<_> = decoded.collect::<Option<_>>()?;
         let mut wanted = decoded.into_iter().flatten().filter(|evaluation| evaluation.seq >= self.seq);
         let Some(end) = self.listed_to else { return wanted.next().map(Reply::Evaluation) };
@@ -86,7 +87,7 @@ impl State {
     fn shelve_page(&mut self, fit: FitId) {
         let (first, settled) = (self.series(fit).shelved, self.series(fit).settled);
         let evaluations = self.list_up_to(PAGE_BYTES, fit, first..settled);
-        let bytes = encode(&evaluations);
+        let bytes = encode_page(&evaluations);
         let id = PageId { number: self.pages_made, checksum: XxHash3_64::oneshot(&bytes) };
         self.pages_made += 1;
         self.new_pages.push(Page { id, bytes });

@@ -430,7 +430,7 @@ proptest! {
     ) {
         let (mut state, mut pages) = (State::sample(4), Vec::new());
         for step in steps {
-            let mut before: State = decode(&encode(&state)).unwrap();
+            let mut before: State = crate::stored::decode(&crate::stored::encode(&state)).unwrap();
             drop(disturb(&mut state, step));
             let made = state.take_pages();
             pages.extend(made.clone());

@@ -1,0 +1,102 @@
+"""Makes the folders of one release. Run it once for each released format, with that release's program:
+
+    cd tests && CHOLLA_BIN=/path/to/cholla python -m old_folders.make format-8
+
+Each kind of record is made twice, once to end up in the snapshot and once in the log after it. The nodes are killed
+in the middle of their work.
+"""
+
+import json
+import sys
+import tarfile
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cluster import history, refusal, wait_until
+from samples import POINT, SLOW, point, sites
+
+from . import FixedCluster
+
+# The ledger takes a snapshot after this many commands.
+SNAPSHOT_EVERY = 8192
+# Long answers that compress well. Eight of them are enough to make the ledger move results to pages.
+ONE_PLACE = {"x": [0.5] * 4096, "y": [0.5] * 4096}
+
+
+def finished_work(cluster, name, seed, answers):
+    def keyed(path, body):
+        key = f"{name}-{len(answers['keyed'])}"
+        answer = cluster.request("POST", path, body, key=key)
+        answers["keyed"].append({"path": path, "body": body, "key": key, "answer": answer})
+        return answer
+
+    token, revoked = (keyed("/v1/tokens", {"name": who}) for who in (name, f"former-{name}"))
+    cluster.request("DELETE", f"/v1/tokens/{revoked['id']}")
+    own = cluster.request("POST", "/v1/datasets", sites(10, seed), token=token["token"])["id"]
+    answers["analysts"].append({"token": token["token"], "dataset": own, "revoked": revoked["token"]})
+
+    dataset = cluster.upload(sites(60, seed) + b"0.5,0.5,1\n0.5,0.5,2\n")
+    fit = keyed("/v1/fits", {"dataset": dataset})["id"]
+    # The ledger moves results to pages at its next check, so the last of these stay in the record.
+    requests = [{"predict": ONE_PLACE}] * 8 + [{}, {"mean": {"reml": True}}, {"precision": "double", "tile": 16}]
+    for step, fields in enumerate([{"parameters": POINT | {"nugget": 0}}] + requests):
+        body = {"parameters": point(step), **fields}
+        path = f"/v1/fits/{fit}/evaluations"
+        cluster.result(fit, (cluster.request("POST", path, body) if "predict" in body else keyed(path, body))["seq"])
+    optimize = {"mean": {}, "standard_errors": True, "fixed": {"smoothness": 0.5}}
+    optimized = keyed("/v1/fits", {"dataset": dataset, "optimize": optimize})["id"]
+    wait_until(lambda: cluster.request("GET", f"/v1/fits/{optimized}")["state"] == "done", "the optimizer")
+
+    doomed = cluster.upload(sites(11, seed))
+    kept, deleted = cluster.new_fit(doomed), cluster.new_fit(doomed)
+    cluster.evaluate(kept, POINT)
+    cluster.request("POST", f"/v1/fits/{kept}/cancel")
+    cluster.request("DELETE", f"/v1/fits/{deleted}")
+    cluster.request("DELETE", f"/v1/datasets/{doomed}")
+    answers["ended"] += [fit, optimized, kept]
+    answers["open"].append(fit)
+
+
+def make(cluster):
+    answers = {"keyed": [], "analysts": [], "ended": [], "open": []}
+    finished_work(cluster, "ann", 1, answers)
+    # One evaluation that takes minutes is under way when the snapshot is taken.
+    large = cluster.upload(sites(1200))
+    endless = cluster.new_fit(large)
+    cluster.submit(endless, POINT, precision="double", tile=1, nodes=1)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: refusal(cluster.request, "POST", "/v1/fits/999/cancel"), range(SNAPSHOT_EVERY)))
+    cluster.request("POST", f"/v1/fits/{endless}/evaluations/0/cancel")
+    answers["ended"].append(endless)
+    finished_work(cluster, "bob", 2, answers)
+
+    optimizing = cluster.new_fit(large, optimize=SLOW | {"max_evaluations": 12})
+    wait_until(lambda: any(it["state"] == "saved" for it in history(cluster, optimizing)), "a first evaluation")
+    busy = cluster.new_fit(large)
+    paths = ["/v1/tokens", "/v1/datasets"] + [f"/v1/fits/{fit}" for fit in answers["ended"]]
+    paths += [f"/v1/fits/{fit}/evaluations" for fit in answers["ended"]]
+    paths += [f"/v1/fits/{fit}/evaluations/{seq}" for fit in answers["open"] for seq in range(12)]
+    paths += [f"/v1/fits/{optimizing}/evaluations/0"]
+    answers["got"] = {path: cluster.request("GET", path) for path in paths}
+    for step in range(12):
+        cluster.submit(busy, point(step), **SLOW)
+    cluster.submit(busy, POINT, predict={"x": [0.5], "y": [0.5]}, **SLOW)
+    assert cluster.request("GET", f"/v1/fits/{optimizing}")["state"] == "running"
+    assert [it["state"] for it in history(cluster, busy)[-2:]] == ["queued"] * 2
+    cluster.kill_all()
+    return answers | {"busy": busy, "optimizing": optimizing}
+
+
+def anonymous(member):
+    member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
+    return member
+
+
+for nodes, kind in (1, "node"), (3, "cluster"):
+    with tempfile.TemporaryDirectory() as directory, FixedCluster(nodes, directory) as cluster:
+        cluster.start_all()
+        Path(directory, "answers.json").write_text(json.dumps(make(cluster)))
+        with tarfile.open(Path(__file__).with_name(f"{sys.argv[1]}-{kind}.tar.xz"), "w:xz", preset=9) as packed:
+            for name in ["answers.json"] + [f"node-{node}" for node in range(nodes)]:
+                packed.add(Path(directory, name), name, filter=anonymous)

@@ -1,0 +1,102 @@
+"""This release opens the folders of every earlier one, with every result, dataset and token."""
+
+import itertools
+import shutil
+import signal
+import subprocess
+
+import pytest
+from cluster import history, refusal, wait_until
+from old_folders import ARCHIVES, FixedCluster, unpack
+from samples import point
+
+each_archive = pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
+
+
+def cluster_on(directory):
+    return FixedCluster(len(list(directory.glob("node-*"))), directory)
+
+
+def assert_still_says(now, before, where):
+    """A later release may add fields to an answer, but every earlier field must be there with every bit."""
+    if isinstance(before, dict):
+        for name in before:
+            assert name in now, f"{where}: {name} is gone"
+            assert_still_says(now[name], before[name], f"{where} {name}")
+    elif isinstance(before, list):
+        assert len(now) == len(before), where
+        for index, pair in enumerate(zip(now, before)):
+            assert_still_says(*pair, f"{where} {index}")
+    else:
+        assert now == before, where
+
+
+def assert_nothing_is_lost(cluster, answers):
+    for path, answer in answers["got"].items():
+        assert_still_says(cluster.request("GET", path), answer, path)
+    for analyst in answers["analysts"]:
+        own = cluster.request("GET", "/v1/datasets", token=analyst["token"])["datasets"]
+        assert [dataset["id"] for dataset in own] == [analyst["dataset"]]
+        assert refusal(cluster.request, "GET", "/v1/datasets", token=analyst["revoked"]).code == "unauthorized"
+    for sent in answers["keyed"]:
+        again = cluster.request("POST", sent["path"], sent["body"], key=sent["key"])
+        assert [again.get(name) for name in ("id", "seq")] == [sent["answer"].get(name) for name in ("id", "seq")]
+    assert not list(cluster.directory.glob("node-*/ledger.damaged"))
+
+
+@each_archive
+def test_old_folders_open_and_their_work_goes_on(archive, tmp_path):
+    answers = unpack(archive, tmp_path)
+    with cluster_on(tmp_path) as cluster:
+        cluster.start_all()
+        assert_nothing_is_lost(cluster, answers)
+
+        prediction = cluster.result(answers["busy"], 12)
+        assert (prediction["error"]["code"], prediction["error"]["retryable"]) == ("unavailable", True)
+        resumed = history(cluster, answers["busy"])[:12]
+        assert [it["state"] for it in resumed] == ["saved"] * 12
+        afresh = cluster.evaluate(answers["busy"], point(11), precision="double")
+        assert resumed[11]["loglik"] == pytest.approx(afresh["loglik"], rel=1e-10)
+
+        def ended():
+            fit = cluster.request("GET", f"/v1/fits/{answers['optimizing']}?wait=20")
+            return fit["state"] != "running" and fit
+
+        optimized = wait_until(ended, "the optimizer", 300)
+        assert optimized["state"] == "done" or optimized["error"]["retryable"], optimized
+
+        # The folders now hold both what was converted and what this release wrote.
+        cluster.kill_all()
+        cluster.start_all()
+        assert_nothing_is_lost(cluster, answers)
+        for fit in answers["open"]:
+            before = history(cluster, fit)[9]
+            assert cluster.evaluate(fit, before["parameters"])["loglik"] == pytest.approx(before["loglik"], rel=2e-8)
+
+
+def log_until_killed(cluster, call, count):
+    """Starts the first node, and kills it as it makes that system call for the `count`th time."""
+    strace = ["strace", "-f", "-o/dev/null", f"-etrace={call}", f"-einject={call}:signal=KILL:when={count}"]
+    # A count beyond the conversion is reached too, because the folder has work to go on with.
+    died = subprocess.run(strace + cluster.nodes[0]["command"], capture_output=True, text=True, timeout=120)
+    assert died.returncode == -signal.SIGKILL, died.stderr
+    return died.stderr
+
+
+@pytest.mark.parametrize("call, counts", [("fdatasync", lambda k: k + 1), ("pwrite64", lambda k: 6 + k**3)])
+def test_a_node_that_is_killed_while_converting_loses_nothing(call, counts, tmp_path):
+    if not shutil.which("strace") or subprocess.run(["strace", "-o/dev/null", "true"]).returncode:
+        pytest.skip("needs strace, and the right to use it")
+    interrupted = 0
+    for count in map(counts, itertools.count()):
+        directory = tmp_path / str(count)
+        answers = unpack(next(path for path in ARCHIVES if "node" in path.name), directory)
+        with cluster_on(directory) as cluster:
+            log = log_until_killed(cluster, call, count)
+            if "converted the ledger" in log:
+                break
+            if "converting the ledger" in log:
+                interrupted += 1
+                cluster.start_all()
+                assert_nothing_is_lost(cluster, answers)
+    assert interrupted
