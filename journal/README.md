@@ -30,6 +30,7 @@ first from 6,000 sites.
 | [admission](admission.md) | narrow gangs against wide; the memory ceiling |
 | [transport](transport.md), [silent-links](silent-links.md), [tls](tls.md) | the wire |
 | [baseline](baseline.md) | what speed is measured against |
+| [benchmark](benchmark.md) | drawn cases, a path known in advance, and counting evaluations that outlast the window |
 | [scale](scale.md) | up to 1,000 machines, and the forecast |
 
 | Service | |

@@ -12,12 +12,9 @@ import functools
 import gzip
 import json
 import math
-import os
 import uuid
 import zlib
 from pathlib import Path
-
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import numpy as np
 
