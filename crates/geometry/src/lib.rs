@@ -8,4 +8,4 @@ mod sites;
 
 pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS};
 pub use order::{Hierarchy, Level, SIBLINGS, curve_order, tile_order};
-pub use sites::{Bounds, PARTS, Sites, precise_squared_distance};
+pub use sites::{Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_squared_distance};

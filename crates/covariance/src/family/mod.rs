@@ -71,6 +71,14 @@ pub trait Family: Sync {
         (libm::log2(loss(2.0 * NEAR) / loss(NEAR))).clamp(0.01, 1.0)
     }
 
+    /// If the profile's curve is a mixture of Gaussians `exp(-rate * t)`, a bound on the total weight, in size, of
+    /// those whose rates lie between these two. The first may be zero and the second infinite.
+    ///
+    /// The error bound of the far field is proved from these weights. A family without them is multiplied by every entry.
+    fn gaussian_weight(&self, _profile: &Profile, _rates: [f64; 2]) -> Option<f64> {
+        None
+    }
+
     /// One octave of the generator's table, from `t = start` to twice that, or `None` if a table would not be
     /// accurate enough there. The default interpolates the methods above and checks the result against them.
     fn tabulate(&self, profile: &Profile, start: f64) -> Option<Box<Octave>> {

@@ -57,6 +57,14 @@ impl Covariance {
         self.profile.model.family().table_accuracy()
     }
 
+    /// If this is a mixture of Gaussians `exp(-rate * distance^2)`, a bound on the total weight, in size, of those
+    /// whose rates lie between these two.
+    pub fn gaussian_weight(&self, rates: [f64; 2]) -> Option<f64> {
+        let Profile { model, factor, .. } = self.profile;
+        let in_ranges = rates.map(|rate| rate * model.range() * model.range());
+        Some(factor.abs() * model.family().gaussian_weight(&self.profile, in_ranges)?)
+    }
+
     fn of(profile: Profile) -> Self {
         Self {
             profile,
@@ -126,10 +134,22 @@ impl Covariance {
     ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
         let row_parts = row_sites.parts().map(|part| &part[rows.clone()]);
         let columns = col_sites.parts().map(|part| &part[cols.clone()]);
-        let kernel = self.kernels[row_sites.parts_used().max(col_sites.parts_used())];
+        self.panels_of_parts(row_parts, columns, row_sites.parts_used().max(col_sites.parts_used()))
+    }
+
+    /// Writes any panel of the covariances between two sets of points, with no nugget. They are given as the
+    /// [parts](Sites::parts) of sites are. Parts from `parts_used` on must be zero.
+    #[inline]
+    pub fn panels_of_parts(
+        &self,
+        row_parts: [&[f64]; PARTS],
+        columns: [&[f64]; PARTS],
+        parts_used: usize,
+    ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
+        let (kernel, rows) = (self.kernels[parts_used], row_parts[0].len());
         move |index, panel| {
-            let (first, last) = (index * PANEL, rows.len() - 1);
-            if first + PANEL <= rows.len() {
+            let (first, last) = (index * PANEL, rows - 1);
+            if first + PANEL <= rows {
                 let whole = row_parts.map(|part| &part.as_chunks().0[index]);
                 return kernel.fill(self, &whole, &columns, panel);
             }

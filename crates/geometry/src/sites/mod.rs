@@ -4,6 +4,7 @@ mod bounds;
 mod sphere;
 
 pub use bounds::Bounds;
+pub use sphere::EARTH_RADIUS_KM;
 
 /// A point's three coordinates, then what rounding took from each.
 pub const PARTS: usize = 6;
@@ -17,6 +18,8 @@ pub struct Sites {
     parts: [Vec<f64>; PARTS],
     /// The parts from here on are all zero: 2 in the plane, 3 in space, and 6 on the sphere.
     parts_used: usize,
+    /// On the sphere, longitude and latitude as they were given.
+    degrees: Option<Vec<[f64; 2]>>,
 }
 
 impl Sites {
@@ -27,15 +30,18 @@ impl Sites {
 
     /// Sites at `[longitude, latitude]` in degrees, so that distances are chords in km.
     pub fn from_lon_lat(places: impl IntoIterator<Item = [f64; 2]>) -> Self {
-        let positions = places.into_iter().map(|[lon, lat]| sphere::position(lon, lat));
-        Self::from_parts(positions.map(|[x, y, z]| [x.hi(), y.hi(), z.hi(), x.lo(), y.lo(), z.lo()]))
+        let places: Vec<_> = places.into_iter().collect();
+        let positions = places.iter().map(|&[lon, lat]| sphere::position(lon, lat));
+        let sites =
+            Self::from_parts(positions.map(|[x, y, z]| [x.hi(), y.hi(), z.hi(), x.lo(), y.lo(), z.lo()]));
+        Self { degrees: Some(places), ..sites }
     }
 
     fn from_parts(sites: impl Iterator<Item = [f64; PARTS]>) -> Self {
         let parts: [Vec<f64>; PARTS] =
             sites.map(<(f64, f64, f64, f64, f64, f64)>::from).collect::<(_, _, _, _, _, _)>().into();
         let suffices = |&used: &usize| parts[used..].iter().flatten().all(|&part| part == 0.0);
-        Self { parts_used: [2, 3].into_iter().find(suffices).unwrap_or(PARTS), parts }
+        Self { parts_used: [2, 3].into_iter().find(suffices).unwrap_or(PARTS), parts, degrees: None }
     }
 
     /// The number of sites.
@@ -60,7 +66,14 @@ impl Sites {
 
     /// The sites with these indices, in that order.
     pub fn select(&self, indices: &[u32]) -> Self {
-        Self::from_parts(indices.iter().map(|&index| self.parts().map(|part| part[index as usize])))
+        let degrees = self.degrees().map(|all| indices.iter().map(|&index| all[index as usize]).collect());
+        let parts = indices.iter().map(|&index| self.parts().map(|part| part[index as usize]));
+        Self { degrees, ..Self::from_parts(parts) }
+    }
+
+    /// The longitude and latitude of every site, if they lie on the sphere.
+    pub fn degrees(&self) -> Option<&[[f64; 2]]> {
+        self.degrees.as_deref()
     }
 
     /// The diagonal of the bounding box: no two sites are further apart.

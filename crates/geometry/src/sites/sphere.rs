@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use twofloat::TwoFloat;
 
 /// Radius of the sphere on which longitude and latitude are placed.
-const EARTH_RADIUS_KM: f64 = 6371.0;
+pub const EARTH_RADIUS_KM: f64 = 6371.0;
 
 /// Enough terms of the sine's and cosine's series for 1e-32 at 45 degrees.
 const TERMS: usize = 14;

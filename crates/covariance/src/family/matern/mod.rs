@@ -2,6 +2,7 @@
 
 mod mixture;
 mod series;
+mod weights;
 
 use mixture::Mixture;
 
@@ -56,6 +57,10 @@ impl Family for Matern {
 
     fn smoothness(&self, shape: &[f64]) -> f64 {
         shape[0]
+    }
+
+    fn gaussian_weight(&self, profile: &Profile, rates: [f64; 2]) -> Option<f64> {
+        Some(weights::between(profile.curve, order(profile.model.shape()), rates))
     }
 
     fn tabulate(&self, profile: &Profile, start: f64) -> Option<Box<Octave>> {

@@ -1,0 +1,158 @@
+//! A proved bound on the error of interpolating a covariance between two frames. `journal/far-field.md` derives it.
+//!
+//! The covariance is a mixture of Gaussians, so its error along one side is at most the sum of their weights times
+//! [their errors](super::gaussians). The sides are interpolated one after another, and each magnifies the errors of
+//! the later ones by at most its Lebesgue constant. Rounding is not included.
+
+use std::sync::OnceLock;
+
+use covariance::Covariance;
+
+use super::chebyshev::{MAX_ORDER, rule};
+use super::frame::Side;
+use super::gaussians::{self, CLASSES, Errors, FIRST_EDGE, FLOOR};
+use super::{Frame, Orders};
+
+/// The rates are sorted into bins, two for each doubling, with `1 / range^2` in the middle.
+const BINS: usize = 400;
+/// Squared gaps are rounded down to this many bits after the leading one.
+const GAP_BITS: u32 = 3;
+/// Covers the rounding of the bound's own arithmetic.
+const SLACK: f64 = 1.001;
+
+/// The error bounds for one covariance, or for one of its derivatives.
+pub struct ErrorBound {
+    /// Bin `k` starts at a rate of two to the power `(first + k) / 2`. The first and the last have no outer end.
+    first: i32,
+    weights: Vec<f64>,
+    /// For each bin, the weight of it and all before it, and of it and all after it.
+    tails: Vec<[f64; 2]>,
+    /// By squared gap, from the inverse of the last bin's rate on.
+    largest: Vec<OnceLock<f64>>,
+}
+
+/// The error along one side, as a function of its order.
+struct Decay {
+    weights: [f64; CLASSES],
+    errors: &'static Errors,
+}
+
+impl ErrorBound {
+    /// Nothing if the covariance's family does not say how it is made of Gaussians.
+    pub fn new(covariance: &Covariance) -> Option<Self> {
+        let first = -4 * libm::ilogb(covariance.model().range()) - BINS as i32 / 2;
+        let weight = |bin| covariance.gaussian_weight([edge(first, bin), edge(first, bin + 1)]);
+        let weights: Vec<_> = (0..BINS).map(|bin| Some(weight(bin)?.max(FLOOR))).collect::<Option<_>>()?;
+        let mut tails = vec![[weights[0], weights[BINS - 1]]; BINS];
+        for bin in 1..BINS {
+            tails[bin][0] = tails[bin - 1][0] + weights[bin];
+            tails[BINS - 1 - bin][1] = tails[BINS - bin][1] + weights[BINS - 1 - bin];
+        }
+        let largest = (0..(BINS / 2) << GAP_BITS).map(|_| OnceLock::new()).collect();
+        Some(Self { first, weights, tails, largest })
+    }
+
+    /// No covariance between points this far apart, or further, is larger in size. That is the error of dropping it.
+    pub fn largest(&self, gap: f64) -> f64 {
+        let shift = f64::MANTISSA_DIGITS - 1 - GAP_BITS;
+        let start = libm::scalbn(1.0, -(self.first + BINS as i32) / 2).to_bits();
+        let Some(beyond) = (gap * gap).to_bits().checked_sub(start) else { return SLACK * self.tails[0][1] };
+        let index = (beyond >> shift).min(self.largest.len() as u64 - 1);
+        *self.largest[index as usize].get_or_init(|| {
+            let square = f64::from_bits(start + (index << shift));
+            let term = |bin: usize| match self.weights[bin] {
+                FLOOR => FLOOR,
+                weight => weight * libm::exp(-edge(self.first, bin) * square),
+            };
+            SLACK * (0..BINS).map(term).sum::<f64>()
+        })
+    }
+
+    /// The most by which a covariance between two frames is off, when each is interpolated with these orders or,
+    /// without any, taken at its sites.
+    pub fn error(&self, [(a, of_a), (b, of_b)]: [(&Frame, Option<Orders>); 2]) -> f64 {
+        let (gap, mut magnified, mut total) = (a.gap(b), 1.0, 0.0);
+        for (sides, orders) in [(a.sides(b), of_a), (b.sides(a), of_b)] {
+            for (side, order) in sides.into_iter().zip(orders.into_iter().flatten()) {
+                if side.half > 0.0 {
+                    total += magnified * self.decay(side, gap).map_or(f64::INFINITY, |decay| decay.at(order));
+                    magnified *= rule(order).lebesgue;
+                }
+            }
+        }
+        total
+    }
+
+    /// Low orders whose [error](Self::error) is within the tolerance, and that error. A frame is given the most
+    /// orders that it may have, or none if it is to be taken at its sites. Nothing if those are too few.
+    pub fn choose(
+        &self,
+        [(a, of_a), (b, of_b)]: [(&Frame, Option<Orders>); 2],
+        tolerance: f64,
+    ) -> Option<([Option<Orders>; 2], f64)> {
+        let (gap, sides, mut orders) = (a.gap(b), [a.sides(b), b.sides(a)], [of_a, of_b]);
+        let with_length = |frame: usize| sides[frame].iter().filter(|side| side.half > 0.0).count();
+        let mut left: usize = (0..2).filter(|&frame| orders[frame].is_some()).map(with_length).sum();
+        let (mut magnified, mut total) = (1.0, 0.0);
+        for (sides, orders) in sides.iter().zip(&mut orders) {
+            for (&side, order) in sides.iter().zip(orders.iter_mut().flatten()) {
+                if side.half == 0.0 {
+                    *order = 1;
+                    continue;
+                }
+                let share = (tolerance - total) / left as f64 / magnified;
+                let error;
+                (*order, error) = self.decay(side, gap)?.least_order(share, *order)?;
+                total += magnified * error;
+                (magnified, left) = (magnified * rule(*order).lebesgue, left - 1);
+            }
+        }
+        Some((orders, total))
+    }
+
+    /// Nothing if the side is so many ranges long, or so few, that its Gaussians are not among the bins.
+    fn decay(&self, side: Side, gap: f64) -> Option<Decay> {
+        let reach = gap + side.half;
+        // A bin's rates, times the square of the reach, lie within one class.
+        let steps = libm::ilogb((reach * reach).powi(2));
+        let start = usize::try_from(FIRST_EDGE.checked_sub(steps)?.checked_sub(self.first)?).ok()?;
+        let mut weights = *self.weights.get(start..)?.first_chunk::<CLASSES>()?;
+        (weights[0], weights[CLASSES - 1]) = (self.tails[start][0], self.tails[start + CLASSES - 1][1]);
+        Some(Decay { weights, errors: gaussians::errors(reach / side.half, side.angle) })
+    }
+}
+
+impl Decay {
+    fn at(&self, order: usize) -> f64 {
+        let mut sums = [0.0; 8];
+        for (weights, errors) in
+            self.weights.as_chunks::<8>().0.iter().zip(self.errors[order - 1].as_chunks::<8>().0)
+        {
+            sums = std::array::from_fn(|lane| sums[lane] + weights[lane] * errors[lane]);
+        }
+        SLACK * sums.iter().sum::<f64>()
+    }
+
+    /// By bisection, with its error.
+    fn least_order(&self, tolerance: f64, most: usize) -> Option<(usize, f64)> {
+        let most = most.min(MAX_ORDER);
+        let (mut too_few, mut best) = (0, Some((most, self.at(most))).filter(|it| it.1 <= tolerance)?);
+        while best.0 - too_few > 1 {
+            let order = (too_few + best.0) / 2;
+            match self.at(order) {
+                error if error <= tolerance => best = (order, error),
+                _ => too_few = order,
+            }
+        }
+        Some(best)
+    }
+}
+
+/// The rate at which a bin starts.
+fn edge(first: i32, bin: usize) -> f64 {
+    match bin {
+        0 => 0.0,
+        BINS => f64::INFINITY,
+        _ => libm::exp2(f64::from(first + bin as i32) / 2.0),
+    }
+}

@@ -1,0 +1,196 @@
+//! The box in which a group of sites is interpolated.
+
+use std::ops::Range;
+
+use geometry::{EARTH_RADIUS_KM, Sites};
+
+use super::chebyshev::rule;
+use super::{Orders, Points, rank};
+
+/// Covers the rounding of a side's length, or of a gap.
+const SLACK: f64 = 8.0 * f64::EPSILON;
+
+/// A box round some sites. Any side may have no length.
+///
+/// On the sphere its axes are longitude and latitude, in degrees. It may then cross the date line or touch a pole.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Frame {
+    centre: [f64; 3],
+    half: [f64; 3],
+    /// On the sphere, the radii of the smallest and the largest circle of latitude that it meets.
+    circles: Option<[f64; 2]>,
+}
+
+/// One side of a frame, as the error bound sees it from another frame.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Side {
+    /// At least half its length.
+    pub half: f64,
+    /// Half the angle of its arc, in radians. Zero if it is straight.
+    pub angle: f64,
+}
+
+impl Frame {
+    /// The smallest frame round these sites, of which there must be some.
+    pub fn around(sites: &Sites, range: Range<usize>) -> Self {
+        let is_spherical = sites.degrees().is_some();
+        let points = || range.clone().map(|index| coordinates(sites, index));
+        let plain = Self::of(points(), is_spherical);
+        if !is_spherical || plain.half[0] <= 90.0 {
+            return plain;
+        }
+        let first = coordinates(sites, range.start)[0];
+        let turned = Self::of(points().map(|[lon, lat, _]| [first + turn(lon, first), lat, 0.0]), true);
+        // Turning has rounded the longitudes, so the width is measured again.
+        let half = points().map(|[lon, ..]| turn(lon, turned.centre[0]).abs()).fold(0.0, f64::max);
+        if half < plain.half[0] { Self { half: [half, turned.half[1], 0.0], ..turned } } else { plain }
+    }
+
+    /// The smallest frame round points of the chart, whose longitudes are taken as they are.
+    pub(crate) fn of(points: impl Iterator<Item = [f64; 3]>, is_spherical: bool) -> Self {
+        let (mut low, mut high) = ([f64::INFINITY; 3], [f64::NEG_INFINITY; 3]);
+        for point in points {
+            for axis in 0..3 {
+                (low[axis], high[axis]) = (low[axis].min(point[axis]), high[axis].max(point[axis]));
+            }
+        }
+        let centre = [0, 1, 2].map(|axis| low[axis] / 2.0 + high[axis] / 2.0);
+        let half = [0, 1, 2].map(|axis| (high[axis] - centre[axis]).max(centre[axis] - low[axis]));
+        let (poleward, equatorward) = (low[1].abs().max(high[1].abs()), 0f64.clamp(low[1], high[1]));
+        let circles = is_spherical.then(|| [poleward, equatorward].map(|lat| EARTH_RADIUS_KM * cosine(lat)));
+        Self { centre, half, circles }
+    }
+
+    /// Half the length of each side, as a distance.
+    pub fn half_sides(&self) -> [f64; 3] {
+        self.sides(self).map(|side| side.half)
+    }
+
+    /// No point of this frame is nearer than this to a point of the other.
+    pub fn gap(&self, other: &Self) -> f64 {
+        let apart = |axis: usize| {
+            let between = self.offset(axis, other.centre[axis]).abs();
+            (between * (1.0 - SLACK) - self.half[axis] - other.half[axis]).max(0.0)
+        };
+        let square = match (self.circles, other.circles) {
+            // The haversine formula.
+            (Some([own, _]), Some([its, _])) => {
+                let chord = |axis| 2.0 * libm::sin(apart(axis).to_radians() / 2.0);
+                own * its * chord(0).powi(2) + (EARTH_RADIUS_KM * chord(1)).powi(2)
+            }
+            _ => apart(0).powi(2) + apart(1).powi(2) + apart(2).powi(2),
+        };
+        square.sqrt() * (1.0 - SLACK)
+    }
+
+    /// The interpolation nodes.
+    pub fn nodes(&self, orders: Orders) -> Points {
+        let along = |axis: usize| rule(orders[axis]).nodes.iter().map(move |node| node * self.half[axis]);
+        let [lon, lat, z] = self.centre;
+        if self.circles.is_none() {
+            let offsets = itertools::iproduct!(along(0), along(1), along(2)).map(<[f64; 3]>::from);
+            return Points::new([lon, lat, z, 0.0, 0.0, 0.0], offsets);
+        }
+        // The changes in the cosine and sine of an angle, which keep their relative accuracy in a small frame.
+        let changes = |[cos, sin]: [f64; 2], degrees: f64| {
+            let angle = degrees.to_radians();
+            let (versine, sine) = (2.0 * libm::sin(angle / 2.0).powi(2), libm::sin(angle));
+            [-cos * versine - sin * sine, cos * sine - sin * versine]
+        };
+        let (sin_lon, cos_lon) = libm::sincos(turn(lon, 0.0).to_radians());
+        let (cos_lat, sin_lat) = (cosine(lat), libm::sin(lat.to_radians()));
+        let by_lon: Vec<_> = along(0).map(|step| changes([cos_lon, sin_lon], step)).collect();
+        let by_lat: Vec<_> = along(1).map(|step| changes([cos_lat, sin_lat], step)).collect();
+        let offsets = itertools::iproduct!(&by_lon, &by_lat, along(2)).map(|([x, y], [out, up], _)| {
+            [out * cos_lon + (cos_lat + out) * x, out * sin_lon + (cos_lat + out) * y, *up]
+                .map(|unit| unit * EARTH_RADIUS_KM)
+        });
+        Points::new(Sites::from_lon_lat([[lon, lat]]).parts().map(|part| part[0]), offsets)
+    }
+
+    /// Row by row, the weight of each node in the value at each of these sites, which must lie in the frame.
+    pub fn lagrange(&self, sites: &Sites, range: Range<usize>, orders: Orders) -> Vec<f64> {
+        basis(range.map(|index| self.unit(coordinates(sites, index))), orders)
+    }
+
+    /// The same for the nodes of a frame within this one. If none of its orders is less than ours, then
+    /// interpolating through those nodes adds no error. On the sphere, a frame that is over half a turn wide may
+    /// not hold the frame round some of its own sites.
+    pub fn transfer(&self, orders: Orders, inner: &Self, inner_orders: Orders) -> Vec<f64> {
+        let along = |axis: usize| {
+            let (shift, scale) = self.place(inner, axis);
+            rule(inner_orders[axis]).nodes.iter().map(move |node| shift + scale * node)
+        };
+        basis(itertools::iproduct!(along(0), along(1), along(2)).map(<[f64; 3]>::from), orders)
+    }
+
+    /// A point of the chart, in coordinates that run from -1 to 1 across the frame.
+    pub(crate) fn unit(&self, point: [f64; 3]) -> [f64; 3] {
+        [0, 1, 2].map(|axis| self.in_units(axis, self.offset(axis, point[axis])))
+    }
+
+    /// The centre of an inner frame and half its side, in those coordinates.
+    pub(crate) fn place(&self, inner: &Self, axis: usize) -> (f64, f64) {
+        (self.in_units(axis, self.offset(axis, inner.centre[axis])), self.in_units(axis, inner.half[axis]))
+    }
+
+    pub(super) fn sides(&self, other: &Self) -> [Side; 3] {
+        let (Some([_, own]), Some([_, its])) = (self.circles, other.circles) else {
+            return self.half.map(|half| Side { half: half * (1.0 + SLACK), angle: 0.0 });
+        };
+        // A complex longitude moves the squared distance in proportion to the radii of both points' circles.
+        let radii = [(own * own.max(its)).sqrt(), EARTH_RADIUS_KM, 0.0];
+        [0, 1, 2].map(|axis| {
+            let angle = self.half[axis].to_radians() * (1.0 + SLACK);
+            Side { half: radii[axis] * angle, angle }
+        })
+    }
+
+    fn offset(&self, axis: usize, coordinate: f64) -> f64 {
+        match self.circles {
+            Some(_) if axis == 0 => turn(coordinate, self.centre[0]),
+            _ => coordinate - self.centre[axis],
+        }
+    }
+
+    fn in_units(&self, axis: usize, length: f64) -> f64 {
+        if self.half[axis] == 0.0 { 0.0 } else { length / self.half[axis] }
+    }
+}
+
+/// A site as a point of the chart.
+pub(crate) fn coordinates(sites: &Sites, index: usize) -> [f64; 3] {
+    sites.degrees().map_or_else(|| sites.point(index), |degrees| [degrees[index][0], degrees[index][1], 0.0])
+}
+
+fn basis(points: impl Iterator<Item = [f64; 3]>, orders: Orders) -> Vec<f64> {
+    let mut weights = Vec::with_capacity(points.size_hint().0 * rank(orders));
+    for point in points {
+        let [x, y, z] = [0, 1, 2].map(|axis| rule(orders[axis]).lagrange(point[axis]));
+        for x in &x[..orders[0]] {
+            match orders[2] {
+                1 => weights.extend(y[..orders[1]].iter().map(|y| x * y)),
+                depth => {
+                    y[..orders[1]].iter().for_each(|y| weights.extend(z[..depth].iter().map(|z| x * y * z)));
+                }
+            }
+        }
+    }
+    weights
+}
+
+/// The longitude east of `from`, within half a turn, rounded only once.
+fn turn(lon: f64, from: f64) -> f64 {
+    let difference = lon - from;
+    if difference.abs() <= 180.0 {
+        return difference;
+    }
+    let kept = difference + from;
+    let lost = (lon - kept) - (from + (difference - kept));
+    difference - 360.0 * (difference / 360.0).round() + lost
+}
+
+/// Of a latitude, with its relative accuracy near a pole.
+fn cosine(lat: f64) -> f64 {
+    libm::sin((90.0 - lat.abs()).to_radians())
+}

@@ -1,0 +1,96 @@
+//! The error of interpolating a single Gaussian along one side of a box. No model enters here.
+//!
+//! Let the side run from -1 to 1, and let the other point be at least `q - 1` away from it. If a function is at most
+//! `M` in size on the Bernstein ellipse `rho`, its Chebyshev coefficients are at most `2 M rho^-k`. With `p` nodes,
+//! `T_p` is interpolated by zero and each later term errs by at most twice its size. So the error is at most
+//! `2 M rho^-p (rho + 1) / (rho - 1)`. For `exp(-rate * s)`, `M` follows from the least real part of the squared
+//! distance `s` on the ellipse. Each rate gets the ellipse that suits it best.
+
+use std::sync::OnceLock;
+
+use super::chebyshev::{MAX_ORDER, rule};
+
+/// Gaussians are sorted by `rate * q^2` into this many classes. Class `k` runs from [`edge(k)`](edge) to
+/// `edge(k + 2)`, so that neighbours overlap. The first also has all below, and the last all above.
+pub(super) const CLASSES: usize = 48;
+/// The first class starts at two to the power of half this.
+pub(super) const FIRST_EDGE: i32 = -32;
+
+/// `q` is rounded down to this many bits after the leading one.
+const FRACTION_BITS: u32 = 4;
+const RATIOS: usize = 20 << FRACTION_BITS;
+/// Angles are rounded up to a power of two, from 1/32 to 8. Before those comes zero.
+const ANGLES: usize = 10;
+/// Keeps subnormal numbers, which are slow, out of the sums.
+pub(super) const FLOOR: f64 = 1e-100;
+
+/// By order from 1, and then by class.
+pub(super) type Errors = [[f64; CLASSES]; MAX_ORDER];
+
+/// The errors for a side whose arc is at most twice `angle`.
+pub(super) fn errors(q: f64, angle: f64) -> &'static Errors {
+    static TABLES: [[OnceLock<Box<Errors>>; RATIOS]; ANGLES] =
+        [const { [const { OnceLock::new() }; RATIOS] }; ANGLES];
+    let (shift, one) = (f64::MANTISSA_DIGITS - 1 - FRACTION_BITS, 1f64.to_bits());
+    let ratio = ((q.max(1.0).to_bits() - one) >> shift).min(RATIOS as u64 - 1);
+    let class = if angle == 0.0 { 0 } else { (libm::ilogb(angle) + 7).max(1) };
+    TABLES[class as usize][ratio as usize].get_or_init(|| {
+        let angle = if class == 0 { 0.0 } else { libm::scalbn(1.0, class - 6) };
+        tabulate(f64::from_bits(one + (ratio << shift)), angle)
+    })
+}
+
+fn edge(class: usize) -> f64 {
+    libm::exp2(f64::from(FIRST_EDGE + class as i32) / 2.0)
+}
+
+struct Ellipse {
+    log_rho: f64,
+    /// The logarithm of `2 (rho + 1) / (rho - 1)`.
+    log_factor: f64,
+    /// A lower bound on the real part of the squared distance, over `q^2`.
+    least: f64,
+}
+
+impl Ellipse {
+    fn new(minor: f64, q: f64, angle: f64) -> Self {
+        let major = (1.0 + minor * minor).sqrt();
+        // On a circle, an imaginary angle `t` takes `2 (cosh t - 1)` from the squared distance instead of `t^2`.
+        let height =
+            if angle == 0.0 { minor } else { 2.0 * libm::sinh((angle * minor / 2.0).min(200.0)) / angle };
+        // At the point of the ellipse whose real part is `major * c`. Beside the side the least is at `c = 0`.
+        let at = |c: f64| (q - (major * c).max(1.0)).max(0.0).powi(2) - height * height * (1.0 - c * c);
+        let beyond = (q * major / (major * major + height * height)).clamp(1.0 / major, 1.0);
+        let rho = major + minor;
+        Self {
+            log_rho: libm::log(rho),
+            log_factor: libm::log(2.0 * (rho + 1.0) / (rho - 1.0)),
+            least: if angle * minor < 400.0 { at(0.0).min(at(beyond)) / (q * q) } else { f64::NEG_INFINITY },
+        }
+    }
+}
+
+fn tabulate(q: f64, angle: f64) -> Box<Errors> {
+    let minors = (-48..100).map(|step| libm::exp2(f64::from(step) / 8.0) * q);
+    let ellipses: Vec<_> = minors.map(|minor| Ellipse::new(minor, q, angle)).collect();
+    let mut rates: [_; CLASSES] = std::array::from_fn(|class| [edge(class), edge(class + 2)]);
+    (rates[0][0], rates[CLASSES - 1][1]) = (0.0, f64::INFINITY);
+    let on_the_side = rates.map(|[low, _]| libm::exp(-low * (1.0 - 1.0 / q).powi(2)));
+    let mut errors = Box::new([[0.0; CLASSES]; MAX_ORDER]);
+    for (order, errors) in (1..).zip(errors.iter_mut()) {
+        // Any ellipse gives a true bound. The best shrinks as the rate grows.
+        let mut best = ellipses.len() - 1;
+        for ((error, [low, high]), size) in errors.iter_mut().zip(rates).zip(on_the_side) {
+            let log_error = |index: usize| {
+                let Ellipse { log_rho, log_factor, least } = ellipses[index];
+                log_factor - order as f64 * log_rho - least * if least < 0.0 { high } else { low }
+            };
+            while best > 0 && log_error(best - 1) <= log_error(best) {
+                best -= 1;
+            }
+            let crude = (1.0 + rule(order).lebesgue) * size;
+            *error = libm::exp(log_error(best)).min(crude).max(FLOOR);
+        }
+    }
+    errors
+}
