@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use likelihood::graph::{Summary, Tile};
+use likelihood::graph::{LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Evaluation, Gang, Kernels, Refusal, Verdict};
 use ptg::{Engine, Limits, Outcome, Stall};
 use transport::Peer;
@@ -30,7 +30,8 @@ pub(crate) struct Run {
     pub tools: Tools,
     /// Its share of the node's receive budget.
     pub receive_bytes: u64,
-    evaluation: Arc<Evaluation>,
+    evaluation: Evaluation,
+    graph: Arc<LikelihoodGraph>,
     gang: Arc<[Peer]>,
     places: HashMap<u64, usize>,
 }
@@ -40,27 +41,27 @@ impl Run {
     pub fn prepare(shared: &Shared, duty: &Duty, me: usize) -> Result<Self, Refusal> {
         let meter = Arc::new(Meter::new(shared.busy.clone(), me, duty.attempt.request().trace));
         let gang = Gang { nodes: duty.gang.len(), fast_bf16: duty.bf16 };
-        let evaluation = Arc::new(Evaluation::new(&duty.problem, duty.attempt.clone(), gang)?);
-        let tiling = evaluation.graph().tiling;
-        let (needed, budget) = (tiling.least_receive_bytes(), shared.config.receive_budget);
+        let evaluation = Evaluation::new(&duty.problem, duty.attempt.clone(), gang)?;
+        let (needed, budget) = (evaluation.least_receive_bytes(), shared.config.receive_budget);
         if gang.nodes > 1 && budget < needed {
-            return Err(Refusal::ReceiveBudget { tile: tiling.tile, needed, budget });
+            return Err(Refusal::ReceiveBudget { tile: evaluation.tiling().tile, needed, budget });
         }
         let limits = Limits {
             receive_bytes: 0,
             pull_bytes: PULL_BYTES,
-            open_tiles: tiling.open_tiles(shared.config.threads),
+            open_tiles: evaluation.open_tiles(shared.config.threads),
             stint_length: STINT_LENGTH,
             fan_out: FAN_OUT,
         };
         let memory = Allowance::new(shared.pool.clone(), duty.memory);
-        let counters = meter.clone();
-        let kernels = Arc::new(Kernels::new(evaluation.clone(), memory, move || counters.take()));
+        let (graph, counters) = (evaluation.graph(), meter.clone());
+        let kernels = Arc::new(Kernels::new(graph.clone(), memory, move || counters.take()));
         Ok(Self {
-            engine: Engine::new(evaluation.graph().clone(), me, limits),
+            engine: Engine::new(graph.clone(), me, limits),
             tools: Tools { kernels, meter },
             receive_bytes: 0,
             evaluation,
+            graph,
             gang: duty.gang.as_slice().into(),
             places: duty.gang.iter().enumerate().map(|(place, peer)| (peer.id, place)).collect(),
         })
@@ -108,11 +109,11 @@ impl Run {
     }
 
     pub fn tile_map(&self) -> TileMap {
-        TileMap::take(self.evaluation.graph().tiling.tiles(), |tile| self.engine.summary(tile))
+        TileMap::take(self.evaluation.tiling().tiles(), |tile| self.engine.summary(tile))
     }
 
     pub fn status(&self, run: u64) -> RunStatus {
-        let progress = self.engine.frontier().map_or(1.0, |tile| self.evaluation.graph().progress(tile));
+        let progress = self.engine.frontier().map_or(1.0, |tile| self.graph.progress(tile));
         let waiting_for = self.engine.stall().map(|stall| match stall {
             Stall::Unfinished(tile, node) => format!("{} to finish {tile}", self.gang[node].address),
             Stall::InTransit(tile, node) => format!("a copy of {tile} from {}", self.gang[node].address),

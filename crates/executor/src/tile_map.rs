@@ -1,6 +1,6 @@
 //! A coarse picture of a factor while it is being made.
 
-use likelihood::graph::{Index, Summary, Tile};
+use likelihood::graph::{Class, Summary, Tile};
 use serde::{Deserialize, Serialize};
 use tile::Precision;
 
@@ -30,8 +30,8 @@ pub struct TileMap {
 impl TileMap {
     pub(crate) fn take<'a>(tiles: usize, summary: impl Fn(Tile) -> Option<&'a Summary>) -> Self {
         let side = tiles.min(MOST_CELLS_A_SIDE);
-        let index = |cell: usize| (cell * tiles / side) as Index;
-        let cell = |i, j| match summary(Tile::Factor { i: index(i), j: index(j) }) {
+        let index = |cell: usize| cell * tiles / side;
+        let cell = |i, j| match summary(Class::Factor.at([index(i), index(j)])) {
             Some(Summary::Factor(norms)) => Cell::Kept(norms.kept),
             Some(Summary::Nothing) => Cell::Dropped,
             _ => Cell::Unknown,
@@ -55,8 +55,8 @@ mod tests {
     fn the_maps_of_a_huge_factor_are_small_and_add_up() {
         let node = |parity| {
             TileMap::take(30_000, |tile| {
-                let Tile::Factor { i, j } = tile else { panic!("only the factor is mapped") };
-                assert!(j <= i && i < 30_000);
+                let [i, j] = tile.indices();
+                assert!(tile.class == Class::Factor && j <= i && i < 30_000);
                 (i % 2 == parity).then_some(&Summary::Nothing)
             })
         };

@@ -7,7 +7,7 @@ use serde_json::json;
 pub fn chrome_trace(timeline: &[Interval]) -> Vec<u8> {
     let event = |interval: &Interval| {
         json!({
-            "ph": "X", "name": interval.tile.class(), "pid": interval.node, "tid": interval.worker,
+            "ph": "X", "name": interval.tile.kind(), "pid": interval.node, "tid": interval.worker,
             "ts": interval.start, "dur": interval.duration, "args": {"tile": interval.tile.to_string(), "tasks": interval.tasks},
         })
     };

@@ -118,6 +118,7 @@ fn in_parcels(notes: Vec<Note>) -> Vec<Vec<Note>> {
 mod tests {
     use std::time::Duration;
 
+    use likelihood::graph::Class;
     use likelihood::{Interval, Tally};
     use transport::Secret;
 
@@ -133,11 +134,17 @@ mod tests {
         reader.on_parcel(move |_, head, body| _ = arrived.try_send(decode(&head, &body).unwrap().1));
 
         // From a few bytes to a hundred kilobytes each, and 15 MB in all.
-        let interval =
-            Interval { node: 0, worker: 0, tile: Tile::Total, tasks: 1, start: u64::MAX, duration: u64::MAX };
-        let timeline = |node: u16| vec![interval; 14 * usize::from(node)];
+        let interval = Interval {
+            node: 0,
+            worker: 0,
+            tile: Class::Total.at([]),
+            tasks: 1,
+            start: u64::MAX,
+            duration: u64::MAX,
+        };
+        let timeline = |node: usize| vec![interval; 14 * node];
         let summary = |node| Summary::Tally(Arc::new(Tally { timeline: timeline(node), ..Tally::default() }));
-        let tell = |node| Action::Tell(0, Note::Finished(Tile::Tally { node }, summary(node)));
+        let tell = |node| Action::Tell(0, Note::Finished(Class::Tally.at([node]), summary(node)));
         let meter = Arc::new(Meter::new(Arc::new(BusyClock::new(1)), 1, false));
         Batch { run: 1, gang: [reader.me()].into(), meter, actions: (0..300).map(tell).collect() }
             .post(&owner);
@@ -151,7 +158,7 @@ mod tests {
             }
         }
         for (note, nth) in heard.iter().zip(0..) {
-            assert!(matches!(note, Note::Finished(Tile::Tally { node }, _) if *node == nth));
+            assert!(matches!(note, Note::Finished(tile, _) if *tile == Class::Tally.at([nth])));
         }
     }
 }

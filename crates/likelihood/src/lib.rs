@@ -1,9 +1,22 @@
 //! The Gaussian log-likelihood as a task graph: factor by either [`Method`], solve, and check the answer.
 //!
-//! An [`Attempt`] on a [`Problem`] makes an [`Evaluation`]: the graph that every node of a gang runs with its
+//! An [`Attempt`] on a [`Problem`] makes an [`Evaluation`], whose graph every node of a gang runs with its
 //! [`Kernels`]. The graph's last tile says what was measured, and [`Evaluation::verdict`] judges that.
+//!
+//! Each module uses only those above it:
+//!
+//! | module       | subject                                                                 |
+//! |--------------|-------------------------------------------------------------------------|
+//! | `check`      | the bound on the error, from sums that the graph measures               |
+//! | [`graph`]    | what a task class is, and how classes make a graph                      |
+//! | `problem`    | a dataset and what is cached with it; `request` and `setup` add a model |
+//! | `tiled`      | the tile Cholesky and its triangular solves, for any matrix             |
+//! | `operator`   | the covariance matrix times vectors                                     |
+//! | `methods`    | the two ways to a checked factor: `whole` and `multiscale`              |
+//! | `queries`    | what is read off a checked factor besides the log-likelihood            |
+//! | `policy`     | which method to try, with what budget, and what to do if it fails       |
+//! | `evaluation` | one attempt from end to end; `forecast` says what it will cost          |
 
-mod attempt;
 mod check;
 mod evaluation;
 #[cfg(feature = "testing")]
@@ -12,27 +25,25 @@ pub mod faults;
 mod faults;
 mod forecast;
 pub mod graph;
-mod kernels;
-mod memory;
-mod multiscale;
-mod pilot;
+mod methods;
+mod operator;
+mod policy;
 mod problem;
+mod queries;
 mod report;
-mod rule;
-mod sample;
-mod statistics;
-mod tiling;
-mod verdict;
+mod request;
+mod setup;
+mod tiled;
 
-pub use attempt::{Attempt, Method, Mode, Request};
 pub use evaluation::{Evaluation, Gang};
-pub use forecast::{Demand, Difficulty, Forecast, Machine};
-pub use kernels::{Held, Kernels, Work};
-pub use memory::{Allowance, Ceiling, Pool};
-pub use multiscale::Shape;
+pub use forecast::{Demand, Forecast};
+pub use graph::{Allowance, Bytes, Ceiling, Held, Interval, Kernels, Pool, Tally, Work};
+pub use methods::multiscale::Difficulty;
+pub use policy::{Answer, Attempt, Refusal, Verdict};
 pub use problem::Problem;
-pub use report::{Bytes, Interval, Report, Tally, Updates};
-pub use rule::Rule;
-pub use statistics::{Coefficients, MAX_NEW_SITES, Prediction};
-pub use tiling::Tiling;
-pub use verdict::{Answer, Refusal, Verdict};
+pub use queries::{Coefficients, MAX_NEW_SITES, Prediction};
+pub use report::{Report, Updates};
+pub use request::{Method, Mode, Request};
+pub use tiled::{Machine, Tiling};
+#[cfg(feature = "testing")]
+pub use tiled::{cholesky::Task as CholeskyTask, kernels::Update};

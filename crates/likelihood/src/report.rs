@@ -1,39 +1,9 @@
-//! What an evaluation cost, counted where it happens.
+//! What an answer cost.
 
 use serde::{Deserialize, Serialize};
-use tile::Precision;
 
-use crate::Method;
-use crate::graph::Tile;
-use crate::graph::multiscale::Tile::Coarse;
-
-/// Bytes sent between nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bytes {
-    /// Tiles of the factor in double.
-    pub f64: u64,
-    /// Tiles of the factor in single.
-    pub f32: u64,
-    /// Tiles of the factor in either 16-bit format.
-    pub f16: u64,
-    /// Blocks of vectors, and notes.
-    pub other: u64,
-}
-
-impl Bytes {
-    /// Counts one copy of a tile.
-    pub fn count(&mut self, tile: Tile, precision: Precision, bytes: u64) {
-        *match (
-            matches!(tile, Tile::Factor { .. } | Tile::Sample { .. } | Tile::Multiscale(Coarse { .. })),
-            precision,
-        ) {
-            (true, Precision::F64) => &mut self.f64,
-            (true, Precision::F32) => &mut self.f32,
-            (true, Precision::F16 | Precision::Bf16) => &mut self.f16,
-            _ => &mut self.other,
-        } += bytes;
-    }
-}
+use crate::graph::{Bytes, Tally};
+use crate::request::Method;
 
 /// Tile updates by precision. One that is split between precisions counts in part towards each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,60 +16,6 @@ pub struct Updates {
     pub f16: u64,
     /// Too small to matter.
     pub skipped: u64,
-}
-
-/// One stint on a timeline.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Interval {
-    /// The node's place in the gang.
-    pub node: u32,
-    /// The worker's number on that node.
-    pub worker: u32,
-    /// The tile written.
-    pub tile: Tile,
-    /// How many tasks were run.
-    pub tasks: u32,
-    /// Microseconds since the node took up the attempt.
-    pub start: u64,
-    /// Microseconds.
-    pub duration: u64,
-}
-
-/// The counters of one node, or their sum over several.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Tally {
-    /// Bytes sent.
-    pub bytes: Bytes,
-    /// Strips of updates that were run, in each of [`Precision::ALL`].
-    pub strips: [u64; 4],
-    /// Wall time, times the number of workers.
-    pub worker_seconds: f64,
-    /// Worker time spent on tasks of any evaluation.
-    pub busy_seconds: f64,
-    /// Worker time spent on tasks of this evaluation.
-    pub task_seconds: f64,
-    /// The most bytes of copies that a node held.
-    pub peak_receive_bytes: u64,
-    /// The most resident memory that a node had.
-    pub peak_rss_bytes: u64,
-    /// The timeline, if one was asked for.
-    pub timeline: Vec<Interval>,
-}
-
-impl Tally {
-    pub(crate) fn add(&mut self, other: &Self) {
-        self.bytes.f64 += other.bytes.f64;
-        self.bytes.f32 += other.bytes.f32;
-        self.bytes.f16 += other.bytes.f16;
-        self.bytes.other += other.bytes.other;
-        self.strips = std::array::from_fn(|tier| self.strips[tier] + other.strips[tier]);
-        self.worker_seconds += other.worker_seconds;
-        self.busy_seconds += other.busy_seconds;
-        self.task_seconds += other.task_seconds;
-        self.peak_receive_bytes = self.peak_receive_bytes.max(other.peak_receive_bytes);
-        self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
-        self.timeline.extend_from_slice(&other.timeline);
-    }
 }
 
 /// What an answer cost, over all its attempts.
@@ -124,15 +40,17 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn new(tiling: &crate::Tiling, tally: &Tally) -> Self {
-        let strips = tiling.tile.div_ceil(tile::STRIP) as u64;
+    /// For a matrix of `n` sites, counted in tiles of side `tile`.
+    pub(crate) fn new(method: Method, n: usize, tile: usize, tally: &Tally) -> Self {
+        let (strips, t) = (tile.div_ceil(tile::STRIP) as u64, n.div_ceil(tile) as u64);
+        let dense_updates = (t * t * t - t) / 6;
         let [bf16, f16, f32, f64] = tally.strips;
         let [f16, f32, f64] = [bf16 + f16, f32, f64].map(|count| count.div_ceil(strips));
         Self {
-            method: tiling.multiscale.map_or(Method::Cholesky, |_| Method::Multiscale),
-            tile: tiling.tile,
+            method,
+            tile,
             bytes_moved: tally.bytes,
-            updates: Updates { f64, f32, f16, skipped: tiling.updates().saturating_sub(f64 + f32 + f16) },
+            updates: Updates { f64, f32, f16, skipped: dense_updates.saturating_sub(f64 + f32 + f16) },
             idle_fraction: (1.0 - tally.busy_seconds / tally.worker_seconds.max(1e-9)).clamp(0.0, 1.0),
             task_seconds: tally.task_seconds,
             peak_receive_bytes: tally.peak_receive_bytes,

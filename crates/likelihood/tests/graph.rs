@@ -4,17 +4,16 @@ mod common;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use common::{Trial, assert_well_formed, attempt, problem};
+use common::{Trial, assert_well_formed, attempt, evaluation, lattice, problem};
 use covariance::Model;
 use covariance::simulate::Case;
 use geometry::Dataset;
-use likelihood::{Ceiling, Mode, Problem, Refusal, Tiling, Verdict};
+use likelihood::{Ceiling, Mode, Problem, Refusal, Verdict};
 
 #[test]
 fn every_input_is_made_once_and_ranks_before_its_reader() {
     for (n, nodes) in [(1, 1), (1, 5), (3, 40), (50, 1), (50, 7), (50, 16), (61, 23), (130, 12)] {
-        let tiling = Tiling::choose(n, &attempt(Case::Medium.model(), Mode::Mixed, 2), nodes);
-        assert_well_formed(tiling);
+        assert_well_formed(&lattice(n), &attempt(Case::Medium.model(), Mode::Mixed, 2), nodes);
     }
 }
 
@@ -55,7 +54,7 @@ fn the_least_receive_budget_is_kept_and_is_enough() {
     let attempt = attempt(Case::Medium.model(), Mode::Mixed, 64);
     for nodes in [3, 16] {
         let mut trial = Trial::on(nodes);
-        let budget = Tiling::choose(1_200, &attempt, nodes).least_receive_bytes();
+        let budget = evaluation(&problem, &attempt, nodes).least_receive_bytes();
         trial.cluster.limits.receive_bytes = budget;
         let (verdict, measures) = trial.run(&problem, attempt.clone(), ()).unwrap();
         assert!(matches!(verdict, Verdict::Answer(_)));

@@ -4,12 +4,12 @@ mod common;
 
 use std::fmt::Write;
 
-use common::{Trial, assert_well_formed, attempt, multiscale, problem};
+use common::{Trial, assert_well_formed, attempt, lattice, multiscale, problem};
 use covariance::Mean;
 use covariance::simulate::{Case, Simulation};
 use geometry::Dataset;
 use itertools::{Itertools, iproduct};
-use likelihood::{Answer, Attempt, Method, Mode, Problem, Request, Tiling};
+use likelihood::{Answer, Attempt, Method, Mode, Problem, Request};
 
 #[track_caller]
 fn assert_agrees(answer: &Answer, truth: &Answer, what: &str) {
@@ -53,8 +53,7 @@ fn the_factor_has_the_same_bits_on_any_gang() {
 fn every_input_is_made_once_and_ranks_before_its_reader() {
     for (n, nodes) in iproduct!([1, 700, 9_000, 120_000], [1, 2, 7, 12, 45]) {
         let request = Request { method: Some(Method::Multiscale), ..Request::at(Case::Medium.model()) };
-        let tiling = Tiling::choose(n, &Attempt::first(request, n), nodes);
-        assert_well_formed(tiling);
+        assert_well_formed(&lattice(n), &Attempt::first(request, n), nodes);
     }
 }
 

@@ -14,8 +14,7 @@ use covariance::simulate::{Case, Simulation};
 use geometry::Dataset;
 use itertools::{Itertools, iproduct};
 use likelihood::faults::{self, Place};
-use likelihood::graph::multiscale::{self as class, Task::Multiply};
-use likelihood::graph::{Task, Tile};
+use likelihood::graph::{Class, Task, Tile};
 use likelihood::{Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
 use ptg::{Node, Outcome, Step, Stint};
 use tile::{Original, Precision};
@@ -151,9 +150,9 @@ fn usual_victim() -> Victim {
     Victim::new(problem(Case::Medium, 760), request, 2)
 }
 
-/// The middle one of each class, and of each sweep.
-fn one_of_each<T>(all: impl IntoIterator<Item = (Tile, T)>) -> BTreeMap<String, (Tile, T)> {
-    let classes = all.into_iter().into_group_map_by(|it| format!("{:?}", it.0).replace(char::is_numeric, ""));
+/// The middle one of each class.
+fn one_of_each<T>(all: impl IntoIterator<Item = (Tile, T)>) -> BTreeMap<Class, (Tile, T)> {
+    let classes = all.into_iter().into_group_map_by(|it| it.0.class);
     classes.into_iter().map(|(class, mut tiles)| (class, tiles.swap_remove(tiles.len() / 2))).collect()
 }
 
@@ -169,7 +168,7 @@ fn damage_to_any_class_of_tile_is_caught_or_bounded() {
         let harms = flips.chain([Precision::F32, Precision::F16].map(Harm::Narrowed));
         let stopped = harms.filter(|&harm| victim.stops(Tamper(tile, harm))).count();
         // These are kept for kriging, which this method does not do.
-        let is_unread = matches!(tile, Tile::Solved { sweep: likelihood::graph::sweeps::Sweep::Check, .. });
+        let is_unread = tile.class == Class::Check;
         assert!(stopped > 0 || is_unread, "{tile} never mattered, so this shows nothing");
     }
 }
@@ -178,10 +177,10 @@ fn damage_to_any_class_of_tile_is_caught_or_bounded() {
 fn a_lost_or_doubled_step_in_any_class_of_tile_is_caught_or_bounded() {
     let victim = usual_victim();
     let chains = victim.census.steps.take().into_iter().filter(|(_, steps)| steps.len() > 2);
-    let adding = chains.filter(|(tile, _)| !matches!(tile, Tile::Ending | Tile::Total));
+    let adding = chains.filter(|(tile, _)| !matches!(tile.class, Class::Ending | Class::Total));
     let mut stopped = 0;
     for (tile, steps) in one_of_each(adding).into_values() {
-        for &(step, _) in &steps[usize::from(matches!(tile, Tile::Factor { .. }))..steps.len() - 1] {
+        for &(step, _) in &steps[usize::from(tile.class == Class::Factor)..steps.len() - 1] {
             let harms = [Harm::LostStep(step), Harm::DoubledStep(step)];
             stopped += harms.into_iter().filter(|&harm| victim.stops(Tamper(tile, harm))).count();
         }
@@ -234,7 +233,7 @@ struct AuditsRemade(Census);
 
 impl Spy for AuditsRemade {
     fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
-        if matches!(stint.tile, Tile::Multiscale(class::Tile::Audit { .. })) {
+        if stint.tile.class == Class::Audit {
             stint.steps[0].task = self.0.steps.borrow()[&stint.tile][0].1.clone();
         }
     }
@@ -278,9 +277,9 @@ fn a_lost_or_doubled_product_of_distant_spans_is_caught() {
     for ranges in [2.0, 6.0, 8.0, 10.0] {
         let victim = Victim::new(towns(ranges * model.range()), Request::at(model), 1);
         let (tile, steps) = (victim.census.steps.take().into_iter())
-            .find(|(_, steps)| matches!(steps[0].1, Task::Multiscale(Multiply(i, j)) if i != j))
+            .find(|(_, steps)| matches!(&steps[0].1, Task::Run(task) if matches!(task.downcast_ref::<Option<[usize; 2]>>(), Some(Some([i, j])) if i != j)))
             .unwrap();
-        assert!(matches!(tile, Tile::Multiscale(class::Tile::Product { .. })));
+        assert_eq!(tile.class, Class::Product);
         for harm in [Harm::LostStep(steps[0].0), Harm::DoubledStep(steps[0].0)] {
             assert!(victim.stops(Tamper(tile, harm)));
         }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use covariance::simulate::Case;
-use likelihood::graph::{LikelihoodGraph, Norms, Summary, Task, Tile, cholesky};
-use likelihood::{Mode, Rule, Tiling};
+use likelihood::Mode;
+use likelihood::graph::{Class, LikelihoodGraph, Norms, Summary, Task, Tile};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
 use ptg::{Graph, Home, Inputs, Kernel, Limits, Outcome, Plan, Read, Stint};
 use tile::Precision;
@@ -22,7 +22,7 @@ const FLOPS_PER_NANOSECOND: f64 = 100.0;
 
 /// The all-double graph, with the option of serving tasks in the order that they become ready.
 struct Scheduled {
-    graph: LikelihoodGraph,
+    graph: Arc<LikelihoodGraph>,
     arrivals: Option<AtomicU64>,
 }
 
@@ -76,13 +76,13 @@ struct StandIn {
     graph: Arc<Scheduled>,
     tasks: Rc<Cell<u64>>,
     /// When the last stint ended, of each tile on or next to the diagonal.
-    ended: Rc<RefCell<HashMap<(u16, u16), Time>>>,
+    ended: Rc<RefCell<HashMap<(usize, usize), Time>>>,
 }
 
 impl StandIn {
     fn summary(tile: Tile) -> Summary {
-        match tile {
-            Tile::Factor { .. } => Summary::Factor(Norms { bands: [1.0; 16], kept: Precision::F64 }),
+        match tile.class {
+            Class::Factor => Summary::Factor(Norms { bands: [1.0; 16], kept: Precision::F64 }),
             _ => Summary::Vectors { checksum: 0 },
         }
     }
@@ -101,7 +101,7 @@ impl Kernel for StandIn {
             "{} lost or repeated a task",
             stint.tile
         );
-        if matches!(stint.tile, Tile::Factor { .. }) {
+        if stint.tile.class == Class::Factor {
             self.tasks.set(self.tasks.get() + stint.steps.len() as u64);
         }
         if next == self.graph.steps(stint.tile) {
@@ -115,17 +115,17 @@ impl Kernel for StandIn {
 impl Costs for StandIn {
     fn duration(&self, stint: &Stint<Self>, now: Time) -> Time {
         let side = TILE as f64;
-        let flops_per_entry = |task: &Task| match (task, stint.tile) {
-            (Task::Cholesky(cholesky::Task::Update { .. }), Tile::Factor { i, j }) if i != j => 2.0 * side,
-            (Task::Cholesky(cholesky::Task::Update { .. } | cholesky::Task::Trsm(_)), _) => side,
-            (Task::Cholesky(cholesky::Task::Potrf), _) => side / 3.0,
-            _ => 128.0,
+        let (is_factor, [i, j]) = (stint.tile.class == Class::Factor, stint.tile.indices());
+        let flops_per_entry = |step: usize| match step {
+            _ if !is_factor || step == 0 => 128.0,
+            _ if step <= j && i != j => 2.0 * side,
+            _ if step <= j || i != j => side,
+            _ => side / 3.0,
         };
-        let flops: f64 = stint.steps.iter().map(|step| flops_per_entry(&step.task) * side * side).sum();
+        let flops: f64 =
+            stint.steps.iter().map(|step| flops_per_entry(step.index as usize) * side * side).sum();
         let duration = (flops / FLOPS_PER_NANOSECOND) as Time;
-        if let Tile::Factor { i, j } = stint.tile
-            && i - j <= 1
-        {
+        if is_factor && i - j <= 1 {
             self.ended.borrow_mut().insert((i, j), now + duration);
         }
         duration
@@ -150,13 +150,12 @@ enum Design {
 /// Also returns the mean seconds from the last input of a diagonal tile to its factor.
 fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measures, f64) {
     let mode = if matches!(design, Design::AsBuiltForDouble) { Mode::Double } else { Mode::Mixed };
-    let tiling = Tiling::choose(tiles * TILE, &common::attempt(Case::Medium.model(), mode, TILE), nodes);
-    // No tile is scouted or narrowed: the worst case.
-    let tiling = Tiling { scouted_from: None, ..tiling };
+    let attempt = common::attempt(Case::Medium.model(), mode, TILE).at_its_densest();
+    let evaluation = common::evaluation(&common::lattice(tiles * TILE), &attempt, nodes);
     let built = Limits {
         receive_bytes: budget,
         pull_bytes: 128 << 20,
-        open_tiles: tiling.open_tiles(1),
+        open_tiles: evaluation.open_tiles(1),
         stint_length: 4,
         fan_out: 4,
     };
@@ -168,25 +167,22 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
         Design::FirstInFirstOut => Limits { stint_length: 1, ..unbounded },
     };
     let arrivals = matches!(design, Design::FirstInFirstOut).then(AtomicU64::default);
-    let graph = Arc::new(Scheduled {
-        graph: LikelihoodGraph { tiling, rule: Rule::new(TILE, 0.0, false) },
-        arrivals,
-    });
+    let graph = Arc::new(Scheduled { graph: evaluation.graph(), arrivals });
     let cluster =
         Cluster { workers: 1, latency: 50_000, bytes_per_second: 1.25e9, tick: 60_000_000_000, limits };
     let (tasks, ended) = (Rc::new(Cell::new(0)), Rc::<RefCell<HashMap<_, _>>>::default());
     let kernel = |_| StandIn { graph: graph.clone(), tasks: tasks.clone(), ended: ended.clone() };
     let (_, measures) = Simulation::new(&graph, cluster, Faults::default(), kernel)
-        .run(Tile::Ending, Time::MAX, || Time::MAX)
+        .run(Class::Ending.at([]), Time::MAX, || Time::MAX)
         .unwrap();
-    assert_eq!(tasks.get(), tiling.updates() + (tiles * (tiles + 1)) as u64);
+    assert_eq!(tasks.get(), ((tiles.pow(3) - tiles) / 6 + tiles * (tiles + 1)) as u64);
     let ended = ended.take();
-    let waits = (1..tiles as u16).map(|j| ended[&(j, j)] - ended[&(j, j - 1)]);
+    let waits = (1..tiles).map(|j| ended[&(j, j)] - ended[&(j, j - 1)]);
     let pivot_delay = waits.sum::<Time>() as f64 / 1e9 / (tiles - 1) as f64;
     println!(
         "{design:?}, {tiles} tiles a side on {:?}: {} tasks, {:.0} s, idle {:.3}, pivot delay {pivot_delay:.2} s, \
          moved {:.1} TB, peak receive {:.2} GiB",
-        tiling.grid,
+        evaluation.tiling().grid,
         tasks.get(),
         measures.elapsed as f64 / 1e9,
         measures.idle_fraction,

@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use common::{Spy, Trial, attempt, multiscale, problem};
+use common::{Spy, Trial, attempt, evaluation, multiscale, problem};
 use covariance::simulate::Case;
 use likelihood::graph::Tile;
-use likelihood::{Answer, Attempt, Kernels, Mode, Problem, Request, Tiling, Verdict};
+use likelihood::{Answer, Attempt, Kernels, Mode, Problem, Request, Verdict};
 use ptg::sim::{Faults, Measures};
 use ptg::{Node, Outcome, Stint};
 use rand::seq::IndexedRandom;
@@ -67,12 +67,12 @@ fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     // Now and then, tiles so small and many that they are scouted.
     let tile = if seed.is_multiple_of(25) { (problem.dataset().len() / 64).max(1) } else { tile };
     let attempt = attempt(tile);
-    let tiling = Tiling::choose(problem.dataset().len(), &attempt, nodes);
     let mut trial = Trial::on(nodes);
     trial.gang.fast_bf16 = rng.random();
     trial.cluster.workers = rng.random_range(1..=3);
     let limits = &mut trial.cluster.limits;
-    limits.receive_bytes = tiling.least_receive_bytes() << rng.random_range(0..6);
+    limits.receive_bytes =
+        evaluation(problem, &attempt, nodes).least_receive_bytes() << rng.random_range(0..6);
     (limits.open_tiles, limits.stint_length) = (1 << rng.random_range(0..6), 1 << rng.random_range(0..5));
     limits.fan_out = rng.random_range(1..=3);
     let (expected, calm, lives) = record(&trial, problem, &attempt)?;

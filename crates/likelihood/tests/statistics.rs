@@ -4,15 +4,14 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{Spy, Trial, problem};
+use common::{Spy, Trial, assert_well_formed, evaluation, problem};
 use covariance::Mean;
 use covariance::simulate::Case;
 use geometry::Columns;
-use likelihood::graph::sweeps::Sweep;
-use likelihood::graph::{LikelihoodGraph, Tile};
-use likelihood::{Answer, Attempt, Held, Kernels, Mode, Request, Rule, Tiling, Verdict};
+use likelihood::graph::{Class, Tile};
+use likelihood::{Answer, Attempt, Held, Kernels, Mode, Request, Verdict};
 use ptg::sim::Faults;
-use ptg::{Graph, Node, Outcome};
+use ptg::{Node, Outcome};
 use tile::Original;
 
 /// Two batches of new sites, a trend in `x` and `y`, and REML.
@@ -73,8 +72,11 @@ impl Spy for Flip {
 fn a_flipped_bit_in_any_vector_is_caught_or_bounded() {
     let (problem, trial) = (problem(Case::Medium, 384), Trial::on(3));
     let truth = trial.answer(&problem, attempt(Mode::Double));
-    for sweep in [Sweep::Whiten, Sweep::Back, Sweep::Check, Sweep::Krige(1)] {
-        let tiles = [Tile::Solved { sweep, t: 3 }, Tile::Partial { sweep, t: 3, lane: 0 }];
+    use Class::*;
+    for (sweep, part, batch) in
+        [(Whiten, WhitenPart, 0), (Back, BackPart, 0), (Check, CheckPart, 0), (Krige, KrigePart, 1)]
+    {
+        let tiles = [sweep.at([3, batch]), part.at([3, 0, batch])];
         for row in 0..4 {
             let mut stopped = 0;
             for (tile, bit) in
@@ -98,18 +100,7 @@ fn a_flipped_bit_in_any_vector_is_caught_or_bounded() {
 #[test]
 fn kriging_is_well_formed_on_any_gang() {
     for (n, nodes) in [(5, 1), (5, 40), (400, 7), (400, 16), (400, 45)] {
-        let tiling = Tiling::choose(n, &attempt(Mode::Mixed), nodes);
-        let graph = LikelihoodGraph { tiling, rule: Rule::new(32, 0.0, false) };
-        for node in 0..nodes {
-            let tiles: Vec<_> = graph.tiles(node).collect();
-            assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{tiling:?}");
-            for tile in tiles {
-                let mut inputs = (0..graph.steps(tile)).flat_map(|step| graph.inputs(tile, step));
-                assert!(
-                    graph.home(tile).node == node && inputs.all(|input| graph.rank(input) < graph.rank(tile))
-                );
-            }
-        }
+        assert_well_formed(&problem(Case::Medium, n), &attempt(Mode::Mixed), nodes);
     }
 }
 
@@ -119,7 +110,7 @@ fn predictions_survive_faults_in_the_least_receive_budget() {
     let truth = Trial::on(1).answer(&problem, attempt(Mode::Double));
     for (seed, nodes) in (0..60).zip([2, 3, 7, 16].into_iter().cycle()) {
         let mut trial = Trial::on(nodes);
-        let budget = Tiling::choose(384, &attempt(Mode::Mixed), nodes).least_receive_bytes();
+        let budget = evaluation(&problem, &attempt(Mode::Mixed), nodes).least_receive_bytes();
         trial.cluster.limits.receive_bytes = budget;
         let (Verdict::Answer(calm), measures) = trial.run(&problem, attempt(Mode::Mixed), ()).unwrap() else {
             panic!("no answer on {nodes} nodes")

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use common::{Spy, Trial, attempt, drawn};
 use covariance::Model;
 use covariance::simulate::Case;
-use likelihood::graph::sweeps::Sweep;
-use likelihood::graph::{Task, Tile, cholesky};
-use likelihood::{Held, Kernels, Mode, Verdict};
+use likelihood::graph::{Class, Task, Tile};
+use likelihood::{CholeskyTask, Held, Kernels, Mode, Update, Verdict};
 use ptg::{Node, Outcome, Step, Stint};
 use tile::{Dense, Original, Precision};
 
@@ -37,9 +36,13 @@ impl Spy for Tamper {
         let at = stint.steps.iter().position(|step| step.index == self.step);
         let Some(at) = at.filter(|_| stint.tile == self.tile) else { return };
         let Step { index, task, operands } = &mut stint.steps[at];
-        match (self.harm, task) {
-            (Harm::LostUpdate, Task::Cholesky(cholesky::Task::Update { parts, .. })) => parts.clear(),
-            (Harm::DoubledUpdate, task @ Task::Cholesky(cholesky::Task::Update { .. })) => {
+        let is_update =
+            matches!(task, Task::Run(task) if matches!(task.downcast_ref(), Some(CholeskyTask::Update(_))));
+        match self.harm {
+            Harm::LostUpdate if is_update => {
+                *task = Task::Run(Arc::new(CholeskyTask::Update(Update::default())))
+            }
+            Harm::DoubledUpdate if is_update => {
                 let again = Step { index: *index, task: task.clone(), operands: operands.clone() };
                 stint.steps.insert(at, again);
             }
@@ -76,10 +79,10 @@ fn times_stopped(harm: Harm, model: Model) -> usize {
     let with = |mode| attempt(model, mode, 32);
     let truth = trial.answer(&problem, with(Mode::Double)).loglik;
     let factor = [(1, 1), (2, 1), (5, 5), (9, 4), (12, 11), (20, 3), (21, 10), (23, 14), (23, 22), (23, 23)];
-    let factor = factor.map(|(i, j)| (Tile::Factor { i, j }, [1, u32::from(j)]));
-    let blocks = |sweep| [Tile::Solved { sweep, t: 7 }, Tile::Partial { sweep, t: 7, lane: 0 }];
-    let vectors = [Sweep::Whiten, Sweep::Back, Sweep::Check].into_iter().flat_map(blocks);
-    let vectors = vectors.map(|tile| (tile, [0, 0]));
+    let factor = factor.map(|(i, j)| (Class::Factor.at([i, j]), [1, j as u32]));
+    let sweeps =
+        [Class::Whiten, Class::WhitenPart, Class::Back, Class::BackPart, Class::Check, Class::CheckPart];
+    let vectors = sweeps.map(|class| (class.at([7]), [0, 0]));
     // Unharmed, both pass at once; so whatever is stopped below was stopped for its harm.
     for mode in [Mode::Mixed, Mode::Double] {
         assert!(matches!(trial.run(&problem, with(mode), ()).unwrap().0, Verdict::Answer(_)));

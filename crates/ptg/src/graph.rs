@@ -21,7 +21,8 @@ pub type Read<G> = (<G as Graph>::Tile, Form<<G as Graph>::Format>);
 /// unasked as soon as they are finished, by the owner itself, and ahead of other transfers.
 pub const ROUTINE: u64 = 1 << 60;
 
-pub(crate) const MAX_READS: usize = 6;
+/// The most copies that one task can read.
+pub const MAX_READS: usize = 6;
 
 /// A task graph, described from indices and never unrolled.
 ///

@@ -11,6 +11,6 @@ mod protocol;
 pub mod sim;
 
 pub use engine::{Engine, Limits, Stall};
-pub use graph::{Form, Graph, Inputs, Kernel, Outcome, Plan, ROUTINE, Read, Reads, Step, Stint};
+pub use graph::{Form, Graph, Inputs, Kernel, MAX_READS, Outcome, Plan, ROUTINE, Read, Reads, Step, Stint};
 pub use placement::{Grid, Home, Node};
 pub use protocol::{Action, Note, Order};

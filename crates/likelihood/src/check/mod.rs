@@ -6,6 +6,7 @@
 
 mod grams;
 mod kriging;
+mod measure;
 mod moments;
 mod rounding;
 
@@ -56,8 +57,6 @@ pub struct Sums {
     pub(crate) sensitivity: Sensitivity,
     /// Of the factor's tiles.
     pub(crate) checksum: u64,
-    /// Of the one block of `Z` that these sums were taken from, for kriging to tell that it reads the same.
-    pub(crate) seal: u64,
     /// One for each new site.
     pub(crate) kriged: Vec<Kriged>,
 }

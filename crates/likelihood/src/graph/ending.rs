@@ -1,81 +1,191 @@
-//! The end of the graph: add up the check's sums, then ask every node what the attempt cost it.
+//! The end of every graph: add up the check's sums, then ask every node what the attempt cost it.
 //!
 //! These tiles are all summary and no data. Since they are tiles, they survive a loss like any other, and a
 //! gang needs no coordinator.
 
-use ptg::{Inputs, Plan, Reads};
-use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
-use super::multiscale::Tile::{Audit, Coarse, Defect, Image, Product};
-use super::sweeps::Sweep;
-use super::{Batch, Failure, Index, LikelihoodGraph, Summary, Sums, Tile};
-use crate::{Tally, Tiling};
+use ptg::{Form, Home};
+use tile::Precision;
 
-/// All that is needed for a verdict.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ending {
-    pub(crate) sums: Result<Sums, Failure>,
-    pub(crate) tally: Tally,
+use super::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
+use super::classes::LikelihoodGraph;
+use super::order::Stage;
+use super::summary::{Ending, Summary};
+use super::tally::Tally;
+use super::tile::{Class, Tile};
+use crate::check::Sums;
+
+/// Where the total and the result live.
+const FIRST_NODE: Home = Home { node: 0, strand: 0 };
+
+/// Ends a graph whose `measured` tiles announce parts of the check's sums.
+pub(crate) fn add_to(graph: &mut LikelihoodGraph, nodes: usize, measured: Vec<Tile>) {
+    graph.add(Total { measured });
+    graph.add(Counters { nodes });
+    graph.add(Outcome { nodes });
 }
 
-/// A task on sums and counters. The last of a chain finishes its tile.
-#[derive(Clone, Debug)]
-pub enum Task {
-    /// Take in another tile's summary.
-    Add(Summary),
-    /// Read this node's counters.
-    Count,
+/// The check's sums over all sites. Step `k` adds those of the `k`th measured tile.
+struct Total {
+    measured: Vec<Tile>,
 }
 
-pub(super) fn steps(tiling: &Tiling, tile: Tile) -> u32 {
-    match tile {
-        Tile::Total => tiling.tiles() as u32 + measured_besides(tiling) as u32,
-        Tile::Ending => 1 + tiling.nodes as u32,
-        _ => 1,
+impl TaskClass<0> for Total {
+    type Task = Option<Arc<Sums>>;
+    type State = Sums;
+
+    const CLASS: Class = Class::Total;
+    const CAN_FAIL: bool = false;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        FIRST_NODE
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::End.start()
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        self.measured.len()
+    }
+
+    fn inputs(&self, []: [usize; 0], step: usize) -> Inputs {
+        inputs([self.measured[step]])
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        match inputs[0] {
+            &Summary::Failed(failure) => Plan::Conclude(Summary::Failed(failure)),
+            summary => Plan::RunOn(summary.sums().cloned(), Reads::new()),
+        }
+    }
+
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, []: [usize; 0], total: &mut Sums, steps: &[Step<Self::Task>]) -> Ran {
+        for step in steps {
+            step.task.iter().for_each(|sums| total.add(sums));
+            if step.index + 1 == self.measured.len() {
+                return announce(Summary::of_sums(std::mem::take(total)));
+            }
+        }
+        Ok(None)
     }
 }
 
-/// How many tiles have something for the total, besides those of the Check sweep.
-fn measured_besides(tiling: &Tiling) -> usize {
-    if tiling.multiscale.is_some() { multiscale_counts(tiling).iter().sum() } else { tiling.batches().into() }
+/// One node's counters, read once the total is known.
+struct Counters {
+    nodes: usize,
 }
 
-/// The coarse tiles, the products, the images, the patches twice, and the blocks of the Defect sweep.
-fn multiscale_counts(tiling: &Tiling) -> [usize; 6] {
-    let (shape, blocks) = (tiling.shape(), tiling.tiles());
-    let (rows, columns) = shape.products();
-    [blocks * (blocks + 1) / 2, rows * columns, shape.spans(), shape.patches(), shape.patches(), blocks]
-}
+impl TaskClass<1> for Counters {
+    type Task = ();
+    type State = ();
 
-fn measured(tiling: &Tiling, mut nth: usize) -> Tile {
-    let Some(shape) = tiling.multiscale else { return Tile::Kriged { batch: nth as Batch } };
-    let (counts, mut class) = (multiscale_counts(tiling), 0);
-    while let Some(later) = nth.checked_sub(counts[class]) {
-        (class, nth) = (class + 1, later);
+    const CLASS: Class = Class::Tally;
+    const CAN_FAIL: bool = false;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (node < self.nodes).then_some([node]).into_iter()
     }
-    let (i, columns) = (((8 * nth + 1).isqrt() - 1) / 2, shape.products().1);
-    match class {
-        0 => Coarse { i: i as Index, j: (nth - i * (i + 1) / 2) as Index }.into(),
-        1 => Product { row: (nth / columns) as Index, column: (nth % columns) as Index }.into(),
-        2 => Image { span: nth as Index }.into(),
-        3 => Defect { patch: nth as Index }.into(),
-        4 => Audit { patch: nth as Index }.into(),
-        _ => Tile::Solved { sweep: Sweep::Defect, t: nth as Index },
+
+    fn home(&self, [node]: [usize; 1]) -> Home {
+        Home { node, strand: 0 }
+    }
+
+    fn rank(&self, [node]: [usize; 1]) -> u64 {
+        Stage::End.rank(1, 0, node)
+    }
+
+    fn priority(&self, at: [usize; 1], _: usize) -> u64 {
+        self.rank(at)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Total.at([])])
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::RunOn((), Reads::new())
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, node: &Node, _: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
+        announce(Summary::Tally(Arc::new(node.take_tally())))
     }
 }
 
-pub(super) fn inputs(tiling: &Tiling, tile: Tile, step: u32) -> Inputs<LikelihoodGraph> {
-    let blocks = tiling.tiles();
-    let input = match (tile, step as usize) {
-        (Tile::Total, step) if step >= blocks => measured(tiling, step - blocks),
-        (Tile::Total, t) => Tile::Solved { sweep: Sweep::Check, t: t as Index },
-        (Tile::Ending, step @ 1..) => Tile::Tally { node: (step - 1) as Index },
-        _ => Tile::Total,
-    };
-    [input].into_iter().collect()
+/// The graph's goal. Step 0 takes the total, and step `1 + k` the counters of node `k`.
+struct Outcome {
+    nodes: usize,
 }
 
-pub(super) fn plan(tile: Tile, inputs: &[&Summary]) -> Plan<LikelihoodGraph> {
-    let task = if matches!(tile, Tile::Tally { .. }) { Task::Count } else { Task::Add(inputs[0].clone()) };
-    Plan::Run(super::Task::Ending(task), Reads::<LikelihoodGraph>::new())
+impl TaskClass<0> for Outcome {
+    type Task = Summary;
+    type State = Option<Ending>;
+
+    const CLASS: Class = Class::Ending;
+    const CAN_FAIL: bool = false;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        FIRST_NODE
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::End.rank(2, 0, 0)
+    }
+
+    fn priority(&self, []: [usize; 0], _: usize) -> u64 {
+        self.rank([])
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        1 + self.nodes
+    }
+
+    fn inputs(&self, []: [usize; 0], step: usize) -> Inputs {
+        inputs([step.checked_sub(1).map_or(Class::Total.at([]), |node| Class::Tally.at([node]))])
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Summary> {
+        Plan::RunOn(inputs[0].clone(), Reads::new())
+    }
+
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, []: [usize; 0], ending: &mut Option<Ending>, steps: &[Step<Summary>]) -> Ran {
+        let start = |sums| Some(Ending { sums, tally: Tally::default() });
+        for step in steps {
+            match (step.task, &mut *ending) {
+                (Summary::Sums(sums), _) => *ending = start(Ok(sums.clone())),
+                (&Summary::Failed(failure), _) => *ending = start(Err(failure)),
+                (Summary::Tally(tally), Some(ending)) => ending.tally.add(tally),
+                _ => unreachable!("the ending reads the total, and then counters"),
+            }
+            if let Some(ending) = ending.take_if(|_| step.index == self.nodes) {
+                return announce(Summary::Ending(Arc::new(ending)));
+            }
+        }
+        Ok(None)
+    }
 }

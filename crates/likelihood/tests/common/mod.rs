@@ -4,14 +4,13 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use covariance::Model;
 use covariance::simulate::{Case, Simulation as Draw};
 use geometry::Dataset;
-use likelihood::graph::{LikelihoodGraph, Summary, Tile};
+use likelihood::graph::{Class, LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
-use likelihood::{Answer, Ceiling, Method, Rule, Tiling, Verdict, Work};
+use likelihood::{Answer, Ceiling, Method, Verdict, Work};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
 use ptg::{Graph, Kernel, Limits, Node, Outcome, Read, Step, Stint};
 
@@ -48,11 +47,24 @@ pub fn multiscale(request: Request, levels: usize, tile: usize) -> Attempt {
         .with_levels(levels)
 }
 
+/// Evenly spread sites, for tests that do no arithmetic.
+pub fn lattice(sites: usize) -> Problem {
+    let row =
+        |site: usize| format!("{},{},1\n", (site as f64 * 0.618_034).fract(), site as f64 / sites as f64);
+    let csv = format!("x,y,value\n{}", (0..sites).map(row).collect::<String>());
+    Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
+}
+
+pub fn evaluation(problem: &Problem, attempt: &Attempt, nodes: usize) -> Evaluation {
+    Evaluation::new(problem, attempt.clone(), Gang { nodes, fast_bf16: false }).unwrap()
+}
+
 /// Every input is made once, and ranks before its reader.
-pub fn assert_well_formed(tiling: Tiling) {
-    let graph = LikelihoodGraph { tiling, rule: Rule::new(tiling.tile, 0.0, false) };
+pub fn assert_well_formed(problem: &Problem, attempt: &Attempt, nodes: usize) {
+    let evaluation = evaluation(problem, attempt, nodes);
+    let (graph, tiling) = (evaluation.graph(), evaluation.tiling());
     let mut all = BTreeSet::new();
-    for node in 0..tiling.nodes {
+    for node in 0..nodes {
         let tiles: Vec<_> = graph.tiles(node).collect();
         assert!(tiles.is_sorted_by(|&a, &b| graph.rank(a) < graph.rank(b)), "{tiling:?}");
         assert!(tiles.into_iter().all(|tile| graph.home(tile).node == node && all.insert(tile)));
@@ -141,22 +153,22 @@ impl Trial {
         attempt: Attempt,
         spy: impl Spy,
     ) -> Result<(Verdict, Measures), String> {
-        let evaluation =
-            Arc::new(Evaluation::new(problem, attempt, self.gang).map_err(|why| why.to_string())?);
+        let evaluation = Evaluation::new(problem, attempt, self.gang).map_err(|why| why.to_string())?;
         let stints = Rc::new(Cell::new(0));
         let kernel = |node| {
             let memory = Allowance::new(Pool::new(self.memory, 1, self.ceiling), self.admitted);
             Watched {
                 node,
-                kernels: Kernels::new(evaluation.clone(), memory, Tally::default),
+                kernels: Kernels::new(evaluation.graph(), memory, Tally::default),
                 spy: spy.clone(),
                 stints: stints.clone(),
             }
         };
-        let simulation = Simulation::new(evaluation.graph(), self.cluster, self.faults.clone(), kernel);
+        let graph = evaluation.graph();
+        let simulation = Simulation::new(&graph, self.cluster, self.faults.clone(), kernel);
         // With little look-ahead, about a ninth of all stints wait out a message's jitter one after another.
         let allowed = || 100_000_000_000 + stints.get() * self.faults.jitter / 4;
-        let (summary, measures) = simulation.run(Tile::Ending, 20_000_000_000, allowed)?;
+        let (summary, measures) = simulation.run(Class::Ending.at([]), 20_000_000_000, allowed)?;
         match summary {
             Summary::Ending(ending) => Ok((evaluation.verdict(&ending), measures)),
             other => Err(format!("the graph ended in {other:?}")),

@@ -1,0 +1,50 @@
+//! Taking the check's sums from blocks of vectors, which have a vector to a row: the data first, then the probes.
+
+use tile::{Cast, Dense};
+
+use super::{Grams, PROBES, Sensitivity, Sums};
+
+impl Grams {
+    /// The sums over some sites that take only `X` and the `value` of each of the `data` vectors in each column.
+    pub fn of_solution(data: usize, x: &Cast, value: impl Fn(usize, usize) -> f64) -> Self {
+        let mut grams = Self::zeros(data);
+        for c in 0..x.cols() {
+            for (at, (a, b)) in itertools::iproduct!(0..data, 0..data).enumerate() {
+                grams.quadratic[at] += value(a, c) * x.get(b, c);
+                grams.solution[at] += x.get(a, c) * x.get(b, c);
+                grams.data[at] += value(a, c) * value(b, c);
+            }
+            (0..data).for_each(|a| grams.absolute[a] += x.get(a, c).abs());
+        }
+        grams
+    }
+
+    /// Adds the terms in `z`, from a block of `g = [w G]` and of `Z`.
+    pub fn add_residuals(&mut self, g: &Dense, z: &Dense) {
+        let data = g.rows() - PROBES;
+        for c in 0..z.cols() {
+            for (at, (a, b)) in itertools::iproduct!(0..data, 0..data).enumerate() {
+                self.quadratic[at] -= g.get(a, c) * z.get(b, c);
+                self.residual[at] += z.get(a, c) * z.get(b, c);
+            }
+        }
+    }
+}
+
+impl Sums {
+    /// What the probes show of a Cholesky factor, from a block of `g = [w G]`, `X` and `Z`. The asymmetry is added
+    /// to `grams`, which may be empty.
+    pub(crate) fn of_probes(grams: Grams, g: &Dense, x: &Cast, z: &Dense) -> Self {
+        let data = g.rows() - PROBES;
+        let mut sums = Self { grams, sensitivity: Sensitivity::of_probes(x), ..Self::default() };
+        for (c, (probe, r)) in itertools::iproduct!(0..z.cols(), (data..g.rows()).enumerate()) {
+            let defect = z.get(r, c) - g.get(r, c);
+            for (a, asymmetry) in sums.grams.asymmetry.chunks_mut(PROBES).enumerate() {
+                asymmetry[probe] += g.get(r, c) * z.get(a, c) - g.get(a, c) * defect;
+            }
+            sums.trace += g.get(r, c) * defect;
+            sums.defect += defect * defect;
+        }
+        sums
+    }
+}

@@ -1,0 +1,109 @@
+//! What an attempt is expected to cost: the one model behind admission, gang sizes and `cholla plan`.
+//!
+//! The constants are fitted to the benchmark cases (`journal/scale.md`). A denser factor costs more than this
+//! says; a node then stops it before it runs out of memory, and the next attempt asks for more.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::check::PROBES;
+use crate::methods::multiscale::{self, Difficulty, Multiscale};
+use crate::methods::whole;
+use crate::policy::{Attempt, Layout, Refusal, budget};
+use crate::problem::Problem;
+use crate::request::Method;
+use crate::tiled::forecast::Cost;
+use crate::tiled::{Machine, grid};
+
+/// Twice the nodes must be this much faster to be worth having.
+const WORTHWHILE: f64 = 1.06;
+const WIDEST_GANG: usize = 4_096;
+
+/// An attempt's expected needs, on any gang.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Demand {
+    /// Memory, spread over the gang.
+    pub bytes: u64,
+    /// Memory on each node of the gang, on top of that.
+    pub bytes_per_node: u64,
+    /// More nodes than this would not be worth having.
+    pub useful_nodes: usize,
+}
+
+/// The expected cost of one attempt on `n` sites.
+#[derive(Clone, Copy, Debug)]
+pub struct Forecast<'a> {
+    n: usize,
+    attempt: &'a Attempt,
+    machine: Machine,
+    difficulty: Difficulty,
+}
+
+impl<'a> Forecast<'a> {
+    /// For a gang of such machines.
+    pub fn new(n: usize, attempt: &'a Attempt, machine: Machine) -> Self {
+        Self { n, attempt, machine, difficulty: Difficulty::USUAL }
+    }
+
+    /// For a point that is known to be this hard.
+    pub fn at(self, difficulty: Difficulty) -> Self {
+        Self { difficulty, ..self }
+    }
+
+    /// What to ask admission for.
+    pub fn demand(&self) -> Demand {
+        let Cost { bytes, bytes_per_node, .. } = self.cost(1);
+        let widths = std::iter::successors(Some(1), |&nodes| Some(nodes + 1 + nodes / 8));
+        let price = |&nodes: &usize| self.seconds(nodes) * WORTHWHILE.powf((nodes as f64).log2());
+        let useful =
+            widths.take_while(|&nodes| nodes <= WIDEST_GANG).min_by(|a, b| price(a).total_cmp(&price(b)));
+        let useful_nodes = useful.map_or(1, |nodes| grid(nodes).nodes());
+        Demand { bytes: bytes as u64, bytes_per_node: bytes_per_node as u64, useful_nodes }
+    }
+
+    /// The most that a node of a gang of `nodes` has resident, if it does nothing else.
+    pub fn resident_bytes(&self, nodes: usize) -> f64 {
+        let Cost { bytes, bytes_per_node, .. } = self.cost(1);
+        let set_aside = bytes / nodes as f64 + bytes_per_node;
+        match self.attempt.method {
+            Method::Multiscale => multiscale::forecast::resident_bytes(set_aside, self.n),
+            Method::Cholesky => {
+                whole::forecast::resident_bytes(set_aside, self.bytes_moved(nodes) / nodes as f64)
+            }
+        }
+    }
+
+    /// Bytes sent in a gang of `nodes`.
+    pub fn bytes_moved(&self, nodes: usize) -> f64 {
+        self.cost(nodes).bytes_moved
+    }
+
+    /// From start to verdict, on a gang of `nodes`.
+    pub fn seconds(&self, nodes: usize) -> f64 {
+        self.cost(nodes).seconds
+    }
+
+    fn cost(&self, nodes: usize) -> Cost {
+        let (request, denser) = (&self.attempt.request, self.attempt.memory_factor);
+        let vectors = 1 + request.mean.terms() + PROBES;
+        match self.attempt.layout(self.n, nodes) {
+            Layout::Whole(tiling) => {
+                whole::forecast::cost(&tiling, self.machine, vectors, request.new_sites(), denser)
+            }
+            Layout::Multiscale(shape) => {
+                multiscale::forecast::cost(&shape, self.machine, vectors, denser, self.difficulty)
+            }
+        }
+    }
+}
+
+impl Difficulty {
+    /// Takes a few seconds. Nothing if the attempt is by the whole factor, or is likely to give way to that.
+    pub fn measure(problem: &Problem, attempt: &Attempt) -> Result<Option<Self>, Refusal> {
+        let (setup, layout) = (attempt.setup(problem)?, attempt.layout(problem.dataset().len(), 1));
+        let Layout::Multiscale(shape) = layout else { return Ok(None) };
+        let budget = budget::choose(problem, &setup, attempt, &layout);
+        Ok(Multiscale::new(problem, Arc::new(setup), shape, budget).difficulty())
+    }
+}

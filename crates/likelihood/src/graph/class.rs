@@ -1,0 +1,164 @@
+//! What it takes to define a task class. As in DPLASMA's graphs, all of a class is in one place.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use arrayvec::ArrayVec;
+use ptg::{Form, Home, MAX_READS, ROUTINE};
+use tile::{Cast, Dense, Original, Precision};
+
+use super::failure::Failure;
+use super::held::Held;
+use super::memory::Allowance;
+use super::order::Stage;
+use super::summary::Summary;
+use super::tally::Tally;
+use super::tile::{Class, Tile};
+
+/// The finished tiles that one step waits for.
+pub(crate) type Inputs = ArrayVec<Tile, 2>;
+/// The copies that one step reads.
+pub(crate) type Reads = ArrayVec<(Tile, Form<Precision>), MAX_READS>;
+
+/// A family of tiles with `N` indices, and the chain of tasks that writes each.
+///
+/// Only [`run`](Self::run) may touch numbers. Everything else is a function of the indices, and must give the
+/// same result on every node.
+pub(crate) trait TaskClass<const N: usize>: Send + Sync + 'static {
+    /// What one step does, as planned.
+    type Task: Send + Sync + 'static;
+    /// A tile between two batches of its steps.
+    type State: Default + Send + 'static;
+
+    const CLASS: Class;
+    /// Whether a tile fails when an input has failed or the node is short of memory.
+    const CAN_FAIL: bool = true;
+
+    /// The tiles that live on `node`, in order of rank. It may list those of other nodes too.
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; N]> + Send + 'static;
+
+    /// Where a tile lives.
+    fn home(&self, at: [usize; N]) -> Home;
+
+    /// Its place in the order of all tiles. Its inputs must rank before it.
+    fn rank(&self, at: [usize; N]) -> u64;
+
+    /// The length of its chain.
+    fn steps(&self, at: [usize; N]) -> usize;
+
+    /// The tiles that must be finished before a step is planned.
+    fn inputs(&self, at: [usize; N], step: usize) -> Inputs;
+
+    /// Decides what a step does, from the summaries of its inputs.
+    fn plan(&self, at: [usize; N], step: usize, inputs: &[&Summary]) -> Plan<Self::Task>;
+
+    /// The most bytes that another node's copy of a finished tile can take.
+    fn bytes(&self, at: [usize; N], form: Form<Precision>, summary: &Summary) -> u64;
+
+    /// The kernel: applies consecutive steps. The last step of a chain must finish the tile.
+    fn run(&self, node: &Node, at: [usize; N], state: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran;
+
+    /// Smaller goes first. Below [`ROUTINE`] a step is on the critical path, and is sent its inputs unasked.
+    fn priority(&self, at: [usize; N], _step: usize) -> u64 {
+        ROUTINE + self.rank(at)
+    }
+
+    /// A rank after which nodes may drop their copies of a tile.
+    fn last_reader(&self, _at: [usize; N]) -> u64 {
+        Stage::End.start()
+    }
+
+    /// About what share of the tile's stage is done when a node has come to this tile.
+    fn progress(&self, _at: [usize; N]) -> f64 {
+        0.0
+    }
+}
+
+/// What a step comes to, once its inputs are known.
+pub(crate) enum Plan<T> {
+    /// Nothing: no transfer and no kernel.
+    Skip,
+    /// Run a task on all of the step's inputs, whole.
+    Run(T),
+    /// Run a task on just these copies.
+    RunOn(T, Reads),
+    /// Finish the tile with this summary and no data. The rest of the chain is dropped.
+    Conclude(Summary),
+}
+
+/// One task with its operands.
+pub(crate) struct Step<'a, T> {
+    /// Its number in the chain.
+    pub index: usize,
+    pub task: &'a T,
+    /// One for each planned read.
+    pub operands: &'a [Held],
+}
+
+impl<'a, T> Step<'a, T> {
+    /// The numbers of one operand.
+    pub fn operand(&self, nth: usize) -> &'a Cast {
+        self.operands[nth].numbers()
+    }
+}
+
+/// What a kernel returns: the finished tile, or nothing while more steps are to come.
+pub(crate) type Ran = Result<Option<Finished>, Failure>;
+
+/// A finished tile. It has no data if its summary says all.
+pub(crate) struct Finished(pub Summary, pub Option<Held>);
+
+/// Finishes a tile that is all summary.
+pub(crate) fn announce(summary: Summary) -> Ran {
+    Ok(Some(Finished(summary, None)))
+}
+
+/// Finishes a tile with these numbers.
+pub(crate) fn finish(summary: Summary, numbers: Original) -> Ran {
+    Ok(Some(Finished(summary, Some(Held::Whole(Arc::new(numbers))))))
+}
+
+/// Lists a step's inputs.
+pub(crate) fn inputs(tiles: impl IntoIterator<Item = Tile>) -> Inputs {
+    tiles.into_iter().collect()
+}
+
+/// Reads some tiles whole.
+pub(crate) fn whole(tiles: impl IntoIterator<Item = Tile>) -> Reads {
+    tiles.into_iter().map(|tile| (tile, Form::Whole)).collect()
+}
+
+/// The bytes of a tile in double.
+pub(crate) fn doubles(rows: usize, cols: usize) -> u64 {
+    Cast::size(rows, cols, Precision::F64) as u64
+}
+
+/// What one node gives the kernels of one attempt.
+pub(crate) struct Node {
+    pub memory: Allowance,
+    strips: [AtomicU64; 4],
+    take_tally: Box<dyn Fn() -> Tally + Send + Sync>,
+}
+
+impl Node {
+    pub(super) fn new(memory: Allowance, take_tally: Box<dyn Fn() -> Tally + Send + Sync>) -> Self {
+        Self { memory, strips: Default::default(), take_tally }
+    }
+
+    /// Takes the memory to keep a finished tile in double.
+    pub fn keep(&self, tile: Dense) -> Result<Original, Failure> {
+        let tile = Original::new(tile, Precision::F64);
+        self.memory.take(tile.bytes() as u64)?;
+        Ok(tile)
+    }
+
+    /// Counts strips of tile updates, for the report.
+    pub fn count_strips(&self, precision: Precision, strips: usize) {
+        self.strips[precision as usize].fetch_add(strips as u64, Relaxed);
+    }
+
+    /// All that the node has counted since this was last called.
+    pub(super) fn take_tally(&self) -> Tally {
+        Tally { strips: self.strips.each_ref().map(|count| count.swap(0, Relaxed)), ..(self.take_tally)() }
+    }
+}

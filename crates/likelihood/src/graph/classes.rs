@@ -1,0 +1,238 @@
+//! A set of task classes as one graph for the engine, and as one kernel for its workers.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use ptg::{Form, Graph, Home, Kernel, Outcome, Read, Stint};
+use tile::Precision;
+
+use super::class::{Finished, Inputs, Node, Plan, Reads, Step, TaskClass, whole};
+use super::held::Held;
+use super::memory::Allowance;
+use super::order::Stage;
+use super::summary::Summary;
+use super::tally::Tally;
+use super::tile::{Class, Tile};
+
+/// What a kernel is asked to do.
+#[derive(Clone)]
+pub enum Task {
+    /// A task of the tile's own class.
+    Run(Arc<dyn Any + Send + Sync>),
+    /// Finish the tile with this summary and no data.
+    Announce(Summary),
+}
+
+/// A tile that is being worked on, in the state that its class defines.
+pub type Work = Box<dyn Any + Send>;
+
+/// The graph of one attempt.
+pub struct LikelihoodGraph {
+    nodes: usize,
+    classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
+    /// About how long each stage takes, beside the others.
+    durations: Vec<(Stage, f64)>,
+}
+
+impl LikelihoodGraph {
+    /// With no classes yet, for a gang of `nodes`.
+    pub(crate) fn new(nodes: usize) -> Self {
+        Self { nodes, classes: std::array::from_fn(|_| None), durations: Vec::new() }
+    }
+
+    pub(crate) fn add<const N: usize, C: TaskClass<N>>(&mut self, class: C) {
+        let earlier = self.classes[C::CLASS as usize].replace(Arc::new(Erased(class)));
+        assert!(earlier.is_none(), "{:?} is defined twice", C::CLASS);
+    }
+
+    /// Says about how long some stages take beside the others, for [`Self::progress`].
+    pub(crate) fn expect(&mut self, durations: impl IntoIterator<Item = (Stage, f64)>) {
+        self.durations.extend(durations);
+    }
+
+    /// About how much of the work is done when a node's oldest unfinished tile is `frontier`.
+    pub fn progress(&self, frontier: Tile) -> f64 {
+        let rank = self.rank(frontier);
+        let done = |&(stage, duration): &(Stage, f64)| match rank {
+            _ if rank < stage.start() => 0.0,
+            _ if rank < stage.end() => duration * self.class(frontier).progress(frontier),
+            _ => duration,
+        };
+        self.durations.iter().map(done).sum::<f64>() / self.durations.iter().map(|it| it.1).sum::<f64>()
+    }
+
+    fn class(&self, tile: Tile) -> &dyn AnyClass {
+        self.classes[tile.class as usize].as_deref().unwrap_or_else(|| panic!("this graph has no {tile}"))
+    }
+}
+
+impl Graph for LikelihoodGraph {
+    type Tile = Tile;
+    type Summary = Summary;
+    type Format = Precision;
+    type Task = Task;
+
+    fn nodes(&self) -> usize {
+        self.nodes
+    }
+
+    fn home(&self, tile: Tile) -> Home {
+        self.class(tile).home(tile)
+    }
+
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = Tile> + Send> {
+        let ranges = self.classes.iter().flatten().map(|class| class.clone().ranked(node));
+        Box::new(ranges.kmerge().map(|(_, tile)| tile))
+    }
+
+    fn rank(&self, tile: Tile) -> u64 {
+        self.class(tile).rank(tile)
+    }
+
+    fn last_reader(&self, tile: Tile) -> u64 {
+        self.class(tile).last_reader(tile)
+    }
+
+    fn priority(&self, tile: Tile, step: u32) -> u64 {
+        self.class(tile).priority(tile, step as usize)
+    }
+
+    fn steps(&self, tile: Tile) -> u32 {
+        self.class(tile).steps(tile) as u32
+    }
+
+    fn inputs(&self, tile: Tile, step: u32) -> Inputs {
+        self.class(tile).inputs(tile, step as usize)
+    }
+
+    fn plan(&self, tile: Tile, step: u32, inputs: &[&Summary]) -> ptg::Plan<Self> {
+        self.class(tile).plan(tile, step as usize, inputs)
+    }
+
+    fn room(&self, (tile, form): Read<Self>, summary: &Summary) -> u64 {
+        self.class(tile).bytes(tile, form, summary)
+    }
+}
+
+/// One node's kernels for one attempt.
+pub struct Kernels {
+    graph: Arc<LikelihoodGraph>,
+    node: Node,
+}
+
+impl Kernels {
+    /// The graph must be this node's own, as its classes keep the node's caches. `take_tally` gives what the node
+    /// has counted since it was last called.
+    pub fn new(
+        graph: Arc<LikelihoodGraph>,
+        memory: Allowance,
+        take_tally: impl Fn() -> Tally + Send + Sync + 'static,
+    ) -> Self {
+        Self { graph, node: Node::new(memory, Box::new(take_tally)) }
+    }
+}
+
+impl Kernel for Kernels {
+    type Graph = LikelihoodGraph;
+    type State = Work;
+    type Data = Held;
+
+    fn run(&self, stint: Stint<Self>) -> Outcome<Self> {
+        match stint.steps.last().map(|step| &step.task) {
+            Some(Task::Announce(summary)) => Outcome::Finished(summary.clone(), None),
+            _ => self.graph.class(stint.tile).run(&self.node, stint),
+        }
+    }
+}
+
+/// A [`TaskClass`] with its types erased.
+trait AnyClass: Send + Sync {
+    fn ranked(self: Arc<Self>, node: usize) -> Box<dyn Iterator<Item = (u64, Tile)> + Send>;
+    fn home(&self, tile: Tile) -> Home;
+    fn rank(&self, tile: Tile) -> u64;
+    fn last_reader(&self, tile: Tile) -> u64;
+    fn priority(&self, tile: Tile, step: usize) -> u64;
+    fn progress(&self, tile: Tile) -> f64;
+    fn steps(&self, tile: Tile) -> usize;
+    fn inputs(&self, tile: Tile, step: usize) -> Inputs;
+    fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph>;
+    fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64;
+    fn run(&self, node: &Node, stint: Stint<Kernels>) -> Outcome<Kernels>;
+}
+
+struct Erased<const N: usize, C>(C);
+
+impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
+    fn ranked(self: Arc<Self>, node: usize) -> Box<dyn Iterator<Item = (u64, Tile)> + Send> {
+        let class = self.clone();
+        let own = self.0.range(node).filter(move |&at| class.0.home(at).node == node);
+        Box::new(own.map(move |at| (self.0.rank(at), C::CLASS.at(at))))
+    }
+
+    fn home(&self, tile: Tile) -> Home {
+        self.0.home(tile.indices())
+    }
+
+    fn rank(&self, tile: Tile) -> u64 {
+        self.0.rank(tile.indices())
+    }
+
+    fn last_reader(&self, tile: Tile) -> u64 {
+        self.0.last_reader(tile.indices())
+    }
+
+    fn priority(&self, tile: Tile, step: usize) -> u64 {
+        self.0.priority(tile.indices(), step)
+    }
+
+    fn progress(&self, tile: Tile) -> f64 {
+        self.0.progress(tile.indices())
+    }
+
+    fn steps(&self, tile: Tile) -> usize {
+        self.0.steps(tile.indices())
+    }
+
+    fn inputs(&self, tile: Tile, step: usize) -> Inputs {
+        self.0.inputs(tile.indices(), step)
+    }
+
+    fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {
+        let run = |task: C::Task, reads: Reads| ptg::Plan::Run(Task::Run(Arc::new(task)), reads);
+        let plan = match inputs.iter().find(|input| C::CAN_FAIL && matches!(input, Summary::Failed(_))) {
+            Some(&failed) => Plan::Conclude(failed.clone()),
+            None => self.0.plan(tile.indices(), step, inputs),
+        };
+        match plan {
+            Plan::Skip => ptg::Plan::Skip,
+            Plan::Run(task) => run(task, whole(AnyClass::inputs(self, tile, step))),
+            Plan::RunOn(task, reads) => run(task, reads),
+            Plan::Conclude(summary) => ptg::Plan::Conclude(Task::Announce(summary)),
+        }
+    }
+
+    fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64 {
+        self.0.bytes(tile.indices(), form, summary)
+    }
+
+    fn run(&self, node: &Node, stint: Stint<Kernels>) -> Outcome<Kernels> {
+        const OWN: &str = "a chain keeps to one class";
+        let mut state: Box<C::State> = stint.state.map(|it| it.downcast().expect(OWN)).unwrap_or_default();
+        let steps = stint.steps.iter().map(|step| {
+            let Task::Run(task) = &step.task else { unreachable!("an announcement ends its chain") };
+            Step {
+                index: step.index as usize,
+                task: task.downcast_ref().expect(OWN),
+                operands: &step.operands,
+            }
+        });
+        let has_room = if C::CAN_FAIL { node.memory.check() } else { Ok(()) };
+        match has_room.and_then(|()| self.0.run(node, stint.tile.indices(), &mut state, &steps.collect_vec()))
+        {
+            Ok(None) => Outcome::Open(state as Work),
+            Ok(Some(Finished(summary, data))) => Outcome::Finished(summary, data),
+            Err(failure) => Outcome::Finished(Summary::Failed(failure), None),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What the owner of a finished tile announces to its readers, who plan their tasks from it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tile::{Precision, QUADS_IN_PANEL};
+
+use super::failure::Failure;
+use super::tally::Tally;
+use crate::check::Sums;
+
+/// A tile's columns are judged in at most this many bands.
+pub(crate) const BANDS: usize = 16;
+
+/// What is announced about a finished tile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Summary {
+    /// It is zero, or as good as zero, and is neither kept nor sent.
+    Nothing,
+    /// A scout cannot rule out that its tile matters; or the tile has data, and there is no more to say.
+    Something,
+    /// A tile of the factor, or its sample.
+    Factor(Norms),
+    /// A block of vectors.
+    Vectors {
+        /// Of the factor's tiles that went into it, in the first sweep.
+        checksum: u64,
+    },
+    /// A tile that the check takes on trust, so that its reader must make sure that it has not changed.
+    Checksummed {
+        /// Of the tile as it was finished.
+        checksum: u64,
+        /// Its part of the check's sums.
+        sums: Arc<Sums>,
+    },
+    /// Some columns of a sparse inverse factor.
+    Patch(Arc<Patch>),
+    /// Vectors on some parts of the sites, side by side.
+    Parts {
+        /// Which parts, in order.
+        parts: Arc<[u32]>,
+        /// Its part of the check's sums, if it has one.
+        sums: Option<Arc<Sums>>,
+    },
+    /// The check's sums over one block, or over all.
+    Sums(Arc<Sums>),
+    /// A node's counters.
+    Tally(Arc<Tally>),
+    /// The graph's result.
+    Ending(Arc<Ending>),
+    /// See [`Failure`].
+    Failed(Failure),
+}
+
+impl Summary {
+    /// Of a tile that has only these sums to announce.
+    pub(crate) fn of_sums(sums: Sums) -> Self {
+        Self::Sums(Arc::new(sums))
+    }
+
+    /// The parts of the sites on which the tile has vectors, if it lists them.
+    pub(crate) fn parts(&self) -> &[u32] {
+        if let Self::Parts { parts, .. } = self { parts } else { &[] }
+    }
+
+    /// What the tile adds to the check's sums.
+    pub(crate) fn sums(&self) -> Option<&Arc<Sums>> {
+        match self {
+            Self::Sums(sums) | Self::Checksummed { sums, .. } => Some(sums),
+            Self::Parts { sums, .. } => sums.as_ref(),
+            _ => None,
+        }
+    }
+}
+
+/// What is announced about a finished tile of the factor.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Norms {
+    /// The Frobenius norm of each band of columns.
+    pub bands: [f32; BANDS],
+    /// The precision that the tile is kept in.
+    pub kept: Precision,
+}
+
+/// What is announced about a patch's columns of the inverse factor `U`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Patch {
+    /// For each block, the quads of its level in which it has rows.
+    pub(crate) quads: Vec<Vec<u32>>,
+    /// The cells of all those, in order.
+    pub(crate) cells: Arc<[u32]>,
+    /// Its share of the log-determinant, and the fingerprint of the entries that this was computed from.
+    pub(crate) sums: Sums,
+    /// The checksum of its columns.
+    pub(crate) checksum: u64,
+}
+
+impl Patch {
+    /// For each block, where its quads are among those of the patch's cells.
+    pub(crate) fn places(&self) -> impl Iterator<Item = Vec<usize>> {
+        let place = |&quad: &u32| {
+            let cell = self.cells.binary_search(&(quad / QUADS_IN_PANEL as u32)).expect("it is listed");
+            cell * QUADS_IN_PANEL + quad as usize % QUADS_IN_PANEL
+        };
+        self.quads.iter().map(move |quads| quads.iter().map(place).collect())
+    }
+}
+
+/// All that is needed for a verdict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ending {
+    pub(crate) sums: Result<Arc<Sums>, Failure>,
+    pub(crate) tally: Tally,
+}

@@ -1,0 +1,105 @@
+//! How tiles are named: a task class and up to three indices.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A tile row or column, a part of the sites, or a node, as it is stored and sent.
+pub type Index = u16;
+
+macro_rules! classes {
+    ($($class:ident [$($index:ident),*] $kind:literal $what:literal;)*) => {
+        /// The name of every task class. Each is defined where `TaskClass` is implemented for it.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub enum Class {
+            $(#[doc = $what] $class,)*
+        }
+
+        impl Class {
+            pub(super) const COUNT: usize = [$(Self::$class),*].len();
+
+            fn kind(self) -> &'static str {
+                match self { $(Self::$class => $kind,)* }
+            }
+        }
+
+        impl fmt::Display for Tile {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                match self.class {
+                    $(Class::$class => {
+                        let [$($index),*] = self.indices();
+                        write!(f, $what $(, $index = $index)*)
+                    })*
+                }
+            }
+        }
+    };
+}
+
+// The class, its indices, the kind of work that a timeline shows, and how a tile of it is described.
+classes! {
+    Factor [i, j] "panel" "tile ({i}, {j})";
+    WhitenPart [t, part] "whiten" "part {part} of block {t} of the whiten sweep";
+    Whiten [t] "whiten" "block {t} of the whiten sweep";
+    BackPart [t, part] "back" "part {part} of block {t} of the back sweep";
+    Back [t] "back" "block {t} of the back sweep";
+    CheckPart [t, part] "check" "part {part} of block {t} of the check sweep";
+    Check [t] "check" "block {t} of the check sweep";
+
+    Sample [i, j] "scout" "the sample of tile ({i}, {j})";
+    Scout [i, j] "scout" "the scout of tile ({i}, {j})";
+
+    Patch [patch] "regress" "the regressions of patch {patch}";
+    PatchProbes [patch] "back" "the probes of patch {patch}";
+    Coarse [i, j] "coarse" "tile ({i}, {j}) of the coarse matrix";
+    Probes [span] "back" "the probes of span {span}";
+    Residual [span] "check" "the residuals of span {span}";
+    CoarseResidual [t] "check" "block {t} of the coarse residuals";
+    PatchCheck [patch] "check" "the check of patch {patch}";
+    DefectPart [t, part] "check" "part {part} of block {t} of the defect sweep";
+    Defect [t] "check" "block {t} of the defect sweep";
+    Audit [patch] "check" "the audit of patch {patch}";
+
+    Product [row, column] "product" "product ({row}, {column})";
+    Share [span, node] "check" "share {node} of the products of span {span}";
+
+    KrigePart [t, part, batch] "krige" "part {part} of block {t} of kriging sweep {batch}";
+    Krige [t, batch] "krige" "block {t} of kriging sweep {batch}";
+    Kriged [batch] "krige" "batch {batch} of the predictions";
+
+    Total [] "ending" "the check's sums";
+    Tally [node] "ending" "the counters of node {node}";
+    Ending [] "ending" "the result";
+}
+
+/// One tile of the graph, and so the chain of tasks that writes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tile {
+    /// Its task class.
+    pub class: Class,
+    indices: [Index; 3],
+}
+
+impl Class {
+    /// The tile of this class with these indices. Indices that are left out are zero.
+    pub fn at(self, indices: impl AsRef<[usize]>) -> Tile {
+        let index = |nth| indices.as_ref().get(nth).map_or(0, |&index: &usize| index as Index);
+        debug_assert!(indices.as_ref().iter().all(|&index| index <= Index::MAX.into()));
+        Tile { class: self, indices: std::array::from_fn(index) }
+    }
+}
+
+impl Tile {
+    /// Its first `N` indices.
+    pub fn indices<const N: usize>(self) -> [usize; N] {
+        std::array::from_fn(|nth| self.indices[nth].into())
+    }
+
+    /// The kind of work that it takes, for a timeline.
+    pub fn kind(self) -> &'static str {
+        match (self.class, self.indices()) {
+            (Class::Factor, [i, j]) if i == j => "diagonal",
+            (class, _) => class.kind(),
+        }
+    }
+}

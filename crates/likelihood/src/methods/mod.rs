@@ -1,0 +1,29 @@
+//! The two ways to a checked factor. They are peers: neither knows the other, and the policy chooses between them.
+
+pub(crate) mod multiscale;
+pub(crate) mod whole;
+
+use std::sync::Arc;
+
+use crate::graph::{LikelihoodGraph, Tile};
+use crate::problem::Ordered;
+use crate::tiled::Tiling;
+
+/// A factor of the covariance matrix, with the check that vouches for it. Queries are built on one.
+pub(crate) trait Factor: Send + Sync {
+    /// Adds the task classes that factor the matrix, solve with the data and check the result, with caches for one
+    /// node. Returns the tiles that have a part of the check's sums.
+    fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile>;
+
+    /// The order in which it takes the sites.
+    fn order(&self) -> &Arc<Ordered>;
+
+    /// Of the matrix that it factors by tiles.
+    fn tiling(&self) -> Tiling;
+
+    /// How many tiles a node with this many workers should have open.
+    fn open_tiles(&self, workers: usize) -> usize;
+
+    /// The receive budget below which one task's inputs may not fit.
+    fn least_receive_bytes(&self) -> u64;
+}

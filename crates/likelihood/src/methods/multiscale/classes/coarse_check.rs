@@ -1,0 +1,107 @@
+//! The check's sums over the coarse variables: their residuals, solved with the coarse factor.
+
+use std::sync::Arc;
+
+use ptg::{Form, Home};
+use tile::{Cast, Dense, Original, Precision};
+
+use crate::check::{Moments, Sums};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
+use crate::graph::{Class, Held, Stage, Summary, Tile};
+use crate::methods::multiscale::context::Context;
+use crate::tiled::Sweep;
+use crate::tiled::probing::with_probes;
+use crate::tiled::sweep::Block;
+
+/// A step for each span that overlaps the block, and one to finish.
+pub(super) struct CoarseResiduals(pub Arc<Context>);
+
+impl TaskClass<1> for CoarseResiduals {
+    /// The span to copy from. The last step has none.
+    type Task = Option<usize>;
+    type State = Option<Dense>;
+
+    const CLASS: Class = Class::CoarseResidual;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.0.shape.tiling.tiles()).map(|t| [t])
+    }
+
+    fn home(&self, [t]: [usize; 1]) -> Home {
+        self.0.shape.tiling.grid.home(t, t)
+    }
+
+    fn rank(&self, [t]: [usize; 1]) -> u64 {
+        Stage::CoarseResidual.rank(t, 0, 0)
+    }
+
+    fn steps(&self, [t]: [usize; 1]) -> usize {
+        self.0.shape.spans_of(t).len() + 1
+    }
+
+    fn inputs(&self, [t]: [usize; 1], step: usize) -> Inputs {
+        inputs(self.0.shape.spans_of(t).nth(step).map(|span| Class::Residual.at([span])))
+    }
+
+    fn plan(&self, [t]: [usize; 1], step: usize, _: &[&Summary]) -> Plan<Self::Task> {
+        Plan::Run(self.0.shape.spans_of(t).nth(step))
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        doubles(self.0.setup.vectors(), self.0.shape.tiling.tile)
+    }
+
+    fn run(&self, node: &Node, [t]: [usize; 1], open: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran {
+        let Context { setup, shape, .. } = &*self.0;
+        let own = shape.coarse_cells(t);
+        let mut copies = open.take().unwrap_or_else(|| setup.zeros(own.len()));
+        for step in steps {
+            let Some(span) = *step.task else { return finish(Summary::Something, node.keep(copies)?) };
+            let cells = shape.cells(shape.levels, span).filter(|cell| own.contains(cell));
+            for (panel, cell) in itertools::iproduct!(0..setup.panels(), cells) {
+                let from = shape.place(shape.levels, span, cell);
+                copies.squares_mut(panel)[cell - own.start] = step.operand(0).squares(panel)[from];
+            }
+        }
+        *open = Some(copies);
+        Ok(None)
+    }
+}
+
+/// Solves `L Z =` the coarse residuals.
+pub(super) struct Defect(pub Arc<Context>);
+
+impl Sweep for Defect {
+    const PART: Class = Class::DefectPart;
+    const BLOCK: Class = Class::Defect;
+
+    fn width(&self, _: usize) -> usize {
+        self.0.setup.vectors()
+    }
+
+    fn rank(&self, t: usize, _: usize, place: usize) -> u64 {
+        Stage::Defect.rank(0, t, place)
+    }
+
+    fn last_reader(&self, _: usize) -> u64 {
+        Stage::End.start()
+    }
+
+    fn right_hand_input(&self, t: usize) -> Option<Tile> {
+        Some(Class::CoarseResidual.at([t]))
+    }
+
+    fn right_hand_side(&self, _: usize, _: usize, residuals: Option<&Cast>, vectors: &mut Dense) {
+        vectors.add(residuals.expect("it has an input"));
+    }
+
+    fn measured_with(&self, t: usize) -> Option<Inputs> {
+        Some(inputs([Class::Whiten.at([t])]))
+    }
+
+    fn measure(&self, t: usize, Block { vectors, .. }: Block, operands: &[Held]) -> Ran {
+        let (setup, whitened) = (&self.0.setup, operands[0].numbers());
+        let moments = Moments::of(&with_probes(setup, t, whitened), vectors.clone(), setup.data_vectors());
+        finish(Summary::of_sums(Sums { moments, ..Sums::default() }), Original::new(vectors, Precision::F64))
+    }
+}

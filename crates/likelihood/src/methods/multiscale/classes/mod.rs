@@ -1,0 +1,62 @@
+//! The graph of the multiscale method, round the Cholesky graph of its coarse matrix.
+//!
+//! | class            | a step for each     | reads                         | holds                                      |
+//! |------------------|---------------------|-------------------------------|--------------------------------------------|
+//! | `Patch`          |                     |                               | the columns of `U` for some blocks         |
+//! | `PatchProbes`    |                     | its `Patch`                   | those columns times `[w G]`                |
+//! | `Coarse`         |                     |                               | a tile of the coarse matrix                |
+//! | `Probes`         | patch, coarse block | `PatchProbes`, the Back sweep | `X = U [w G]` on a span                    |
+//! | `Residual`       | term of the product | that term                     | `Sigma X - [v 0]` on a span, in wavelets   |
+//! | `CoarseResidual` | span                | its `Residual`                | the coarse variables, for the Defect sweep |
+//! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
+//! | `Audit`          |                     | the summary of its `Patch`    | its entries' fingerprint, generated again  |
+//!
+//! Vectors have a vector to a row, the data first. In the wavelet basis a span has the cells of each level in turn,
+//! and last the coarse ones.
+
+mod audit;
+mod coarse;
+mod coarse_check;
+mod columns;
+mod patch;
+mod patch_check;
+mod probes;
+mod residual;
+
+use std::sync::Arc;
+
+use super::context::Context;
+use crate::graph::{Class, LikelihoodGraph, Tile};
+use crate::operator::Operator;
+use crate::tiled::{Rule, probing, sweep};
+
+/// Returns the tiles that have a part of the check's sums.
+pub(super) fn add_to(
+    graph: &mut LikelihoodGraph,
+    context: &Arc<Context>,
+    operator: &dyn Operator,
+) -> Vec<Tile> {
+    let (shape, tiling) = (context.shape, context.shape.tiling);
+    let (matrix, all_double) = (coarse::Coarse(context.clone()), Rule::new(tiling.tile, 0.0, false));
+    graph.add(patch::Patches(context.clone()));
+    graph.add(probes::OfPatch(context.clone()));
+    graph.add(matrix.clone());
+    probing::add_to(graph, tiling, all_double, &context.setup, matrix);
+    graph.add(probes::OnSpan(context.clone()));
+    let products = operator.add_to(graph);
+    let terms = (0..shape.spans.count()).map(|span| operator.terms(span)).collect();
+    graph.add(residual::Residuals { context: context.clone(), terms });
+    graph.add(coarse_check::CoarseResiduals(context.clone()));
+    sweep::add_to(graph, tiling, coarse_check::Defect(context.clone()));
+    graph.add(patch_check::PatchChecks(context.clone()));
+    graph.add(audit::Audits(context.clone()));
+
+    let each = |class: Class, count: usize| (0..count).map(move |nth| class.at([nth]));
+    (probing::measured(&tiling).chain(coarse::all(&tiling).map(|at| Class::Coarse.at(at))))
+        .chain(products)
+        .chain(each(Class::Residual, shape.spans.count()))
+        .chain(each(Class::PatchCheck, shape.patches()))
+        .chain(each(Class::Audit, shape.patches()))
+        .chain(each(Class::Defect, tiling.tiles()))
+        .collect()
+}

@@ -1,0 +1,127 @@
+//! The regressions of a patch of blocks. They read no tile.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use ptg::{Form, Home};
+use tile::{BLANK, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, Square, TARGET_PANELS};
+
+use crate::check::Sums;
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish};
+use crate::graph::{Class, Patch, Stage, Summary};
+use crate::methods::multiscale::context::Context;
+use crate::methods::multiscale::regress::{HOPELESS, Regression, Regressor, Workspace};
+
+pub(super) struct Patches(pub Arc<Context>);
+
+impl TaskClass<1> for Patches {
+    type Task = ();
+    type State = ();
+
+    const CLASS: Class = Class::Patch;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.0.shape.patches()).map(|patch| [patch])
+    }
+
+    fn home(&self, [patch]: [usize; 1]) -> Home {
+        self.0.shape.home_of_patch(patch)
+    }
+
+    fn rank(&self, [patch]: [usize; 1]) -> u64 {
+        Stage::Regress.rank(patch, 0, 0)
+    }
+
+    fn progress(&self, [patch]: [usize; 1]) -> f64 {
+        patch as f64 / self.0.shape.patches() as f64
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
+        Inputs::new()
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::Run(())
+    }
+
+    /// A patch never travels: its readers live where it does.
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        doubles(self.0.setup.vectors(), self.0.shape.spans.size)
+    }
+
+    fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
+        let Context { shape, budget, matrix, .. } = &*self.0;
+        let (level, blocks) = shape.patch(patch);
+        let (mut squares, mut quads, mut sums) = (Vec::new(), Vec::new(), Sums::default());
+        node.memory.workspaces().lend(|workspace: &mut Workspace| {
+            let (mut regressor, mut unexplained) = (Regressor::new(matrix, level, workspace), 0.0);
+            for block in blocks {
+                let regression =
+                    regressor.regress(block, budget / shape.blocks() as f64).map_err(|_| self.0.give_up())?;
+                unexplained += regression.unexplained;
+                if unexplained > HOPELESS * budget {
+                    return Err(self.0.give_up());
+                }
+                self.0.is_worth_going_on()?;
+                self.count_flops(node, &regression);
+                let probes = self.whiten_and_draw(level, block, &regression);
+                squares.extend([regression.weights, probes]);
+                sums.by_weights += regression.logdet;
+                sums.by_pivots += regression.log_pivots;
+                sums.unmatched += regression.fingerprint;
+                quads.push(regression.quads);
+            }
+            Ok(())
+        })?;
+        let cells = quads
+            .iter()
+            .flatten()
+            .map(|quad| quad / QUADS_IN_PANEL as u32)
+            .sorted_unstable()
+            .dedup()
+            .collect();
+        let tile = node.keep(Dense::carrying(&squares))?;
+        finish(
+            Summary::Patch(Arc::new(Patch { quads, cells, sums, checksum: tile.whole().checksum() })),
+            tile,
+        )
+    }
+}
+
+impl Patches {
+    /// Counts a regression as the strips of updates that would take as many flops.
+    fn count_flops(&self, node: &Node, regression: &Regression) {
+        let (order, tile) = (regression.quads.len() * QUAD, self.0.shape.tiling.tile);
+        node.count_strips(Precision::F64, order.pow(3) / (6 * tile * tile * tile::STRIP));
+    }
+
+    /// A block's part of `[w G]`.
+    fn whiten_and_draw(&self, level: usize, block: usize, regression: &Regression) -> Vec<Square> {
+        let (setup, data) = (&self.0.setup, self.0.data());
+        let mut probes = vec![BLANK; setup.panels() * TARGET_PANELS];
+        let mut draw = setup.probes(((level as u64 + 1) << 32) + block as u64);
+        for (t, weights) in regression.weights.chunks(regression.weights.len() / TARGET_PANELS).enumerate() {
+            for vector in 0..setup.vectors() {
+                let entries = match data.get(vector) {
+                    None => std::array::from_fn(|_| draw()),
+                    Some(levels) => {
+                        let values = regression
+                            .quads
+                            .iter()
+                            .flat_map(|&quad| &levels[level][quad as usize * QUAD..][..QUAD]);
+                        values.zip(weights.as_flattened()).fold([0.0; PANEL], |sums, (value, weights)| {
+                            std::array::from_fn(|lane| sums[lane] + value * weights[lane])
+                        })
+                    }
+                };
+                let square = &mut probes[vector / PANEL * TARGET_PANELS + t];
+                square.iter_mut().zip(entries).for_each(|(column, entry)| column[vector % PANEL] = entry);
+            }
+        }
+        probes
+    }
+}

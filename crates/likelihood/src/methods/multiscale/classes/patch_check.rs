@@ -1,0 +1,127 @@
+//! The check's sums over a patch's variables: its columns of `U`, transposed, times the residuals.
+
+use std::sync::Arc;
+
+use ptg::{Form, Home};
+use tile::{Cast, Dense, Precision, QUAD, TARGET_PANELS};
+
+use super::columns::{Block, announced, blocks, within};
+use crate::check::Moments;
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs, whole};
+use crate::graph::{Class, Failure, Patch, Stage, Summary};
+use crate::methods::multiscale::audit::are_orthogonal;
+use crate::methods::multiscale::context::Context;
+
+/// A step for each span, and one to finish.
+pub(super) struct PatchChecks(pub Arc<Context>);
+
+pub(super) enum Task {
+    /// Copy those of the patch's cells that are in a span out of its residuals.
+    Copy {
+        span: usize,
+        cells: Arc<[u32]>,
+    },
+    Measure(Arc<Patch>),
+}
+
+impl TaskClass<1> for PatchChecks {
+    type Task = Task;
+    type State = Option<Dense>;
+
+    const CLASS: Class = Class::PatchCheck;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.0.shape.patches()).map(|patch| [patch])
+    }
+
+    fn home(&self, [patch]: [usize; 1]) -> Home {
+        self.0.shape.home_of_patch(patch)
+    }
+
+    fn rank(&self, [patch]: [usize; 1]) -> u64 {
+        Stage::PatchCheck.rank(patch, 0, 0)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        self.0.shape.spans.count() + 1
+    }
+
+    fn inputs(&self, at: [usize; 1], span: usize) -> Inputs {
+        let residual = (span < self.0.shape.spans.count()).then(|| Class::Residual.at([span]));
+        inputs(residual.into_iter().chain([Class::Patch.at(at)]))
+    }
+
+    fn plan(&self, [patch]: [usize; 1], span: usize, inputs: &[&Summary]) -> Plan<Task> {
+        let [_, Summary::Patch(regressed)] = inputs else {
+            return Plan::Run(Task::Measure(announced(inputs[0])));
+        };
+        if within(&regressed.cells, self.0.shape.cells(self.0.shape.patch(patch).0, span)).is_empty() {
+            return Plan::Skip;
+        }
+        Plan::RunOn(Task::Copy { span, cells: regressed.cells.clone() }, whole([Class::Residual.at([span])]))
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, [patch]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
+        let Context { setup, shape, .. } = &*self.0;
+        let level = shape.patch(patch).0;
+        for step in steps {
+            match step.task {
+                Task::Copy { span, cells } => {
+                    let copies = open.get_or_insert_with(|| setup.zeros(cells.len()));
+                    for (panel, to) in
+                        itertools::iproduct!(0..setup.panels(), within(cells, shape.cells(level, *span)))
+                    {
+                        let from = shape.place(level, *span, cells[to] as usize);
+                        copies.squares_mut(panel)[to] = step.operand(0).squares(panel)[from];
+                    }
+                }
+                Task::Measure(patch) => {
+                    return self.measure(
+                        level,
+                        patch,
+                        step.operand(0),
+                        open.as_ref().ok_or(Failure::Damaged)?,
+                    );
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl PatchChecks {
+    fn measure(&self, level: usize, patch: &Patch, tile: &Cast, residuals: &Dense) -> Ran {
+        let Context { setup, basis, .. } = &*self.0;
+        let is_orthogonal =
+            |&cell: &u32| are_orthogonal(&basis.levels, level, cell as usize..cell as usize + 1);
+        if tile.checksum() != patch.checksum || !patch.cells.iter().all(is_orthogonal) {
+            return Err(Failure::Damaged);
+        }
+        // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
+        let (mut sums, cells) = (patch.sums.clone(), patch.quads.len() * TARGET_PANELS);
+        let (mut g, mut z, mut gathered) = (setup.zeros(cells), setup.zeros(cells), Vec::new());
+        for (nth, Block { places, weights, probes }) in blocks(patch, tile, setup.panels()).enumerate() {
+            sums.checksum = sums.checksum.wrapping_add(tile::checksum(weights));
+            for panel in weights.chunks(weights.len() / TARGET_PANELS) {
+                sums.sensitivity.add_regressions(level, panel);
+            }
+            for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
+                let quads = residuals.squares(panel).as_flattened().as_chunks::<QUAD>().0;
+                gathered.clear();
+                places.iter().for_each(|&place| gathered.extend_from_slice(&quads[place]));
+                let gathered = gathered.as_chunks().0;
+                let squares = &mut z.squares_mut(panel)[nth * TARGET_PANELS..];
+                for (square, weights) in squares.iter_mut().zip(weights.chunks(gathered.len())) {
+                    tile::add_products_transposed(square, gathered, weights);
+                }
+                g.squares_mut(panel)[nth * TARGET_PANELS..][..TARGET_PANELS].copy_from_slice(probes);
+            }
+        }
+        sums.moments = Moments::of(&g, z, setup.data_vectors());
+        announce(Summary::of_sums(sums))
+    }
+}

@@ -1,0 +1,182 @@
+//! `X = U [w G]`: what each patch gives to the cells that it reaches, and the sum of those on each span.
+
+use std::sync::Arc;
+
+use ptg::{Form, Home};
+use tile::{BLANK, Cast, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
+
+use super::columns::{Block, announced, blocks, within};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
+use crate::graph::{Class, Patch, Stage, Summary};
+use crate::methods::multiscale::context::Context;
+use crate::methods::multiscale::wavelets;
+use crate::operator::{add, add_squares};
+
+pub(super) struct OfPatch(pub Arc<Context>);
+
+impl TaskClass<1> for OfPatch {
+    type Task = Arc<Patch>;
+    type State = ();
+
+    const CLASS: Class = Class::PatchProbes;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.0.shape.patches()).map(|patch| [patch])
+    }
+
+    fn home(&self, [patch]: [usize; 1]) -> Home {
+        self.0.shape.home_of_patch(patch)
+    }
+
+    fn rank(&self, [patch]: [usize; 1]) -> u64 {
+        Stage::Regress.rank(patch, 1, 0)
+    }
+
+    fn last_reader(&self, _: [usize; 1]) -> u64 {
+        Stage::Probes.end()
+    }
+
+    fn progress(&self, [patch]: [usize; 1]) -> f64 {
+        (patch + 1) as f64 / self.0.shape.patches() as f64
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Patch.at(at)])
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Arc<Patch>> {
+        Plan::Run(announced(inputs[0]))
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, summary: &Summary) -> u64 {
+        doubles(self.0.setup.vectors(), summary.parts().len() * PANEL)
+    }
+
+    fn run(&self, node: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
+        let (setup, patch) = (&self.0.setup, steps[0].task);
+        let mut product = setup.zeros(patch.cells.len());
+        for Block { places, weights, probes } in blocks(patch, steps[0].operand(0), setup.panels()) {
+            for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
+                let sums = product.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
+                for (j, four) in places.chunks(QUADS_IN_PANEL).enumerate() {
+                    let mut square = BLANK;
+                    tile::add_products(&mut square, probes, &weights[j..], weights.len() / TARGET_PANELS);
+                    for (&place, quad) in four.iter().zip(square.chunks(QUAD)) {
+                        add(sums[place].as_flattened_mut(), quad.as_flattened());
+                    }
+                }
+            }
+        }
+        finish(Summary::Parts { parts: patch.cells.clone(), sums: None }, node.keep(product)?)
+    }
+}
+
+/// A step for each patch, then for each block of the coarse solution that overlaps the span, and one to finish.
+pub(super) struct OnSpan(pub Arc<Context>);
+
+pub(super) enum Task {
+    /// Add those of these cells that are in the span.
+    Add { level: usize, cells: Arc<[u32]> },
+    /// Go from the wavelet basis to the sites.
+    Synthesize,
+}
+
+impl TaskClass<1> for OnSpan {
+    type Task = Task;
+    type State = Option<Dense>;
+
+    const CLASS: Class = Class::Probes;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.0.shape.spans.count()).map(|span| [span])
+    }
+
+    fn home(&self, [span]: [usize; 1]) -> Home {
+        self.0.shape.spans.home(span)
+    }
+
+    fn rank(&self, [span]: [usize; 1]) -> u64 {
+        Stage::Probes.rank(span, 0, 0)
+    }
+
+    fn last_reader(&self, _: [usize; 1]) -> u64 {
+        Stage::Product.end()
+    }
+
+    fn steps(&self, [span]: [usize; 1]) -> usize {
+        self.0.shape.patches() + self.0.shape.coarse_rows_of(span).len() + 1
+    }
+
+    fn inputs(&self, [span]: [usize; 1], step: usize) -> Inputs {
+        match step.checked_sub(self.0.shape.patches()) {
+            None => inputs([Class::PatchProbes.at([step])]),
+            Some(nth) => inputs(self.0.shape.coarse_rows_of(span).nth(nth).map(|t| Class::Back.at([t]))),
+        }
+    }
+
+    fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
+        let shape = &self.0.shape;
+        let (level, cells) = match inputs {
+            [] => return Plan::Run(Task::Synthesize),
+            [Summary::Parts { parts, .. }] => (shape.patch(step).0, parts.clone()),
+            _ => {
+                let cells = shape.coarse_cells(shape.coarse_rows_of(span).start + step - shape.patches());
+                (shape.levels, cells.map(|cell| cell as u32).collect())
+            }
+        };
+        if within(&cells, shape.cells(level, span)).is_empty() {
+            Plan::Skip
+        } else {
+            Plan::Run(Task::Add { level, cells })
+        }
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        doubles(self.0.setup.vectors(), self.0.shape.spans.size)
+    }
+
+    fn run(&self, node: &Node, [span]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
+        let Context { setup, shape, .. } = &*self.0;
+        let sums = open.get_or_insert_with(|| setup.zeros(shape.places(shape.levels, span).end));
+        for step in steps {
+            match step.task {
+                Task::Add { level, cells } => self.add(span, *level, cells, step.operand(0), sums),
+                Task::Synthesize => {
+                    return finish(Summary::Something, node.keep(self.synthesize(span, sums))?);
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl OnSpan {
+    fn add(&self, span: usize, level: usize, cells: &[u32], vectors: &Cast, sums: &mut Dense) {
+        let Context { setup, shape, .. } = &*self.0;
+        for (panel, from) in itertools::iproduct!(0..setup.panels(), within(cells, shape.cells(level, span)))
+        {
+            let to = shape.place(level, span, cells[from] as usize);
+            add_squares(&mut sums.squares_mut(panel)[to..], &vectors.squares(panel)[from..=from]);
+        }
+    }
+
+    fn synthesize(&self, span: usize, sums: &Dense) -> Dense {
+        let Context { setup, shape, basis, .. } = &*self.0;
+        let cells = shape.spans.cells(span);
+        let mut x = setup.zeros(cells.len());
+        for panel in 0..setup.panels() {
+            let levels =
+                (0..=shape.levels).map(|level| sums.squares(panel)[shape.places(level, span)].to_vec());
+            x.squares_mut(panel).copy_from_slice(&wavelets::synthesize(
+                &basis.levels,
+                cells.start,
+                levels.collect(),
+            ));
+        }
+        x
+    }
+}

@@ -1,0 +1,39 @@
+//! How hard one point of one dataset is, from a few of its regressions.
+
+use tile::QUAD;
+
+use super::context::Context;
+use super::regress::{HOPELESS, Regressor, Workspace};
+use super::shape::Shape;
+
+/// Blocks tried at the finest level. Each level above has a quarter as many, and they take far longer.
+const BLOCKS: usize = 48;
+/// The variables in a regression of the benchmark cases, to which the forecast's constants are fitted.
+const USUAL_ORDER: f64 = 540.0;
+/// A regression's time grows with this power of its variables: a cube to factor them, and a square to choose them.
+pub(super) const POWER: f64 = 2.5;
+
+/// How many times the usual number of predictors a block needs, at each level.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Difficulty(pub(super) [f64; Shape::MOST_LEVELS]);
+
+impl Difficulty {
+    /// That of the benchmark cases, which admission assumes.
+    pub const USUAL: Self = Self([1.0; Shape::MOST_LEVELS]);
+
+    pub(super) fn of(Context { shape, matrix, budget: whole_budget, .. }: &Context) -> Option<Self> {
+        let budget = whole_budget / shape.blocks() as f64;
+        let (mut workspace, mut difficulty, mut unexplained) = (Workspace::default(), Self::USUAL, 0.0);
+        for level in 0..shape.levels {
+            let (blocks, mut cost) = (shape.blocks_in(level), 0.0);
+            let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
+            for block in (0..tried).map(|nth| (2 * nth + 1) * blocks / (2 * tried)) {
+                let regression = Regressor::new(matrix, level, &mut workspace).regress(block, budget).ok()?;
+                cost += ((regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
+                unexplained += regression.unexplained * blocks as f64 / tried as f64;
+            }
+            difficulty.0[level] = (cost / tried as f64).powf(POWER.recip());
+        }
+        (unexplained < HOPELESS * whole_budget).then_some(difficulty)
+    }
+}

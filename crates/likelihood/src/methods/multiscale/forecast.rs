@@ -1,0 +1,106 @@
+//! What the multiscale method is expected to cost.
+
+use geometry::SIBLINGS;
+
+use super::difficulty::{Difficulty, POWER};
+use super::matrix::Matrix;
+use super::shape::Shape;
+use crate::graph::WORKSPACE_BYTES;
+use crate::operator::Products;
+use crate::tiled::Machine;
+use crate::tiled::forecast::{Cost, USUAL_LEGS, sweep_flops};
+
+/// The regressions of a level take as long as this many flops for each of its variables.
+const REGRESSING: f64 = 5.6e6;
+/// They generate the covariances of each variable with about this many others.
+const NEARBY: f64 = 490.0;
+/// A patch also generates them for a halo of this many variables, which its neighbours generate too.
+const HALO: f64 = 49.0;
+/// Generating an entry and projecting it takes as long as this many flops.
+const GENERATING: f64 = 63.0;
+/// A pass over the matrix waits for its slowest node, which is slower by this share for each doubling of the gang.
+const STRAGGLING: f64 = 0.03;
+/// The regressions wait for their dearest patches too, by this share times the square of the doublings.
+const UNEVENNESS: f64 = 0.1;
+/// A node's patches at one level send to, or read from, this many spans of other nodes.
+const SPANS_REACHED: f64 = 66.0;
+/// Between the stages the gang waits as long as these bytes would take, for each doubling.
+const WAITING_BYTES: f64 = 0.64e6;
+/// The columns of the inverse factor, for each site, when they are on the long side.
+const FACTOR_BYTES: f64 = 6_000.0;
+/// What the stages' notes take, for each other node.
+const NOTE_SECONDS: f64 = 0.005;
+/// What a node holds for each site besides what is set aside: the dataset, its order, copies and freed pages.
+const UNCOUNTED_BYTES: f64 = 1_400.0;
+
+/// With this many `vectors`, if the factor is `denser` times as dense as usual.
+pub(crate) fn cost(
+    shape: &Shape,
+    machine: Machine,
+    vectors: usize,
+    denser: f64,
+    difficulty: Difficulty,
+) -> Cost {
+    let (n, copy, coarse) = (shape.n as f64, vector_bytes(shape, vectors), &shape.tiling);
+    // A wider gang has more products, but the copy on each node more than allows for them.
+    let products = Products::new(shape.spans).counts().iter().sum::<usize>() as f64 * copy;
+    let shared = FACTOR_BYTES * difficulty.0[0] * n + 10.0 * copy + products + 16.0 * coarse.entries();
+    let remembered = (Matrix::MOST_BYTES as f64).min(n * n / 4.0);
+    Cost {
+        seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
+            + seconds(shape, machine, vectors, difficulty),
+        bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors),
+        bytes: shared * denser,
+        // The node has set aside the workspaces of any further workers.
+        bytes_per_node: 2.0 * copy + remembered + (WORKSPACE_BYTES as f64).min(40e3 * n),
+    }
+}
+
+/// What a node has resident, if it has `set_aside` this much for `n` sites.
+pub(crate) fn resident_bytes(set_aside: f64, n: usize) -> f64 {
+    set_aside + UNCOUNTED_BYTES * n as f64
+}
+
+/// One copy of the vectors on all sites.
+fn vector_bytes(shape: &Shape, vectors: usize) -> f64 {
+    (shape.padded() * vectors.next_multiple_of(tile::STRIP) * 8) as f64
+}
+
+/// Each span's probes go along a row and a column of the grid, and its shares come back. At each level a node's
+/// patches also reach into some spans of other nodes.
+fn bytes_moved(shape: &Shape, vectors: usize) -> f64 {
+    let copies = 2.0 * Products::new(shape.spans).grid.readers() as f64 + 1.0;
+    let reaching: usize = (0..shape.levels).map(|level| shape.patches_in(level).min(shape.nodes)).sum();
+    let halos = reaching as f64 * (SPANS_REACHED / shape.spans.count() as f64).min(1.0);
+    (1.0 - 1.0 / shape.nodes as f64)
+        * ((copies + halos) * vector_bytes(shape, vectors) + 16.0 * shape.tiling.entries())
+}
+
+/// Besides the factor of the coarse matrix.
+fn seconds(shape: &Shape, machine: Machine, vectors: usize, Difficulty(sizes): Difficulty) -> f64 {
+    let (Machine { threads, flops, network }, nodes) = (machine, shape.nodes as f64);
+    let (n, workers) = (shape.n as f64, shape.nodes * threads);
+    let regressing = |level: usize| {
+        let (sites, patches) = (SIBLINGS.pow(level as u32) as f64, shape.patches_in(level));
+        let size = sizes[level];
+        let variables = n / sites / patches as f64;
+        // A lone node keeps what it generates for the upper levels, and takes it off the coarse matrix's work.
+        let is_kept = level > 0 && shape.nodes == 1;
+        let nearby = if is_kept {
+            0.0
+        } else {
+            (NEARBY * size * (1.0 + HALO / variables.sqrt()).powi(2)).min(n / sites)
+        };
+        patches.div_ceil(workers) as f64
+            * variables
+            * (REGRESSING * size.powf(POWER) + GENERATING * nearby * sites * sites)
+    };
+    let multiplying = GENERATING + 3.0 * vectors.next_multiple_of(tile::PANEL) as f64;
+    let in_products = (Products::new(shape.spans).grid.nodes() * threads).min(shape.spans.count().pow(2));
+    let quadratic = n * n / 2.0 * (GENERATING / workers as f64 + multiplying / in_products as f64);
+    let (regressions, doublings) = ((0..shape.levels).map(regressing).sum::<f64>(), nodes.log2());
+    (regressions * (1.0 + UNEVENNESS * doublings * doublings) + quadratic * (1.0 + STRAGGLING * doublings))
+        / flops
+        + (bytes_moved(shape, vectors) / nodes + WAITING_BYTES * doublings) / network
+        + NOTE_SECONDS * (nodes - 1.0)
+}

@@ -1,0 +1,96 @@
+//! The multiscale method: a sparse *inverse* Cholesky factor of the matrix in a wavelet basis, and a small dense one.
+//!
+//! The basis is one of samplets (Harbrecht and Multerer, 2022). In each [level](geometry::Hierarchy) the details of
+//! four cells are a *block*. A block is regressed on the few hundred earlier variables that tell most about it, as in
+//! Vecchia's approximation. The regressions are the columns of a triangular `U` with `U' Sigma U = I + F`, and they
+//! do not depend on each other. What is smooth at the top level is the *coarse* matrix, which is factored by tiles.
+//!
+//! The trace of `F` can be computed exactly, so the error in the log-likelihood is of second order in `F`. That
+//! is why so few predictors will do. See `journal/multiscale.md`, and [`classes`] for the graph.
+
+mod audit;
+mod basis;
+mod classes;
+mod context;
+mod difficulty;
+pub(crate) mod forecast;
+mod matrix;
+mod regress;
+mod shape;
+mod wavelets;
+
+use std::sync::Arc;
+
+use self::basis::Basis;
+use self::context::Context;
+pub use self::difficulty::Difficulty;
+pub(crate) use self::shape::Shape;
+use super::Factor;
+use crate::graph::class::doubles;
+use crate::graph::{LikelihoodGraph, Stage, Tile};
+use crate::operator::{EveryEntry, Products};
+use crate::problem::{Ordered, Problem};
+use crate::setup::Setup;
+use crate::tiled::Tiling;
+
+/// One attempt by this method.
+pub(crate) struct Multiscale {
+    setup: Arc<Setup>,
+    basis: Arc<Basis>,
+    shape: Shape,
+    /// What it aims to keep `|F|^2` below.
+    budget: f64,
+}
+
+impl Multiscale {
+    pub fn new(problem: &Problem, setup: Arc<Setup>, shape: Shape, budget: f64) -> Self {
+        Self { setup, basis: Basis::of(problem, shape.levels), shape, budget }
+    }
+
+    /// How hard the regressions are, from a few. Nothing if the method is likely to give way.
+    pub fn difficulty(&self) -> Option<Difficulty> {
+        Difficulty::of(&self.context())
+    }
+
+    fn context(&self) -> Context {
+        Context::new(self.setup.clone(), self.basis.clone(), self.shape, self.budget)
+    }
+}
+
+impl Factor for Multiscale {
+    fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
+        let context = Arc::new(self.context());
+        let noting = context.clone();
+        let operator = EveryEntry {
+            products: Products::new(self.shape.spans),
+            setup: self.setup.clone(),
+            entries: context.matrix.entries.clone(),
+            fingerprint: Arc::new(move |cells, squares| noting.witnessed().note(cells, squares)),
+        };
+        graph.expect([
+            (Stage::Regress, 0.3),
+            (Stage::Coarse, 0.2),
+            (Stage::Product, 0.45),
+            (Stage::PatchCheck, 0.05),
+        ]);
+        classes::add_to(graph, &context, &operator)
+    }
+
+    fn order(&self) -> &Arc<Ordered> {
+        &self.basis.order
+    }
+
+    fn tiling(&self) -> Tiling {
+        self.shape.tiling
+    }
+
+    fn open_tiles(&self, workers: usize) -> usize {
+        self.shape.tiling.open_tiles(workers)
+    }
+
+    fn least_receive_bytes(&self) -> u64 {
+        let (vectors, shape) = (self.setup.vectors(), &self.shape);
+        let sites = shape.most_read().max(Products::new(shape.spans).most_read());
+        shape.tiling.least_receive_bytes(vectors).max(doubles(vectors, sites))
+    }
+}

@@ -1,0 +1,9 @@
+//! Regressing blocks of details on earlier variables, which gives the columns of the sparse inverse factor.
+
+mod nearby;
+mod regression;
+mod selection;
+mod workspace;
+
+pub(super) use self::regression::{HOPELESS, Regression, Regressor};
+pub(super) use self::workspace::Workspace;

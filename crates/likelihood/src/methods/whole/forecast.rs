@@ -1,0 +1,29 @@
+//! What the whole factor is expected to cost.
+
+use crate::tiled::forecast::{Cost, USUAL_LEGS, sweep_flops};
+use crate::tiled::{Arithmetic, Machine, Tiling};
+
+const USUAL_RECEIVE_BUDGET: f64 = (512 << 20) as f64;
+/// Tiles and their copies come and go in many sizes.
+const ALLOCATOR_WASTE: f64 = 0.25;
+/// In all double a node has so much arithmetic in hand that it seldom waits for the chain of columns.
+const DENSE_LEGS: f64 = 0.08;
+
+/// With this many `vectors` and `new_sites`, if the factor is `denser` times as dense as usual.
+pub(crate) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites: usize, denser: f64) -> Cost {
+    let legs = if tiling.arithmetic == Arithmetic::Double { DENSE_LEGS } else { USUAL_LEGS };
+    let vector_bytes = (tiling.n * vectors * 8) as f64;
+    let kriging = (3 * tiling.n * new_sites * 8) as f64 * denser;
+    let open_tiles = (64 * 12 * tiling.tile * tiling.tile) as f64;
+    Cost {
+        seconds: tiling.seconds(machine, sweep_flops(vectors) + 2.0 * new_sites as f64, legs),
+        bytes_moved: tiling.bytes_moved(),
+        bytes: tiling.factor_bytes(denser) + 4.0 * vector_bytes + kriging,
+        bytes_per_node: vector_bytes + open_tiles.min(12.0 * tiling.entries()),
+    }
+}
+
+/// What a node has resident, if it has `set_aside` this much and receives `received` bytes in all.
+pub(crate) fn resident_bytes(set_aside: f64, received: f64) -> f64 {
+    (set_aside + (received / 4.0).min(USUAL_RECEIVE_BUDGET)) * (1.0 + ALLOCATOR_WASTE)
+}

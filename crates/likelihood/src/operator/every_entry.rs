@@ -1,0 +1,333 @@
+//! `Sigma X`, with every entry of the lower half generated afresh and used both ways.
+//!
+//! | class     | a step for each     | reads          | holds                             |
+//! |-----------|---------------------|----------------|-----------------------------------|
+//! | `Product` | pair of spans       | their `Probes` | `Sigma_ij X_j` and `Sigma_ji X_i` |
+//! | `Share`   | product of one node | that product   | their sum on a span               |
+
+use std::sync::Arc;
+
+use arrayvec::ArrayVec;
+use geometry::SIBLINGS;
+use itertools::iproduct;
+use ptg::{Form, Grid, Home};
+use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, Square};
+
+use super::Operator;
+use super::entries::Entries;
+use super::spans::{Spans, add_squares};
+use crate::check::Sums;
+use crate::faults::{self, Place};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs};
+use crate::graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
+use crate::setup::Setup;
+use crate::tiled::grid;
+
+/// The cells along a side of what is generated at once. It stays in the second-level cache.
+const SIDE: usize = 2 * SIBLINGS;
+/// A product generates at most about this many entries, which takes a second or two.
+const PRODUCT_ENTRIES: f64 = 6e8;
+/// With fewer products than this, a node with many workers could not keep them busy.
+const FEWEST_PRODUCTS: usize = 64;
+
+/// How the pairs of spans are cut into products and dealt over a gang.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Products {
+    spans: Spans,
+    pub grid: Grid,
+    /// A node's pairs are cut into this many parts each way.
+    parts: usize,
+}
+
+impl Products {
+    pub fn new(spans: Spans) -> Self {
+        let (grid, n) = (grid(spans.nodes), spans.sites);
+        let products = ((n as f64).powi(2) / 2.0 / PRODUCT_ENTRIES).max(FEWEST_PRODUCTS as f64);
+        let parts = (products / grid.nodes() as f64).sqrt().ceil() as usize;
+        Self { spans, grid, parts: parts.clamp(1, n.div_ceil(spans.size * grid.cols)) }
+    }
+
+    /// The products, counted over the whole grid, along its rows and along its columns.
+    pub fn counts(&self) -> [usize; 2] {
+        [self.grid.rows * self.parts, self.grid.cols * self.parts]
+    }
+
+    /// The most sites on which one product has vectors.
+    pub fn most_read(&self) -> usize {
+        let (spans, [rows, columns]) = (self.spans.count(), self.counts());
+        (spans.div_ceil(rows) + spans.div_ceil(columns)).min(spans) * self.spans.size
+    }
+
+    fn all(&self) -> impl Iterator<Item = [usize; 2]> + Send + use<> {
+        let [rows, columns] = self.counts();
+        iproduct!(0..rows, 0..columns).map(Into::into)
+    }
+
+    /// The pairs of spans of a product. Of `(i, j)` and `(j, i)` just one is in any: each span takes the half
+    /// that follow it round a ring, so that every product has about as many.
+    fn pairs(&self, [row, column]: [usize; 2]) -> impl Iterator<Item = [usize; 2]> + use<> {
+        let (spans, [rows, columns]) = (self.spans.count(), self.counts());
+        let all = iproduct!((row..spans).step_by(rows), (column..spans).step_by(columns));
+        all.map(Into::into).filter(move |&[i, j]: &[usize; 2]| {
+            let twice_ahead = 2 * ((j + spans - i) % spans);
+            twice_ahead < spans || (twice_ahead == spans && i < j)
+        })
+    }
+
+    /// Whether a node's products can give anything to a span: it is in the span's row or column of the grid.
+    fn has_share(&self, [span, node]: [usize; 2]) -> bool {
+        self.grid
+            .position(node)
+            .is_some_and(|(r, c)| r == span % self.grid.rows || c == span % self.grid.cols)
+    }
+
+    /// Those products.
+    fn in_share(&self, [span, node]: [usize; 2]) -> impl Iterator<Item = [usize; 2]> {
+        let ((r, c), [rows, columns]) = (self.grid.position(node).expect("it is on the grid"), self.counts());
+        let own = iproduct!((r..rows).step_by(self.grid.rows), (c..columns).step_by(self.grid.cols));
+        own.filter(move |&(row, column)| row == span % rows || column == span % columns).map(Into::into)
+    }
+}
+
+/// Is shown each block of squares after its last use, with its first cells, and returns its fingerprint.
+type Fingerprinter = dyn Fn([usize; 2], &[&[Square]]) -> Fingerprint + Send + Sync;
+
+/// The operator, which is also the class of its products.
+#[derive(Clone)]
+pub(crate) struct EveryEntry {
+    pub products: Products,
+    pub setup: Arc<Setup>,
+    pub entries: Entries,
+    pub fingerprint: Arc<Fingerprinter>,
+}
+
+impl Operator for EveryEntry {
+    fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
+        graph.add(self.clone());
+        graph.add(Share { products: self.products, setup: self.setup.clone() });
+        self.products.all().map(|at| Class::Product.at(at)).collect()
+    }
+
+    fn terms(&self, span: usize) -> Vec<Tile> {
+        let shares = (0..self.products.grid.nodes()).map(|node| [span, node]);
+        shares.filter(|&at| self.products.has_share(at)).map(|at| Class::Share.at(at)).collect()
+    }
+}
+
+/// A product that is being worked on.
+#[derive(Default)]
+pub(crate) struct Open {
+    /// Vectors on each of some spans, in order.
+    spans: Vec<(u32, Dense)>,
+    /// The pairs of spans that have gone into them.
+    pairs: Vec<[usize; 2]>,
+    /// Of the entries of those, on and below the diagonal.
+    entries: Fingerprint,
+}
+
+impl TaskClass<2> for EveryEntry {
+    /// A pair of spans to multiply. The last step has none.
+    type Task = Option<[usize; 2]>;
+    type State = Open;
+
+    const CLASS: Class = Class::Product;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        self.products.all()
+    }
+
+    fn home(&self, [row, column]: [usize; 2]) -> Home {
+        let Products { grid, parts, .. } = self.products;
+        let home = grid.home(row, column);
+        Home { strand: home.strand * parts + column / grid.cols, ..home }
+    }
+
+    fn rank(&self, [row, column]: [usize; 2]) -> u64 {
+        Stage::Product.rank(row, column, 0)
+    }
+
+    fn progress(&self, [row, _]: [usize; 2]) -> f64 {
+        row as f64 / self.products.counts()[0] as f64
+    }
+
+    fn steps(&self, at: [usize; 2]) -> usize {
+        self.products.pairs(at).count() + 1
+    }
+
+    fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
+        inputs(self.products.pairs(at).nth(step).into_iter().flatten().map(|span| Class::Probes.at([span])))
+    }
+
+    fn plan(&self, at: [usize; 2], step: usize, _: &[&Summary]) -> Plan<Self::Task> {
+        Plan::Run(self.products.pairs(at).nth(step))
+    }
+
+    fn bytes(&self, _: [usize; 2], _: Form<Precision>, summary: &Summary) -> u64 {
+        doubles(self.setup.vectors(), summary.parts().len() * self.products.spans.size)
+    }
+
+    fn run(&self, node: &Node, at: [usize; 2], open: &mut Open, steps: &[Step<Self::Task>]) -> Ran {
+        for step in steps {
+            match *step.task {
+                Some(pair) => self.multiply(pair, [step.operand(0), step.operand(1)], open),
+                None => return self.close(node, at, open),
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl EveryEntry {
+    /// Adds `Sigma_ij X_j` to span `i` and, unless they are one, `Sigma_ji X_i` to span `j`.
+    fn multiply(
+        &self,
+        [i, j]: [usize; 2],
+        [x_i, x_j]: [&Cast; 2],
+        Open { spans, pairs, entries }: &mut Open,
+    ) {
+        let cells = |span| self.products.spans.cells(span);
+        pairs.push([i, j]);
+        for span in [i, j] {
+            if let Err(place) = spans.binary_search_by_key(&(span as u32), |entry| entry.0) {
+                spans.insert(place, (span as u32, self.setup.zeros(cells(span).len())));
+            }
+        }
+        let [y_i, y_j] = [i, j].map(|span| spans.partition_point(|entry| entry.0 < span as u32));
+        let (rows, columns, mut block) = (cells(i), cells(j), vec![BLANK; SIDE * SIDE]);
+        for r in (0..rows.len()).step_by(SIDE) {
+            for c in (0..if i == j { r + 1 } else { columns.len() }).step_by(SIDE) {
+                let (height, width) = (SIDE.min(rows.len() - r), SIDE.min(columns.len() - c));
+                for (row, squares) in (r..r + height).zip(block.chunks_mut(SIDE)) {
+                    let squares = &mut squares[..width];
+                    self.entries.generate(rows.start + row, columns.start + c, squares);
+                    faults::expose(Place::Multiplied, squares.as_flattened_mut().as_flattened_mut());
+                    for panel in 0..self.setup.panels() {
+                        let sum = &mut spans[y_i].1.squares_mut(panel)[row];
+                        tile::add_products_transposed(sum, &x_j.squares(panel)[c..c + width], squares);
+                    }
+                }
+                for panel in (0..self.setup.panels()).filter(|_| (i, r) != (j, c)) {
+                    for (column, sum) in spans[y_j].1.squares_mut(panel)[c..c + width].iter_mut().enumerate()
+                    {
+                        tile::add_products(sum, &x_i.squares(panel)[r..r + height], &block[column..], SIDE);
+                    }
+                }
+                // After their last use, so that no change to them can slip in between.
+                let used: ArrayVec<_, SIDE> =
+                    block.chunks(SIDE).take(height).map(|row| &row[..width]).collect();
+                *entries += (self.fingerprint)([rows.start + r, columns.start + c], &used);
+            }
+        }
+    }
+
+    /// Puts a product's spans side by side.
+    fn close(&self, node: &Node, at: [usize; 2], Open { spans, pairs, entries }: &Open) -> Ran {
+        // A pair that is lost or doubled is so both ways, and leaves no asymmetry for the probes to see.
+        if !self.products.pairs(at).eq(pairs.iter().copied()) {
+            return Err(Failure::Damaged);
+        }
+        if spans.is_empty() {
+            return announce(Summary::Nothing);
+        }
+        let cells = self.products.spans.size / PANEL;
+        let mut product = self.setup.zeros(spans.len() * cells);
+        for (panel, (place, (_, part))) in iproduct!(0..self.setup.panels(), spans.iter().enumerate()) {
+            let part = part.squares(panel);
+            product.squares_mut(panel)[place * cells..][..part.len()].copy_from_slice(part);
+        }
+        let sums = Some(Arc::new(Sums { unmatched: -*entries, ..Sums::default() }));
+        finish(
+            Summary::Parts { parts: spans.iter().map(|entry| entry.0).collect(), sums },
+            node.keep(product)?,
+        )
+    }
+}
+
+/// The sum of one node's products on a span. Its indices are the span and the node.
+struct Share {
+    products: Products,
+    setup: Arc<Setup>,
+}
+
+impl TaskClass<2> for Share {
+    /// The span's place among those of the step's product. The last step has none.
+    type Task = Option<usize>;
+    type State = Option<Dense>;
+
+    const CLASS: Class = Class::Share;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        let products = self.products;
+        (0..products.spans.count()).map(move |span| [span, node]).filter(move |&at| products.has_share(at))
+    }
+
+    fn home(&self, [span, node]: [usize; 2]) -> Home {
+        Home { node, strand: span % self.products.counts()[0] }
+    }
+
+    fn rank(&self, [span, node]: [usize; 2]) -> u64 {
+        Stage::Share.rank(span, node, 0)
+    }
+
+    fn last_reader(&self, [span, _]: [usize; 2]) -> u64 {
+        Stage::Residual.rank(span, 0, 0)
+    }
+
+    fn steps(&self, at: [usize; 2]) -> usize {
+        self.products.in_share(at).count() + 1
+    }
+
+    fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
+        inputs(self.products.in_share(at).nth(step).map(|product| Class::Product.at(product)))
+    }
+
+    fn plan(&self, [span, _]: [usize; 2], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let Some(product) = inputs.first() else { return Plan::Run(None) };
+        product.parts().binary_search(&(span as u32)).map_or(Plan::Skip, |place| Plan::Run(Some(place)))
+    }
+
+    fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
+        doubles(self.setup.vectors(), self.products.spans.size)
+    }
+
+    fn run(
+        &self,
+        node: &Node,
+        [span, _]: [usize; 2],
+        open: &mut Self::State,
+        steps: &[Step<Self::Task>],
+    ) -> Ran {
+        let spans = self.products.spans;
+        for step in steps {
+            let Some(place) = step.task else {
+                let Some(share) = open.take() else { return announce(Summary::Nothing) };
+                return finish(Summary::Something, node.keep(share)?);
+            };
+            let share = open.get_or_insert_with(|| self.setup.zeros(spans.cells(span).len()));
+            for panel in 0..self.setup.panels() {
+                add_squares(
+                    share.squares_mut(panel),
+                    &step.operand(0).squares(panel)[place * spans.size / PANEL..],
+                );
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn every_pair_of_spans_is_taken_once() {
+        for (sites, nodes) in iproduct!([64, 704, 5_056, 33_024, 210_944], [1, 3, 21, 300]) {
+            let spans = Spans { sites, size: 512, nodes };
+            let products = Products::new(spans);
+            let pairs = products.all().flat_map(|at| products.pairs(at)).map(|[i, j]| (i.max(j), i.min(j)));
+            assert!(pairs.sorted().eq((0..spans.count()).flat_map(|i| (0..=i).map(move |j| (i, j)))));
+        }
+    }
+}

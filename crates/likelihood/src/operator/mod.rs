@@ -1,0 +1,22 @@
+//! The covariance matrix times vectors, as task classes.
+//!
+//! The vectors `X` are cut into [`Spans`] of sites, and span `s` is the tile `Class::Probes.at([s])`, which the
+//! operator's user defines. An [`Operator`] adds classes that make some *terms* for each span, whose sum is `Sigma X`.
+
+mod entries;
+mod every_entry;
+mod spans;
+
+pub(crate) use self::entries::Entries;
+pub(crate) use self::every_entry::{EveryEntry, Products};
+pub(crate) use self::spans::{Spans, add, add_squares};
+use crate::graph::{LikelihoodGraph, Tile};
+
+/// One way to multiply by the covariance matrix.
+pub(crate) trait Operator: Send + Sync {
+    /// Adds its task classes. Returns the tiles that have a part of the check's sums.
+    fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile>;
+
+    /// The tiles that add up to `Sigma X` on a span. Some may come to nothing.
+    fn terms(&self, span: usize) -> Vec<Tile>;
+}

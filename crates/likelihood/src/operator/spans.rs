@@ -1,0 +1,49 @@
+//! How vectors on all the sites are cut up and dealt over a gang.
+
+use std::ops::Range;
+
+use ptg::Home;
+use tile::{PANEL, Square};
+
+/// Runs of consecutive sites. A span is to a product what a tile row is to a factor.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Spans {
+    /// In all, with any padding. A multiple of [`PANEL`].
+    pub sites: usize,
+    /// Sites in a span. Likewise.
+    pub size: usize,
+    /// Nodes in the gang.
+    pub nodes: usize,
+}
+
+impl Spans {
+    pub fn count(&self) -> usize {
+        self.sites.div_ceil(self.size)
+    }
+
+    /// The sites of a span.
+    pub fn range(&self, span: usize) -> Range<usize> {
+        span * self.size..self.sites.min((span + 1) * self.size)
+    }
+
+    /// The same, in cells of [`PANEL`] sites.
+    pub fn cells(&self, span: usize) -> Range<usize> {
+        let sites = self.range(span);
+        sites.start / PANEL..sites.end / PANEL
+    }
+
+    /// A node has a stretch of spans, so that most of their neighbours are its own.
+    pub fn home(&self, span: usize) -> Home {
+        Home { node: span * self.nodes / self.count(), strand: span }
+    }
+}
+
+/// Adds `more` to the first of `sums`.
+pub(crate) fn add(sums: &mut [f64], more: &[f64]) {
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+}
+
+/// As [`add`], for vectors on cells.
+pub(crate) fn add_squares(sums: &mut [Square], more: &[Square]) {
+    add(sums.as_flattened_mut().as_flattened_mut(), more.as_flattened().as_flattened());
+}

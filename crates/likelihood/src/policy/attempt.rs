@@ -1,0 +1,122 @@
+//! How to try for a request this time.
+
+use covariance::MeanError;
+use serde::{Deserialize, Serialize};
+
+use crate::graph::Tally;
+use crate::methods::multiscale::Shape;
+use crate::methods::whole;
+use crate::problem::Problem;
+use crate::request::{Method, Mode, Request};
+use crate::setup::Setup;
+use crate::tiled::{Arithmetic, Tiling};
+
+/// Below this the whole factor is about as quick: the two were timed alike at 3,500 to 4,500 sites.
+const FEWEST_FOR_MULTISCALE: usize = 6_000;
+
+/// Where an attempt's error budget comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Budget {
+    /// From a pilot on a sample of the sites.
+    Predicted,
+    /// From the pilot, but for a log-likelihood that is known to be at least this far from zero.
+    Informed(f64),
+    /// From what the previous attempt measured.
+    Given(f64),
+    /// There is none: all is in double.
+    AllDouble,
+}
+
+/// One try at a request. Every node of a gang builds the same graph from it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub(crate) request: Request,
+    pub(crate) method: Method,
+    /// How many came before by this method.
+    pub(crate) number: u32,
+    pub(crate) budget: Budget,
+    /// How many times the memory that such a factor usually takes to ask for.
+    pub(crate) memory_factor: f64,
+    /// What the earlier attempts cost.
+    pub(crate) spent: Tally,
+    #[serde(skip)]
+    pub(crate) overrides: Overrides,
+}
+
+/// What only tests choose. It does not travel between nodes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Overrides {
+    levels: Option<usize>,
+    pub is_unscouted: bool,
+}
+
+/// How an attempt's work is cut up and dealt over a gang.
+pub(crate) enum Layout {
+    Whole(Tiling),
+    Multiscale(Shape),
+}
+
+impl Attempt {
+    /// The first try, on `n` sites.
+    pub fn first(request: Request, n: usize) -> Self {
+        let budget = match request.precision {
+            Mode::Mixed => Budget::Predicted,
+            Mode::Double => Budget::AllDouble,
+        };
+        let method = match request.method {
+            _ if budget == Budget::AllDouble || request.predict.is_some() => Method::Cholesky,
+            Some(method) => method,
+            None if n >= FEWEST_FOR_MULTISCALE && request.tile.is_none() => Method::Multiscale,
+            None => Method::Cholesky,
+        };
+        Self {
+            request,
+            method,
+            number: 0,
+            budget,
+            memory_factor: 1.0,
+            spent: Tally::default(),
+            overrides: Overrides::default(),
+        }
+    }
+
+    /// Gives a small problem the levels of a large one, for the simulator.
+    #[cfg(feature = "testing")]
+    pub fn with_levels(self, levels: usize) -> Self {
+        Self { overrides: Overrides { levels: Some(levels), ..self.overrides }, ..self }
+    }
+
+    /// The worst case of the whole factor, in its usual order: no tile is scouted, narrowed or skipped.
+    #[cfg(feature = "testing")]
+    pub fn at_its_densest(self) -> Self {
+        let budget = if self.budget == Budget::AllDouble { Budget::AllDouble } else { Budget::Given(0.0) };
+        Self { overrides: Overrides { is_unscouted: true, ..self.overrides }, budget, ..self }
+    }
+
+    /// Its scaled matrix, data and probes.
+    pub(crate) fn setup(&self, problem: &Problem) -> Result<Setup, MeanError> {
+        Ok(Setup::new(self.request.model, problem.design(&self.request.mean)?, self.method, self.number))
+    }
+
+    /// For `n` sites on a gang of `nodes`.
+    pub(crate) fn layout(&self, n: usize, nodes: usize) -> Layout {
+        let arithmetic =
+            if self.budget == Budget::AllDouble { Arithmetic::Double } else { Arithmetic::Mixed };
+        match self.method {
+            Method::Cholesky => Layout::Whole(whole::tiling(n, nodes, self.request.tile, arithmetic)),
+            Method::Multiscale => {
+                Layout::Multiscale(Shape::choose(n, nodes, self.overrides.levels, self.request.tile))
+            }
+        }
+    }
+
+    /// How this try factors the matrix.
+    pub fn method(&self) -> Method {
+        self.method
+    }
+
+    /// What was asked for.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+}

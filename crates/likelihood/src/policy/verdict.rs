@@ -1,0 +1,131 @@
+//! How an attempt ends.
+
+use covariance::MeanError;
+use serde::{Deserialize, Serialize};
+
+use super::attempt::Attempt;
+use crate::graph::Interval;
+use crate::queries::{Coefficients, Prediction};
+use crate::report::Report;
+
+/// What an attempt comes to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The check passed.
+    Answer(Answer),
+    /// It did not, and this should be run next.
+    Again(Attempt),
+    /// No attempt can succeed.
+    Refused(Refusal),
+}
+
+/// A log-likelihood that has passed the check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The log-likelihood.
+    pub loglik: f64,
+    /// The log-determinant of the covariance matrix.
+    pub logdet: f64,
+    /// `v' inv(Sigma) v`, of the values less their fitted mean.
+    pub quadratic: f64,
+    /// A bound on the error of `loglik`, relative to its size.
+    pub error_bound: f64,
+    /// Unless the mean is zero.
+    pub coefficients: Option<Coefficients>,
+    /// If new sites were given.
+    pub prediction: Option<Prediction>,
+    /// Of every bit of the factor.
+    pub checksum: u64,
+    /// What it cost.
+    pub report: Report,
+    /// The timeline of the last attempt, if one was asked for.
+    pub trace: Option<Vec<Interval>>,
+}
+
+/// Why there is no answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The covariates or the new sites cannot be used.
+    #[error("{0}")]
+    Input(String),
+    /// The log-likelihood passed, but the predictions did not.
+    #[error(
+        "the prediction variances cannot be vouched for even in double precision; raise the nugget, or lower \
+         the range or the smoothness"
+    )]
+    Unpredictable,
+    /// A pivot failed in double precision.
+    #[error(
+        "the covariance matrix is not positive definite in double precision: the site in data row {row} \
+         repeats, or all but repeats, other sites; raise the nugget, or merge repeated sites"
+    )]
+    NotPositiveDefinite {
+        /// Counted from 1, without the header.
+        row: usize,
+    },
+    /// Rounding in double precision is too coarse for this matrix.
+    #[error(
+        "the covariance matrix is too ill-conditioned for 1e-8 even in double precision (the relative error \
+         could be {bound:.1e}); raise the nugget, or lower the range or the smoothness"
+    )]
+    IllConditioned {
+        /// The relative error bound that was reached.
+        bound: f64,
+    },
+    /// The terms of the log-likelihood all but cancel.
+    #[error(
+        "the log-likelihood is so near zero ({loglik:.3e}, give or take {bound:.1e}) that 1e-8 of it is below \
+         double precision's rounding; rescale the values, or move the variance slightly"
+    )]
+    NearZero {
+        /// The value found.
+        loglik: f64,
+        /// Its absolute error bound.
+        bound: f64,
+    },
+    /// The log-likelihood is beyond the range of a double.
+    #[error("the log-likelihood overflows double precision; rescale the values or raise the variance")]
+    Overflow,
+    /// One task's inputs do not fit in the receive budget.
+    #[error(
+        "tiles of {tile} sites need a receive budget of {needed} bytes, and a node has {budget}; \
+         raise the budget or use smaller tiles"
+    )]
+    ReceiveBudget {
+        /// Sites in a tile.
+        tile: usize,
+        /// The least budget that would do.
+        needed: u64,
+        /// The node's budget.
+        budget: u64,
+    },
+    /// The factor outgrew the memory that was set aside for it, again and again.
+    #[error(
+        "the factor outgrew the nodes' memory, though more was set aside at each try; add nodes or memory"
+    )]
+    OutOfMemory,
+    /// A kernel panicked. The evaluation ends, so that it cannot take down one node after another.
+    #[error("a fault in Cholla stopped the evaluation ({0}); please report it")]
+    Bug(String),
+}
+
+impl From<MeanError> for Refusal {
+    fn from(why: MeanError) -> Self {
+        Self::Input(why.to_string())
+    }
+}
+
+impl Refusal {
+    /// The error code of the public interface.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Input(_) => "invalid_input",
+            Self::NotPositiveDefinite { .. } => "not_positive_definite",
+            Self::IllConditioned { .. } | Self::NearZero { .. } | Self::Overflow | Self::Unpredictable => {
+                "inaccurate"
+            }
+            Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
+            Self::Bug(_) => "internal",
+        }
+    }
+}

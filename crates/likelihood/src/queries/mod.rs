@@ -1,0 +1,10 @@
+//! What is read off a checked factor besides the log-likelihood, in the units of the data.
+
+mod coefficients;
+mod kriging;
+mod prediction;
+
+pub use self::coefficients::Coefficients;
+pub(crate) use self::kriging::Kriging;
+pub(crate) use self::prediction::Targets;
+pub use self::prediction::{MAX_NEW_SITES, Prediction};

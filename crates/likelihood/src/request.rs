@@ -1,0 +1,68 @@
+//! What is asked for.
+
+use std::sync::Arc;
+
+use covariance::{Mean, Model};
+use geometry::Columns;
+use serde::{Deserialize, Serialize};
+
+/// Which precisions an evaluation may use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// The cheapest that keep the promise.
+    #[default]
+    Mixed,
+    /// Double throughout.
+    Double,
+}
+
+/// How the matrix is factored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Method {
+    /// As a whole, by tiles.
+    Cholesky,
+    /// By sparse regressions in a wavelet basis, and by tiles only at the coarsest level.
+    Multiscale,
+}
+
+/// One evaluation, as submitted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Where to evaluate the likelihood.
+    pub model: Model,
+    /// Which precisions may be used.
+    pub precision: Mode,
+    /// What to try first; chosen automatically if not given. All double and prediction are always by Cholesky.
+    pub method: Option<Method>,
+    /// Sites in a tile; chosen automatically if not given.
+    pub tile: Option<usize>,
+    /// Whether to record a timeline.
+    pub trace: bool,
+    /// The mean, whose coefficients are profiled out.
+    pub mean: Mean,
+    /// Whether the likelihood is the restricted one (REML).
+    pub restricted: bool,
+    /// New sites to predict at: up to [`MAX_NEW_SITES`](crate::MAX_NEW_SITES).
+    pub predict: Option<Arc<Columns>>,
+}
+
+impl Request {
+    /// The likelihood with a zero mean, and every choice left to Cholla.
+    pub fn at(model: Model) -> Self {
+        let (precision, mean) = Default::default();
+        Self {
+            model,
+            precision,
+            method: None,
+            tile: None,
+            trace: false,
+            mean,
+            restricted: false,
+            predict: None,
+        }
+    }
+
+    pub(crate) fn new_sites(&self) -> usize {
+        self.predict.as_ref().map_or(0, |columns| columns.rows())
+    }
+}

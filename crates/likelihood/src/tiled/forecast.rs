@@ -1,0 +1,86 @@
+//! What a tile factorization and its sweeps are expected to cost.
+
+use super::tiling::{Arithmetic, Tiling};
+
+/// A tile in double with a copy in every narrower format.
+const MOST_BYTES_PER_ENTRY: f64 = 16.0;
+/// The size at which the power laws below are anchored.
+const ANCHOR: f64 = 50_000.0;
+/// What each transfer on the critical path takes besides its bytes.
+const LEG_SECONDS: f64 = 1e-3;
+
+/// What one node can do.
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    /// Worker threads.
+    pub threads: usize,
+    /// Of one worker, in double.
+    pub flops: f64,
+    /// Bytes a second that it can send and receive at once.
+    pub network: f64,
+}
+
+impl Machine {
+    /// Between what a core of a Xeon and of an EPYC reach.
+    pub const USUAL_FLOPS: f64 = 90e9;
+}
+
+/// What a method expects an attempt to cost on one gang.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cost {
+    pub seconds: f64,
+    pub bytes_moved: f64,
+    /// Memory to set aside, spread over the gang.
+    pub bytes: f64,
+    /// Memory to set aside on each node, on top of that.
+    pub bytes_per_node: f64,
+}
+
+impl Tiling {
+    /// In the lower half, with the tiles' padding.
+    pub(crate) fn entries(&self) -> f64 {
+        let tiles = self.tiles() as f64;
+        tiles * (tiles + 1.0) / 2.0 * (self.tile.next_multiple_of(tile::STRIP) as f64).powi(2)
+    }
+
+    /// What the factor takes, if it is `denser` times as dense as usual.
+    pub(crate) fn factor_bytes(&self, denser: f64) -> f64 {
+        self.entries() * (self.per_entry(8.0, 5.0, 0.6) * denser).min(MOST_BYTES_PER_ENTRY)
+    }
+
+    /// In mixed precision a tile's readers want less of it the more they are.
+    pub(crate) fn bytes_moved(&self) -> f64 {
+        let readers = self.grid.readers() as f64;
+        self.entries() * self.per_entry(8.0 * readers, 2.0 * readers.powf(0.75), 0.45)
+    }
+
+    /// A node's share of the arithmetic and of the traffic, and then the chain of columns, which no number of
+    /// nodes shortens. The sweeps take `sweep_flops` for each entry, and a column waits for about `legs` transfers.
+    pub(crate) fn seconds(&self, machine: Machine, sweep_flops: f64, legs: f64) -> f64 {
+        let Machine { threads, flops, network } = machine;
+        let (tile, working) = (self.tile as f64, self.grid.nodes() as f64);
+        let legs = legs * (self.grid.readers() as f64).powf(0.8);
+        let arithmetic = if self.nodes * threads > 1 { 2.0 * tile.powi(3) / flops } else { 0.0 };
+        let column = arithmetic + legs * (LEG_SECONDS + 8.0 * tile * tile / network);
+        let core_seconds =
+            self.entries() * (self.per_entry(0.57 * self.n as f64, 670.0, 0.35) + sweep_flops) / flops;
+        (core_seconds / threads as f64 + self.bytes_moved() / network) / working
+            + self.tiles() as f64 * column
+    }
+
+    /// A cost for each entry. In mixed precision it falls with size, as more of the factor vanishes.
+    fn per_entry(&self, double: f64, mixed: f64, power: f64) -> f64 {
+        match self.arithmetic {
+            Arithmetic::Double => double,
+            Arithmetic::Mixed => (mixed * (ANCHOR / self.n as f64).powf(power)).min(2.0 * double),
+        }
+    }
+}
+
+/// The transfers that a column usually waits for; see [`Tiling::seconds`].
+pub(crate) const USUAL_LEGS: f64 = 0.46;
+
+/// What the three sweeps on this many vectors take for each entry, in flops.
+pub(crate) fn sweep_flops(vectors: usize) -> f64 {
+    200.0 + 8.0 * vectors as f64
+}
