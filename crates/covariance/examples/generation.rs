@@ -3,10 +3,10 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use covariance::Covariance;
 use covariance::simulate::{Case, Layout, Simulation};
+use covariance::{Covariance, Precise};
 use geometry::tile_order;
-use tile::PANEL;
+use tile::{PANEL, Twofold};
 
 const WIDEST: usize = 128;
 
@@ -50,8 +50,14 @@ fn main() {
                 (0..5).map(|_| timed(|| chosen.iter().for_each(&mut generate)).1).fold(f64::MAX, f64::min);
             best * 1e9 / (chosen.len() * tile * (tile - tile % width)) as f64
         });
+        let (precise, ones) = (Precise::new(&model).expect("the Matérn"), vec![Twofold::from(1.0); tile]);
+        let form = |&(i, j): &(usize, usize)| {
+            black_box(precise.forms((&sites, i..i + tile), (&sites, j..j + tile), &[&ones], &[&ones]));
+        };
+        let best = (0..3).map(|_| timed(|| chosen.iter().for_each(form)).1).fold(f64::MAX, f64::min);
+        let form = best * 1e9 / (chosen.len() * tile * tile) as f64;
         println!(
-            "{layout:8} simulate {simulation:.2} s, order {:.1} ms, 33 octaves {:.2} ms, {entry:.2?} ns an entry in panels of 16, 64 and {WIDEST} columns",
+            "{layout:8} simulate {simulation:.2} s, order {:.1} ms, 33 octaves {:.2} ms, {entry:.2?} ns an entry in panels of 16, 64 and {WIDEST} columns, {form:.2} in a precise form",
             ordering * 1e3,
             table * 1e3
         );

@@ -12,7 +12,7 @@ pub mod simulate;
 mod small_factor;
 
 pub use family::{FAMILIES, Family};
-pub use generator::Covariance;
+pub use generator::{Covariance, Precise};
 pub use mean::{Design, Mean, MeanError};
 pub use model::{Model, ModelError};
 pub use parameter::{Domain, Parameter, Role, Search, Transform};

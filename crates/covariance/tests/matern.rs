@@ -1,24 +1,93 @@
 //! The covariance against an independent Bessel function, and tiles against single entries.
 
-use covariance::{Covariance, Model};
+use covariance::{Covariance, Model, Precise};
 use geometry::{Sites, curve_order};
 use proptest::prelude::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tile::{PANEL, Twofold, TwofoldColumn};
 
 fn model(smoothness: f64, range: f64) -> Covariance {
     Covariance::new(&Model::matern(1.0, range, smoothness, 0.25))
 }
 
 #[test]
-fn agrees_with_mpmath() {
-    let mut worst = 0f64;
+fn every_grade_agrees_with_mpmath() {
+    let mut worst = [0f64; 3];
     for line in include_str!("matern_table.csv").lines().skip(1) {
         let fields: Vec<f64> = line.split(',').map(|field| field.parse().unwrap()).collect();
-        let [smoothness, range, square, expected] = fields[..] else { panic!("{line}") };
-        let error = (model(smoothness, range).at_squared_distance(square) - expected).abs();
-        assert!(error < 5e-16, "{line}: off by {error:e}");
-        worst = worst.max(error);
+        let [smoothness, range, distance, hi, lo] = fields[..] else { panic!("{line}") };
+        let (covariance, sites) =
+            (model(smoothness, range), Sites::from_points([[0.0; 3], [distance, 0.0, 0.0]]));
+        let (precise, [mut short, mut full]) =
+            (Precise::new(covariance.model()).unwrap(), [[TwofoldColumn::default()]; 2]);
+        precise.panel((&sites, 0..1), (&sites, 1..2), &mut short);
+        precise.full_panel((&sites, 0..1), (&sites, 1..2), &mut full);
+        let entries = [covariance.tile(&sites, 0..1, 1..2).get(0, 0).into(), short[0].get(0), full[0].get(0)];
+        // Half of each precise grade's bound is set aside for sums.
+        let bounds = [covariance.entry_error(&sites), Precise::ACCURACY / 2.0, Precise::FULL_ACCURACY / 2.0];
+        for ((entry, bound), worst) in entries.into_iter().zip(bounds).zip(&mut worst) {
+            let error = (entry - Twofold { hi, lo }).hi.abs();
+            assert!(error <= bound, "{line}: off by {error:e}, over {bound:e}");
+            *worst = worst.max(error);
+        }
     }
-    println!("worst error {worst:e}");
+    println!("worst errors {worst:?}");
+}
+
+/// Distances are spread evenly in their logarithm, so that every piece of the usual octaves is met.
+#[test]
+fn each_grade_is_within_its_bound_of_the_next() {
+    const COUNT: usize = 8_000;
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for (smoothness, axes) in itertools::iproduct!([0.01, 0.3, 0.5, 1.0, 1.7, 4.0, 10.0], 2..=4) {
+        let points = (0..PANEL + COUNT).map(|index| {
+            let size = if index < PANEL { 1e-2 } else { rng.random_range(-7.0..5.0_f64).exp2() };
+            [0, 1, 2].map(|axis| if axis < axes { size * rng.random_range(-1.0..1.0) } else { 0.0 })
+        });
+        let sites = match axes {
+            4 => Sites::from_lon_lat(points.map(|[lon, lat, _]| [lon / 100.0 + 17.0, lat / 100.0 - 40.0])),
+            _ => Sites::from_points(points),
+        };
+        let model = Model::matern(rng.random_range(1.0..1.1), rng.random_range(0.5..1.0), smoothness, 0.0);
+        let (covariance, precise) = (Covariance::new(&model), Precise::new(&model).unwrap());
+        let (rows, cols) = ((&sites, 0..PANEL), (&sites, 0..PANEL + COUNT));
+        let [mut short, mut full] = [(); 2].map(|()| vec![TwofoldColumn::default(); PANEL + COUNT]);
+        precise.panel(rows.clone(), cols.clone(), &mut short);
+        precise.full_panel(rows.clone(), cols.clone(), &mut full);
+        let rounded = covariance.between(rows, cols);
+        let worst = |entry: &dyn Fn(usize, usize) -> Twofold| {
+            let all = itertools::iproduct!(0..PANEL, 0..full.len());
+            all.map(|(r, c)| (entry(r, c) - full[c].get(r)).hi.abs()).fold(0.0, f64::max)
+        };
+        let shares = [
+            worst(&|r, c| rounded.get(r, c).into()) / covariance.entry_error(&sites),
+            worst(&|r, c| short[c].get(r)) / (model.variance() * Precise::ACCURACY / 2.0),
+        ];
+        println!("smoothness {smoothness}, {} parts: shares of the bounds {shares:.2?}", sites.parts_used());
+        assert!(shares.iter().all(|&share| share <= 1.0));
+    }
+}
+
+#[test]
+fn forms_keep_what_cancels_between_close_points() {
+    // Two points 1e-19 apart, which one double cannot tell apart. Their difference has variance 2 (1 - exp(-d)).
+    let points =
+        (0..150).map(|index| [Twofold { hi: 1.0, lo: f64::from(index % 2) * 1e-19 }, 2.0.into(), 3.0.into()]);
+    let sites = Sites::from_precise_points(points);
+    let signs: Vec<Twofold> = (0..150).map(|index| f64::from(index % 2 * 2 - 1).into()).collect();
+    let (ones, precise) = (vec![1.0.into(); 150], Precise::new(&Model::matern(1.0, 1e-3, 0.5, 9.0)).unwrap());
+    let forms =
+        precise.forms((&sites, 2..22), (&sites, 0..150), &[&signs[2..22], &ones[2..22]], &[&signs, &ones]);
+    let expected = [
+        Twofold::from(750.0 * 2e-16),
+        Twofold::ZERO,
+        Twofold::ZERO,
+        Twofold::sum_of(3000.0, -1500.0 * 1e-16),
+    ];
+    for (form, expected) in forms.into_iter().zip(expected) {
+        assert!((form - expected).hi.abs() <= 3000.0 * Precise::ACCURACY, "{form:?}");
+    }
 }
 
 #[test]

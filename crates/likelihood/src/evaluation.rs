@@ -103,8 +103,7 @@ impl Evaluation {
         let (request, setup, sites) = (&self.attempt.request, &self.setup, self.factor.order().rows.len());
         let setting = Setting {
             sites,
-            diagonal: (request.model.variance() + request.model.nugget()) / setup.unit() / setup.unit(),
-            accuracy: setup.covariance.accuracy(),
+            entry_error: setup.covariance.entry_error(&self.factor.order().sites),
             log_scale: setup.log_scale(),
             log_volume: setup.design.log_volume(),
             restricted: request.restricted,

@@ -24,6 +24,7 @@ mod singles;
 mod slab;
 #[cfg(test)]
 mod tests;
+mod twofold;
 mod wire;
 
 pub use accumulator::{Accumulator, Term};
@@ -34,10 +35,12 @@ pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::fingerprint::{Fingerprint, fingerprint};
 pub use kernels::quads::{QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, Review, project, review, rotate};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
+pub use kernels::twofold::vectorized;
 pub use original::{Original, Widening};
 pub use precision::Precision;
 pub use scalar::{CompensatedSum, dot};
 pub use singles::Singles;
+pub use twofold::{Twofold, TwofoldColumn};
 pub use wire::WireError;
 
 /// Rows that are stored together, column after column.

@@ -3,6 +3,8 @@
 //! The kernels fuse and reorder their products as the CPU allows. What nodes must agree on without comparing notes,
 //! such as the matrix itself, is computed with these instead.
 
+use crate::Twofold;
+
 /// Summed from left to right, as far as the shorter goes.
 #[inline]
 pub fn dot<'a>(a: &[f64], b: impl IntoIterator<Item = &'a f64>) -> f64 {
@@ -30,7 +32,7 @@ impl CompensatedSum {
     pub fn of_products(pairs: impl Iterator<Item = (f64, f64)>) -> Self {
         pairs.fold(Self::default(), |sum, (a, b)| {
             let product = a * b;
-            let (rounded, error) = two_sum(sum.rounded, product);
+            let Twofold { hi: rounded, lo: error } = Twofold::sum_of(sum.rounded, product);
             Self { rounded, error: sum.error + (a.mul_add(b, -product) + error) }
         })
     }
@@ -39,7 +41,7 @@ impl CompensatedSum {
     #[inline]
     #[must_use]
     pub fn plus(self, term: f64) -> Self {
-        let (rounded, error) = two_sum(self.rounded, term);
+        let Twofold { hi: rounded, lo: error } = Twofold::sum_of(self.rounded, term);
         Self { rounded, error: self.error + error }
     }
 
@@ -48,14 +50,6 @@ impl CompensatedSum {
     pub fn value(self) -> f64 {
         self.rounded + self.error
     }
-}
-
-/// `a + b` as it rounds, and exactly what the rounding took.
-#[inline]
-fn two_sum(a: f64, b: f64) -> (f64, f64) {
-    let rounded = a + b;
-    let taken = rounded - a;
-    (rounded, (a - (rounded - taken)) + (b - taken))
 }
 
 #[cfg(test)]

@@ -5,8 +5,10 @@
 #[cfg(test)]
 mod tests;
 
+use tile::Twofold;
+
 use crate::Parameter;
-use crate::generator::{Octave, Profile, interpolate};
+use crate::generator::{Expansions, Octave, Profile, ROUNDOFF, interpolate};
 
 /// Declares each module, and lists the unit struct in it. So a new family is one line.
 macro_rules! families {
@@ -81,12 +83,21 @@ pub trait Family: Sync {
 
     /// One octave of the generator's table, from `t = start` to twice that, or `None` if a table would not be
     /// accurate enough there. The default interpolates the methods above and checks the result against them.
-    fn tabulate(&self, profile: &Profile, start: f64) -> Option<Box<Octave>> {
-        interpolate::octave(profile, start)
+    fn tabulate(&self, profile: &Profile, start: Twofold) -> Option<Box<Octave>> {
+        interpolate::octave(profile, start.hi)
     }
 
-    /// A bound on the error of a generated correlation. A family that makes its own tables states its own bound.
-    fn table_accuracy(&self) -> f64 {
-        self.accuracy() + interpolate::tolerance(self.accuracy())
+    /// A bound on the error of a generated correlation, where the squared distance is off by at most this many
+    /// roundoffs. A family that makes its own tables states its own bound.
+    fn table_accuracy(&self, _shape: &[f64], distance_roundings: f64) -> f64 {
+        // A correlation that is valid in space is a mixture of `sin(r) / r`, for which `|t f'(t)|` is below this.
+        const STEEPEST: f64 = 0.54;
+        self.accuracy() + interpolate::tolerance(self.accuracy()) + STEEPEST * distance_roundings * ROUNDOFF
+    }
+
+    /// The correlation in double-double over one octave from `t = start`, if the family can give that. Without it
+    /// rounding is always bounded at its worst, so ill-conditioned matrices are refused sooner.
+    fn expansions(&self, _shape: &[f64], _start: Twofold) -> Option<Box<Expansions>> {
+        None
     }
 }

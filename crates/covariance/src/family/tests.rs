@@ -107,7 +107,7 @@ fn entries_agree_with_the_family_within_the_stated_accuracy() {
         for square in squared_distances(1) {
             let correlation = family.correlation(model.shape(), square / RANGE / RANGE);
             let error = model.variance().mul_add(correlation, -covariance.at_squared_distance(square)).abs();
-            let allowed = model.variance() * (covariance.accuracy() + family.accuracy());
+            let allowed = model.variance() * (family.table_accuracy(model.shape(), 2.0) + family.accuracy());
             assert!(error <= allowed, "{model:?} at {square}: off by {error:e}");
         }
     }
@@ -183,14 +183,17 @@ fn interpolated_tables_agree_with_the_taylor_series() {
             [1, 2].map(|by| worst(&by_series.derivative(by), &interpolated.derivative(by)));
         let value = worst(&by_series, &interpolated);
         println!("{model}: {value:.1e}, by range {range:.1e}, by smoothness {smoothness:.1e}");
-        assert!(value <= interpolated.accuracy() && range < 1e-11 && smoothness < 1e-13);
+        assert!(
+            value <= Interpolated.table_accuracy(model.shape(), 0.0) && range < 1e-11 && smoothness < 1e-13
+        );
     }
 }
 
 #[test]
 fn only_octaves_that_polynomials_cannot_follow_go_without_a_table() {
-    let has_table =
-        |model: Model, start| model.family().tabulate(&Profile::covariance(model), start).is_some();
+    let has_table = |model: Model, start: f64| {
+        model.family().tabulate(&Profile::covariance(model), start.into()).is_some()
+    };
     assert!(!has_table(Model::of(&Askey), 0.7));
     for start in squared_distances(101) {
         assert!(has_table(Model::of(&Interpolated), start), "{start}");

@@ -3,6 +3,7 @@
 pub(crate) mod interpolate;
 mod kernel;
 pub(crate) mod octave;
+pub(crate) mod precise;
 mod profile;
 
 use std::ops::Range;
@@ -12,6 +13,8 @@ use geometry::{PARTS, Sites};
 use kernel::{Kernel, Table};
 use octave::OCTAVE_SHIFT;
 pub(crate) use octave::Octave;
+pub(crate) use precise::Expansions;
+pub use precise::Precise;
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
 use tile::{Dense, PANEL};
 
@@ -19,6 +22,8 @@ use crate::Model;
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
+/// The most by which rounding changes a double, as a share of it.
+pub(crate) const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 
 /// One model's covariance, to a few units in the last place of its variance, or a [derivative](Self::derivative).
 ///
@@ -52,9 +57,12 @@ impl Covariance {
         &self.profile.model
     }
 
-    /// A bound on the error of an entry of the covariance, as a share of the variance.
-    pub fn accuracy(&self) -> f64 {
-        self.profile.model.family().table_accuracy()
+    /// A bound on the error of every entry of the covariance among these sites, the rounding of their distances
+    /// and of the diagonal included.
+    pub fn entry_error(&self, sites: &Sites) -> f64 {
+        let model = self.model();
+        let accuracy = model.family().table_accuracy(model.shape(), sites.distance_roundings());
+        (accuracy * model.variance()).max(ROUNDOFF * self.profile.diagonal)
     }
 
     /// If this is a mixture of Gaussians `exp(-rate * distance^2)`, a bound on the total weight, in size, of those
@@ -168,12 +176,10 @@ impl Covariance {
 
     /// The octave of squared distances whose biased exponent is `exponent`.
     fn tabulate(&self, exponent: usize) -> Option<Box<Octave>> {
-        let start = self.profile.in_ranges(f64::from_bits((exponent as u64) << OCTAVE_SHIFT));
         if exponent == 0 {
             Some(Octave::constant(self.profile.at_zero()))
-        } else if start < self.profile.reach() {
-            // The floor keeps a family's arithmetic finite. No valid dataset reaches it.
-            self.profile.model.family().tabulate(&self.profile, start.max(1e-300))
+        } else if let Some(start) = self.profile.start_of_octave(exponent) {
+            self.profile.model.family().tabulate(&self.profile, start)
         } else {
             Some(Octave::constant(0.0))
         }

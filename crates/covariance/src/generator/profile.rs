@@ -1,5 +1,8 @@
 //! The function of distance that a generator tabulates: a model's covariance, or one of its derivatives.
 
+use tile::Twofold;
+
+use super::octave::OCTAVE_SHIFT;
 use crate::{Model, Role};
 
 /// Smaller correlations become zero, which keeps subnormal numbers out of the factorization.
@@ -55,8 +58,18 @@ impl Profile {
     }
 
     /// `(distance / range)^2`.
-    pub(super) fn in_ranges(&self, squared_distance: f64) -> f64 {
+    fn in_ranges(&self, squared_distance: f64) -> f64 {
         squared_distance / self.model.range() / self.model.range()
+    }
+
+    /// The `t` at which the squared distances with this biased exponent start, unless all their values are zero.
+    pub(super) fn start_of_octave(&self, exponent: usize) -> Option<Twofold> {
+        /// Keeps a family's arithmetic finite. No valid dataset reaches it.
+        const FLOOR: f64 = 1e-300;
+        let (square, range) = (f64::from_bits((exponent as u64) << OCTAVE_SHIFT), self.model.range());
+        let rounded = self.in_ranges(square);
+        (rounded < self.reach())
+            .then(|| if rounded < FLOOR { FLOOR.into() } else { Twofold::from(square) / range / range })
     }
 
     /// The curve at `t`, from the family itself, without the factor.

@@ -5,6 +5,7 @@ mod sphere;
 
 pub use bounds::Bounds;
 pub use sphere::EARTH_RADIUS_KM;
+use tile::Twofold;
 
 /// A point's three coordinates, then what rounding took from each.
 pub const PARTS: usize = 6;
@@ -35,6 +36,11 @@ impl Sites {
         let sites =
             Self::from_parts(positions.map(|[x, y, z]| [x.hi(), y.hi(), z.hi(), x.lo(), y.lo(), z.lo()]));
         Self { degrees: Some(places), ..sites }
+    }
+
+    /// Sites at points that one double cannot hold, such as a centre plus an offset.
+    pub fn from_precise_points(points: impl IntoIterator<Item = [Twofold; 3]>) -> Self {
+        Self::from_parts(points.into_iter().map(|[x, y, z]| [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo]))
     }
 
     fn from_parts(sites: impl Iterator<Item = [f64; PARTS]>) -> Self {
@@ -95,6 +101,17 @@ impl Sites {
     /// How many of the [parts](Self::parts) a distance needs: 2 in the plane, 3 in space, all on the sphere.
     pub fn parts_used(&self) -> usize {
         self.parts_used
+    }
+
+    /// The most roundoffs by which a [squared distance](precise_squared_distance) is off, as a share of itself.
+    ///
+    /// A gap is rounded once, or twice on the sphere, and squaring doubles that. Each axis adds one more.
+    pub fn distance_roundings(&self) -> f64 {
+        match self.parts_used {
+            2 => 4.0,
+            3 => 5.0,
+            _ => 7.0,
+        }
     }
 }
 

@@ -86,10 +86,8 @@ fn accumulate(sums: &mut Vec<f64>, more: &[f64]) {
 /// What the check needs to know besides its sums.
 pub(crate) struct Setting {
     pub sites: usize,
-    /// The diagonal of the scaled matrix, which no entry exceeds.
-    pub diagonal: f64,
-    /// That of the [generator](covariance::Covariance::accuracy).
-    pub accuracy: f64,
+    /// That of the [generator](covariance::Covariance::entry_error).
+    pub entry_error: f64,
     /// The diagonal was brought near 1 by a factor `exp(-log_scale)`.
     pub log_scale: f64,
     /// That of the [design](covariance::Design::log_volume).
@@ -123,8 +121,7 @@ impl Defects {
         let (probes, log_pivots) = (PROBES as f64, sums.log_pivots + sums.by_weights);
         let (defect, second_order) = ((sums.defect / probes).sqrt(), sums.moments.judge(grams));
         let norm = second_order.as_ref().map_or(NORM_MARGIN * defect, |f| f.largest);
-        let (sites, entry_error) =
-            (setting.sites as f64, rounding::entry_error(setting.diagonal, setting.accuracy));
+        let (sites, entry_error) = (setting.sites as f64, setting.entry_error);
         let unseen = entry_error * sums.sensitivity.total(sites);
         let (remainder, second_term, error, size) = match &second_order {
             None => (1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), norm),
@@ -256,8 +253,7 @@ mod tests {
 
     const PLAIN: Setting = Setting {
         sites: 100,
-        diagonal: 1.0,
-        accuracy: 0.0,
+        entry_error: 4.0 * ROUNDOFF,
         log_scale: 0.0,
         log_volume: 0.0,
         restricted: false,

@@ -9,19 +9,11 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, PANEL, Square};
 
 use super::moments::OVERLAP_MARGIN;
-use super::{PROBES, ROUNDOFF, accumulate};
+use super::{PROBES, accumulate};
 
-/// An entry is within this many roundoffs of its exact value, as a share of the diagonal.
-const ENTRY_ROUNDINGS: f64 = 8.0;
 /// Rotating a square rounds 32 times on the way to each result, and four variables of the level below stand behind
 /// each smooth one.
 const ROTATION_ROUNDINGS: f64 = 4.0 * 2.0 * PANEL as f64;
-
-/// The most by which an entry of a matrix with this diagonal is off. [`ENTRY_ROUNDINGS`] allows for a generator
-/// whose `accuracy` is `f64::EPSILON`, as the Matérn's is. What another family's is beyond that is added.
-pub(super) fn entry_error(diagonal: f64, accuracy: f64) -> f64 {
-    (ENTRY_ROUNDINGS * ROUNDOFF + (accuracy - f64::EPSILON).max(0.0)) * diagonal
-}
 
 /// How much the inverse factor magnifies errors in the entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,5 +66,5 @@ impl Sensitivity {
 
 /// How many times larger an entry's error has become, for each site behind it, after this many rotations.
 fn after_rotations(count: usize) -> f64 {
-    1.0 + count as f64 * ROTATION_ROUNDINGS / ENTRY_ROUNDINGS
+    1.0 + count as f64 * ROTATION_ROUNDINGS / 2.5
 }

@@ -19,6 +19,7 @@ mod simd;
 pub(crate) mod single_solve;
 pub(crate) mod squares;
 pub(crate) mod triangular;
+pub(crate) mod twofold;
 pub(crate) mod update;
 #[cfg(target_arch = "x86_64")]
 mod x86;

@@ -30,8 +30,6 @@ pub(super) struct Mixture {
 pub(super) struct Correlation {
     /// `f(t)`.
     pub value: f64,
-    /// What rounding took from the value, where that is known.
-    pub remainder: f64,
     /// `t f'(t)`.
     pub slope: f64,
 }
@@ -71,15 +69,13 @@ impl Mixture {
         }
         // Close sites make the matrix ill-conditioned, so near 1 the last bit matters most.
         let (kept, lost) = (kept.value() / self.total, lost.value() / self.total);
-        let (value, remainder) =
-            if lost < kept { (1.0 - lost, 1.0 - (1.0 - lost) - lost) } else { (kept, 0.0) };
-        Correlation { value, remainder, slope: slope / self.total }
+        Correlation { value: if lost < kept { 1.0 - lost } else { kept }, slope: slope / self.total }
     }
 
     /// The derivatives of `f(t)` and of `t f'(t)` by the smoothness, where `known` is the correlation at `t`.
     ///
     /// A node's weight is in proportion to `u^nu`, so its derivative is the weight times `log u` less the mean of that.
-    pub fn by_smoothness(&self, t: f64, known: Correlation) -> (f64, f64) {
+    pub fn by_smoothness(&self, t: f64, known: f64) -> (f64, f64) {
         let logs = (self.first_doubling * DENSITY..).map(|step| f64::from(step) * STEP);
         let nodes =
             self.nodes.iter().zip(logs).map(|(&(rate, weight), log)| (rate, weight / self.total, log));
@@ -95,7 +91,7 @@ impl Mixture {
             slope -= change * exponent * gaussian;
         }
         // The two add up to zero. The one with the smaller terms has the smaller rounding error.
-        (if known.value > 0.5 { -lost } else { kept }, slope)
+        (if known > 0.5 { -lost } else { kept }, slope)
     }
 }
 

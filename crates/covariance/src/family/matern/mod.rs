@@ -1,13 +1,17 @@
 //! The Matérn family.
 
+mod descent;
 mod mixture;
 mod series;
 mod weights;
 
+use std::f64::consts::{E, TAU};
+
 use mixture::Mixture;
+use tile::Twofold;
 
 use super::Family;
-use crate::generator::{Octave, Profile};
+use crate::generator::{Expansions, Octave, Profile, ROUNDOFF};
 use crate::{Domain, Parameter, Role, Search, Transform};
 
 pub(crate) struct Matern;
@@ -43,7 +47,7 @@ impl Family for Matern {
 
     fn by_shape(&self, shape: &[f64], _index: usize, t: f64) -> f64 {
         let mixture = Mixture::new(order(shape), t);
-        mixture.by_smoothness(t, mixture.at(t)).0
+        mixture.by_smoothness(t, mixture.at(t).value).0
     }
 
     fn slope(&self, shape: &[f64], t: f64) -> f64 {
@@ -63,12 +67,22 @@ impl Family for Matern {
         Some(weights::between(profile.curve, order(profile.model.shape()), rates))
     }
 
-    fn tabulate(&self, profile: &Profile, start: f64) -> Option<Box<Octave>> {
+    fn tabulate(&self, profile: &Profile, start: Twofold) -> Option<Box<Octave>> {
         Some(series::octave(profile, order(profile.model.shape()), start))
     }
 
-    fn table_accuracy(&self) -> f64 {
-        self.accuracy()
+    /// Proved in `journal/rounding.md`. With `p_k = |t^k f^(k) / k!|`, an entry is off by this many roundoffs: `2 p_0`
+    /// for rounding the constant and the result, `p_1` for each of the distance's, `16 p_5` for the polynomial's
+    /// degree, at most `2 p_k` for each other term, and a half for the rest. The `p_k` add up to 1.
+    fn table_accuracy(&self, shape: &[f64], distance_roundings: f64) -> f64 {
+        // The density of the logarithm of a Gamma variable is at most this, and so is `k p_k`.
+        let peak = |order: f64| (order / TAU).sqrt().min(order);
+        let (first, fifth) = (peak(shape[0]).min(1.0 / E), peak(shape[0].min(5.0)) / 5.0);
+        (2.5 + (distance_roundings - 2.0) * first + 14.0 * fifth) * ROUNDOFF
+    }
+
+    fn expansions(&self, shape: &[f64], start: Twofold) -> Option<Box<Expansions>> {
+        Some(descent::Descent::to(order(shape), start).expansions())
     }
 }
 

@@ -1,35 +1,40 @@
 //! The Matérn's tables, from Taylor series. These are faster and more accurate than interpolation.
 
-use super::mixture::{Correlation, Mixture};
+use std::cell::LazyCell;
+
+use tile::Twofold;
+
+use super::descent::Descent;
+use super::mixture::Mixture;
 use crate::generator::octave::{GROUP, GROUP_TERMS, Piece, Series, group_middle, piece_offset, pieces};
 use crate::generator::{Curve, NEGLIGIBLE, Octave, Profile};
 
-/// The mixture is summed once for each group of pieces.
-pub(super) fn octave(profile: &Profile, smoothness: f64, start: f64) -> Box<Octave> {
-    let mixture = Mixture::new(smoothness, start);
+/// The correlation's pieces are cut from its values in double-double, so that their error can be proved. For the
+/// derivative by the smoothness the mixture is summed, once for each group of pieces.
+pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<Octave> {
+    let (descent, start) = (Descent::to(smoothness, start), start.hi);
+    let mixture = LazyCell::new(|| Mixture::new(smoothness, start));
     Octave::from_groups(|group| {
         let middle = group_middle(group);
-        let known = mixture.at(start * middle);
-        let correlation = || taylor(smoothness, start, middle, known.value, known.slope / middle);
+        let [value, fall] = descent.at(middle);
+        let correlation = taylor(smoothness, start, middle, value.hi, -fall.hi / middle);
         let mut series = match profile.curve {
-            _ if known.value < NEGLIGIBLE => return None,
-            Curve::Correlation => return Some(expand(smoothness, profile.factor, start, middle, known)),
-            Curve::Slope => slope(middle, &correlation()),
+            _ if value.hi < NEGLIGIBLE => return None,
+            Curve::Correlation => return Some(expand(smoothness, profile.factor, start, middle, value, &correlation)),
+            Curve::Slope => slope(middle, &correlation),
             Curve::ByShape(_) => {
-                let (value, slope) = mixture.by_smoothness(start * middle, known);
-                by_smoothness(smoothness, start, middle, [value, slope / middle], &correlation())
+                let (value, slope) = mixture.by_smoothness(start * middle, value.hi);
+                by_smoothness(smoothness, start, middle, [value, slope / middle], &correlation)
             }
         };
         Some(pieces(profile.factor, std::mem::take(&mut series[0]), series))
     })
 }
 
-/// The pieces round the point `start * middle`, where the correlation is known.
-fn expand(smoothness: f64, variance: f64, start: f64, middle: f64, known: Correlation) -> [Piece; GROUP] {
-    let series: Series = taylor(smoothness, start, middle, known.value, known.slope / middle);
+/// The pieces round the point `start * middle`, where the `correlation` has this Taylor `series`.
+fn expand(smoothness: f64, variance: f64, start: f64, middle: f64, correlation: Twofold, series: &Series) -> [Piece; GROUP] {
     // Kept apart until the end, so that a piece's constant is rounded once.
-    let value = variance * known.value;
-    let remainder = variance.mul_add(known.value, -value) + variance * known.remainder;
+    let Twofold { hi: value, lo: remainder } = correlation * variance;
     let offsets: [f64; GROUP] = std::array::from_fn(piece_offset);
     let (mut rises, mut slopes) = ([0.0; GROUP], [0.0; GROUP]);
     for term in series[1..].iter().rev() {

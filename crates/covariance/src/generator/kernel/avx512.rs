@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::table::{OFFSET_MASK, OFFSET_SHIFT};
-use super::{Column, Columns, Offsets, PARTS, Passes, Rows, in_blocks};
+use super::{Column, Columns, Line, Offsets, PARTS, Passes, Rows, in_blocks};
 use crate::Covariance;
 use crate::generator::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
 
@@ -18,6 +18,33 @@ pub(super) fn fill<const USED: usize>(
 ) {
     // SAFETY: this function has the features.
     unsafe { in_blocks::<Avx512, USED>(covariance, rows, columns, panel) }
+}
+
+/// As [`super::transposed`]. Loading half a line at a time saves one of the three rounds of shuffles.
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub(super) fn transposed(lines: &[&Line; 2 * WIDTH]) -> [Column; 8] {
+    let mut words = [[_mm512_setzero_pd(); 2]; 8];
+    for (half, lines) in lines.as_chunks::<WIDTH>().0.iter().enumerate() {
+        for (part, words) in words.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+            let four = powers(|lane| bytemuck::cast(lines[lane].as_chunks::<4>().0[part]));
+            words.iter_mut().zip(four).for_each(|(word, lanes)| word[half] = lanes);
+        }
+    }
+    bytemuck::cast(words)
+}
+
+/// Turns the four coefficients of each of eight lanes into a register for each coefficient.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn powers(piece: impl Fn(usize) -> __m256d) -> [__m512d; 4] {
+    let two = |lane| _mm512_insertf64x4::<1>(_mm512_castpd256_pd512(piece(lane)), piece(lane + 2));
+    let (a, b, c, d) = (two(0), two(1), two(4), two(5));
+    let even = [_mm512_unpacklo_pd(a, b), _mm512_unpacklo_pd(c, d)];
+    let odd = [_mm512_unpackhi_pd(a, b), _mm512_unpackhi_pd(c, d)];
+    let low = |[a, b]: [__m512d; 2]| _mm512_shuffle_f64x2::<0b10_00_10_00>(a, b);
+    let high = |[a, b]: [__m512d; 2]| _mm512_shuffle_f64x2::<0b11_01_11_01>(a, b);
+    [low(even), low(odd), high(even), high(odd)]
 }
 
 struct Avx512;
@@ -68,22 +95,16 @@ impl Passes for Avx512 {
                 let piece = |lane: usize| unsafe {
                     _mm256_loadu_pd(table.add(offsets.assume_init_ref()[half * WIDTH + lane] as usize).cast())
                 };
-                let two =
-                    |lane| _mm512_insertf64x4::<1>(_mm512_castpd256_pd512(piece(lane)), piece(lane + 2));
-                let (a, b, c, d) = (two(0), two(1), two(4), two(5));
-                let even = [_mm512_unpacklo_pd(a, b), _mm512_unpacklo_pd(c, d)];
-                let odd = [_mm512_unpackhi_pd(a, b), _mm512_unpackhi_pd(c, d)];
-                let low = |[a, b]: [__m512d; 2]| _mm512_shuffle_f64x2::<0b10_00_10_00>(a, b);
-                let high = |[a, b]: [__m512d; 2]| _mm512_shuffle_f64x2::<0b11_01_11_01>(a, b);
+                let [constant, linear, square, shared] = powers(piece);
 
                 let tail =
                     _mm512_and_si512(bytemuck::cast(*entries), _mm512_set1_epi64(ARGUMENT_BITS as i64));
                 let mantissa = _mm512_or_si512(tail, _mm512_castpd_si512(_mm512_set1_pd(1.0)));
                 let x = _mm512_sub_pd(_mm512_castsi512_pd(mantissa), _mm512_set1_pd(1.0 + HALF_WIDTH));
-                let quartic = _mm512_slli_epi64::<CUBIC_BITS>(_mm512_castpd_si512(high(odd)));
-                let sum = _mm512_fmadd_pd(_mm512_castsi512_pd(quartic), x, high(odd));
-                let sum = _mm512_fmadd_pd(_mm512_fmadd_pd(sum, x, high(even)), x, low(odd));
-                *entries = bytemuck::cast(_mm512_fmadd_pd(sum, x, low(even)));
+                let quartic = _mm512_slli_epi64::<CUBIC_BITS>(_mm512_castpd_si512(shared));
+                let sum = _mm512_fmadd_pd(_mm512_castsi512_pd(quartic), x, shared);
+                let sum = _mm512_fmadd_pd(_mm512_fmadd_pd(sum, x, square), x, linear);
+                *entries = bytemuck::cast(_mm512_fmadd_pd(sum, x, constant));
             }
         }
     }

@@ -123,6 +123,24 @@ fn parts<'a, V: bytemuck::Pod, const USED: usize>(
     used
 }
 
+/// The doubles of one cache line.
+pub(super) type Line = [f64; 8];
+
+/// Each word of these lines, a line to a lane.
+#[inline(always)]
+pub(super) fn transposed(lines: &[&Line; PANEL]) -> [Column; 8] {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the feature was just detected.
+        return unsafe { avx512::transposed(lines) };
+    }
+    let mut words = [[0.0; PANEL]; 8];
+    for (lane, line) in lines.iter().enumerate() {
+        words.iter_mut().zip(*line).for_each(|(word, &value)| word[lane] = value);
+    }
+    words
+}
+
 fn one_by_one(covariance: &Covariance, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
     for (index, column) in panel.iter_mut().enumerate() {
         let site = columns.map(|part| part[index]);

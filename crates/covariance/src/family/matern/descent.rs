@@ -1,0 +1,123 @@
+//! The Matérn correlation in double-double, from Bessel's equation alone.
+//!
+//! Let `p_k = (-t)^k f^(k)(t) / k!`. All are positive, and `f(t (1 - y))` is the sum of `p_k y^k`. The equation gives
+//! each from the two before. So `p_1 / p_0` can be carried from far away down to any `t`, halving `t` at each step, and
+//! on the way down a wrong start is forgotten (Miller's method). The Wronskian with the equation's other solution then
+//! gives `p_0` itself. No transcendental function is needed.
+
+use tile::{Twofold, vectorized};
+
+use crate::generator::Expansions;
+use crate::generator::precise::expansion_middle;
+
+/// A descent starts at this `t` or more, and at least two steps up. What is left of its guess is then below 1e-34.
+const FAR: f64 = 8192.0;
+/// A series ends at a term that is this small a share of its sum.
+const LAST_TERM: f64 = 1e-33;
+
+/// The correlation over one octave.
+pub(super) struct Descent {
+    smoothness: f64,
+    start: Twofold,
+    /// `p_k` at the top of the octave, as far as they matter at its bottom.
+    terms: Vec<Twofold>,
+}
+
+impl Descent {
+    /// To the octave from `t = start`.
+    pub fn to(smoothness: f64, start: Twofold) -> Self {
+        vectorized(
+            #[inline(always)]
+            || {
+                let (top, mut terms) = (start * 2.0, Vec::new());
+                let mut t = top * 4.0;
+                while t.hi < FAR {
+                    t = t * 2.0;
+                }
+                let mut ratio = t.sqrt() * 0.5;
+                loop {
+                    expand_to_half(smoothness, t, ratio, &mut terms);
+                    if t.hi <= top.hi {
+                        break;
+                    }
+                    let [value, fall] = sum_series(&terms, 0.5);
+                    (t, ratio) = (t * 0.5, fall / value);
+                }
+                let value = from_wronskian(smoothness, top, ratio);
+                terms.iter_mut().for_each(|term| *term = *term * value);
+                Self { smoothness, start, terms }
+            },
+        )
+    }
+
+    /// `f` and `-t f'` at `t = start * mantissa`.
+    pub fn at(&self, mantissa: f64) -> [Twofold; 2] {
+        vectorized(
+            #[inline(always)]
+            || sum_series(&self.terms, 1.0 - mantissa / 2.0),
+        )
+    }
+
+    /// The Taylor series in the mantissa, about the middle of each part of the octave.
+    pub fn expansions(&self) -> Box<Expansions> {
+        Box::new(std::array::from_fn(|index| {
+            let middle = expansion_middle(index);
+            let (mut terms, mut scale) = (self.at(middle), Twofold::from(1.0));
+            std::array::from_fn(|k| {
+                let coefficient = terms[0] * scale;
+                terms = [terms[1], next_term(self.smoothness, self.start * middle, k + 1, terms)];
+                scale = scale / -middle;
+                coefficient
+            })
+        }))
+    }
+}
+
+/// `p_(k+1)` from `p_(k-1)` and `p_k`, by `4t f'' + 4(1 - nu) f' = f`.
+#[inline(always)]
+fn next_term(smoothness: f64, t: Twofold, k: usize, [before, last]: [Twofold; 2]) -> Twofold {
+    let k = k as f64;
+    let inverse = Twofold::from(1.0) / (k * (k + 1.0));
+    before * (t * 0.25 * inverse) + last * (Twofold::sum_of(k, -smoothness) * k * inverse)
+}
+
+/// Writes `p_k / p_0` for as long as they matter at `t / 2`, given the `ratio` for `k = 1`.
+#[inline(always)]
+fn expand_to_half(smoothness: f64, t: Twofold, ratio: Twofold, terms: &mut Vec<Twofold>) {
+    terms.clear();
+    terms.extend([1.0.into(), ratio]);
+    let (mut power, mut latest, mut sum) = (1.0, ratio.hi, ratio.hi);
+    while latest.abs() > LAST_TERM * sum {
+        let k = terms.len() - 1;
+        terms.push(next_term(smoothness, t, k, [terms[k - 1], terms[k]]));
+        power /= 2.0;
+        latest = (k + 1) as f64 * power * terms[k + 1].hi;
+        sum += latest;
+    }
+}
+
+/// `p_0` and `p_1` at `t (1 - y)`, from the `terms` at `t`.
+#[inline(always)]
+fn sum_series(terms: &[Twofold], y: f64) -> [Twofold; 2] {
+    let (mut value, mut slope) = (Twofold::default(), Twofold::default());
+    for &term in terms.iter().rev() {
+        (value, slope) = (value * y + term, slope * y + value);
+    }
+    [value, slope * (1.0 - y)]
+}
+
+/// The other solution is `t^nu B(t)`, where `B` is a power series with positive terms. As `f(0) = 1`, their
+/// Wronskian says that `f (nu B + t B' + ratio B) = nu`.
+#[inline(always)]
+fn from_wronskian(smoothness: f64, t: Twofold, ratio: Twofold) -> Twofold {
+    let (mut k, mut term, mut sum) = (0.0, Twofold::from(1.0), Twofold::default());
+    loop {
+        let part = term * (Twofold::sum_of(smoothness, k) + ratio);
+        sum += part;
+        if k > 0.0 && part.hi <= LAST_TERM * sum.hi {
+            return Twofold::from(smoothness) / sum;
+        }
+        k += 1.0;
+        term = term * t / (Twofold::sum_of(smoothness, k) * (4.0 * k));
+    }
+}

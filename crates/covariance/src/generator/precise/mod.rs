@@ -1,0 +1,164 @@
+//! A model's covariance in double-double, for measuring what rounding did to the ordinary generator's.
+//!
+//! It comes in two grades. A table of short polynomials is good to 21 digits, at a few nanoseconds an entry. The
+//! family's own Taylor series, which that table is cut from, are good to 26.
+
+mod distance;
+mod piece;
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use geometry::Sites;
+use piece::Piece;
+use tile::{PANEL, Twofold, TwofoldColumn, vectorized};
+
+use super::octave::{OCTAVE_SHIFT, PIECE_SHIFT, PIECES};
+use super::{OCTAVES, Profile};
+use crate::Model;
+
+/// The parts of an octave that have a Taylor series each. The argument is then at most 1/64.
+const EXPANSIONS: usize = 32;
+const TERMS: usize = 16;
+/// A product generates this many columns at a time, which stay in the nearest cache.
+const BLOCK_COLUMNS: usize = 64;
+
+/// Taylor series of a correlation in the mantissa of the squared distance, about [each middle](expansion_middle).
+pub(crate) type Expansions = [[Twofold; TERMS]; EXPANSIONS];
+
+/// The mantissa at the middle of a part of an octave.
+pub(crate) fn expansion_middle(index: usize) -> f64 {
+    1.0 + (index as f64 + 0.5) / EXPANSIONS as f64
+}
+
+/// Some consecutive sites.
+type Points<'a> = (&'a Sites, Range<usize>);
+
+/// One model's covariance between different measurements, so without the nugget. Distances are in double-double too.
+///
+/// An entry has the same bits on every CPU, and whichever of its two sites is the row.
+pub struct Precise {
+    profile: Profile,
+    octaves: Box<[OnceLock<Box<Tables>>; OCTAVES]>,
+}
+
+/// Of one octave, with the variance multiplied in.
+struct Tables {
+    pieces: [Piece; PIECES],
+    expansions: Expansions,
+}
+
+impl Precise {
+    /// A bound on the error of an entry of a [panel](Self::panel), as a share of the variance. It leaves room for
+    /// the rounding of sums of up to 2^24 such entries in double-double.
+    pub const ACCURACY: f64 = 1.0 / (1_u128 << 68) as f64;
+    /// The same for a [full panel](Self::full_panel), and sums of up to 2^13.
+    pub const FULL_ACCURACY: f64 = 1.0 / (1_u128 << 85) as f64;
+
+    /// Nothing if the model's family has no [expansions](crate::Family::expansions).
+    pub fn new(model: &Model) -> Option<Self> {
+        model.family().expansions(model.shape(), 1.0.into())?;
+        Some(Self {
+            profile: Profile::covariance(*model),
+            octaves: Box::new([const { OnceLock::new() }; OCTAVES]),
+        })
+    }
+
+    /// The variance of a measurement, with the nugget.
+    pub fn diagonal(&self) -> Twofold {
+        Twofold::sum_of(self.profile.model.variance(), self.profile.model.nugget())
+    }
+
+    /// Writes the covariances of up to [`PANEL`] `rows` with each of `cols`. Rows beyond those repeat the last.
+    pub fn panel(&self, rows: Points, cols: Points, panel: &mut [TwofoldColumn]) {
+        distance::squared(rows, cols, panel);
+        vectorized(
+            #[inline(always)]
+            || {
+                for column in panel {
+                    let mut pieces = [&Piece::ZERO.0; PANEL];
+                    for (piece, square) in pieces.iter_mut().zip(column.hi) {
+                        *piece = &self.tables(square).pieces
+                            [(square.to_bits() >> PIECE_SHIFT) as usize % PIECES]
+                            .0;
+                    }
+                    piece::evaluate(&pieces, column);
+                }
+            },
+        );
+    }
+
+    /// As [`Self::panel`], but to the last digits and several times slower.
+    pub fn full_panel(&self, rows: Points, cols: Points, panel: &mut [TwofoldColumn]) {
+        distance::squared(rows, cols, panel);
+        vectorized(
+            #[inline(always)]
+            || {
+                for column in panel {
+                    let mut series = [&[Twofold::ZERO; TERMS]; PANEL];
+                    for (series, square) in series.iter_mut().zip(column.hi) {
+                        let index = (square.to_bits() >> (OCTAVE_SHIFT - EXPANSIONS.ilog2())) as usize;
+                        *series = &self.tables(square).expansions[index % EXPANSIONS];
+                    }
+                    let argument = piece::arguments::<EXPANSIONS>(column);
+                    *column = TwofoldColumn::default();
+                    for power in (0..TERMS).rev() {
+                        for (row, series) in series.iter().enumerate() {
+                            column.set(row, column.get(row) * argument.get(row) + series[power]);
+                        }
+                    }
+                }
+            },
+        );
+    }
+
+    /// `x' K y` for each of the vectors `x` on the `rows` and then each `y` on the `cols`, where `K` has their
+    /// covariances. Each is within [`Self::ACCURACY`] times the variance and the 1-norms of its two vectors.
+    pub fn forms(&self, rows: Points, cols: Points, x: &[&[Twofold]], y: &[&[Twofold]]) -> Vec<Twofold> {
+        let mut forms = vec![Twofold::default(); x.len() * y.len()];
+        let mut block = [TwofoldColumn::default(); BLOCK_COLUMNS];
+        for top in rows.1.clone().step_by(PANEL) {
+            let some_rows = top..rows.1.end.min(top + PANEL);
+            let mut images = vec![TwofoldColumn::default(); y.len()];
+            for left in cols.1.clone().step_by(BLOCK_COLUMNS) {
+                let some_cols = left..cols.1.end.min(left + BLOCK_COLUMNS);
+                let block = &mut block[..some_cols.len()];
+                self.panel((rows.0, some_rows.clone()), (cols.0, some_cols), block);
+                for (image, y) in images.iter_mut().zip(y) {
+                    image.add_combination(block, |k| y[left - cols.1.start + k]);
+                }
+            }
+            for (form, (x, image)) in forms.iter_mut().zip(itertools::iproduct!(x, &images)) {
+                let x = &x[top - rows.1.start..][..some_rows.len()];
+                *form += x.iter().enumerate().map(|(row, &x)| x * image.get(row)).sum::<Twofold>();
+            }
+        }
+        forms
+    }
+
+    #[inline(always)]
+    fn tables(&self, square: f64) -> &Tables {
+        let exponent = (square.to_bits() >> OCTAVE_SHIFT) as usize % OCTAVES;
+        self.octaves[exponent].get_or_init(|| self.tabulate(exponent))
+    }
+
+    #[cold]
+    fn tabulate(&self, exponent: usize) -> Box<Tables> {
+        let model = &self.profile.model;
+        let mut expansions = [[Twofold::default(); TERMS]; EXPANSIONS];
+        if exponent == 0 {
+            expansions.iter_mut().for_each(|series| series[0] = model.variance().into());
+        } else if let Some(start) = self.profile.start_of_octave(exponent) {
+            let given = model.family().expansions(model.shape(), start).expect("the family has expansions");
+            expansions = given.map(|series| series.map(|term| term * model.variance()));
+        }
+        let pieces = std::array::from_fn(|piece| {
+            let index = piece * EXPANSIONS / PIECES;
+            Piece::new(
+                expansions[index],
+                1.0 + (piece as f64 + 0.5) / PIECES as f64 - expansion_middle(index),
+            )
+        });
+        Box::new(Tables { pieces, expansions })
+    }
+}
