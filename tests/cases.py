@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import exact
 import numpy as np
 import reference
 
@@ -16,11 +17,19 @@ class Case:
     values: np.ndarray
     parameters: dict
     tile: int | None = None
+    solution: exact.Solution | None = None
 
     @property
     def sites(self):
         """The coordinates, and whether they are longitude and latitude."""
         return self.coordinates, self.axes[0] == "lon"
+
+    @property
+    def exact(self):
+        """Computed once, so a case must not be changed after this is read."""
+        if self.solution is None:
+            self.solution = exact.Solution(*self.sites, self.values, self.parameters)
+        return self.solution
 
     def csv(self):
         rows = np.column_stack([self.coordinates, self.values]).tolist()

@@ -1,9 +1,11 @@
-"""The Gaussian log-likelihood in plain NumPy and SciPy. It shares no code and no method with Cholla."""
+"""The Gaussian log-likelihood in plain NumPy and SciPy. It shares no code and no method with Cholla.
+
+This is what all double gives. Error bounds are held against `exact` instead.
+"""
 
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-import mpmath
 import numpy as np
 from scipy.linalg import lapack, solve_triangular
 from scipy.special import gamma, kv
@@ -75,33 +77,3 @@ def two_orderings(points, geographic, values, parameters):
     sigma = lower_covariance(points, geographic, parameters)
     reverse = from_factor(factor(sigma.T[::-1, ::-1].copy()), values[::-1])
     return from_factor(factor(sigma), values), reverse
-
-
-def extended_correlation(x, smoothness):
-    """From K(x) = integral of cosh(nu s) exp(-x cosh s), by the trapezoid rule."""
-    with mpmath.workdps(30):
-        scale = np.longdouble(str(2 ** (1 - mpmath.mpf(smoothness)) / mpmath.gamma(smoothness)))
-    step, bessel = np.longdouble(1) / 8, np.exp(-x) / 2
-    for s in step * np.arange(1, 2000):
-        alive = (x > 0) & (x * np.cosh(s) < 90)
-        if not alive.any():
-            break
-        bessel[alive] += np.cosh(smoothness * s) * np.exp(-x[alive] * np.cosh(s))
-    return np.where(x > 0, scale * x**smoothness * step * bessel, 1)
-
-
-def extended_loglik(points, geographic, values, parameters):
-    """In long double throughout, which tells whose rounding a disagreement is. Takes seconds at 1,000 sites."""
-    points, n = points.astype(np.longdouble), len(values)
-    rows, cols = np.tril_indices(n)
-    x = distances(points, points, geographic)[rows, cols] / parameters["range"]
-    lower = np.zeros((n + 1, n), np.longdouble)
-    lower[rows, cols] = parameters["variance"] * extended_correlation(x, parameters["smoothness"])
-    lower[range(n), range(n)] += parameters["nugget"]
-    lower[n] = values  # as one more row of the factor, they come out whitened
-    with np.errstate(all="ignore"):
-        for j in range(n):
-            lower[j:, j] -= lower[j:, :j] @ lower[j, :j]
-            lower[j:, j] /= np.sqrt(lower[j, j])
-        constant = n * np.log(8 * np.arctan(np.longdouble(1)))
-        return float(-0.5 * (constant + 2 * np.log(lower.diagonal()).sum() + lower[n] @ lower[n]))

@@ -1,9 +1,9 @@
-"""Generalized least squares and universal kriging in dense NumPy, and data to try them on."""
+"""Exact generalized least squares and universal kriging for tables, and data to try them on."""
 
+import exact
 import numpy as np
 import pandas as pd
 import reference
-from scipy.linalg import solve_triangular
 
 BOTH = {"covariates": ["height", "year"]}
 PARAMETERS = {"variance": 16.0, "range": 0.1, "smoothness": 1.5, "nugget": 0.8}
@@ -40,31 +40,18 @@ def design(table, mean):
     return np.column_stack(columns) if columns else np.zeros((len(table), 0))
 
 
-class Dense:
-    """By QR of the whitened design, which Cholla does not use."""
+class Dense(exact.Solution):
+    """The exact answer for a table, and for a `mean` as a request gives it."""
 
-    def __init__(self, table, parameters, mean):
+    def __init__(self, table, parameters, mean, new=None):
         self.table, self.parameters, self.mean = table, parameters, mean
-        self.lower, terms = factor(table, parameters), design(table, mean)
-        self.terms, values = self.whiten(terms), self.whiten(table["value"].to_numpy())
-        q, self.r = np.linalg.qr(self.terms)
-        self.estimates = np.linalg.solve(self.r, q.T @ values)
-        self.covariance = np.linalg.inv(self.r) @ np.linalg.inv(self.r).T
-        self.residual = values - q @ (q.T @ values)
-        deviance = len(table) * np.log(2 * np.pi) + 2 * np.log(self.lower.diagonal()).sum() + self.residual @ self.residual
-        if mean.get("reml"):
-            ratios = self.r.diagonal() / np.linalg.qr(terms, mode="r").diagonal()
-            deviance += np.log(ratios**2 / (2 * np.pi)).sum()
-        self.loglik = -deviance / 2
-
-    def whiten(self, vectors):
-        return solve_triangular(self.lower, vectors, lower=True)
+        data = table[axes(table)].to_numpy(), "lon" in table, table["value"].to_numpy()
+        places = () if new is None else (new[axes(table)].to_numpy(), design(new, mean))
+        super().__init__(*data, parameters, design(table, mean), mean.get("reml", False), *places)
 
     def predict(self, new):
-        white, terms = self.whiten(covariance(self.table, new, self.parameters)), design(new, self.mean)
-        doubt = np.linalg.solve(self.r.T, terms.T - self.terms.T @ white)
-        variance = self.parameters["variance"] - (white**2).sum(axis=0) + (doubt**2).sum(axis=0)
-        return terms @ self.estimates + white.T @ self.residual, variance
+        kriged = Dense(self.table, self.parameters, self.mean, new)
+        return kriged.means, kriged.variances
 
 
 def open_fit(cluster, table):

@@ -1,4 +1,6 @@
-"""Promise 1: within 1e-8 of an all-double reference, or an explicit error, and the latter only with cause.
+"""Promise 1: within its own bound of the exact value, and so within 1e-8, or an explicit error, and the latter only with cause.
+
+A refusal has cause if merely reordering the sites moves SciPy's all-double answer.
 
     pytest tests/test_accuracy.py -s --cases 1000 --hostile 1000 --case-seed fresh --data FOLDER
 """
@@ -11,9 +13,9 @@ import secrets
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cached_property
 
 import cases
+import exact
 import numpy as np
 import pytest
 import reference
@@ -22,74 +24,62 @@ from cluster import Cluster, as_flags, printed
 TOLERANCE = 1e-8
 REFUSAL_GAP = 1e-11
 REAL_ROWS = 30_000
-EXTENDED_SITES = 1100
 
 
 @dataclass
 class Outcome:
     case: cases.Case
     evaluation: dict
-    expected: float
-    reordered: float
+    truth: exact.Solution
 
     @property
     def saved(self):
         return self.evaluation["state"] == "saved"
 
     @property
-    def gap(self):
-        """What the order of the sites does to the reference. Infinite if a pivot failed."""
-        return np.nan_to_num(abs(self.reordered / self.expected - 1), nan=np.inf)
+    def method(self):
+        return self.evaluation["report"]["method"] if self.saved else None
 
     @property
     def error(self):
-        return abs(self.evaluation["loglik"] / self.expected - 1)
+        return self.truth.error(self.evaluation)
 
-    @cached_property
-    def truth(self):
-        """Only explains; the verdict rests on the all-double reference, as the promise does."""
-        case = self.case
-        if len(case.values) > EXTENDED_SITES:
-            return self.expected
-        return reference.extended_loglik(*case.sites, case.values, case.parameters)
+    def gap(self):
+        """What the order of the sites does to SciPy's answer. Infinite if a pivot failed."""
+        given, reordered = reference.two_orderings(*self.case.sites, self.case.values, self.case.parameters)
+        return np.nan_to_num(abs(reordered / given - 1), nan=np.inf)
 
-    def share_of_bound(self, exact):
-        return abs(self.evaluation["loglik"] / exact - 1) / self.evaluation["error_bound"]
-
-    def fault(self):
+    def fault(self, method):
         if self.saved:
-            if self.error <= TOLERANCE and self.evaluation["error_bound"] <= TOLERANCE:
-                return None
-            what = f"WRONG by {self.error:.1e}, bound {self.evaluation['error_bound']:.1e}"
-        else:
-            code = self.evaluation["error"]["code"]
-            if code in ("inaccurate", "not_positive_definite") and self.gap > REFUSAL_GAP:
-                return None
-            what = f"REFUSED ({code}: {self.evaluation['error']['message']})"
-        return f"{self.case}: {what}; gap {self.gap:.1e}, reference itself off by {abs(self.expected / self.truth - 1):.1e}"
+            if not self.error <= self.evaluation["error_bound"] <= TOLERANCE:
+                return f"{self.case}: WRONG by {self.error:.1e}, bound {self.evaluation['error_bound']:.1e}"
+            return None if method in (None, self.method) else f"{self.case}: answered by {self.method}, not {method}"
+        error, gap = self.evaluation["error"], self.gap()
+        if method is None and error["code"] in ("inaccurate", "not_positive_definite") and gap > REFUSAL_GAP:
+            return None
+        return f"{self.case}: REFUSED ({error['code']}: {error['message']}); gap {gap:.1e}"
 
 
 def compare(cluster, case, **fields):
     fit = cluster.new_fit(cluster.upload(case.csv()))
     seq = cluster.submit(fit, case.parameters, tile=case.tile, **fields)
-    expected = reference.two_orderings(*case.sites, case.values, case.parameters)
-    return Outcome(case, cluster.result(fit, seq), *expected)
+    truth = case.exact
+    return Outcome(case, cluster.result(fit, seq), truth)
 
 
-def judge(outcomes):
-    """Prints a summary, fails on any fault, and returns the updates by precision."""
+def judge(outcomes, method=None):
+    """Prints a summary, fails on any fault, and returns the updates by precision. If a method is named, it must have answered."""
     saved, updates = [outcome for outcome in outcomes if outcome.saved], Counter()
     for outcome in saved:
         updates.update(outcome.evaluation["report"]["updates"])
     print(f"\n{len(outcomes)} cases, {len(outcomes) - len(saved)} refused")
     if saved:
-        suspects = sorted(saved, key=lambda o: -o.share_of_bound(o.expected))[: 1 + len(saved) // 100]
-        worst = max(o.share_of_bound(o.truth) for o in suspects)
-        print(f"worst error {max(o.error for o in saved):.1e}; true error / bound at most {worst:.2g} where it looked worst")
+        worst = max(o.error / o.evaluation["error_bound"] for o in saved)
+        print(f"worst error {max(o.error for o in saved):.1e}; error / bound at most {worst:.3g}")
         print("attempts:", dict(sorted(Counter(o.evaluation["report"]["attempts"] for o in saved).items())))
-        print("answered by:", dict(Counter(o.evaluation["report"]["method"] for o in saved)))
+        print("answered by:", dict(Counter(o.method for o in saved)))
         print("updates:", ", ".join(f"{name} {count / max(updates.total(), 1):.1%}" for name, count in updates.items()))
-    faults = [fault for outcome in outcomes if (fault := outcome.fault())]
+    faults = [fault for outcome in outcomes if (fault := outcome.fault(method))]
     if faults:
         pytest.fail(f"{len(faults)} of {len(outcomes)} cases:\n" + "\n".join(faults), pytrace=False)
     return updates
@@ -128,7 +118,7 @@ def test_the_multiscale_method_agrees_with_the_reference(cluster, pytestconfig, 
     with ThreadPoolExecutor(min(4, len(os.sched_getaffinity(0)))) as pool:
         outcomes = list(pool.map(run, range(count)))
     judge(outcomes)
-    kept = sum(outcome.saved and outcome.evaluation["report"]["method"] == "multiscale" for outcome in outcomes)
+    kept = sum(outcome.method == "multiscale" for outcome in outcomes)
     assert count < 20 or kept > count / 3, "the method gave way so often that it went untested"
 
 
@@ -141,7 +131,9 @@ def clustered(n):
 
 @pytest.mark.parametrize("method", ["cholesky", "multiscale"])
 def test_sizes_round_the_edges_of_a_tile(cluster, method):
-    judge([compare(cluster, clustered(n), nodes=3, method=method) for n in (1, 2, 3, 16, 17, 63, 64, 65, 128, 129)])
+    judge([compare(cluster, clustered(n), nodes=3, method=method) for n in (1, 2, 3, 16, 17, 63, 64, 128)], method)
+    # On these two the multiscale method has always failed its check and given way.
+    judge([compare(cluster, clustered(n), nodes=3, method=method) for n in (65, 129)])
 
 
 def test_the_factor_has_the_same_bits_on_1_4_and_7_nodes(tmp_path):
@@ -149,7 +141,7 @@ def test_the_factor_has_the_same_bits_on_1_4_and_7_nodes(tmp_path):
     with Cluster(7, tmp_path) as cluster:
         for precision, method in [("mixed", "multiscale"), ("mixed", "cholesky"), ("double", "cholesky")]:
             outcomes = [compare(cluster, case, nodes=nodes, precision=precision, method=method) for nodes in (1, 4, 7)]
-            judge(outcomes)
+            judge(outcomes, method)
             reports = [outcome.evaluation["report"] for outcome in outcomes]
             assert [(report["nodes"], report["method"]) for report in reports] == [(1, method), (4, method), (7, method)]
             assert len({report["checksum"] for report in reports}) == 1
@@ -163,7 +155,7 @@ def test_the_command_line_agrees_with_the_reference(tmp_path, nodes, threads):
     case, path = clustered(1500), tmp_path / "data.csv.gz"
     path.write_bytes(gzip.compress(case.csv().encode()))
     evaluation = printed("loglik", path, *as_flags(case.parameters), "--tile", 64, "--nodes", nodes, "--threads", threads)
-    assert evaluation["loglik"] == pytest.approx(reference.loglik(*case.sites, case.values, case.parameters), rel=TOLERANCE)
+    assert case.exact.error(evaluation) <= evaluation["error_bound"] <= TOLERANCE
     parts = 1500 * np.log(2 * np.pi) + evaluation["logdet"] + evaluation["quadratic"]
     assert evaluation["loglik"] == pytest.approx(-parts / 2, rel=1e-12)
 
@@ -179,8 +171,10 @@ def real_case(path):
 
 
 def test_real_data_sets_agree_with_the_reference(real_data, tmp_path):
-    """The dense reference needs 15 GB of memory."""
+    """The exact value needs 8 GB of memory, and several minutes for each."""
     with Cluster(4, tmp_path, threads=2) as cluster:
         for path in real_data:
             print(f"\n{path.name}", end="")
-            judge([compare(cluster, real_case(path), method=method) for method in ("cholesky", "multiscale")])
+            case = real_case(path)
+            for method in "cholesky", "multiscale":
+                judge([compare(cluster, case, method=method)], method)

@@ -1,4 +1,4 @@
-"""The mean model and the standard errors, against dense NumPy."""
+"""The mean model and the standard errors, against the exact values."""
 
 import json
 
@@ -14,14 +14,15 @@ def table():
     return draw(1500)
 
 
-def agree(found, dense):
+def agree(found, dense, method=None):
     assert found["state"] == "saved", found
+    assert method is None or found["report"]["method"] == method
     assert found["error_bound"] <= 1e-8
-    assert found["loglik"] == pytest.approx(dense.loglik, rel=found["error_bound"] + 1e-11)
+    assert max(dense.shares(found).values()) <= 1
     errors, coefficients = np.sqrt(dense.covariance.diagonal()), found["coefficients"]
     assert np.abs((coefficients["estimates"] - dense.estimates) / errors).max() < 1e-6
     assert np.abs((coefficients["covariance"] - dense.covariance) / np.outer(errors, errors)).max() < 1e-7
-    assert coefficients["standard_errors"] == pytest.approx(errors, rel=1e-7)
+    assert coefficients["standard_errors"] == pytest.approx(errors.astype(float), rel=1e-7)
 
 
 @pytest.mark.parametrize("reml", [False, True])
@@ -30,32 +31,36 @@ def test_likelihood_and_coefficients_match(cluster, table, mean, reml):
     fit, mean = open_fit(cluster, table), mean | {"reml": reml}
     dense = Dense(table, PARAMETERS, mean)
     for options in {"tile": 64, "nodes": 3}, {"precision": "double"}, {"method": "multiscale", "nodes": 3}:
-        agree(cluster.evaluate(fit, PARAMETERS, mean=mean, **options), dense)
+        agree(cluster.evaluate(fit, PARAMETERS, mean=mean, **options), dense, options.get("method"))
 
 
 @pytest.mark.parametrize("method", ["cholesky", "multiscale"])
 def test_varied_models_match(cluster, method):
-    rng = np.random.default_rng(7)
+    rng, answered = np.random.default_rng(7), 0
     for seed in range(25):
         variance = 10 ** rng.uniform(-6, 6)
         parameters = {"variance": variance, "range": 10 ** rng.uniform(-2, 0), "smoothness": rng.uniform(0.3, 2.5)}
         parameters["nugget"] = variance * 10 ** rng.uniform(-3, 0)
-        table = draw(int(rng.integers(30, 700)), seed, parameters)
+        table = draw(int(rng.integers(30, 1500)), seed, parameters)
         extra = {f"c{index}": rng.normal(0, 10.0**index, len(table)) for index in range(-11, int(rng.integers(-11, 12)))}
         table, mean = table.assign(**extra), {"covariates": ["height", "year", *extra], "reml": bool(seed % 2)}
         tile = int(rng.integers(20, 200))
         found = cluster.evaluate(open_fit(cluster, table), parameters, mean=mean, tile=tile, method=method)
         agree(found, Dense(table, parameters, mean))
+        answered += found["report"]["method"] == method
+    print(f"{answered} of 25 answered by {method}")
+    assert answered > 25 / 3, "the method gave way so often that it went untested"
 
 
 @pytest.mark.parametrize("method", ["cholesky", "multiscale"])
 def test_a_huge_mean_costs_no_digits(cluster, table, method):
-    """The shifts are exact, so the likelihood is the same. Dense NumPy would not get it from the shifted data."""
+    """The shifts are exact, so the likelihood is the same."""
     table = table.assign(value=np.round(table["value"] * 256) / 256, year=np.round(table["year"]))
     shifted = table.assign(year=table["year"] + 2.0**26, value=table["value"] + 2.0**43 + 2.0**30 * table["year"])
     for mean in BOTH, BOTH | {"reml": True}:
         found = cluster.evaluate(open_fit(cluster, shifted), PARAMETERS, mean=mean, tile=64, method=method)
-        assert found["loglik"] == pytest.approx(Dense(table, PARAMETERS, mean).loglik, rel=found["error_bound"] + 1e-11)
+        assert Dense(table, PARAMETERS, mean).error(found) <= found["error_bound"] <= 1e-8
+        assert found["report"]["method"] == method
 
 
 def test_real_data_match(real_data, cluster):
@@ -126,7 +131,7 @@ def test_a_fit_has_standard_errors(tmp_path, flags, mean, names):
     assert fit["converged"] and "warnings" not in fit and fit["uncertainty"]["names"] == names
     dense = Dense(table, fit["parameters"], mean)
     agree(fit | {"state": "saved", "error_bound": 1e-8}, dense)
-    assert fit["aic"] == pytest.approx(2 * (len(names) + len(dense.estimates) - dense.loglik))
+    assert fit["aic"] == pytest.approx(2 * (len(names) + len(dense.estimates) - float(dense.loglik)))
 
     expected = observed_covariance(table, fit["parameters"], mean, names)
     errors = np.sqrt(expected.diagonal())
@@ -151,7 +156,7 @@ def test_loglik_has_a_zero_mean_unless_asked(tmp_path):
     arguments = ["loglik", tmp_path / "data.csv", *as_flags(PARAMETERS)]
     plain = command(*arguments)
     assert "coefficients" not in plain
-    assert plain["loglik"] == pytest.approx(Dense(table, PARAMETERS, {"intercept": False}).loglik, rel=1e-8)
+    assert Dense(table, PARAMETERS, {"intercept": False}).error(plain) <= plain["error_bound"] <= 1e-8
     found = command(*arguments, "--covariates", "height,year")
     assert found["coefficients"]["names"] == ["intercept", "height", "year"]
     agree(found, Dense(table, PARAMETERS, BOTH))

@@ -1,4 +1,4 @@
-"""Kriging, against dense NumPy and scikit-learn."""
+"""Kriging, against the exact values and scikit-learn."""
 
 import json
 
@@ -22,10 +22,11 @@ def krige(cluster, table, new, parameters=PARAMETERS, **options):
     return found
 
 
-def agree(found, mean, variance, sill=PARAMETERS["variance"]):
+def agree(found, mean, variance, sill=PARAMETERS["variance"], own_error=0):
+    """`own_error` is the relative error of `mean`, where that is not exact."""
     errors = np.abs(found["mean"] - mean).max(), np.abs(found["variance"] - variance).max()
     print("errors %.1e %.1e" % errors, "bounds %.1e %.1e" % (found["mean_error_bound"], found["variance_error_bound"]))
-    assert errors[0] <= found["mean_error_bound"] + 1e-12 * np.abs(mean).max()
+    assert errors[0] <= found["mean_error_bound"] + own_error * np.abs(mean).max()
     assert errors[1] <= found["variance_error_bound"]
     assert found["mean_error_bound"] < 1e-5 * np.sqrt(sill) and found["variance_error_bound"] < 2e-4 * sill
 
@@ -45,7 +46,7 @@ def test_simple_kriging_matches_scikit_learn(cluster, table):
     mean, error = process.fit(table[["x", "y"]], table["value"]).predict(new[["x", "y"]], return_std=True)
     found = krige(cluster, table, new)
     assert found["loglik"] == pytest.approx(process.log_marginal_likelihood_value_, rel=1e-8)
-    agree(found["prediction"], mean, error**2)
+    agree(found["prediction"], mean, error**2, own_error=1e-12)
 
 
 def test_on_the_sphere_and_in_space(cluster, table):

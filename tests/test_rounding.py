@@ -1,20 +1,25 @@
-"""The multiscale method's allowance for rounding is a model. These cases line the roundings up against it.
+"""Cases whose rounding errors line up with each other and with the data, so that they add rather than cancel.
 
-On a lattice every cell has the same rotation and the same entries. With a long range and a small nugget the
-regressions are all but exact, so that rounding is most of the error. The truth is in long double.
+Sites at one station share their entries of the matrix, and on a lattice every cell has the same entries. With a long range
+and a small nugget, rounding is then most of the error. `search.py` looks for more such cases.
 """
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import cases
 import numpy as np
 import pytest
-import reference
+import search
+
+
+def evaluate(cluster, case, **options):
+    return cluster.evaluate(cluster.new_fit(cluster.upload(case.csv())), case.parameters, **options)
 
 
 def on_a_line(values, parameters):
-    """By Durbin's recursion, for sites 0, 1, 2, ... and a smoothness of 1/2, 3/2 or 5/2."""
+    """By Durbin's recursion, for sites 0, 1, 2, ... and a smoothness of 1/2, 3/2 or 5/2. In long double, and in quadratic time."""
     n, values = len(values), values.astype(np.longdouble)
     x = np.arange(n, dtype=np.longdouble) / parameters["range"]
     polynomial = {0.5: 1, 1.5: 1 + x, 2.5: 1 + x + x * x / 3}[parameters["smoothness"]]
@@ -26,8 +31,8 @@ def on_a_line(values, parameters):
             weights[k - 1] = last = (covariance[k] - earlier @ covariance[1:k][::-1]) / variance
             earlier -= last * earlier[::-1]
             variance *= 1 - last * last
-        deviance += np.log(2 * np.pi * variance) + (values[k] - weights[:k] @ values[:k][::-1]) ** 2 / variance
-    return float(-deviance / 2)
+        deviance += np.log(8 * np.arctan(np.longdouble(1)) * variance) + (values[k] - weights[:k] @ values[:k][::-1]) ** 2 / variance
+    return -deviance / 2
 
 
 def lattice(shape, smoothness, reach, nugget, striped):
@@ -38,24 +43,59 @@ def lattice(shape, smoothness, reach, nugget, striped):
     return cases.Case(f"lattice {shape}, striped {striped}", ("x", "y"), points, values, parameters)
 
 
-def share_of_bound(cluster, case):
-    """Nothing unless the multiscale method answers."""
-    evaluation = cluster.evaluate(cluster.new_fit(cluster.upload(case.csv())), case.parameters, method="multiscale")
-    if evaluation["state"] != "saved" or evaluation["report"]["method"] != "multiscale":
-        return None
-    if case.coordinates[:, 1].any():
-        truth = reference.extended_loglik(*case.sites, case.values, case.parameters)
-    else:
-        truth = on_a_line(case.values, case.parameters)
-    return abs(evaluation["loglik"] / truth - 1) / evaluation["error_bound"]
-
-
 @pytest.mark.parametrize("shape", [(1024, 1), (6144, 1), (16, 16)], ids=str)
 def test_roundings_that_recur_stay_within_the_bound(cluster, shape):
-    models = itertools.product([0.5, 2.5], [0.3, 1e3, 1e9], [1e-2, 1e-5], [False, True])
-    all_cases = [lattice(shape, *model) for model in models]
+    def judge(model):
+        case = lattice(shape, *model)
+        evaluation = evaluate(cluster, case, method="multiscale")
+        if evaluation["state"] == "saved":
+            truth = case.exact.loglik if len(case.values) < 2000 else on_a_line(case.values, case.parameters)
+            assert abs(evaluation["loglik"] / truth - 1) <= evaluation["error_bound"] <= 1e-8, str(case)
+            return evaluation["report"]["method"]
+
     with ThreadPoolExecutor(4) as pool:
-        shares = zip(pool.map(lambda case: share_of_bound(cluster, case), all_cases), map(str, all_cases))
-        shares = [share for share in shares if share[0] is not None]
-    print(f"\n{len(shares)} of {len(all_cases)} answered by this method; the worst share of the bound: {max(shares)}")
-    assert len(shares) >= len(all_cases) / 4 and max(shares)[0] <= 1
+        methods = list(pool.map(judge, itertools.product([0.5, 2.5], [0.3, 1e3, 1e9], [1e-2, 1e-5], [False, True])))
+    assert methods.count("multiscale") >= len(methods) / 4, "the method gave way so often that it went untested"
+
+
+def stations(places, counts, values, parameters):
+    parameters = dict(zip(("variance", "range", "smoothness", "nugget"), parameters))
+    return cases.Case("stations", ("x", "y"), np.repeat(places, counts, axis=0), np.repeat(values, counts), parameters)
+
+
+def two_stations(*parameters):
+    return stations([[0.0, 0], [1, 0]], 128, [1.0, -1], parameters)
+
+
+def close_stations(*parameters):
+    table = np.loadtxt(Path(__file__).with_name("close_stations.csv.gz"), delimiter=",", skiprows=1)
+    return stations(table[:, :2], 1, table[:, 2], parameters)
+
+
+@pytest.mark.parametrize(
+    ("make", "parameters", "method", "closed_form"),
+    [
+        (two_stations, (1, 1e7, 0.5, 3e-6), "multiscale", -8099883.597960),
+        (two_stations, (1.5, 6e8, 0.5, 6e-6), None, -20251869.779118),
+        (close_stations, (1.3, 0.3, 1.5, 1.2e-6), None, -38852432.625069),
+    ],
+)
+def test_cases_that_were_once_answered_wrongly(cluster, make, parameters, method, closed_form):
+    """Commit fd1a3f4 was off by 1.1e-8 to 3.9e-8, under bounds of about 4e-9. SciPy is about as far off on the last two."""
+    case = make(*parameters)
+    assert abs(case.exact.loglik - closed_form) < 1e-6
+    evaluation = evaluate(cluster, case, method=method)
+    if evaluation["state"] == "saved":
+        assert case.exact.error(evaluation) <= evaluation["error_bound"] <= 1e-8
+    else:
+        assert evaluation["error"]["code"] == "inaccurate"
+
+
+def test_a_short_search_finds_no_answer_over_its_bound(cluster):
+    """On commit fd1a3f4 it finds several."""
+    found = search.Search(cluster, seed=1)
+    for _ in range(12):
+        found.breed()
+    print(found.summary())
+    assert not found.failed
+    assert min(found.outcomes["multiscale"], found.outcomes["cholesky"]) > 50, "a method went untested"

@@ -1,0 +1,315 @@
+#!/usr/bin/env python3
+"""Searches for an answer that is further from the exact value than its own bound. Exits with 1 if it finds one.
+
+    CHOLLA_BIN=target/release/cholla python tests/search.py --minutes 60 --keep FOLDER
+
+The search is evolutionary. A problem is described by its genes, and scores its largest error divided by that error's bound.
+The best few of each niche (a layout, a method, a question, and a large or small bound) are bred further, so that one
+promising kind of problem cannot crowd out the others. It starts from random problems, and a seed fixes its course for a given program.
+"""
+
+import argparse
+import dataclasses
+import itertools
+import json
+import os
+import secrets
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+import exact
+import numpy as np
+from cluster import BINARY, Cluster
+
+TOLERANCE = 1e-8
+GENERATION = 96
+KEPT_IN_A_NICHE = 3
+NEW_SITES = 12
+# A request's options for each way of answering.
+METHODS = {"multiscale": {"method": "multiscale"}, "cholesky": {"method": "cholesky"}, "double": {"precision": "double"}}
+CHOICES = {
+    "layout": ["stations", "blobs", "lattice", "line", "uniform"],
+    "method": list(METHODS),
+    "question": ["loglik", "mean", "reml", "kriging", "universal kriging"],
+    "space": ["plane", "plane", "solid", "sphere", "pole"],
+    "pattern": ["by group", "alternating", "halves", "stripes", "one group", "constant", "spike"],
+    "jittered": [False, True],
+    "regular": [False, True],  # stations and blobs in a row, with equal numbers of rows
+    "shuffled": [False, True],
+    "with_background": [False, False, True],
+    "with_nugget": [True] * 7 + [False],
+    "near_zero": [False] * 7 + [True],
+    "round_smoothness": [None, None, None, 0.5, 1.0, 1.5, 2.5],
+    "tile": [None, None, 32, 100],
+    "nodes": [1, 1, 2, 3],
+}
+# These are drawn and mutated on a logarithmic scale. Lengths are relative to the layout's size, and values to the nugget's root.
+RANGES = {
+    "rows": (1e-2, 1),  # of the most allowed
+    "groups": (2, 300),
+    "jitter": (1e-15, 1e-3),
+    "blob": (1e-9, 1e-1),
+    "size": (1e-4, 1e4),
+    "offset": (1e-3, 1e6),
+    "background": (0.2, 0.98),
+    "variance": (1e-2, 1e2),
+    "range": (1e-3, 1e10),
+    "smoothness": (0.1, 10),
+    "nugget": (1e-11, 10),
+    "patterned": (1e-2, 1e6),
+    "noise": (1e-4, 1e2),
+    "wave": (1e-4, 1e6),
+    "level": (1e-4, 1e8),
+    "target": (1e-2, 1e3),  # the log-likelihood, if near zero
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Limits:
+    """The exact value takes a time that is cubic in the distinct sites, but only linear in the rows."""
+
+    sites: int = 1200
+    rows: int = 4000
+
+
+def random_genes(rng):
+    genes = {name: options[rng.integers(len(options))] for name, options in CHOICES.items()}
+    genes |= {name: float(np.exp(rng.uniform(*np.log(limits)))) for name, limits in RANGES.items()}
+    return genes | {"seed": int(rng.integers(2**32))}
+
+
+def mutated(parent, mate, rng):
+    """Even a tiny step draws new rounding errors, and a large one explores."""
+    child, fresh, step = dict(parent), random_genes(rng), rng.choice([0.002, 0.02, 0.1])
+    for name in parent:
+        luck = rng.random()
+        if luck < 0.05:
+            child[name] = (fresh if luck < 0.03 else mate)[name]
+        elif name in RANGES and luck < 0.5:
+            low, high = RANGES[name]
+            child[name] = float(np.clip(parent[name] * (high / low) ** (step * rng.standard_normal()), low, high))
+    return child
+
+
+def lay_out(genes, limits, rng):
+    """Sites in about the unit cube, and the group of each: its station, blob or column of the lattice."""
+    layout, dimensions = genes["layout"], 3 if genes["space"] == "solid" else 2
+    n = max(8, int(genes["rows"] * (limits.rows if layout == "stations" and not genes["jittered"] else limits.sites)))
+    groups = min(round(genes["groups"]), n // 2)
+    group = np.arange(n) * groups // n
+    if layout == "uniform":
+        points = rng.random((n, dimensions))
+        group = (points[:, 0] * groups).astype(int)
+    elif layout == "line":
+        points = np.arange(n)[:, None] * np.eye(dimensions)[0] / 2 ** np.ceil(np.log2(n))
+    elif layout == "lattice":
+        side = int(np.ceil(n ** (1 / dimensions)))
+        indices = np.column_stack(np.unravel_index(np.arange(n), [side] * dimensions))
+        points, group = indices / 2 ** np.ceil(np.log2(side)), indices[:, 0]
+    else:
+        centres = np.linspace(0, 1, groups)[:, None] * np.eye(dimensions)[0]
+        if not genes["regular"]:
+            centres, group = rng.random((groups, dimensions)), np.sort(rng.integers(groups, size=n))
+        points = centres[group] + (layout == "blobs") * genes["blob"] * rng.standard_normal((n, dimensions))
+    return points + genes["jittered"] * genes["jitter"] * rng.standard_normal(points.shape), group
+
+
+def pattern(genes, group, rng):
+    rows = np.arange(len(group))
+    return {
+        "by group": rng.standard_normal(group.max() + 1)[group],
+        "alternating": (-1.0) ** group,
+        "halves": np.where(group > group.max() / 2, 1.0, -1.0),
+        "stripes": (-1.0) ** rows,
+        "one group": 1.0 * (group == group[0]),
+        "constant": np.ones(len(rows)),
+        "spike": 1.0 * (rows == 0),
+    }[genes["pattern"]]
+
+
+def place(genes, points):
+    """The coordinates' names, the coordinates, and the length that one unit of `points` has become."""
+    if genes["space"] in ("plane", "solid"):
+        offset = genes["offset"] if genes["offset"] > 1 else 0
+        return ["x", "y", "z"][: points.shape[1]], (points + offset) * genes["size"], genes["size"]
+    degrees = min(genes["size"], 90)
+    lon = points[:, 0] * (360 if genes["space"] == "pole" else degrees) + 180 - degrees / 3
+    lat = (90 if genes["space"] == "pole" else 40) - abs(points[:, 1]) * degrees
+    return ["lon", "lat"], np.column_stack([lon % 360 - 180, np.maximum(lat, -90)]), 111 * degrees
+
+
+class Problem:
+    """A dataset and a request, with the exact answer."""
+
+    def __init__(self, genes, limits):
+        rng = np.random.default_rng(genes["seed"])
+        points, group = lay_out(genes, limits, rng)
+        signal = genes["patterned"] * pattern(genes, group, rng) + genes["wave"] * np.sin(3 * points.sum(axis=1))
+        if genes["with_background"]:  # sites that are too far apart to matter, but that pilots and samples will see
+            count = max(1, int(genes["background"] * (limits.sites - len(np.unique(points, axis=0)))))
+            reach = max(1, 1e3 * genes["range"]) if genes["space"] in ("plane", "solid") else 1
+            points = np.vstack([points, reach * rng.random((count, points.shape[1]))])
+            signal = np.concatenate([signal, np.zeros(count)])
+        n, question = len(points), genes["question"]
+        signal += genes["noise"] * rng.standard_normal(n) + (question not in ("loglik", "kriging")) * genes["level"]
+        order = rng.permutation(n) if genes["shuffled"] else np.arange(n)
+        new = points[rng.integers(n, size=NEW_SITES)] + np.geomspace(1e-18, 1, NEW_SITES)[:, None] * rng.standard_normal((NEW_SITES, points.shape[1]))
+        points = np.vstack([points[order], new])
+        self.axes, self.coordinates, size = place(genes, points)
+        self.covariate = np.sign(points[:, 0] - np.median(points[:, 0])) + genes["blob"] * rng.standard_normal(len(points)) + genes["offset"]
+        self.parameters = {
+            "variance": genes["variance"],
+            "range": genes["range"] * size,
+            "smoothness": genes["round_smoothness"] or genes["smoothness"],
+            "nugget": genes["with_nugget"] * genes["nugget"] * genes["variance"],
+        }
+        self.values = signal[order] * np.sqrt(genes["nugget"] * genes["variance"])
+        self.options = METHODS[genes["method"]] | {"tile": genes["tile"], "nodes": genes["nodes"]}
+        if question not in ("loglik", "kriging"):
+            self.options["mean"] = {"covariates": ["covariate"] if genes["seed"] % 2 else [], "reml": question == "reml"}
+        if "kriging" in question:
+            columns = np.column_stack([self.coordinates, self.covariate])[n:]
+            self.options["predict"] = dict(zip([*self.axes, "covariate"], columns.T.tolist()))
+        self.exact = self.solve()
+        if genes["near_zero"] and abs(shift := float(self.exact.loglik - genes["target"]) / n) < 30:
+            self.values *= np.exp(shift)
+            for name in "variance", "nugget":
+                self.parameters[name] *= float(np.exp(2 * shift))
+            self.exact = self.solve()
+
+    def solve(self):
+        n, mean = len(self.values), self.options.get("mean")
+        end = None if "predict" in self.options else n
+        terms = np.column_stack([np.ones_like(self.covariate), self.covariate])[:, : 1 + len(mean["covariates"]) if mean else 0]
+        data = self.coordinates[:n], self.axes[0] == "lon", self.values
+        return exact.Solution(*data, self.parameters, terms[:n], bool(mean and mean["reml"]), self.coordinates[n:end], terms[n:end])
+
+    def csv(self):
+        n = len(self.values)
+        rows = np.column_stack([self.coordinates[:n], self.covariate[:n], self.values]).tolist()
+        return "\n".join([",".join([*self.axes, "covariate", "value"]), *(",".join(map(repr, row)) for row in rows)]) + "\n"
+
+
+@dataclasses.dataclass
+class Trial:
+    genes: dict
+    problem: Problem
+    evaluation: dict
+    shares: dict
+
+    @property
+    def score(self):
+        return max(self.shares.values(), default=0)
+
+    @property
+    def outcome(self):
+        return self.evaluation["report"]["method"] if self.shares else self.evaluation["error"]["code"]
+
+    @property
+    def niche(self):
+        """By the method that answered, since one that gives way tells nothing about itself."""
+        method = "double" if self.genes["method"] == "double" else self.outcome
+        return self.genes["layout"], method, self.genes["question"], "large bound" if self.evaluation["error_bound"] > TOLERANCE / 5 else "small bound"
+
+    def __str__(self):
+        return (
+            f"{self.score:.3g} of the bound on the {max(self.shares, key=self.shares.get)}: {', '.join(self.niche)}, {self.genes['space']},"
+            f" {len(self.problem.values)} rows; log-likelihood off by {self.problem.exact.error(self.evaluation):.1e}"
+            f" under a bound of {self.evaluation['error_bound']:.1e}"
+        )
+
+    def keep(self, stem):
+        stem.with_suffix(".csv").write_text(self.problem.csv())
+        request = {"parameters": self.problem.parameters, **self.problem.options}
+        record = {"request": request, "exact": str(self.problem.exact.loglik), "shares": self.shares, "evaluation": self.evaluation}
+        stem.with_suffix(".json").write_text(json.dumps(record | {"genes": self.genes}, indent=1))
+
+
+class Search:
+    def __init__(self, cluster, seed, limits=Limits(), only=None):
+        self.cluster, self.rng, self.limits, self.only = cluster, np.random.default_rng(seed), limits, only or {}
+        self.niches, self.outcomes, self.over, self.wrong = defaultdict(list), Counter(), Counter(), []
+
+    def try_out(self, genes):
+        cluster, problem = self.cluster, Problem(genes, self.limits)
+        dataset = cluster.upload(problem.csv())
+        fit = cluster.new_fit(dataset)
+        evaluation = cluster.evaluate(fit, problem.parameters, **problem.options)
+        cluster.request("DELETE", f"/v1/fits/{fit}")
+        cluster.request("DELETE", f"/v1/datasets/{dataset}")
+        return Trial(genes, problem, evaluation, problem.exact.shares(evaluation) if evaluation["state"] == "saved" else {})
+
+    def best(self):
+        """Of each niche, the highest score first."""
+        return sorted((trials[0] for trials in self.niches.values()), key=lambda trial: -trial.score)
+
+    def offspring(self):
+        """Parents come from any niche, but more often from the better ones."""
+        ranked = self.best()
+        if not ranked or self.rng.random() < 0.15:
+            return random_genes(self.rng)
+        niches = (self.niches[ranked[int(len(ranked) * self.rng.random() ** 2)].niche] for _ in range(2))
+        return mutated(*(trials[self.rng.integers(len(trials))].genes for trials in niches), self.rng)
+
+    def breed(self):
+        """Runs one generation."""
+        generation = [self.offspring() | self.only for _ in range(GENERATION)]
+        with ThreadPoolExecutor(min(16, 2 * len(os.sched_getaffinity(0)))) as pool:
+            for trial in pool.map(self.try_out, generation):
+                self.outcomes[trial.outcome] += 1
+                if trial.score > 1:
+                    self.over[trial.niche] += 1
+                if trial.shares:
+                    if not trial.problem.exact.error(trial.evaluation) <= TOLERANCE:
+                        self.wrong.append(str(trial))
+                    self.niches[trial.niche] = sorted([*self.niches[trial.niche], trial], key=lambda t: -t.score)[:KEPT_IN_A_NICHE]
+
+    @property
+    def failed(self):
+        """An `internal` error is a bug too."""
+        return bool(self.over or self.wrong or self.outcomes["internal"])
+
+    def summary(self):
+        lines = [f"  {trial}" for trial in self.best()[:20]]
+        lines += [f"  WRONG: {trial}" for trial in self.wrong[-5:]]
+        lines += [f"{self.outcomes.total()} problems: {dict(self.outcomes)}"]
+        lines += [f"{self.over.total()} answers over their bound, in {len(self.over)} niches; {len(self.wrong)} off by more than 1e-8"]
+        return "\n".join(lines)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--minutes", type=float, default=5)
+    parser.add_argument("--seed", type=int, default=secrets.randbits(32))
+    parser.add_argument("--sites", type=int, default=Limits.sites, help="the most distinct sites in a problem")
+    parser.add_argument("--rows", type=int, default=Limits.rows, help="the most rows, where sites are repeated")
+    parser.add_argument("--nodes", type=int, default=max(3, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--only", type=json.loads, help='genes to hold fixed, such as {"method": "multiscale"}')
+    parser.add_argument("--keep", type=Path, metavar="FOLDER", help="where to write the best problem of each niche")
+    options = parser.parse_args()
+    print(f"{BINARY}, seed {options.seed}", flush=True)
+    with tempfile.TemporaryDirectory() as folder, Cluster(options.nodes, folder) as cluster:
+        search, began, record = Search(cluster, options.seed, Limits(options.sites, options.rows), options.only), time.monotonic(), None
+        try:
+            for generation in itertools.takewhile(lambda _: time.monotonic() - began < 60 * options.minutes, itertools.count(1)):
+                search.breed()
+                if (best := next(iter(search.best()), None)) is not record or generation % 100 == 0:
+                    print(f"{time.monotonic() - began:5.0f} s, {search.outcomes.total():6} problems: {best}", flush=True)
+                    record = best
+        finally:
+            if options.keep:
+                options.keep.mkdir(parents=True, exist_ok=True)
+                for rank, trial in enumerate(search.best()):
+                    trial.keep(options.keep / f"{rank:02}")
+            print(search.summary())
+    return int(search.failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
