@@ -33,3 +33,15 @@ of record is there twice, in the snapshot and in the log. Every answer of the ol
 
 **A wrong guess.** We copied openraft's `SnapshotMeta` from its declaration, which has two fields. Its hand-written serializer writes a
 third. The first run on a real folder found that, because the converter refuses a value with bytes left over.
+
+## Backups
+
+Copying a stopped voter's folder is not a backup: it stops the node, and in a cluster of more than three no node has every dataset.
+So a voter copies its record and pages into a fresh ledger's file, once it has applied all that the leader had when asked.
+`cholla backup` fetches that file, reads it through, and fetches the datasets that it names.
+
+- **A backup has the layout of a data folder.** An archive format of its own would need converters of its own. This one is
+  converted by the same code as any voter's file.
+- **A restore founds a new cluster,** where `cholla recover` continues the old one. Nodes that meet a recovered cluster set their
+  logs aside. If the old cluster were alive after all, a restore of last week's backup would then have replaced this week's results.
+- **The restored cluster takes work with one node,** so that a backup can be opened on a laptop.

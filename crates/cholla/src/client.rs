@@ -2,12 +2,18 @@
 //!
 //! Every request carries one idempotency key through all its retries, so it has its effect once.
 
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use reqwest::{Method, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 use crate::api::{self, Code, Error, invalid};
 
@@ -20,6 +26,8 @@ const CONNECT: Duration = Duration::from_secs(3);
 const ANSWER: Duration = Duration::from_secs(15);
 /// A first try gets less if there is another node to ask, since this one may have gone silent.
 const FIRST_ANSWER: Duration = Duration::from_secs(5);
+/// A voter copies its whole history before it sends the first byte of a backup.
+const DOWNLOAD_START: Duration = Duration::from_secs(600);
 /// The slowest upload that is waited for.
 const BYTES_A_SECOND: u64 = 250_000;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -33,7 +41,7 @@ pub struct Client {
     servers: Vec<Url>,
     current: usize,
     token: String,
-    patience: Duration,
+    has_been_answered: AtomicBool,
 }
 
 struct Request<'a> {
@@ -62,22 +70,33 @@ impl Client {
             return Err(invalid("the token holds spaces or control characters; copy it again"));
         }
         let servers: Vec<_> = servers.iter().map(|server| parse_url(server)).collect::<Result<_, _>>()?;
-        Ok(Self { http: connector(&servers)?, servers, current: 0, token, patience: FIRST_PATIENCE })
+        Ok(Self { http: connector(&servers)?, servers, current: 0, token, has_been_answered: false.into() })
     }
 
     /// Learns of a few more nodes, so that losing the only one named does not end a long wait.
     pub async fn discover(&mut self) -> Result<(), Error> {
         if self.servers.len() < SERVERS {
             let api::Status { nodes, .. } = self.get("/v1/status?usage=false").await?;
-            for url in nodes.iter().filter_map(|node| parse_url(&node.url).ok()) {
-                // A token that was meant to travel under TLS must not go to a node without it.
-                let alike = self.servers.iter().any(|server| server.scheme() == url.scheme());
-                if alike && self.servers.len() < SERVERS && !self.servers.contains(&url) {
-                    self.servers.push(url);
-                }
-            }
+            self.learn(nodes.iter(), SERVERS);
         }
         Ok(())
+    }
+
+    /// Learns of the voters, which alone can copy the ledger.
+    pub async fn discover_voters(&mut self) -> Result<(), Error> {
+        let api::Status { nodes, .. } = self.get("/v1/status?usage=false").await?;
+        self.learn(nodes.iter().filter(|node| !matches!(node.role, api::NodeRole::Other)), usize::MAX);
+        Ok(())
+    }
+
+    fn learn<'a>(&mut self, nodes: impl Iterator<Item = &'a api::Node>, most: usize) {
+        for url in nodes.filter_map(|node| parse_url(&node.url).ok()) {
+            // A token that was meant to travel under TLS must not go to a node without it.
+            let alike = self.servers.iter().any(|server| server.scheme() == url.scheme());
+            if alike && self.servers.len() < most && !self.servers.contains(&url) {
+                self.servers.push(url);
+            }
+        }
     }
 
     /// Whether that one of the servers takes work. Asks once.
@@ -177,6 +196,28 @@ impl Client {
         self.send(Request::new(Method::POST, &format!("/v1/nodes/{node}/leave"), Bytes::new())).await
     }
 
+    /// Writes an answer of any length to a file, and syncs it.
+    pub async fn download(&mut self, path: &str, file: &Path) -> Result<(), Error> {
+        let request = Request::new(Method::GET, path, Bytes::new());
+        let unwritable = |error| invalid(format!("cannot write {}: {error}", file.display()));
+        let silent = |_| Error::new(Code::Unavailable, "a download has stalled; try again");
+        self.fail_over(async |client, server, _| {
+            let sending = client.prepare(server, &request).send();
+            let mut response = timeout(DOWNLOAD_START, sending).await.map_err(silent)?.map_err(outage)?;
+            if !response.status().is_success() {
+                return decode(response.status().as_u16(), &response.bytes().await.map_err(outage)?);
+            }
+            let mut out = File::create(file).map_err(unwritable)?;
+            while let Some(chunk) =
+                timeout(ANSWER, response.chunk()).await.map_err(silent)?.map_err(outage)?
+            {
+                out.write_all(&chunk).map_err(unwritable)?;
+            }
+            out.sync_all().map_err(unwritable)
+        })
+        .await
+    }
+
     async fn get<T: DeserializeOwned>(&mut self, path: &str) -> Result<T, Error> {
         self.send(Request::new(Method::GET, path, Bytes::new())).await
     }
@@ -195,19 +236,30 @@ impl Client {
         request: Request<'_>,
         decode: impl Fn(u16, &[u8]) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.fail_over(async |client, server, limit| {
+            let (status, body) = client.exchange(server, &request, limit).await?;
+            client.has_been_answered.store(true, Relaxed);
+            decode(status, &body)
+        })
+        .await
+    }
+
+    /// Tries one server after another, each with a limit on its time, until one settles the matter.
+    async fn fail_over<T>(
+        &mut self,
+        ask: impl AsyncFn(&Self, &Url, Duration) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let start = Instant::now();
         let mut tries = 0;
         loop {
             let is_hasty = tries == 0 && self.servers.len() > 1;
             let limit = if is_hasty { FIRST_ANSWER } else { ANSWER };
-            let outcome = self.exchange(&self.servers[self.current], &request, limit).await;
-            if outcome.is_ok() {
-                self.patience = PATIENCE;
-            }
+            let outcome = ask(self, &self.servers[self.current], limit).await;
+            let patience = if self.has_been_answered.load(Relaxed) { PATIENCE } else { FIRST_PATIENCE };
             tries += 1;
             let round_over = tries % self.servers.len() == 0;
-            match outcome.and_then(|(status, body)| decode(status, &body)) {
-                Err(error) if error.retryable && !(round_over && start.elapsed() > self.patience) => {}
+            match outcome {
+                Err(error) if error.retryable && !(round_over && start.elapsed() > patience) => {}
                 outcome => return outcome,
             }
             self.current = (self.current + 1) % self.servers.len();
@@ -223,17 +275,18 @@ impl Client {
         request: &Request<'_>,
         limit: Duration,
     ) -> Result<(u16, Bytes), Error> {
+        let limit = limit + Duration::from_secs(request.body.len() as u64 / BYTES_A_SECOND);
+        let response = self.prepare(server, request).timeout(limit).send().await.map_err(outage)?;
+        Ok((response.status().as_u16(), response.bytes().await.map_err(outage)?))
+    }
+
+    fn prepare(&self, server: &Url, request: &Request<'_>) -> reqwest::RequestBuilder {
         let url = format!("{}{}", server.as_str().trim_end_matches('/'), request.path);
-        let response = (self.http.request(request.method.clone(), url))
+        (self.http.request(request.method.clone(), url))
             .bearer_auth(&self.token)
             .header("Idempotency-Key", &request.key)
             .header("Content-Type", request.content_type)
-            .timeout(limit + Duration::from_secs(request.body.len() as u64 / BYTES_A_SECOND))
             .body(request.body.clone())
-            .send()
-            .await
-            .map_err(outage)?;
-        Ok((response.status().as_u16(), response.bytes().await.map_err(outage)?))
     }
 }
 

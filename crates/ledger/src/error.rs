@@ -78,6 +78,9 @@ pub enum Error {
          appeared; an operator must choose between them (see docs/operations.md)"
     )]
     SecondCluster,
+    /// This node cannot copy the ledger, for the reason given.
+    #[error("this node cannot copy the ledger ({0}); ask a voter that `cholla status` names")]
+    NoBackup(String),
 }
 
 /// What was not found.
@@ -102,7 +105,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
-            Self::Unfounded | Self::SecondCluster => "unavailable",
+            Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) => "unavailable",
             Self::QueueFull { .. } | Self::TooFewCopies => "unavailable",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",

@@ -307,6 +307,22 @@ impl Ledger {
         expect!(self.read(Query::Status(caller.clone())).await, Status)
     }
 
+    /// A copy of the ledger's file with all that was acknowledged before this call. Only a voter can make one.
+    pub async fn back_up(&self) -> Result<std::fs::File, Error> {
+        let index = expect!(self.read(Query::Index).await, Index)?;
+        let voter = self.context.voter.borrow().clone().ok_or(Error::NoBackup("it does not vote".into()))?;
+        let deadline = Instant::now() + self.context.config.failure_timeout;
+        while voter.record.state().index() < index {
+            if Instant::now() > deadline {
+                return Err(Error::NoBackup("it is behind the leader".into()));
+            }
+            sleep(self.context.config.tick()).await;
+        }
+        let directory = self.context.directory.borrow().clone();
+        let copied = voter.back_up(&self.context.config.dir, directory).await;
+        copied.map_err(|error| Error::NoBackup(error.to_string()))
+    }
+
     /// Leaves the cluster, once this node's runs have ended and its vote and copies are with others.
     pub async fn leave(&self) -> Result<(), Error> {
         let member = self.me();

@@ -36,5 +36,7 @@ pub use config::Config;
 pub use error::{Error, Kind};
 pub use handle::Ledger;
 pub use record::*;
-pub use seat::{Recovered, force_recovery, permit_founding};
+pub use seat::{
+    Inventory, LEDGER_FILE, Recovered, force_recovery, inspect_backup, permit_founding, restore_backup,
+};
 pub use share::share_of;

@@ -1,6 +1,6 @@
 //! Looking after a cluster: `status`, `fits`, `token`, `leave` and `recover`.
 
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use indicatif::HumanBytes;
@@ -163,12 +163,16 @@ pub async fn leave(options: LeaveOptions, output: Output) -> Result<(), Failure>
 
 pub fn recover(options: &RecoverOptions, output: Output) -> Result<(), Failure> {
     let RecoverOptions { data, address, .. } = options;
-    let mut resolved = address.to_socket_addrs().map_err(cannot(format!("resolve {address}")))?;
-    let address = resolved.next().ok_or_else(|| invalid(format!("{address} has no address")))?;
+    let address = resolve(address)?;
     let recovered =
         ledger::force_recovery(data, address).map_err(cannot(format!("recover {}", data.display())))?;
     output.result(&json!({ "message": recovered.to_string() }), |_| recovered.to_string());
     Ok(())
+}
+
+pub fn resolve(address: &str) -> Result<SocketAddr, api::Error> {
+    let mut resolved = address.to_socket_addrs().map_err(cannot(format!("resolve {address}")))?;
+    resolved.next().ok_or_else(|| invalid(format!("{address} has no address")))
 }
 
 fn node_table(status: &api::Status) -> String {

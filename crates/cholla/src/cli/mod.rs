@@ -1,6 +1,7 @@
 //! The command line. Results go to standard output, and everything else to standard error.
 
 mod admin;
+mod backup;
 mod covariances;
 mod datasets;
 mod evaluation;
@@ -74,6 +75,10 @@ enum Command {
     Token(admin::TokenOptions),
     /// Have a node hand over its work and leave the cluster (operators only)
     Leave(admin::LeaveOptions),
+    /// Copy every result, dataset and token of a running cluster into a folder (operators only)
+    Backup(backup::BackupOptions),
+    /// Begin a new cluster from a backup
+    Restore(backup::RestoreOptions),
     /// Restart a cluster's history from one stopped node, when its quorum is gone for good
     Recover(admin::RecoverOptions),
     /// Print a completion script for a shell
@@ -139,6 +144,8 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Datasets(options) => block_on(datasets::run(options, output)),
         Command::Token(options) => block_on(admin::token(options, output)),
         Command::Leave(options) => block_on(admin::leave(options, output)),
+        Command::Backup(options) => block_on(backup::backup(options, output)),
+        Command::Restore(options) => backup::restore(&options, output),
         Command::Recover(options) => admin::recover(&options, output),
         Command::Completions { shell } => {
             let mut script = Vec::new();

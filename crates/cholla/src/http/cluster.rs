@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use ledger::{FitState, Member, Role};
+use ledger::{FitState, Member};
 use serde::Deserialize;
 
 use super::app::App;
 use super::errors::{Reply, not_found};
-use super::extract::{Bearer, Path, Query, operator};
+use super::extract::{Bearer, Path, Query, operator, require_operator};
 use super::fits;
 use crate::api::{self, Code, Error, NodeRole, Ready, Status};
 use crate::node::inquiries::Usage;
@@ -92,9 +92,7 @@ pub async fn leave(
     Bearer(caller): Bearer,
     Path(id): Path<String>,
 ) -> Reply<api::Node> {
-    if caller.role != Role::Operator {
-        return Err(ledger::Error::Forbidden.into());
-    }
+    require_operator(&caller)?;
     let status = app.node.ledger.status(&caller).await?;
     let member = status.members.iter().find(|member| name(member) == id).ok_or_else(|| not_found("node"))?;
     if !member.leaving && !app.node.dismiss(member).await {

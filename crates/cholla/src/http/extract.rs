@@ -23,6 +23,10 @@ pub fn operator() -> Caller {
     Caller { owner: OPERATOR.into(), role: Role::Operator }
 }
 
+pub fn require_operator(caller: &Caller) -> Result<(), ledger::Error> {
+    if caller.role == Role::Operator { Ok(()) } else { Err(ledger::Error::Forbidden) }
+}
+
 /// Whom the bearer token stands for.
 pub struct Bearer(pub Caller);
 

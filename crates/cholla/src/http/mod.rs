@@ -1,6 +1,7 @@
 //! The HTTP API. Every node serves all of it, and keeps nothing between requests.
 
 mod app;
+mod backup;
 mod body;
 mod cluster;
 mod covariances;
@@ -54,6 +55,8 @@ fn router() -> Router<App> {
         .routes(routes!(cluster::ready))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::leave))
+        .routes(routes!(backup::copy_ledger))
+        .routes(routes!(backup::copy_dataset))
         .routes(routes!(history::history))
         .routes(routes!(runs::list_runs))
         .routes(routes!(runs::tiles))

@@ -113,24 +113,39 @@ impl fmt::Display for Recovered {
 /// This is for when a majority of the voters is gone for good. Whatever only they had is lost. Any other
 /// node that later meets this one sets its own log aside and joins.
 pub fn force_recovery(dir: impl AsRef<Path>, address: SocketAddr) -> io::Result<Recovered> {
-    let dir = dir.as_ref();
+    offline(dir.as_ref(), async move |store| {
+        let (applied, lineage) = replay(store)?;
+        restart_history(store, applied, lineage.recovered(), address).await
+    })
+}
+
+/// Works on the ledger's file of a folder that no node is using.
+pub(super) fn offline<T: Send>(
+    dir: &Path,
+    work: impl AsyncFnOnce(&Store) -> io::Result<T> + Send,
+) -> io::Result<T> {
     if !Store::exists(dir) {
         return Err(no_log());
     }
     let store = Store::open(dir)?;
-    // On a thread of its own, so that the caller may or may not be in a runtime.
-    let recovering = std::thread::spawn(move || {
+    let working = || {
         tokio::runtime::Builder::new_current_thread().build()?.block_on(async {
-            let recovered = restart_history(&store, address).await;
+            let outcome = work(&store).await;
             store.close().await;
-            recovered
+            outcome
         })
-    });
-    recovering.join().map_err(|_| io::Error::other("the log cannot be replayed"))?
+    };
+    // On a thread of its own, so that the caller may or may not be in a runtime.
+    let outcome = std::thread::scope(|scope| scope.spawn(working).join());
+    outcome.map_err(|_| io::Error::other("the log cannot be replayed"))?
 }
 
-async fn restart_history(store: &Store, address: SocketAddr) -> io::Result<Recovered> {
-    let (mut applied, lineage) = replay(store)?;
+pub(super) async fn restart_history(
+    store: &Store,
+    mut applied: Applied,
+    lineage: Lineage,
+    address: SocketAddr,
+) -> io::Result<Recovered> {
     let last = applied.last.ok_or_else(no_log)?;
     let term = store.contents().vote.map_or(0, |vote| vote.leader_id.term).max(last.leader_id.term) + 1;
     let entry = voters_entry(term, last.index + 1, &[address]);
@@ -140,12 +155,8 @@ async fn restart_history(store: &Store, address: SocketAddr) -> io::Result<Recov
     let (saved, needs_a_second_node) = (applied.state.saved(), !applied.state.takes_writes());
     let mut writes = archive::pack(applied.state.take_pages()).await?;
     let (meta, snapshot) = applied.into_snapshot();
-    let directory = Directory {
-        lineage: Some(lineage.recovered()),
-        voters: vec![address],
-        as_of: log_id.index,
-        witnessed: 0,
-    };
+    let directory =
+        Directory { lineage: Some(lineage), voters: vec![address], as_of: log_id.index, witnessed: 0 };
     writes.extend(archive::with_snapshot(store, meta, snapshot)?);
     writes.extend([Write::Purge(log_id), Write::Vote(Vote::new(term, address)), Write::Directory(directory)]);
     store.write(writes).await?;
@@ -153,8 +164,11 @@ async fn restart_history(store: &Store, address: SocketAddr) -> io::Result<Recov
 }
 
 /// Applies the whole log. Its tail may not have been committed, but then again it may.
-fn replay(store: &Store) -> io::Result<(Applied, Lineage)> {
+pub(super) fn replay(store: &Store) -> io::Result<(Applied, Lineage)> {
     let contents = store.contents();
+    if store.scarred && contents.directory.lineage.is_none() {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the ledger's file is damaged"));
+    }
     let snapshot = contents.snapshot.as_ref().map(|(meta, bytes)| Applied::from_snapshot(meta, bytes));
     let mut applied = snapshot.transpose()?.unwrap_or_default();
     for (&index, entry) in contents.log.range(applied.last.map_or(0, |last| last.index + 1)..) {

@@ -76,6 +76,11 @@ impl Record {
         RwLockReadGuard::map(self.applied.read(), |applied| &applied.membership)
     }
 
+    /// A copy, which shares most of its memory with the record.
+    pub fn copy(&self) -> Applied {
+        self.applied.read().clone()
+    }
+
     /// Completes when the topic may have changed since this call. Call it before looking.
     pub fn on(&self, topic: Topic) -> Notified<'_> {
         self.bell(topic).notified()
@@ -136,7 +141,7 @@ impl RaftStateMachine<Types> for Machine {
 
     /// The copy is made between commands, so that all its pages are already on their way to the disk.
     async fn get_snapshot_builder(&mut self) -> Builder {
-        Builder { copy: self.record.applied.read().clone(), store: self.store.clone() }
+        Builder { copy: self.record.copy(), store: self.store.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {

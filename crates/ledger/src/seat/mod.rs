@@ -4,6 +4,7 @@
 //! the gate. When the disk fails the node gives up its seat, goes on computing, and tries again later.
 
 mod archive;
+mod backup;
 mod fence;
 mod founding;
 mod gate;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+pub use self::backup::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};
 pub use self::founding::{Recovered, force_recovery, permit_founding};
 use self::gate::Floor;
 use self::machine::Machine;
@@ -53,6 +55,7 @@ pub struct Voter {
     /// The log that this node may once have had, until it has it again.
     owed: Mutex<Option<LogId>>,
     incoming: Mutex<network::Incoming>,
+    backing_up: tokio::sync::Mutex<()>,
 }
 
 impl Voter {
@@ -255,7 +258,8 @@ async fn start_raft(
     let raft = Raft::new(context.address, Arc::new(settings), network, store.clone(), machine).await;
     let owed = Mutex::new(Some(floor.log));
     let (raft, store) = (raft.map_err(io::Error::other)?, store.clone());
-    let voter = Arc::new(Voter { raft, record, lineage, store, owed, incoming: Mutex::default() });
+    let (incoming, backing_up) = Default::default();
+    let voter = Arc::new(Voter { raft, record, lineage, store, owed, incoming, backing_up });
     context.voter.send_replace(Some(voter.clone()));
     Ok(voter)
 }

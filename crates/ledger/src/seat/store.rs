@@ -23,7 +23,7 @@ use crate::state::PageId;
 use crate::stored::{FORMAT, decode, encode, format8};
 use crate::wire;
 
-const FILE: &str = "ledger.redb";
+pub const FILE: &str = "ledger.redb";
 /// A file that cannot be used is renamed, never deleted: it may hold the last copy of something.
 const DAMAGED: &str = "ledger.damaged";
 const SUPERSEDED: &str = "ledger.superseded";

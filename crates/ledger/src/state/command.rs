@@ -102,5 +102,6 @@ pub enum Reply {
     /// The incarnation is not a member, and never will be again.
     Evicted,
     Era(u64),
+    Index(u64),
     Condemned(Vec<Digest>),
 }

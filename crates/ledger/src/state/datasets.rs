@@ -68,6 +68,19 @@ impl State {
         Ok(Subject::Dataset(id))
     }
 
+    /// The files of the datasets that are not deleted, each with one of its datasets.
+    pub fn files_in_use(&self) -> BTreeMap<Digest, DatasetId> {
+        self.files.iter().filter_map(|(hash, file)| Some((*hash, *file.datasets.values().min()?))).collect()
+    }
+
+    /// For a restored backup: every file is on this one disk, which is all that the cluster has so far.
+    pub fn move_onto(&mut self, disk: DiskId) {
+        for file in self.files.values_mut().filter(|file| !file.datasets.is_empty()) {
+            file.holders = BTreeSet::from([disk]);
+        }
+        self.replicated = false;
+    }
+
     pub(super) fn copies_required(&self) -> usize {
         if self.replicated { 2 } else { 1 }
     }

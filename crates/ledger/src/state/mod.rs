@@ -170,6 +170,10 @@ impl State {
         self.saved
     }
 
+    pub fn fit_count(&self) -> u64 {
+        self.fits.len() as u64
+    }
+
     /// The members now, and how many were ever lost.
     pub fn census(&self) -> (usize, u64) {
         (self.members.len(), self.losses)

@@ -49,6 +49,8 @@ pub enum Query {
     Status(Caller),
     /// Which of these files may be erased.
     Condemned(Vec<Digest>),
+    /// The log index of the latest command.
+    Index,
 }
 
 impl Query {
@@ -71,6 +73,7 @@ impl State {
     pub fn answer(&self, query: &Query, leader: SocketAddr) -> Outcome {
         Ok(match query {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
+            Query::Index => Reply::Index(self.index),
             Query::Drained(member) => Reply::Flag(self.drained(*member)),
             Query::Authenticate(hash) => Reply::Caller(self.tokens.authenticate(hash)),
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),

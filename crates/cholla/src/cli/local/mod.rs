@@ -7,7 +7,7 @@ pub mod up;
 
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -109,7 +109,7 @@ impl Cluster {
         let (secret_file, token_file) = (dir.join("secret"), dir.join("token"));
         secret(&secret_file)?;
         let seeds: Vec<_> = (0..ports.seeds()).map(|index| ports.node(index).to_string()).collect();
-        let data = |index| dir.join(format!("node-{index}"));
+        let data = |index| data_folder(dir, index);
         // Only here are all the disks in sight. A node that is brought back by its command never founds a cluster.
         if (0..ports.nodes()).all(|index| is_empty(&data(index))) {
             let permitted = (0..ports.seeds()).try_for_each(|seed| ledger::permit_founding(&data(seed)));
@@ -202,7 +202,16 @@ impl Drop for Cluster {
     }
 }
 
-fn is_empty(folder: &Path) -> bool {
+fn data_folder(dir: &Path, node: usize) -> PathBuf {
+    dir.join(format!("node-{node}"))
+}
+
+/// Makes a folder that only its owner can enter, unless it is there already.
+pub fn make_private(folder: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+pub fn is_empty(folder: &Path) -> bool {
     match fs::read_dir(folder) {
         Ok(mut entries) => entries.next().is_none(),
         Err(error) => error.kind() == io::ErrorKind::NotFound,

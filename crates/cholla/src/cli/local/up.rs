@@ -1,13 +1,13 @@
 //! `cholla up`: a lasting cluster in a folder.
 
-use std::os::unix::fs::DirBuilderExt;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 use serde_json::json;
 
-use super::{Cluster, Ports, Resources, write_private};
+use super::{Cluster, Ports, Resources, data_folder, make_private, write_private};
 use crate::api::{Code, Error};
 use crate::cli::output::{Failure, Output, count, note};
 use crate::cli::session::Interrupts;
@@ -38,12 +38,7 @@ pub struct Options {
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut interrupts = Interrupts::catch()?;
     let nodes = usize::from(options.nodes);
-    let dir = fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(&options.dir)
-        .and_then(|()| std::path::absolute(&options.dir));
-    let dir = dir.map_err(cannot(format!("make {}", options.dir.display())))?;
+    let dir = make(&options.dir)?;
     let ports = claim_ports(&dir, nodes)?;
     // Its presence says that the cluster takes work.
     let description = dir.join("cluster.json");
@@ -72,6 +67,17 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
     cluster.stop(GRACE).await;
     Ok(())
+}
+
+/// Prepares a folder for a cluster of `nodes`. Returns the data folder and the address of its first node.
+pub fn first_node(dir: &Path, nodes: usize) -> Result<(PathBuf, SocketAddr), Error> {
+    let dir = make(dir)?;
+    Ok((data_folder(&dir, 0), claim_ports(&dir, nodes)?.node(0)))
+}
+
+fn make(dir: &Path) -> Result<PathBuf, Error> {
+    let made = make_private(dir).and_then(|()| std::path::absolute(dir));
+    made.map_err(cannot(format!("make {}", dir.display())))
 }
 
 /// The ledger knows its voters by address, so a folder keeps its ports for good.

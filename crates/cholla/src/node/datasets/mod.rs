@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use transport::{Endpoint, Peer};
 
 use cache::Cache;
+pub use disk::{Disk, digest};
 pub use files::LARGEST_FILE;
 use files::{File, Files};
 use spread::Sources;
@@ -24,6 +25,8 @@ pub(super) use sweep::keep_sweeping;
 use super::shares::Shares;
 use crate::api::{self, Code};
 
+/// Where the files are, in a data folder and in a backup.
+pub const FOLDER: &str = "datasets";
 /// A parse may inflate its file many times over, so few run at once. One analyst may have two of these.
 const SCANS: u64 = 3;
 
@@ -38,7 +41,7 @@ pub struct Datasets {
 
 impl Datasets {
     pub fn open(folder: PathBuf, ledger: Ledger, endpoint: Endpoint) -> Self {
-        let files = Files::start(endpoint.clone(), disk::Disk::open(folder), ledger.disk());
+        let files = Files::start(endpoint.clone(), Disk::open(folder), ledger.disk());
         Self { ledger, endpoint, files, cache: Mutex::default(), scans: Shares::new(SCANS) }
     }
 
@@ -58,6 +61,11 @@ impl Datasets {
         let files = self.files.clone();
         tokio::spawn(async move { files.save(file).await });
         Ok(problem)
+    }
+
+    /// The dataset's file, fetched if need be.
+    pub async fn read(&self, dataset: &Dataset) -> Result<bytes::Bytes, api::Error> {
+        Ok(self.obtain(dataset, &[]).await?.bytes)
     }
 
     /// Becomes one of the dataset's holders.

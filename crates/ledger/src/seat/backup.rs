@@ -1,0 +1,74 @@
+//! Backups. A backup is a ledger's file like any voter's, with a snapshot and no log, so a later release converts it
+//! as it converts any other.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::{fs, io};
+
+use tokio::task::spawn_blocking;
+
+use super::founding::{offline, replay, restart_history};
+use super::store::{FILE, Store, Write};
+use super::{Voter, archive};
+use crate::directory::{Directory, Lineage};
+use crate::record::{DatasetId, Digest};
+
+/// The name of the ledger's file, in a data folder and in a backup.
+pub const LEDGER_FILE: &str = FILE;
+/// The folder, inside a voter's, in which a copy is put together.
+const DRAFT: &str = "backup.part";
+const PAGES_AT_ONCE: usize = 64;
+
+/// What a backup holds.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Inventory {
+    /// The files that belong beside it, each with one of the datasets that have it as their content.
+    pub files: BTreeMap<Digest, DatasetId>,
+    /// How many fits it has.
+    pub fits: u64,
+}
+
+impl Voter {
+    /// Copies the record as it is now, with its pages, into a file that has no name and ends with the handle.
+    pub async fn back_up(&self, dir: &Path, directory: Directory) -> io::Result<fs::File> {
+        let _alone = self.backing_up.lock().await;
+        drop(tokio::fs::remove_dir_all(dir.join(DRAFT)).await);
+        let draft = tempfile::Builder::new().prefix(DRAFT).rand_bytes(0).tempdir_in(dir)?;
+        let (applied, path) = (self.record.copy(), draft.path().to_owned());
+        let copy = spawn_blocking(move || Store::open(&path)).await??;
+        for ids in applied.state.manifest().pages.chunks(PAGES_AT_ONCE) {
+            copy.write(archive::pack(self.pages(ids).await?).await?).await?;
+        }
+        let (meta, snapshot) = spawn_blocking(move || applied.into_snapshot()).await?;
+        let mut writes = Vec::from_iter(meta.last_log_id.map(Write::Purge));
+        writes.extend([Write::Snapshot(meta, snapshot), Write::Directory(directory)]);
+        copy.write(writes).await?;
+        copy.close().await;
+        fs::File::open(draft.path().join(FILE))
+    }
+}
+
+/// Reads the ledger's file in `dir` through, checking every page, and says what it holds. Blocks.
+pub fn inspect_backup(dir: &Path) -> io::Result<Inventory> {
+    offline(dir, async |store| {
+        let (applied, _) = replay(store)?;
+        for ids in applied.state.manifest().pages.chunks(PAGES_AT_ONCE) {
+            archive::read(store, ids).await?;
+        }
+        Ok(Inventory { files: applied.state.files_in_use(), fits: applied.state.fit_count() })
+    })
+}
+
+/// Makes the copy of a backup in `dir` the first disk of a new cluster, whose only voter is at `address`. The
+/// caller puts the datasets' files beside it. Blocks.
+///
+/// The cluster is not the one that was backed up, so if that one still runs, its nodes keep their logs.
+pub fn restore_backup(dir: &Path, address: SocketAddr) -> io::Result<()> {
+    offline(dir, async move |store| {
+        let ((mut applied, _), disk) = (replay(store)?, rand::random());
+        applied.state.move_onto(disk);
+        restart_history(store, applied, Lineage::found(address), address).await?;
+        store.write(vec![Write::Disk(disk)]).await
+    })
+}
