@@ -24,8 +24,9 @@ The whole file is converted in one redb transaction: 36 ms for the test's file o
 - **An attempt is not converted.** It holds the numerics' internal state, which changes often. It now begins with the hash of the
   build, and a node that meets another build's attempt starts again from the request, which is JSON. That costs at most the
   attempts already made. A prediction's new sites were only in its attempt, so it fails as retryable.
-- **An idempotency key must still match its request.** The ledger keeps a hash of the request's bytes, so a new field of a
-  request is left out while it has its default.
+- **An idempotency key must still match its request.** The ledger keeps a hash of the request's bytes. Our first rule was that
+  those bytes must never change, and the very next commit broke it: `"start": {"range": null, ...}` became `"start": {}`. The test of
+  old folders caught that. Now, when the hashes differ, the node reads the first request with today's types and compares what the two say.
 
 **The test** keeps folders that fd1a3f4 wrote (`tests/old_folders`), of one node and of three, killed in the middle of their work. Each kind
 of record is there twice, in the snapshot and in the log. Every answer of the old release must come back bit for bit.

@@ -236,6 +236,18 @@ impl Ledger {
         expect!(self.order(caller, key, Order::Submit { fit, submission, queue_limit }).await, Evaluation)
     }
 
+    /// The fit that was created with this idempotency key, if one was.
+    pub async fn fit_by_key(&self, caller: &Caller, key: String) -> Result<Option<Fit>, Error> {
+        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key))).await?;
+        Ok(if let Reply::Fit(fit) = reply { Some(fit) } else { None })
+    }
+
+    /// The evaluation that was submitted with this idempotency key, if one was.
+    pub async fn evaluation_by_key(&self, caller: &Caller, key: String) -> Result<Option<Evaluation>, Error> {
+        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key))).await?;
+        Ok(if let Reply::Evaluation(evaluation) = reply { Some(evaluation) } else { None })
+    }
+
     /// An evaluation, as soon as its outcome shows or the wait is over.
     pub async fn evaluation(
         &self,

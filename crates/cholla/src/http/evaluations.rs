@@ -30,7 +30,18 @@ pub async fn submit(
 ) -> Reply<Evaluation> {
     let fit = app.node.ledger.fit(&caller, id, Duration::ZERO).await?;
     let submission = records::submission(&request, fit.n, app.node.machine)?;
-    show(&app.node.ledger.submit(&caller, key, id, submission).await?).map(Json)
+    let (ledger, asked) = (&app.node.ledger, submission.request.clone());
+    let evaluation = match (ledger.submit(&caller, key.clone(), id, submission).await, key) {
+        // The ledger compares bytes, and an earlier release may have written the same request differently.
+        (Err(ledger::Error::KeyReused), Some(key)) => {
+            let is_same = |first: &ledger::Evaluation| {
+                first.fit == id && records::agree::<records::Asked>(&first.request, &asked)
+            };
+            ledger.evaluation_by_key(&caller, key).await?.filter(is_same).ok_or(ledger::Error::KeyReused)?
+        }
+        (submitted, _) => submitted?,
+    };
+    show(&evaluation).map(Json)
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -26,7 +26,19 @@ pub async fn open_fit(
     if let Some(optimize) = optimize {
         check_search(&app, &caller, dataset, optimize).await?;
     }
-    show(&app.node.ledger.create_fit(&caller, key, dataset, spec).await?).map(Json)
+    let ledger = &app.node.ledger;
+    let fit = match (ledger.create_fit(&caller, key.clone(), dataset, spec.clone()).await, key, spec) {
+        // The ledger compares bytes, and an earlier release may have written the same request differently.
+        (Err(ledger::Error::KeyReused), Some(key), Some(spec)) => {
+            let is_same = |first: &ledger::Fit| {
+                first.dataset == dataset
+                    && first.spec.as_ref().is_some_and(|it| records::agree::<Optimize>(it, &spec))
+            };
+            ledger.fit_by_key(&caller, key).await?.filter(is_same).ok_or(ledger::Error::KeyReused)?
+        }
+        (created, ..) => created?,
+    };
+    show(&fit).map(Json)
 }
 
 async fn check_search(

@@ -1,8 +1,7 @@
 //! The bytes that the ledger keeps without reading them: requests, attempts and answers.
 //!
 //! What outlives a run is JSON, which keeps every bit of a float and lets later versions add fields. A new field
-//! needs a default, and one in a request must be left out while it has that default, or a request that is sent again
-//! after an upgrade would not be recognized. An attempt is only read by the build that wrote it, so it may change freely.
+//! needs a default. An attempt is only read by the build that wrote it, so it may change freely.
 
 use std::sync::Arc;
 
@@ -56,6 +55,12 @@ pub fn encode(record: &impl Serialize) -> Bytes {
 
 pub fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T, api::Error> {
     serde_json::from_slice(record).map_err(unreadable)
+}
+
+/// Whether two records say the same. Their bytes may differ even so, if two releases wrote them.
+pub fn agree<T: Serialize + DeserializeOwned>(a: &[u8], b: &[u8]) -> bool {
+    let meaning = |record| serde_json::to_value(decode::<T>(record).ok()?).ok();
+    meaning(a).is_some_and(|a| Some(a) == meaning(b))
 }
 
 /// The attempt, unless another build stored it.

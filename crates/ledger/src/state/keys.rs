@@ -63,12 +63,21 @@ impl Generation {
 
 impl Keys {
     pub fn recall(&self, owner: &str, key: &Key, gist: u64) -> Result<Option<Subject>, Error> {
-        let (owners, digest) =
-            (if matches!(key, Key::Given(_)) { &self.given } else { &self.drawn }, digest(key));
-        match owners.get(owner).into_iter().flatten().find_map(|generation| generation.get(&digest)) {
+        match self.find(owner, key) {
             Some(&(first, _)) if first != gist => Err(Error::KeyReused),
             known => Ok(known.map(|&(_, subject)| subject)),
         }
+    }
+
+    /// What the first order with this key was about, whatever that order was.
+    pub fn subject(&self, owner: &str, key: &Key) -> Subject {
+        self.find(owner, key).map_or(Subject::Nothing, |&(_, subject)| subject)
+    }
+
+    fn find(&self, owner: &str, key: &Key) -> Option<&(u64, Subject)> {
+        let (owners, digest) =
+            (if matches!(key, Key::Given(_)) { &self.given } else { &self.drawn }, digest(key));
+        owners.get(owner).into_iter().flatten().find_map(|generation| generation.get(&digest))
     }
 
     pub fn remember(&mut self, owner: &str, key: &Key, gist: u64, subject: Subject) {

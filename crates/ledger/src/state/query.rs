@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::keys::Subject;
-use super::{Outcome, Place, Reply, State, Topic};
+use super::{Key, Outcome, Place, Reply, State, Topic};
 use crate::record::*;
 use crate::{Error, Kind};
 
@@ -51,6 +51,8 @@ pub enum Query {
     Condemned(Vec<Digest>),
     /// The log index of the latest command.
     Index,
+    /// What the first order with this idempotency key made.
+    Keyed(Caller, Key),
 }
 
 impl Query {
@@ -74,6 +76,7 @@ impl State {
         Ok(match query {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
             Query::Index => Reply::Index(self.index),
+            Query::Keyed(caller, key) => self.show(self.keys.subject(&caller.owner, key))?,
             Query::Drained(member) => Reply::Flag(self.drained(*member)),
             Query::Authenticate(hash) => Reply::Caller(self.tokens.authenticate(hash)),
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),
