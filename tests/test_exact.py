@@ -1,10 +1,11 @@
-"""The yardstick itself, against mpmath at 60 digits."""
+"""The yardstick itself, against mpmath at 60 digits, and its Fourier transform against its dense solution."""
 
 import cases
 import exact
 import mpmath
 import numpy as np
 import pytest
+from exact.fourier import Factor, Rings, RingSolution
 
 LONG_DOUBLE = 1e-18
 
@@ -76,3 +77,25 @@ def test_an_ill_conditioned_line_agrees_with_its_closed_form():
 def test_a_singular_matrix_has_no_answer():
     parameters = {"variance": 1.0, "range": 1.0, "smoothness": 0.1, "nugget": 0.0}
     assert np.isnan(exact.Solution(np.array([[180.0, 5], [-180, 5]]), True, np.ones(2), parameters).loglik)
+
+
+@pytest.mark.parametrize("reml", [False, True])
+@pytest.mark.parametrize(
+    ("rings", "reach"),
+    [
+        (Rings.concentric([0.1, 0.3, 0.3, 0.35, 0.8, 1], 50), 0.4),
+        (Rings.concentric([0.5, 0.5, 1, 1], 64, heights=[0, 0.01, 0, -0.3]), 2),
+        (Rings.grid([-89, -60, -3, 0, 0.5, 70], 48), 3000),
+    ],
+    ids=["plane", "space", "sphere"],
+)
+def test_the_fourier_transform_agrees_with_the_dense_solution(rings, reach, reml):
+    rng, parameters = np.random.default_rng(3), {"variance": 1.3, "range": reach, "smoothness": 1.2, "nugget": 1e-3}
+    factor, n = Factor(rings, parameters), len(rings.coordinates)
+    values, terms = factor.draw(rng) + 5, np.column_stack([np.ones(n + 3), rng.normal(9, 1, n + 3)])
+    question = terms[:n], reml, 0.99 * rings.coordinates[[0, 100, -1]], terms[n:]
+    found, dense = RingSolution(factor, values, *question), exact.Solution(rings.coordinates, rings.geographic, values, parameters, *question)
+    assert abs(found.loglik / dense.loglik - 1) <= 1e-14 + found.own_error < 1e-12
+    for name in "estimates", "covariance", "means", "variances":
+        assert abs(getattr(found, name) - getattr(dense, name)).max() < 1e-13, name
+    assert abs((factor.whiten([values - 5]) ** 2).sum() - n) < 4 * np.sqrt(2 * n), "the draw does not follow the model"

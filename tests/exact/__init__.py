@@ -37,6 +37,15 @@ def library():
         return ctypes.CDLL(f"{folder}/exact.so")
 
 
+def correlation(x, smoothness):
+    """The Matérn correlation at each distance over range, in long double."""
+    x = np.array(x, np.longdouble, order="C")
+    with COMPILING:
+        correlate = library().correlate
+    correlate(ctypes.c_double(smoothness), ctypes.c_long(x.size), ctypes.c_void_p(x.ctypes.data))
+    return x
+
+
 def canonical(points, geographic):
     """Three coordinates a site. A place on the sphere gets one name, so that its distance from itself is exactly zero."""
     points = np.column_stack([points, np.zeros((len(points), 3 - points.shape[1]))]).astype(float) + 0.0
@@ -52,6 +61,8 @@ class Solution:
     `terms` is the design matrix of the mean, and `new_terms` is the same at `new_points`. The time is cubic in the
     number of distinct sites, since rows at one site have a closed form.
     """
+
+    own_error = 0
 
     def __init__(self, points, geographic, values, parameters, terms=None, reml=False, new_points=None, new_terms=None):
         terms = np.zeros((len(points), 0)) if terms is None else terms
@@ -75,12 +86,16 @@ class Solution:
         self.loglik, self.triangle = logliks[int(reml)], np.triu(triangle)
 
     @property
-    def covariance(self):
-        """Of the estimates."""
+    def inverse_triangle(self):
         inverse = np.eye(len(self.triangle), dtype=np.longdouble)
         for k, row in reversed(list(enumerate(self.triangle))):
             inverse[k] = (inverse[k] - row[k + 1 :] @ inverse[k + 1 :]) / row[k]
-        return inverse @ inverse.T
+        return inverse
+
+    @property
+    def covariance(self):
+        """Of the estimates."""
+        return self.inverse_triangle @ self.inverse_triangle.T
 
     def error(self, evaluation):
         """Of the log-likelihood, relative like `error_bound`."""
@@ -92,7 +107,7 @@ class Solution:
         The coefficients' error is the log-likelihood that they give up against the exact ones, beyond what writing
         them as doubles must cost.
         """
-        errors = {"loglik": (self.error(evaluation), evaluation["error_bound"])}
+        errors = {"loglik": (self.error(evaluation), evaluation["error_bound"] + self.own_error)}
         if len(self.estimates):
             miss = np.linalg.norm(self.triangle @ (evaluation["coefficients"]["estimates"] - self.estimates))
             unavoidable = np.linalg.norm(abs(self.triangle) @ abs(self.estimates)) * np.finfo(float).eps

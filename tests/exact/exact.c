@@ -139,6 +139,16 @@ static pair matern_at(matern *m, pair x) {
     return two_sum(sum.hi, sum.lo);
 }
 
+/* Replaces each distance over range by its correlation. */
+void correlate(double smoothness, long count, long double *x) {
+    matern m = new_matern(1, smoothness);
+    for (long i = 0; i < count; i++) {
+        pair value = x[i] == 0 ? (pair){1, 0} : matern_at(&m, (pair){(double)x[i], (double)(x[i] - (double)x[i])});
+        x[i] = (long double)value.hi + value.lo;
+    }
+    free(m.panels);
+}
+
 typedef struct { pair axis[3]; } point;
 
 static point place(const double *coordinates, int geographic) {

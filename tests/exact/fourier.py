@@ -1,0 +1,154 @@
+"""Exact answers at any size, for sites that are equally spaced on rings round one axis. A regular lon/lat grid is such a layout.
+
+Turning every ring by one site leaves the covariance matrix as it is. So a Fourier transform along the rings splits it into one
+small matrix for each frequency, with a row for each ring. The transform is Hartley's, which is real and its own inverse.
+Everything is in long double. 800,000 sites take a few core-minutes and 4 GB.
+"""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+from scipy import fft
+
+from . import Solution, correlation
+
+PI = 4 * np.arctan(np.longdouble(1))
+EARTH_RADIUS = 6371
+FREQUENCIES_A_TASK = 16
+
+
+def in_threads(function, items):
+    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+        return list(pool.map(function, items))
+
+
+def cylindrical(points, geographic):
+    """Radius, angle and height."""
+    points = points.astype(np.longdouble)
+    if geographic:
+        lon, lat = points.T * PI / 180
+        return EARTH_RADIUS * np.cos(lat), lon, EARTH_RADIUS * np.sin(lat)
+    return np.hypot(points[:, 0], points[:, 1]), np.arctan2(points[:, 1], points[:, 0]), points[:, 2:].sum(axis=1)
+
+
+def distances(here, there):
+    (r, angle, z), (other_r, other_angle, other_z) = here, there
+    return np.sqrt((r - other_r) ** 2 + (z - other_z) ** 2 + 4 * r * other_r * np.sin((angle - other_angle) / 2) ** 2)
+
+
+def hartley(vectors):
+    """Along the first axis, which goes round the rings."""
+    spectrum = fft.fft(vectors, axis=0, norm="ortho")
+    return spectrum.real - spectrum.imag
+
+
+class Rings:
+    """`count` sites on each ring, which must be even. The sites go ring by ring, and a ring may be given twice.
+
+    `blur` is how far rounding to double may move a coordinate, relative to the spacing of the sites. Answers are for the unmoved sites.
+    """
+
+    def __init__(self, coordinates, geographic, blur):
+        self.rings, self.count, _ = coordinates.shape
+        assert self.count % 2 == 0
+        self.coordinates, self.geographic, self.blur = coordinates.reshape(self.rings * self.count, -1), geographic, blur
+        self.radii, _, self.heights = cylindrical(coordinates[:, 0], geographic)
+
+    @classmethod
+    def concentric(cls, radii, count, heights=None):
+        angles = 2 * PI * np.arange(count) / count
+        axes = [np.outer(radii, np.cos(angles)), np.outer(radii, np.sin(angles))]
+        gaps = np.diff(np.unique(radii), prepend=-np.inf)
+        blur = np.finfo(float).eps * max(count / (2 * np.pi), (np.unique(radii) / gaps).max())
+        return cls(np.stack(axes if heights is None else [*axes, np.outer(heights, np.ones(count))], axis=2).astype(float), False, blur)
+
+    @classmethod
+    def grid(cls, latitudes, count):
+        """The longitudes are exact if `count` is a power of two times a divisor of 45."""
+        longitudes = np.longdouble(360) * np.arange(count) / count - 180
+        blur = np.finfo(float).eps * count * (longitudes != longitudes.astype(float)).any()
+        return cls(np.stack(np.meshgrid(longitudes, latitudes), axis=2).astype(float), True, blur)
+
+
+class Factor:
+    """The Cholesky factor of each frequency's matrix. It holds NaN if one is singular."""
+
+    def __init__(self, rings, parameters):
+        self.rings, self.parameters = rings, parameters
+        count, half = rings.count, rings.count // 2 + 1
+        self.frequency = np.minimum(np.arange(count), count - np.arange(count))
+        self.lower = np.zeros((half, rings.rings, rings.rings), np.longdouble)
+        angles = (2 * PI * np.arange(half) / count)[:, None]
+
+        def fill(a):
+            apart = distances((rings.radii[a], 0, rings.heights[a]), (rings.radii[: a + 1], angles, rings.heights[: a + 1]))
+            self.lower[:, a, : a + 1] = fft.dct(self.covariance(apart), type=1, axis=0)
+            self.lower[:, a, a] += parameters["nugget"]
+
+        def factor(first):
+            lower = self.lower[first : first + FREQUENCIES_A_TASK]
+            with np.errstate(all="ignore"):
+                for j in range(rings.rings):
+                    lower[:, j:, j] -= np.einsum("kij,kj->ki", lower[:, j:, :j], lower[:, j, :j])
+                    lower[:, j:, j] /= np.sqrt(lower[:, j, j, None])
+
+        in_threads(fill, range(rings.rings))
+        in_threads(factor, range(0, half, FREQUENCIES_A_TASK))
+        self.logdet = 2 * np.log(self.lower.diagonal(axis1=1, axis2=2)[self.frequency]).sum()
+
+    def covariance(self, apart):
+        return self.parameters["variance"] * correlation(apart / self.parameters["range"], self.parameters["smoothness"])
+
+    def draw(self, rng):
+        """Values from the model."""
+        spectrum = [self.lower[k] @ rng.standard_normal(self.rings.rings) for k in self.frequency]
+        return hartley(np.array(spectrum)).T.ravel().astype(float)
+
+    def whiten(self, vectors):
+        """Rows whose plain products are those of the given rows under the inverse covariance."""
+        white = hartley(np.array(vectors, np.longdouble).reshape(len(vectors), self.rings.rings, -1).transpose(2, 0, 1))
+        with np.errstate(all="ignore"):
+            for j in range(self.rings.rings):
+                row = self.lower[self.frequency, j, : j + 1]
+                white[:, :, j] = (white[:, :, j] - np.einsum("kvj,kj->kv", white[:, :, :j], row[:, :j])) / row[:, j, None]
+        return white.transpose(1, 0, 2).reshape(len(vectors), -1)
+
+    def crosses(self, points):
+        """A row of covariances with the sites for each point."""
+        rings = self.rings
+        sites = rings.radii[:, None], PI * (2 * np.arange(rings.count, dtype=np.longdouble) / rings.count - rings.geographic), rings.heights[:, None]
+        return [self.covariance(distances(point, sites)).ravel() for point in zip(*cylindrical(points, rings.geographic))]
+
+
+def orthogonalize(rows):
+    """Makes the rows orthonormal, by Gram and Schmidt twice over, and returns the triangle."""
+    triangle = np.zeros((len(rows), len(rows)), np.longdouble)
+    for j, row in enumerate(rows):
+        for k in [*range(j)] * 2:
+            product = (rows[k] * row).sum()
+            triangle[k, j] += product
+            row -= product * rows[k]
+        triangle[j, j] = np.sqrt((row * row).sum())
+        row /= triangle[j, j] or 1
+    return triangle
+
+
+class RingSolution(Solution):
+    """What `Solution` gives, for values in the order of the rings' sites. `own_error` estimates what their blur does to `loglik`."""
+
+    def __init__(self, factor, values, terms=None, reml=False, new_points=None, new_terms=None):
+        n, p = len(values), 0 if terms is None else terms.shape[1]
+        plain = np.array([] if terms is None else terms.T, np.longdouble, order="C")
+        crosses = [] if new_points is None else factor.crosses(new_points)
+        white, crosses = np.split(factor.whiten([*plain, values, *crosses]), [p + 1])
+        whole = orthogonalize(white)
+        self.triangle, residual = whole[:p, :p], whole[p, p]
+        self.estimates = self.inverse_triangle @ whole[:p, p]
+        information = np.log((self.triangle.diagonal() / orthogonalize(plain).diagonal()) ** 2 / (2 * PI)).sum()
+        self.loglik = -(n * np.log(2 * PI) + factor.logdet + residual**2 + reml * information) / 2
+        self.own_error = float(factor.rings.blur * (n + residual**2) / abs(self.loglik))
+        new_terms = np.zeros((len(crosses), 0)) if new_terms is None else new_terms
+        doubt = new_terms @ self.inverse_triangle - crosses @ white[:p].T
+        self.means = new_terms @ self.estimates + residual * (crosses * white[p]).sum(axis=1)
+        self.variances = factor.parameters["variance"] - (crosses**2).sum(axis=1) + (doubt**2).sum(axis=1)
