@@ -8,9 +8,9 @@ use std::fmt::Write;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use common::{Spy, Trial, multiscale, problem};
-use covariance::Mean;
+use common::{Spy, Trial, drawn, multiscale, problem};
 use covariance::simulate::{Case, Simulation};
+use covariance::{Mean, Model};
 use geometry::Dataset;
 use itertools::{Itertools, iproduct};
 use likelihood::faults::{self, Place};
@@ -191,8 +191,17 @@ fn a_lost_or_doubled_step_in_any_class_of_tile_is_caught_or_bounded() {
 /// These leave `F` symmetric, so the probes see only their squares.
 #[test]
 fn a_flipped_bit_inside_any_task_is_caught_or_bounded() {
+    flip_bits_inside_tasks(&usual_victim());
+}
+
+#[test]
+fn so_it_is_where_noise_dominates_and_blocks_are_mixed() {
+    let model = Model::matern(1.0, 0.2, 1.5, 0.5);
+    flip_bits_inside_tasks(&Victim::new(drawn(Case::Medium, model, 760), Request::at(model), 2));
+}
+
+fn flip_bits_inside_tasks(victim: &Victim) {
     use Place::*;
-    let victim = usual_victim();
     for place in [Generated, Projected, Rotated, Remembered, Kept, Trace, Multiplied, Rotation] {
         let visits = Rc::new(Cell::new(0));
         let count = visits.clone();

@@ -33,6 +33,9 @@ pub use dense::{Dense, Pivot};
 pub use kernels::bordered::{Bordered, TARGET_PANELS, trace_of_form};
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::fingerprint::{Fingerprint, fingerprint};
+pub use kernels::mixing::{
+    BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, review_blocks, rotate_blocks,
+};
 pub use kernels::quads::{QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, Review, project, review, rotate};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::twofold::vectorized;

@@ -4,24 +4,27 @@
 //! `F + U'EU` where it should see `F`. Both the trace and the Frobenius norm of `U'EU` are at most `e` times the
 //! *sensitivity* that is measured here.
 
-use geometry::Hierarchy;
+use std::array::from_fn;
+
+use geometry::{Hierarchy, Level};
 use serde::{Deserialize, Serialize};
-use tile::{Cast, PANEL, Square};
+use tile::{Cast, PANEL, QUAD, QUADS_IN_PANEL, Square};
 
 use super::moments::OVERLAP_MARGIN;
 use super::{PROBES, accumulate};
 
-/// Rotating a square rounds 32 times on the way to each result, and four variables of the level below stand behind
-/// each smooth one.
-const ROTATION_ROUNDINGS: f64 = 4.0 * 2.0 * PANEL as f64;
+/// Multiplying by an orthogonal matrix of order `k` adds at most `k^1.5` roundoffs to the error of a square, as a
+/// share of its Frobenius norm. This is for both sides, and a cell's rotation.
+const ROTATION_ROUNDINGS: f64 = 2.0 * 64.0;
+/// Likewise for a mixing, whose order is 32.
+const MIXING_ROUNDINGS: f64 = 2.0 * 182.0;
 
 /// How much the inverse factor magnifies errors in the entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sensitivity {
     /// `Ug . Uh` for each pair of different probes, where `U` is the inverse of the Cholesky factor.
     overlaps: Vec<f64>,
-    /// Over the regressions: the squared 1-norm of each one's weights, times the error of the entries that it
-    /// weighs, in units of the error of an entry between sites.
+    /// Over the regressions: what each makes of the errors of its covariances, in units of the error of an entry.
     regressions: f64,
 }
 
@@ -39,12 +42,28 @@ impl Sensitivity {
         Self { overlaps, regressions: 0.0 }
     }
 
-    /// Counts one panel of regressions at a level.
-    pub fn add_regressions(&mut self, level: usize, weights: &[Square]) {
-        let add = |sums: [f64; PANEL], row: &[f64; PANEL]| std::array::from_fn(|k| sums[k] + row[k].abs());
-        let norms = weights.as_flattened().iter().fold([0.0; PANEL], add);
-        let error = Hierarchy::sites_in_cell(level) as f64 * after_rotations(level + 1);
-        self.regressions += error * norms.iter().map(|norm| norm * norm).sum::<f64>();
+    /// Counts a block of regressions at the last of these `levels`, given its quads and the panels of its weights.
+    ///
+    /// The quads fall into groups with the same [support](Level::support). Between groups on `s` and `t` sites the
+    /// errors have a Frobenius norm of at most `sqrt(s t)` entries' errors, times what the rotations add. So each
+    /// group's weights count by their Euclidean norm.
+    pub fn add_regressions(&mut self, levels: &[Level], quads: &[u32], weights: &[Square]) {
+        let level = levels.len() - 1;
+        let support = |&(_, quad): &(usize, &u32)| levels[level].support(*quad as usize / QUADS_IN_PANEL);
+        let mut members: Vec<_> = quads.iter().enumerate().collect();
+        members.sort_unstable_by_key(|&(_, quad)| quad);
+        let mixed = levels.iter().filter(|level| level.grains.start.is_finite()).count();
+        let roundings = levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS;
+        for panel in weights.as_flattened().chunks(quads.len() * QUAD) {
+            let mut norms = [0.0; PANEL];
+            for group in members.chunk_by(|a, b| support(a) == support(b)) {
+                let rows = group.iter().flat_map(|(nth, _)| &panel[nth * QUAD..][..QUAD]);
+                let squares = rows.fold([0.0; PANEL], |sums, row| from_fn(|k| sums[k] + row[k] * row[k]));
+                let sites = (support(&group[0]).len() * Hierarchy::sites_in_cell(level)) as f64;
+                norms = from_fn(|k| norms[k] + (sites * squares[k]).sqrt());
+            }
+            self.regressions += (1.0 + roundings / 2.5) * tile::dot(&norms, &norms);
+        }
     }
 
     pub fn add(&mut self, other: &Self) {
@@ -62,9 +81,4 @@ impl Sensitivity {
     pub(super) fn total(&self, sites: f64) -> f64 {
         sites * self.inverse_norm() + self.regressions
     }
-}
-
-/// How many times larger an entry's error has become, for each site behind it, after this many rotations.
-fn after_rotations(count: usize) -> f64 {
-    1.0 + count as f64 * ROTATION_ROUNDINGS / 2.5
 }

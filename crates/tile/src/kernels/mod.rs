@@ -12,6 +12,7 @@ pub(crate) mod bordered;
 pub(crate) mod convert;
 pub(crate) mod family;
 pub(crate) mod fingerprint;
+pub(crate) mod mixing;
 mod prefetch;
 pub(crate) mod product;
 pub(crate) mod quads;

@@ -243,11 +243,11 @@ impl<const N: usize> Job for Reviewing<'_, N> {
     }
 }
 
-/// Four combinations of the columns of a square.
+/// Four combinations of some columns.
 #[inline(always)]
-fn combine<I: Isa>(
+pub(super) fn combine<I: Isa>(
     _: I,
-    square: &Square,
+    columns: &[[f64; PANEL]],
     weight: impl Fn(usize, usize) -> f64,
 ) -> Aligned<[[f64; PANEL]; QUAD]> {
     let (mut combined, lanes) = (Aligned([[0.0; PANEL]; QUAD]), I::Double::LANES);
@@ -255,7 +255,7 @@ fn combine<I: Isa>(
         // SAFETY: the first argument proves the features, and two vectors divide a panel.
         unsafe {
             let mut sums = [[I::Double::zero(); 2]; QUAD];
-            for (c, column) in square.iter().enumerate() {
+            for (c, column) in columns.iter().enumerate() {
                 let start = column.as_ptr().add(lane);
                 let column = [I::Double::load(start), I::Double::load(start.add(lanes))];
                 for (v, sums) in sums.iter_mut().enumerate() {

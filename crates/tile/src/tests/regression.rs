@@ -3,7 +3,9 @@
 use std::array::from_fn;
 
 use super::*;
-use crate::{BLANK, Bordered, PANEL, QUAD, Quad, QuadId, Quads, Square, TARGET_PANELS};
+use crate::{
+    BLANK, BLOCK_QUADS, BlockBasis, Bordered, Mixing, PANEL, QUAD, Quad, QuadId, Quads, Square, TARGET_PANELS,
+};
 
 fn squares(count: usize, seed: usize) -> Vec<Square> {
     let numbers = random(PANEL, count.max(1) * PANEL, seed);
@@ -78,6 +80,48 @@ fn a_review_finds_any_one_wrong_entry_of_a_rotation() {
             wrong[quad].as_flattened_mut()[entry] += 1e-9;
             assert!(crate::review(&wrong, &square, &rows, &columns).gap > 9e-10);
             assert!(crate::review(&[wrong[quad]], &square, &rows, &columns).gap > 9e-10);
+        }
+    });
+}
+
+#[test]
+fn rotated_blocks_match_their_vectors_and_a_review_finds_a_wrong_entry() {
+    for_each_family(|| {
+        for mixed in [[true, true], [true, false], [false, true]] {
+            let numbers = squares(32, 7);
+            let (fours, given) =
+                (numbers.as_chunks::<4>().0, numbers[16..].as_chunks().0.try_into().unwrap());
+            let mixings: [&Mixing; 2] = [2, 3].map(|nth| fours[nth].as_chunks().0.try_into().unwrap());
+            let bases = [0, 1].map(|side| BlockBasis {
+                rotations: &fours[side],
+                mixing: mixed[side].then_some(mixings[side]),
+            });
+            let (mut all, mut smooth) = ([Quad::default(); BLOCK_QUADS], [Quad::default(); PANEL]);
+            crate::rotate_blocks(&mut all, given, bases);
+            crate::rotate_blocks(&mut smooth, given, bases);
+            assert!(all.iter().step_by(PANEL).eq(&smooth));
+            for c in 0..4 {
+                // The weights of the variables of one cell, and then their covariances with the other block.
+                let mut weights = [BLANK; 4];
+                (0..PANEL).for_each(|v| weights[c][v][v] = 1.0);
+                bases[1].synthesize(&mut weights);
+                let entry = |r: usize, i: usize, v| {
+                    sum(64, |j| given[r][j / 16][j % 16][i] * weights[j / 16][j % 16][v])
+                };
+                let mut image = from_fn(|r| from_fn(|i| from_fn(|v| entry(r, i, v))));
+                bases[0].analyse(&mut image);
+                for (r, (i, v)) in (0..4).flat_map(|r| pairs(PANEL).map(move |pair| (r, pair))) {
+                    let quad = all[(c * 4 + r) * PANEL + v / QUAD * QUAD + i / QUAD];
+                    assert_near(quad[v % QUAD][i % QUAD] / 1e3, image[r][i][v] / 1e3);
+                }
+            }
+            assert!(crate::review_blocks(&smooth, given, bases).gap < 1e-8);
+            assert!(crate::review_blocks(&all, given, bases).gap < 1e-8);
+            for quad in 0..BLOCK_QUADS {
+                let mut wrong = all;
+                wrong[quad].as_flattened_mut()[quad % 13] += 1e-6;
+                assert!(crate::review_blocks(&wrong, given, bases).gap > 9e-7);
+            }
         }
     });
 }

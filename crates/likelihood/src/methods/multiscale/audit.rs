@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use geometry::{Hierarchy, Level, SIBLINGS};
+use rustc_hash::FxHashMap;
 use tile::{Aligned, BLANK, Fingerprint, PANEL, QUADS_IN_PANEL, Square};
 
 use super::matrix::Matrix;
@@ -93,6 +94,7 @@ impl Witnessed {
         blocks: impl Iterator<Item = Vec<usize>>,
     ) -> Fingerprint {
         let (mut known, mut sum) = (vec![0; pair(cells.len(), 0)], Wrapping(0));
+        let mut mixed = FxHashMap::default();
         for places in blocks {
             for (nth, &row) in places.iter().enumerate() {
                 for &column in &places[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)] {
@@ -100,11 +102,17 @@ impl Witnessed {
                     let (row, column) = if is_transposed { (column, row) } else { (row, column) };
                     let (a, b) = (row / QUADS_IN_PANEL, column / QUADS_IN_PANEL);
                     let entries = &mut known[pair(a, b)];
+                    let (a, b) = (cells[a] as usize, cells[b] as usize);
                     if *entries == 0 {
-                        *entries = self.entries(matrix, level, cells[a] as usize, cells[b] as usize).0;
+                        let (blocks, cells) = ((a / SIBLINGS, b / SIBLINGS), &matrix.levels()[level]);
+                        let of_blocks = || self.entries(matrix, level + 1, blocks.0, blocks.1);
+                        *entries = match cells.is_mixed(a) || cells.is_mixed(b) {
+                            true => mixed.entry(blocks).or_insert_with(of_blocks).0,
+                            false => self.entries(matrix, level, a, b).0,
+                        };
                     }
                     let quad = column % QUADS_IN_PANEL * QUADS_IN_PANEL + row % QUADS_IN_PANEL;
-                    sum += Wrapping(*entries) + mark(quad, is_transposed);
+                    sum += Wrapping(*entries) + mark([a, b], quad, is_transposed);
                 }
             }
         }
@@ -112,9 +120,10 @@ impl Witnessed {
     }
 }
 
-/// Tells apart the quads of a square and their transposes, which all come of the same entries.
+/// Tells apart the quads between two blocks and their transposes, which may all come of the same entries.
 #[inline]
-pub(super) fn mark(quad: usize, is_transposed: bool) -> Fingerprint {
+pub(super) fn mark([a, b]: [usize; 2], quad: usize, is_transposed: bool) -> Fingerprint {
+    let quad = (b % SIBLINGS * SIBLINGS + a % SIBLINGS) * PANEL + quad;
     Wrapping(2 * quad as u64 + u64::from(is_transposed)) * Wrapping(0x9e37_79b9_7f4a_7c15)
 }
 
@@ -130,15 +139,21 @@ fn generated<const MOST: usize>(matrix: &Matrix, a: usize, columns: Range<usize>
     tile::fingerprint(squares.as_flattened().as_flattened())
 }
 
-/// Whether the rotations of these cells, and of all below them, are still orthogonal. The log-determinant counts on it.
-pub(crate) fn are_orthogonal(levels: &[Level], level: usize, cells: Range<usize>) -> bool {
+/// Whether the bases of these blocks, and of all below them, are still orthogonal. The log-determinant counts on it.
+pub(crate) fn are_orthogonal(levels: &[Level], level: usize, blocks: Range<usize>) -> bool {
+    let is_near = |a: &[Square], b: &[Square], diagonal: f64| {
+        let Aligned(excess) = &mut Aligned(BLANK);
+        (0..PANEL).for_each(|d| excess[d][d] = -diagonal);
+        tile::add_products_transposed(excess, a, b);
+        excess.as_flattened().iter().fold(true, |all, entry| all & (entry.abs() <= ORTHOGONALITY))
+    };
     levels.iter().zip((0..=level).rev()).all(|(below, depth)| {
         let size = SIBLINGS.pow(depth as u32);
-        below.rotations[cells.start * size..cells.end * size].chunks(1).all(|rotation| {
-            let Aligned(excess) = &mut Aligned(BLANK);
-            (0..PANEL).for_each(|d| excess[d][d] = -1.0);
-            tile::add_products_transposed(excess, rotation, rotation);
-            excess.as_flattened().iter().fold(true, |all, entry| all & (entry.abs() <= ORTHOGONALITY))
+        (blocks.start * size..blocks.end * size).map(|block| below.basis(block)).all(|basis| {
+            basis.rotations.chunks(1).all(|rotation| is_near(rotation, rotation, 1.0))
+                && basis
+                    .mixing
+                    .is_none_or(|[a, b]| is_near(a, a, 1.0) && is_near(a, b, 0.0) && is_near(b, b, 1.0))
         })
     })
 }

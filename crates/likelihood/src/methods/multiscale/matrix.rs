@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 
 use geometry::{Hierarchy, Level, SIBLINGS};
 use rustc_hash::FxHashMap;
-use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
+use tile::{Aligned, BLANK, BLOCK_QUADS, Fingerprint, PANEL, QUAD, Quad, Square};
 
 use super::basis::Basis;
 use crate::faults::{self, Place};
@@ -19,9 +19,13 @@ use crate::operator::Entries;
 /// A rotation is wrong if it misses its sums by more than this many times the sites in its cell. The diagonal is
 /// at most 2, so rounding could in the worst case do more than this, and in practice does under a quarter.
 const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
+/// Likewise for the sites in a block, which has four times as many sums to miss.
+const MIXING_SLACK: f64 = 2.0 * ROTATION_SLACK;
 /// Added to the balance of what is known to be wrong.
 const SPOILT: Fingerprint = Wrapping(0xd1b5_4a32_d192_ed03);
 
+/// [`Matrix::between`] or [`Matrix::remember`].
+type Source = fn(&Matrix, usize, usize, usize, &mut Square) -> Fingerprint;
 type Remembered = Mutex<FxHashMap<u32, (Box<Square>, Fingerprint)>>;
 
 /// One node's view of the matrix, at every level.
@@ -67,6 +71,15 @@ impl Matrix {
             return *balance;
         }
         drop(row);
+        let balance = match [a, b].iter().any(|&block| self.levels()[below].mixings[block].is_some()) {
+            true => self.assemble_mixed(below, [a, b], square),
+            false => self.assemble(below, [a, b], square),
+        };
+        if a == b { balance + mirror(square) } else { balance }
+    }
+
+    /// The smooth part of the covariance of two blocks that are not mixed, and its balance.
+    fn assemble(&self, level: usize, [a, b]: [usize; 2], square: &mut Square) -> Fingerprint {
         let (mut balance, Aligned(children)) = (Wrapping(0), &mut Aligned([BLANK; SIBLINGS]));
         if a == b {
             *square = BLANK;
@@ -74,26 +87,81 @@ impl Matrix {
         for (r, a) in (a * SIBLINGS..).take(SIBLINGS).enumerate() {
             let first = b * SIBLINGS;
             let children = &mut children[..SIBLINGS.min(a + 1 - first)];
-            if below == 0 {
-                self.entries.generate(a, first, children);
-                faults::expose(Place::Generated, children.as_flattened_mut().as_flattened_mut());
-            } else {
-                (first..)
-                    .zip(&mut *children)
-                    .for_each(|(b, child)| balance += self.between(below, a, b, child));
-            }
+            balance += self.row(level, a, first, children, Self::between);
             for (c, child) in children.iter().enumerate() {
-                let (quad, change) = self.project(below, [a, first + c], child);
+                let (quad, change) = self.project(level, [a, first + c], child);
                 balance += change;
-                let columns = square[c * QUAD..].iter_mut();
-                columns.zip(quad).for_each(|(column, part)| column.as_chunks_mut().0[r] = part);
+                place(square, [r, c], &quad);
             }
-        }
-        for (c, r) in (0..if a == b { PANEL } else { 0 }).flat_map(|c| (0..c).map(move |r| (c, r))) {
-            balance += tile::fingerprint(&[square[c][r]]) - tile::fingerprint(&[square[r][c]]);
-            square[c][r] = square[r][c];
         }
         balance
+    }
+
+    /// The same if either is mixed.
+    #[inline(never)]
+    fn assemble_mixed(&self, level: usize, blocks: [usize; 2], square: &mut Square) -> Fingerprint {
+        let Aligned(quads) = &mut Aligned([Quad::default(); PANEL]);
+        let (entries, own) = self.rotate_blocks(level, blocks, quads, Self::between);
+        quads
+            .iter()
+            .enumerate()
+            .for_each(|(nth, quad)| place(square, [nth % SIBLINGS, nth / SIBLINGS], quad));
+        entries - own.iter().sum::<Fingerprint>()
+    }
+
+    /// The squares between cell `a` and the cells from `first` on, and their balance.
+    fn row(
+        &self,
+        level: usize,
+        a: usize,
+        first: usize,
+        squares: &mut [Square],
+        source: Source,
+    ) -> Fingerprint {
+        if level > 0 {
+            return (first..).zip(squares).map(|(b, square)| source(self, level, a, b, square)).sum();
+        }
+        self.entries.generate(a, first, squares);
+        faults::expose(Place::Generated, squares.as_flattened_mut().as_flattened_mut());
+        Wrapping(0)
+    }
+
+    /// Writes the quads between blocks `a >= b`, as [`tile::rotate_blocks`] does. Returns the balance of each, which
+    /// stands for all the entries between the blocks.
+    pub(super) fn between_blocks<const N: usize>(
+        &self,
+        level: usize,
+        blocks: [usize; 2],
+        quads: &mut [Quad; N],
+    ) -> [Fingerprint; N] {
+        let (entries, own) = self.rotate_blocks(level, blocks, quads, Self::remember);
+        own.map(|own| entries - own)
+    }
+
+    /// Returns the fingerprint of the entries behind the quads, and that of each.
+    fn rotate_blocks<const N: usize>(
+        &self,
+        level: usize,
+        [a, b]: [usize; 2],
+        quads: &mut [Quad; N],
+        source: Source,
+    ) -> (Fingerprint, [Fingerprint; N]) {
+        let (mut balance, Aligned(squares)) = (Wrapping(0), &mut Aligned([[BLANK; SIBLINGS]; SIBLINGS]));
+        for (r, row) in squares.iter_mut().enumerate() {
+            let count = if a == b { r + 1 } else { SIBLINGS };
+            balance += self.row(level, a * SIBLINGS + r, b * SIBLINGS, &mut row[..count], source);
+        }
+        for (r, c) in (0..if a == b { SIBLINGS } else { 0 }).flat_map(|r| (0..r).map(move |c| (r, c))) {
+            balance -= tile::fingerprint(squares[r][c].as_flattened());
+            squares[c][r] = std::array::from_fn(|v| squares[r][c].map(|column| column[v]));
+        }
+        let bases = [a, b].map(|block| self.levels()[level].basis(block));
+        tile::rotate_blocks(quads, squares, bases);
+        let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
+        faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
+        let review = tile::review_blocks(quads, squares, bases);
+        let is_right = review.gap <= MIXING_SLACK * Hierarchy::sites_in_cell(level + 1) as f64;
+        (balance + review.square + if is_right { Wrapping(0) } else { SPOILT }, review.quads)
     }
 
     /// As [`Self::between`], for a square that is likely to be wanted again.
@@ -152,4 +220,18 @@ impl Matrix {
         let is_right = review.gap <= ROTATION_SLACK * Hierarchy::sites_in_cell(level) as f64;
         (if is_right { review.square } else { review.square + SPOILT }, review.quads)
     }
+}
+
+fn place(square: &mut Square, [r, c]: [usize; 2], quad: &Quad) {
+    square[c * QUAD..].iter_mut().zip(quad).for_each(|(column, part)| column.as_chunks_mut().0[r] = *part);
+}
+
+/// Copies the lower half of a square to the upper, and returns how much larger that makes its balance.
+fn mirror(square: &mut Square) -> Fingerprint {
+    let mut change = Wrapping(0);
+    for (c, r) in (0..PANEL).flat_map(|c| (0..c).map(move |r| (c, r))) {
+        change += tile::fingerprint(&[square[c][r]]) - tile::fingerprint(&[square[r][c]]);
+        square[c][r] = square[r][c];
+    }
+    change
 }

@@ -44,7 +44,7 @@ pub(crate) struct Multiscale {
 
 impl Multiscale {
     pub fn new(problem: &Problem, setup: Arc<Setup>, shape: Shape, budget: f64) -> Self {
-        Self { setup, basis: Basis::of(problem, shape.levels), shape, budget }
+        Self { basis: Basis::of(problem, &setup.covariance, shape.levels), setup, shape, budget }
     }
 
     /// How hard the regressions are, from a few. Nothing if the method is likely to give way.

@@ -3,7 +3,7 @@
 //! A panel of vectors has a square for each cell.
 
 use geometry::{Level, SIBLINGS};
-use tile::{BLANK, QUAD, Square};
+use tile::{QUAD, Square};
 
 use crate::operator::add;
 
@@ -12,9 +12,8 @@ pub(crate) fn analyse(levels: &[Level], mut first: usize, sites: &[Square]) -> V
     let mut all = vec![sites.to_vec()];
     for level in levels {
         let cells = all.last_mut().expect("it starts with one");
-        for (cell, rotation) in cells.iter_mut().zip(&level.rotations[first..]) {
-            let given = std::mem::replace(cell, BLANK);
-            tile::add_products_transposed(cell, &[given], std::slice::from_ref(rotation));
+        for (block, cells) in (first / SIBLINGS..).zip(cells.as_chunks_mut().0) {
+            level.basis(block).analyse(cells);
         }
         let parent = |cells: &[Square]| std::array::from_fn(|v| cells[v / QUAD][v % QUAD]);
         let parents = cells.chunks(SIBLINGS).map(parent).collect();
@@ -28,12 +27,11 @@ pub(crate) fn analyse(levels: &[Level], mut first: usize, sites: &[Square]) -> V
 pub(crate) fn synthesize(levels: &[Level], first: usize, mut all: Vec<Vec<Square>>) -> Vec<Square> {
     let mut parents = all.pop().expect("the coarse variables come last");
     for (depth, (level, mut cells)) in levels.iter().zip(all).enumerate().rev() {
-        let rotations = &level.rotations[first / SIBLINGS.pow(depth as u32)..];
-        let smooth = parents.as_flattened().chunks(QUAD);
-        for ((cell, rotation), smooth) in cells.iter_mut().zip(rotations).zip(smooth) {
-            let mut rotated = std::mem::replace(cell, BLANK);
-            add(rotated.as_flattened_mut(), smooth.as_flattened());
-            tile::add_products(cell, &[rotated], std::slice::from_ref(rotation), 1);
+        for (cell, smooth) in cells.iter_mut().zip(parents.as_flattened().chunks(QUAD)) {
+            add(cell.as_flattened_mut(), smooth.as_flattened());
+        }
+        for (block, cells) in (first / SIBLINGS.pow(depth as u32 + 1)..).zip(cells.as_chunks_mut().0) {
+            level.basis(block).synthesize(cells);
         }
         parents = cells;
     }
@@ -45,10 +43,8 @@ pub(crate) fn analyse_vector(levels: &[Level], sites: Vec<f64>) -> Vec<Vec<f64>>
     let mut all = vec![sites];
     for level in levels {
         let cells = all.last_mut().expect("it starts with one").as_chunks_mut().0;
-        for (cell, rotation) in cells.iter_mut().zip(&level.rotations) {
-            for (given, weights) in std::mem::replace(cell, BLANK[0]).into_iter().zip(rotation) {
-                cell.iter_mut().zip(weights).for_each(|(sum, weight)| *sum += given * weight);
-            }
+        for (block, cells) in cells.as_chunks_mut().0.iter_mut().enumerate() {
+            level.basis(block).analyse_vector(cells);
         }
         let parents = cells.iter().flat_map(|cell| &cell[..QUAD]).copied().collect();
         all.push(parents);

@@ -81,7 +81,7 @@ impl TaskClass<2> for Coarse {
                 tile.squares_mut(c)[r] = transposed(&square);
             }
         }
-        if ![rows, columns].into_iter().all(|cells| are_orthogonal(&basis.levels, shape.levels, cells)) {
+        if ![rows, columns].into_iter().all(|cells| are_orthogonal(&basis.levels, shape.levels - 1, cells)) {
             return Err(Failure::Damaged);
         }
         let tile = node.keep(tile)?;

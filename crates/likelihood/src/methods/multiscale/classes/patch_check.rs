@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use geometry::SIBLINGS;
+use itertools::Itertools;
 use ptg::{Form, Home};
 use tile::{Cast, Dense, Precision, QUAD, TARGET_PANELS};
 
@@ -96,9 +98,9 @@ impl TaskClass<1> for PatchChecks {
 impl PatchChecks {
     fn measure(&self, level: usize, patch: &Patch, tile: &Cast, residuals: &Dense) -> Ran {
         let Context { setup, basis, .. } = &*self.0;
-        let is_orthogonal =
-            |&cell: &u32| are_orthogonal(&basis.levels, level, cell as usize..cell as usize + 1);
-        if tile.checksum() != patch.checksum || !patch.cells.iter().all(is_orthogonal) {
+        let mut reached = patch.cells.iter().map(|&cell| cell as usize / SIBLINGS).dedup();
+        let is_orthogonal = |block: usize| are_orthogonal(&basis.levels, level, block..block + 1);
+        if tile.checksum() != patch.checksum || !reached.all(is_orthogonal) {
             return Err(Failure::Damaged);
         }
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
@@ -106,9 +108,7 @@ impl PatchChecks {
         let (mut g, mut z, mut gathered) = (setup.zeros(cells), setup.zeros(cells), Vec::new());
         for (nth, Block { places, weights, probes }) in blocks(patch, tile, setup.panels()).enumerate() {
             sums.checksum = sums.checksum.wrapping_add(tile::checksum(weights));
-            for panel in weights.chunks(weights.len() / TARGET_PANELS) {
-                sums.sensitivity.add_regressions(level, panel);
-            }
+            sums.sensitivity.add_regressions(&basis.levels[..=level], &patch.quads[nth], weights);
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let quads = residuals.squares(panel).as_flattened().as_chunks::<QUAD>().0;
                 gathered.clear();

@@ -1,8 +1,8 @@
 //! The rotated covariances that the blocks of one patch share, each made when it is first wanted.
 
-use geometry::Level;
+use geometry::{Level, SIBLINGS};
 use rustc_hash::FxHashMap;
-use tile::{Aligned, BLANK, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads, Square};
+use tile::{Aligned, BLANK, BLOCK_QUADS, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads, Square};
 
 use crate::faults::{self, Place};
 use crate::methods::multiscale::audit::mark;
@@ -122,32 +122,62 @@ impl<'a> Nearby<'a> {
     /// What a quad's fingerprint lacks of that of its entries and its [`mark`].
     #[inline]
     pub fn balance(&self, id: QuadId) -> Fingerprint {
-        self.balances[id.index()] + mark(0, id.is_transposed())
+        self.balances[id.index()] + mark([0; 2], 0, id.is_transposed())
     }
 
     #[inline(never)]
     fn make(&mut self, a: Member, b: Member, extent: u32) -> QuadId {
+        if [a, b].iter().any(|member| self.cells().is_mixed(member.cell as usize)) {
+            let blocks = [a, b].map(|member| member.cell as usize / SIBLINGS);
+            match extent {
+                Known::SMOOTH => self.make_mixed::<PANEL>(blocks, extent),
+                _ => self.make_mixed::<BLOCK_QUADS>(blocks, extent),
+            }
+            return self.known[a.slot as usize][b.slot as usize].first(extent).expect("it was just made");
+        }
         let (Aligned(square), Aligned(rotated)) = (&mut self.square, &mut self.rotated);
         let cells = [a.cell as usize, b.cell as usize];
         let balance = self.matrix.remember(self.level, cells[0], cells[1], square);
         let count = if extent == Known::SMOOTH {
             let change;
             (rotated[0], change) = self.matrix.project(self.level, cells, square);
-            self.balances.push(balance + change + mark(0, false));
+            self.balances.push(balance + change + mark(cells, 0, false));
             1
         } else {
             let changes = self.matrix.rotate(self.level, cells, square, rotated);
-            self.balances.extend((0..PANEL).map(|quad| balance + changes[quad] + mark(quad, false)));
+            self.balances.extend((0..PANEL).map(|quad| balance + changes[quad] + mark(cells, quad, false)));
             PANEL
         };
         faults::expose(Place::Kept, rotated[..count].as_flattened_mut().as_flattened_mut());
         let first = self.quads.extend(&rotated[..count]);
+        self.note(a, b, first, extent);
+        first
+    }
+
+    /// A mixed variable has weight in all of its block, so the pairs of cells of two blocks are made together.
+    fn make_mixed<const N: usize>(&mut self, blocks: [usize; 2], extent: u32) {
+        let Aligned(quads) = &mut Aligned([Quad::default(); N]);
+        let (balances, each) = (self.matrix.between_blocks(self.level, blocks, quads), N / PANEL);
+        let members: [[_; SIBLINGS]; 2] =
+            blocks.map(|block| std::array::from_fn(|nth| self.member((block * SIBLINGS + nth) as u32, 0)));
+        for (nth, (quads, balances)) in quads.chunks_mut(each).zip(balances.chunks(each)).enumerate() {
+            let (a, b) = (members[0][nth % SIBLINGS], members[1][nth / SIBLINGS]);
+            if a.cell >= b.cell {
+                let cells = [a.cell as usize, b.cell as usize];
+                self.balances.extend((0..each).map(|quad| balances[quad] + mark(cells, quad, false)));
+                faults::expose(Place::Kept, quads.as_flattened_mut().as_flattened_mut());
+                let first = self.quads.extend(quads);
+                self.note(a, b, first, extent);
+            }
+        }
+    }
+
+    fn note(&mut self, a: Member, b: Member, first: QuadId, extent: u32) {
         let slots = self.known.len();
         for (row, column, first) in [(b, a, first.transposed()), (a, b, first)] {
             let row = &mut self.known[row.slot as usize];
             row.resize(slots, Known::NOTHING);
             row[column.slot as usize] = Known::new(first, extent);
         }
-        first
     }
 }

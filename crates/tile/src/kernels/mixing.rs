@@ -1,0 +1,236 @@
+//! Rotating the covariances between two *blocks* of four cells, whose variables may be mixed across the cells.
+//!
+//! A block's *panel* `k` is made of quad `k` of each cell. After each cell's own rotation, a *mixing* rotates the first
+//! two panels together.
+
+use std::array::from_fn;
+
+use super::family::{Family, Job};
+use super::fingerprint::{self, Fingerprint};
+use super::quads::{QUAD, QUADS_IN_PANEL, Quad, Review, combine};
+use super::simd::Isa;
+use crate::{Aligned, BLANK, PANEL, Square, add_products, add_products_transposed};
+
+/// The quads of each cell that a mixing takes.
+pub const MIXED_QUADS: usize = 2;
+/// The quads between two blocks.
+pub const BLOCK_QUADS: usize = PANEL * PANEL;
+/// In a block.
+const CELLS: usize = QUADS_IN_PANEL;
+
+/// Entry `[to][from][r][v]` is the weight of variable `r` of panel `from` in variable `v` of panel `to`.
+pub type Mixing = [[Square; MIXED_QUADS]; MIXED_QUADS];
+/// The squares between two blocks, by the cell of the rows and then that of the columns.
+pub type BlockSquares = [[Square; CELLS]; CELLS];
+
+/// The orthogonal map from a block's variables to its smooth variables and details.
+#[derive(Clone, Copy)]
+pub struct BlockBasis<'a> {
+    /// One for each cell. They come first.
+    pub rotations: &'a [Square; CELLS],
+    /// None stands for the identity.
+    pub mixing: Option<&'a Mixing>,
+}
+
+impl BlockBasis<'_> {
+    /// Rotates a panel of vectors on the block's cells. Afterwards each cell starts with its smooth quad.
+    pub fn analyse(self, cells: &mut [Square; CELLS]) {
+        for (cell, rotation) in cells.iter_mut().zip(self.rotations) {
+            let given = std::mem::replace(cell, BLANK);
+            add_products_transposed(cell, &[given], std::slice::from_ref(rotation));
+        }
+        if let Some(mixing) = self.mixing {
+            mix(cells, |to, panel, given| add_products_transposed(panel, given, &mixing[to]));
+        }
+    }
+
+    /// The transpose of [`Self::analyse`], which undoes it.
+    pub fn synthesize(self, cells: &mut [Square; CELLS]) {
+        if let Some(mixing) = self.mixing {
+            let squares = mixing.as_flattened();
+            mix(cells, |from, panel, given| add_products(panel, given, &squares[from..], MIXED_QUADS));
+        }
+        for (cell, rotation) in cells.iter_mut().zip(self.rotations) {
+            let given = std::mem::replace(cell, BLANK);
+            add_products(cell, &[given], std::slice::from_ref(rotation), 1);
+        }
+    }
+
+    /// As [`Self::analyse`], for one vector.
+    #[inline(always)]
+    pub fn analyse_vector(self, cells: &mut [[f64; PANEL]; CELLS]) {
+        for (cell, rotation) in cells.iter_mut().zip(self.rotations) {
+            *cell = weighted_sum(rotation, cell);
+        }
+        if let Some(mixing) = self.mixing {
+            mix(cells, |to, panel, given| {
+                *panel = weighted_sum(mixing[to].as_flattened(), given.as_flattened())
+            });
+        }
+    }
+
+    /// The weights of the sum of the first `quads` of every cell.
+    #[inline(always)]
+    fn weights_of_sum(self, quads: usize) -> [[f64; PANEL]; CELLS] {
+        let mut cells = [from_fn(|v| f64::from(v < quads * QUAD)); CELLS];
+        if let Some(mixing) = self.mixing {
+            mix(&mut cells, |from, panel, given| {
+                for (r, sum) in panel.iter_mut().enumerate() {
+                    *sum = dot(&mixing[0][from][r], &given[0]) + dot(&mixing[1][from][r], &given[1]);
+                }
+            });
+        }
+        for (cell, rotation) in cells.iter_mut().zip(self.rotations) {
+            let given = *cell;
+            cell.iter_mut().zip(rotation).for_each(|(sum, row)| *sum = dot(row, &given));
+        }
+        cells
+    }
+}
+
+/// Replaces the mixed panels. `make` is given the number of a panel, its zeros, and the panels as they were.
+#[inline(always)]
+fn mix<T: Copy + Default>(
+    cells: &mut [[T; PANEL]; CELLS],
+    make: impl Fn(usize, &mut [T; PANEL], &[[T; PANEL]; MIXED_QUADS]),
+) {
+    let given = from_fn(|k| from_fn(|v| cells[v / QUAD][k * QUAD + v % QUAD]));
+    for k in 0..MIXED_QUADS {
+        let mut panel = [T::default(); PANEL];
+        make(k, &mut panel, &given);
+        cells
+            .iter_mut()
+            .zip(panel.as_chunks::<QUAD>().0)
+            .for_each(|(cell, quad)| cell.as_chunks_mut().0[k] = *quad);
+    }
+}
+
+#[inline(always)]
+fn weighted_sum(rows: &[[f64; PANEL]], weights: &[f64]) -> [f64; PANEL] {
+    let mut sums = [0.0; PANEL];
+    for (row, weight) in rows.iter().zip(weights) {
+        for lane in 0..PANEL {
+            sums[lane] += row[lane] * weight;
+        }
+    }
+    sums
+}
+
+/// Added up by halves, as vectors do it.
+#[inline(always)]
+fn dot(a: &[f64; PANEL], b: &[f64; PANEL]) -> f64 {
+    let mut sums = [0.0; QUAD];
+    for v in 0..PANEL {
+        sums[v % QUAD] += a[v] * b[v];
+    }
+    (sums[0] + sums[2]) + (sums[1] + sums[3])
+}
+
+/// Writes the rotated quads between two blocks: all [`BLOCK_QUADS`], or the sixteen smooth ones with the same bits.
+/// They go by the cell of the columns, then that of the rows, and within that pair as [`rotate`](crate::rotate) has them.
+pub fn rotate_blocks<const N: usize>(quads: &mut [Quad; N], squares: &BlockSquares, bases: [BlockBasis; 2]) {
+    Family::current().run(Rotate { quads, squares, bases });
+}
+
+/// How many quads of each cell are among `N` between two blocks.
+const fn quads_of_cell(n: usize) -> usize {
+    assert!(n == PANEL || n == BLOCK_QUADS);
+    n.isqrt() / CELLS
+}
+
+struct Rotate<'a, const N: usize> {
+    quads: &'a mut [Quad; N],
+    squares: &'a BlockSquares,
+    bases: [BlockBasis<'a>; 2],
+}
+
+impl<const N: usize> Job for Rotate<'_, N> {
+    type Output = ();
+
+    /// Takes the columns through both stages, a panel at a time, and then the rows of each quad of those columns.
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) {
+        let (Self { quads, squares, bases: [rows, columns] }, wanted) = (self, const { quads_of_cell(N) });
+        let Aligned(unmixed) = &mut Aligned([[BLANK; MIXED_QUADS]; CELLS]);
+        let Aligned(panels) = &mut Aligned([[[[0.0; QUAD]; QUAD]; CELLS]; QUADS_IN_PANEL]);
+        if columns.mixing.is_some() {
+            for (squares, unmixed) in squares.iter().zip(&mut *unmixed) {
+                for (c, (square, rotation)) in squares.iter().zip(columns.rotations).enumerate() {
+                    for (k, panel) in unmixed.iter_mut().enumerate() {
+                        panel.as_chunks_mut().0[c] = combine(isa, square, |r, v| rotation[r][k * QUAD + v]).0;
+                    }
+                }
+            }
+        }
+        for (k, c) in (0..wanted * CELLS).map(|quad| (quad / CELLS, quad % CELLS)) {
+            for r in 0..CELLS {
+                let Aligned(half) = &match columns.mixing.and_then(|mixing| mixing.get(k)) {
+                    Some(mixing) => {
+                        combine(isa, unmixed[r].as_flattened(), |r, v| mixing.as_flattened()[r][c * QUAD + v])
+                    }
+                    None => combine(isa, &squares[r][c], |r, v| columns.rotations[c][r][k * QUAD + v]),
+                };
+                let Aligned(whole) = &combine(isa, &rows.rotations[r], |r, v| half[v][r]);
+                for (q, panel) in panels.iter_mut().enumerate() {
+                    for v in 0..QUAD {
+                        panel[r][v] = whole[v].as_chunks().0[q];
+                    }
+                }
+            }
+            for q in 0..wanted {
+                let mut four = panels[q];
+                if let Some(mixing) = rows.mixing.and_then(|mixing| mixing.get(q)) {
+                    let given = panels.as_flattened();
+                    let Aligned(mixed) =
+                        &combine(isa, mixing.as_flattened(), |r, v| given[r / QUAD][v][r % QUAD]);
+                    for (r, v) in (0..PANEL).map(|part| (part / QUAD, part % QUAD)) {
+                        four[r][v] = mixed[v].as_chunks().0[r];
+                    }
+                }
+                for (r, quad) in four.into_iter().enumerate() {
+                    quads[((c * CELLS + r) * wanted + k) * wanted + q] = quad;
+                }
+            }
+        }
+    }
+}
+
+/// Reviews the result of [`rotate_blocks`], as [`review`](crate::review) does that of one square.
+pub fn review_blocks<const N: usize>(
+    quads: &[Quad; N],
+    squares: &BlockSquares,
+    bases: [BlockBasis; 2],
+) -> Review<N> {
+    Family::current().run(Reviewing { quads, squares, bases })
+}
+
+struct Reviewing<'a, const N: usize> {
+    quads: &'a [Quad; N],
+    squares: &'a BlockSquares,
+    bases: [BlockBasis<'a>; 2],
+}
+
+impl<const N: usize> Job for Reviewing<'_, N> {
+    type Output = Review<N>;
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) -> Review<N> {
+        let (Self { quads, squares, bases: [rows, columns] }, wanted) = (self, const { quads_of_cell(N) });
+        let (weights, mut sums) = (columns.weights_of_sum(wanted), [[0.0; PANEL]; CELLS]);
+        for (sums, squares) in sums.iter_mut().zip(squares) {
+            *sums = weighted_sum(squares.as_flattened(), weights.as_flattened());
+        }
+        rows.analyse_vector(&mut sums);
+        let mut review =
+            Review { gap: 0.0, square: Fingerprint::default(), quads: [Fingerprint::default(); N] };
+        for (nth, quad) in quads.iter().enumerate() {
+            let sums = &mut sums[nth / (wanted * wanted) % CELLS].as_chunks_mut().0[nth % wanted];
+            let [left, right] = [0, 2].map(|v| isa.add_multiple(quad[v], quad[v + 1], 1.0));
+            *sums = isa.add_multiple(*sums, isa.add_multiple(left, right, 1.0), -1.0);
+            review.quads[nth] = fingerprint::sum(quad.as_flattened());
+        }
+        review.gap = sums.iter().flat_map(|cell| &cell[..wanted * QUAD]).map(|sum| sum.abs()).sum();
+        review.square = fingerprint::sum(squares.as_flattened().as_flattened().as_flattened());
+        review
+    }
+}
