@@ -107,3 +107,10 @@ def test_a_matrix_too_large_is_refused_with_both_sizes(tmp_path):
         error = api_error(cluster, uniform_csv(1_500_000), POINT, precision="double")
         check(error, "too_large", r"\d ?[KMGT]i?B.*\d ?[KMGT]i?B")
         assert cluster.evaluate(cluster.new_fit(cluster.upload(GOOD)), POINT)["state"] == "saved"
+
+
+def test_a_repeated_site_is_named_where_the_whole_factor_would_not_fit(tmp_path):
+    contents = uniform_csv(60_000)
+    contents += contents.splitlines()[17].rsplit(b",", 1)[0] + b",0.25\n"
+    with Cluster(1, tmp_path, flags=["--memory", "2GiB"]) as small:
+        check(api_error(small, contents, POINT | {"nugget": 0}), "not_positive_definite", r"row 60001 .* row 17\b")

@@ -11,7 +11,7 @@ use crate::policy::retry::Failed;
 use crate::policy::{Answer, Attempt, Layout, Refusal, Verdict, budget};
 use crate::problem::Problem;
 use crate::queries::{Coefficients, Kriging, Targets};
-use crate::report::Report;
+use crate::report::{Reason, Report};
 use crate::setup::Setup;
 use crate::tiled::{Rule, Tiling};
 
@@ -36,12 +36,15 @@ pub struct Evaluation {
 impl Evaluation {
     /// Orders the sites if that is not yet done, and sets the error budget.
     pub fn new(problem: &Problem, attempt: Attempt, gang: Gang) -> Result<Self, Refusal> {
+        if attempt.retries.last().is_some_and(|retry| retry.reason == Reason::Damaged) {
+            problem.forget();
+        }
         let setup = Arc::new(attempt.setup(problem)?);
         let targets =
             attempt.request.predict.as_ref().map(|new| Targets::new(problem.dataset(), &setup.design, new));
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
         let layout = attempt.layout(problem.dataset().len(), gang.nodes);
-        let budget = budget::choose(problem, &setup, &attempt, &layout);
+        let budget = budget::choose(problem, &setup, &attempt, &layout)?;
         let factor: Box<dyn Factor> = match layout {
             Layout::Whole(tiling) => {
                 let whole = Whole::new(
@@ -133,6 +136,7 @@ impl Evaluation {
             coefficients,
             prediction,
             checksum: sums.checksum,
+            retries: self.attempt.retries.clone(),
             report: Report::new(self.attempt.method, sites, self.tiling().tile, &spent),
             trace: request.trace.then_some(spent.timeline),
         })

@@ -103,7 +103,7 @@ impl Difficulty {
     pub fn measure(problem: &Problem, attempt: &Attempt) -> Result<Option<Self>, Refusal> {
         let (setup, layout) = (attempt.setup(problem)?, attempt.layout(problem.dataset().len(), 1));
         let Layout::Multiscale(shape) = layout else { return Ok(None) };
-        let budget = budget::choose(problem, &setup, attempt, &layout);
+        let budget = budget::choose(problem, &setup, attempt, &layout)?;
         Ok(Multiscale::new(problem, Arc::new(setup), shape, budget).difficulty())
     }
 }

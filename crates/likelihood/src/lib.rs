@@ -42,7 +42,7 @@ pub use methods::multiscale::Difficulty;
 pub use policy::{Answer, Attempt, Refusal, Verdict};
 pub use problem::Problem;
 pub use queries::{Coefficients, MAX_NEW_SITES, Prediction};
-pub use report::{Report, Updates};
+pub use report::{Reason, Report, Retry, Updates};
 pub use request::{Method, Mode, Request};
 pub use tiled::{Machine, Tiling};
 #[cfg(feature = "testing")]

@@ -56,6 +56,12 @@ impl Problem {
         Ok(design)
     }
 
+    /// Drops all that was worked out from the dataset, in case it has been damaged since.
+    pub(crate) fn forget(&self) {
+        lock(&self.designs).clear();
+        lock(&self.cache).clear();
+    }
+
     /// The `T` that is kept with the dataset, if it `will_do`; or else a new one, which is kept in its place.
     /// `make` must depend on nothing but the dataset and what `will_do` looks at.
     pub(crate) fn cached<T: Any + Send + Sync>(

@@ -18,6 +18,57 @@ pub struct Updates {
     pub skipped: u64,
 }
 
+/// An attempt that gave no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retry {
+    /// What it tried.
+    pub method: Method,
+    /// Why that did not do.
+    pub reason: Reason,
+}
+
+/// Why an attempt gave no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Reason {
+    /// The check's bound was too wide.
+    #[error("the relative error could have been {bound:.1e}")]
+    Inaccurate {
+        /// Relative to the log-likelihood.
+        bound: f64,
+    },
+    /// The log-likelihood passed, but the predictions did not.
+    #[error("the prediction variances were not accurate enough")]
+    Unpredictable,
+    /// See [`Failure::Pivot`](crate::graph::Failure::Pivot).
+    #[error("a pivot was not positive")]
+    Pivot,
+    /// See [`Failure::Crowded`](crate::graph::Failure::Crowded).
+    #[error("the regressions needed too many predictors")]
+    Crowded,
+    /// See [`Failure::Memory`](crate::graph::Failure::Memory).
+    #[error("the factor outgrew the memory that was set aside for it")]
+    Memory,
+    /// See [`Failure::Squeezed`](crate::graph::Failure::Squeezed).
+    #[error("other evaluations filled a node's memory")]
+    Squeezed,
+    /// See [`Failure::Damaged`](crate::graph::Failure::Damaged).
+    #[error("a checksum showed that numbers had changed in a node's memory")]
+    Damaged,
+}
+
+impl Reason {
+    /// Its name in the public interface.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Inaccurate { .. } | Self::Unpredictable => "inaccurate",
+            Self::Pivot => "pivot",
+            Self::Crowded => "too_many_predictors",
+            Self::Memory | Self::Squeezed => "memory",
+            Self::Damaged => "damaged",
+        }
+    }
+}
+
 /// What an answer cost, over all its attempts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {

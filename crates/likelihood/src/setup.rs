@@ -26,7 +26,7 @@ pub(crate) struct Setup {
 }
 
 impl Setup {
-    /// For the `nth` attempt by a method. Each gets new probes.
+    /// For the `nth` attempt. Each gets new probes.
     pub fn new(model: Model, design: Arc<Design>, method: Method, nth: u32) -> Self {
         let exponent = ((model.variance() + model.nugget()).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);

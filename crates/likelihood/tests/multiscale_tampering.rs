@@ -15,7 +15,7 @@ use geometry::Dataset;
 use itertools::{Itertools, iproduct};
 use likelihood::faults::{self, Place};
 use likelihood::graph::{Class, Task, Tile};
-use likelihood::{Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
+use likelihood::{Attempt, Held, Kernels, Method, Mode, Problem, Reason, Request, Retry, Verdict};
 use ptg::{Node, Outcome, Step, Stint};
 use tile::{Original, Precision};
 
@@ -218,6 +218,21 @@ fn flip_bits_inside_tasks(victim: &Victim) {
         }
         assert!(stopped > 0, "{place:?} never mattered, so this shows nothing");
     }
+}
+
+#[test]
+fn a_bad_rotation_costs_one_attempt_and_is_reported() {
+    let victim = usual_victim();
+    let (problem, mut bit) = (Problem::new(victim.problem.dataset().clone()), 1 << 45);
+    let flip_once = move |at, numbers: &mut [f64]| {
+        if at == Place::Rotation {
+            numbers[5] = f64::from_bits(numbers[5].to_bits() ^ std::mem::take(&mut bit));
+        }
+    };
+    let answer = faults::with(flip_once, || Trial::on(2).answer(&problem, victim.attempt.clone()));
+    let damaged = Retry { method: Method::Multiscale, reason: Reason::Damaged };
+    assert_eq!(answer.retries[victim.attempt.retries().len()..], [damaged]);
+    assert_eq!(answer.report.method, Method::Multiscale);
 }
 
 /// There a patch's entries are generated again on another node, and the products are no witness to them.

@@ -14,6 +14,9 @@ pub struct Report {
     pub nodes: u64,
     /// How often the matrix was factored, each time more tightly.
     pub attempts: u64,
+    /// Why each attempt before the last gave no answer. One that was cut short by a lost node is not listed.
+    #[serde(default)]
+    pub retries: Vec<Retry>,
     /// How many of its nodes were lost.
     pub nodes_lost: u64,
     /// The share of worker time in which no task ran.
@@ -34,6 +37,17 @@ pub struct Report {
     pub tile: u64,
     /// Of the factor's bits, in hexadecimal.
     pub checksum: String,
+}
+
+/// An attempt that gave no answer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Retry {
+    /// What it tried.
+    pub method: Method,
+    /// `inaccurate`, `pivot`, `too_many_predictors`, `memory` or `damaged`.
+    pub reason: String,
+    /// The same in a sentence.
+    pub message: String,
 }
 
 /// Bytes by the precision that they carried; `f16` counts both 16-bit formats.

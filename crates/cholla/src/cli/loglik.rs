@@ -87,6 +87,7 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
     if report.attempts > 1 {
         time += &format!(", {}", count(report.attempts, "attempt"));
     }
+    report.retries.iter().for_each(|retry| time += &format!(" ({})", retry.message));
     if report.nodes_lost > 0 {
         time += &format!(", {} lost", count(report.nodes_lost, "node"));
     }

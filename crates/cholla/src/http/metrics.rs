@@ -40,6 +40,11 @@ pub async fn node_metrics(State(app): State<App>, _: Bearer) -> Result<Response,
     registry.register("build", "The program and its kernels", Info::new(build));
     registry.register("http_requests", "Requests answered", app.requests.clone());
     registry.register(
+        "retries",
+        "Attempts that ended on this node without an answer",
+        app.node.retries.clone(),
+    );
+    registry.register(
         "busy_seconds",
         "Time in tasks, over all workers",
         ConstCounter::new(usage.busy_seconds),

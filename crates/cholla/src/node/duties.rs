@@ -185,6 +185,15 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: likelihood::Verdict) {
     let n =
         node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).map(|run| run.dataset.n);
     let Some(n) = n else { return };
+    if let likelihood::Verdict::Again(next) = &verdict
+        && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
+    {
+        node.retries.get_or_create(&[("reason", reason.code())]).inc();
+        match reason {
+            likelihood::Reason::Damaged => tracing::warn!(run, ?method, %reason, "trying again"),
+            _ => tracing::info!(run, ?method, %reason, "trying again"),
+        }
+    }
     let mut location = None;
     if let likelihood::Verdict::Answer(answer) = &mut verdict
         && let Some(timeline) = answer.trace.take()

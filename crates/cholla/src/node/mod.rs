@@ -21,6 +21,8 @@ use std::time::Duration;
 
 use executor::{Event, Executor};
 use ledger::Ledger;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
 use transport::Endpoint;
@@ -76,6 +78,8 @@ pub(crate) struct Node {
     pub datasets: datasets::Datasets,
     pub traces: traces::Traces,
     pub secrets: secrets::Secrets,
+    /// Attempts that ended here without an answer, by their reason.
+    pub retries: Family<[(&'static str, &'static str); 1], Counter>,
     endpoint: Endpoint,
     executor: Executor,
     /// How long a run waits for a holder of its dataset to come back.

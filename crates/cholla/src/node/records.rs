@@ -216,7 +216,13 @@ fn report(answer: &likelihood::Answer) -> api::Report {
     let likelihood::Bytes { f64, f32, f16, other } = report.bytes_moved;
     let bytes_moved = api::BytesMoved { f64, f32, f16, other };
     let likelihood::Updates { f64, f32, f16, skipped } = report.updates;
+    let retry = |&likelihood::Retry { method, reason }| api::Retry {
+        method: method.into(),
+        reason: reason.code().into(),
+        message: reason.to_string(),
+    };
     api::Report {
+        retries: answer.retries.iter().map(retry).collect(),
         idle_fraction: report.idle_fraction,
         task_seconds: report.task_seconds,
         bytes_moved,

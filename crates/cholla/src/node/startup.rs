@@ -104,6 +104,7 @@ pub async fn start(
         executor,
         dataset_patience,
         searches: Shares::new(SEARCHES + threads.min(MOST_SEARCH_THREADS) as u64 / 2),
+        retries: Default::default(),
         asked_to_leave: Notify::new(),
     };
     Ok((Arc::new(node), events, listener))

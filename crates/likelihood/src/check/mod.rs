@@ -248,10 +248,15 @@ pub(crate) fn tolerated_squared_norm(loglik: f64, n: usize) -> f64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    const PLAIN: Setting = Setting {
+    /// The sums of a perfect factor.
+    pub fn passing() -> Sums {
+        Sums { grams: Grams { quadratic: vec![100.0], ..Grams::zeros(1) }, ..Sums::default() }
+    }
+
+    pub const PLAIN: Setting = Setting {
         sites: 100,
         entry_error: 4.0 * ROUNDOFF,
         log_scale: 0.0,

@@ -10,8 +10,10 @@ use super::{Grams, PROBES, TRACE_MARGIN, accumulate};
 
 /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes.
 pub(super) const OVERLAP_MARGIN: f64 = 18.5;
-/// The mean of `|Fg|^2` is at most this many times `|F^2|` below `|F|^2`, or twice as many above.
-const SQUARE_MARGIN: f64 = 1.95;
+/// The mean of `|Fg|^2` is at most this many times `|F^2|` below `|F|^2`.
+const MEAN_MARGIN: f64 = 1.95;
+/// The least of them is at most this many times `|F^2|` above `|F|^2`.
+const LEAST_MARGIN: f64 = 1.78;
 /// Damage to the sweeps is taken to be at most this many times the asymmetry that it leaves.
 const DAMAGE_MARGIN: f64 = 100.0;
 
@@ -81,11 +83,14 @@ impl Moments {
         };
         let squared_norm = (data..vectors).map(|probe| squares(probe, probe)).sum::<f64>() / PROBES as f64;
         let of_square = OVERLAP_MARGIN * over_pairs(&squares);
-        let (above, largest) = (SQUARE_MARGIN * of_square, of_square.sqrt());
+        let least = (data..vectors).map(|probe| squares(probe, probe)).fold(squared_norm, f64::min);
+        let (above, below) =
+            (MEAN_MARGIN * of_square, squared_norm - (least - LEAST_MARGIN * of_square).max(0.0));
         let damage = DAMAGE_MARGIN * over_pairs(&|a, b| across(a, b) - across(b, a));
-        let second =
-            above.max((2.0 * above).min(squared_norm)) + damage * (2.0 * squared_norm.sqrt() + damage);
-        let third = largest * (squared_norm + second) / (3.0 * (1.0 - largest));
+        let second = above.max(below) + damage * (2.0 * squared_norm.sqrt() + damage);
+        // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
+        let largest = of_square.sqrt();
+        let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
         // Regressions leave no trace but for rounding. If the probes prove one, they were given another matrix.
         let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / PROBES as f64;
         let surplus = if trace.abs() <= TRACE_MARGIN * squared_norm.sqrt() { 0.0 } else { trace.abs() };
@@ -141,7 +146,8 @@ mod tests {
     fn the_margins_have_the_stated_confidence() {
         // Three tails of exp(-t) each. The names are those of `journal/check.md`.
         let (t, s, half, theta) = (28.3, PROBES as f64, PROBES as f64 / 2.0, 10.5);
-        assert!(2.0 * (t / s).sqrt() <= SQUARE_MARGIN && 2.0 * t / s <= SQUARE_MARGIN);
+        assert!(2.0 * (t / s).sqrt() <= MEAN_MARGIN);
+        assert!(s * (2.0 / (2.0 + LEAST_MARGIN.powi(2))).ln() <= -t);
         // The density of a chi-squared with `half` degrees of freedom, over even steps in its logarithm.
         let points = || (-30_000..6_000).map(|step| (f64::from(step) / 1e3).exp());
         let density = |x: f64| x.powf(half / 2.0) * (-x / 2.0).exp();

@@ -7,6 +7,7 @@ use crate::graph::Tally;
 use crate::methods::multiscale::Shape;
 use crate::methods::whole;
 use crate::problem::Problem;
+use crate::report::Retry;
 use crate::request::{Method, Mode, Request};
 use crate::setup::Setup;
 use crate::tiled::{Arithmetic, Tiling};
@@ -32,8 +33,8 @@ pub(crate) enum Budget {
 pub struct Attempt {
     pub(crate) request: Request,
     pub(crate) method: Method,
-    /// How many came before by this method.
-    pub(crate) number: u32,
+    /// Why each earlier try gave no answer.
+    pub(crate) retries: Vec<Retry>,
     pub(crate) budget: Budget,
     /// How many times the memory that such a factor usually takes to ask for.
     pub(crate) memory_factor: f64,
@@ -72,7 +73,7 @@ impl Attempt {
         Self {
             request,
             method,
-            number: 0,
+            retries: Vec::new(),
             budget,
             memory_factor: 1.0,
             spent: Tally::default(),
@@ -95,7 +96,12 @@ impl Attempt {
 
     /// Its scaled matrix, data and probes.
     pub(crate) fn setup(&self, problem: &Problem) -> Result<Setup, MeanError> {
-        Ok(Setup::new(self.request.model, problem.design(&self.request.mean)?, self.method, self.number))
+        Ok(Setup::new(
+            self.request.model,
+            problem.design(&self.request.mean)?,
+            self.method,
+            self.retries.len() as u32,
+        ))
     }
 
     /// For `n` sites on a gang of `nodes`.
@@ -113,6 +119,11 @@ impl Attempt {
     /// How this try factors the matrix.
     pub fn method(&self) -> Method {
         self.method
+    }
+
+    /// Why each earlier try gave no answer.
+    pub fn retries(&self) -> &[Retry] {
+        &self.retries
     }
 
     /// What was asked for.

@@ -6,6 +6,7 @@
 mod attempt;
 pub(crate) mod budget;
 mod pilot;
+mod repeats;
 pub(crate) mod retry;
 mod verdict;
 

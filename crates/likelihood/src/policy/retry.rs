@@ -1,24 +1,32 @@
 //! What follows an attempt that gave no answer.
+//!
+//! Each kind of trouble has a count of its own, so retries for memory do not use up those for accuracy.
 
 use super::attempt::{Attempt, Budget};
-use super::budget::NEAR_ZERO;
 use super::verdict::{Refusal, Verdict};
 use crate::check::{Checked, TOLERANCE};
 use crate::graph::{Failure, Tally};
 use crate::problem::Ordered;
+use crate::report::{Reason, Retry};
 use crate::request::Method;
 
-/// Attempts by one method before it gives way: multiscale to the whole factor, and that to all double.
-const MIXED_ATTEMPTS: u32 = 3;
+/// Attempts that miss the tolerance before a method gives way: multiscale to the whole factor, and that to all double.
+const INACCURATE_ATTEMPTS: usize = 3;
+/// Likewise for attempts that find damage. After that many by the whole factor, the hardware is at fault.
+const DAMAGED_ATTEMPTS: usize = 3;
 /// The share of the tolerance that a retry aims to use. Time grows slowly with accuracy, and failing doubles it.
 const AIM: f64 = 0.4;
-/// Regressions are made more accurate by at most a factor of one for this many sites. Beyond that the whole
-/// factor is the better bet, and the larger the matrix the worse a bet it is.
-const SITES_A_TIGHTENING: f64 = 200.0;
+/// Regressions are made more accurate by at most a factor of `n / SITES_A_TIGHTENING` squared. Their cost grows with
+/// about the fourth root of that, and the whole factor's cost a site with about the square root of `n`.
+const SITES_A_TIGHTENING: f64 = 1_000.0;
+/// And at any size by this.
+const LEAST_TIGHTENING: f64 = 30.0;
 /// Asking for more than this many times the usual memory would not be asking for more.
 const MOST_MEMORY_FACTOR: f64 = 30.0;
 /// An attempt that others squeezed out asks for only a little more: enough that its retries come to an end.
 const SQUEEZED_GROWTH: f64 = 1.1;
+/// A refusal blames the size of the log-likelihood if the bound would have passed with this much for each site.
+const NEAR_ZERO: f64 = 0.02;
 
 /// An attempt that has ended without an answer.
 pub(crate) struct Failed<'a> {
@@ -35,13 +43,14 @@ impl Failed<'_> {
     /// It stopped before its check.
     pub fn stopped(self, failure: Failure) -> Verdict {
         match failure {
-            Failure::Damaged => self.tightened(1.0, None),
-            Failure::Memory => self.with_more_memory(2.0),
-            Failure::Squeezed => self.with_more_memory(SQUEEZED_GROWTH),
+            Failure::Damaged => self.damaged(),
+            Failure::Memory => self.with_more_memory(2.0, Reason::Memory),
+            Failure::Squeezed => self.with_more_memory(SQUEEZED_GROWTH, Reason::Squeezed),
             Failure::Pivot { site } if self.is_double() => {
                 Verdict::Refused(Refusal::NotPositiveDefinite { row: self.order.rows[site] as usize + 1 })
             }
-            Failure::Pivot { .. } | Failure::Crowded => self.tightened(0.0, None),
+            Failure::Pivot { .. } => self.give_way(Reason::Pivot, None),
+            Failure::Crowded => self.give_way(Reason::Crowded, None),
         }
     }
 
@@ -51,49 +60,76 @@ impl Failed<'_> {
             return Verdict::Refused(refusal(checked, self.order.rows.len()));
         }
         let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
-        self.tightened(AIM * allowed / checked.factor_error, Some(checked))
+        let reason = Reason::Inaccurate { bound: checked.error() / checked.loglik.abs() };
+        self.tightened(AIM * allowed / checked.factor_error, reason, checked)
     }
 
     /// The bound on a prediction's variance was `excess` times too wide.
     pub fn unpredictable(self, checked: &Checked, excess: f64) -> Verdict {
         if self.is_double() {
-            Verdict::Refused(Refusal::Unpredictable)
-        } else {
-            self.tightened(AIM / excess, Some(checked))
+            return Verdict::Refused(Refusal::Unpredictable);
         }
+        self.tightened(AIM / excess, Reason::Unpredictable, checked)
     }
 
     fn is_double(&self) -> bool {
         self.attempt.method == Method::Cholesky && self.budget == 0.0
     }
 
-    /// The next attempt, with the budget multiplied by `factor`. If no budget would do, the multiscale method
-    /// gives way to the whole factor, and that to all double.
-    fn tightened(self, factor: f64, measured: Option<&Checked>) -> Verdict {
-        let budget = self.budget * factor;
-        let is_hopeful = self.attempt.number + 1 < MIXED_ATTEMPTS && budget > f64::EPSILON;
-        let most_tightening = (self.order.rows.len() as f64 / SITES_A_TIGHTENING).max(30.0);
-        Verdict::Again(match self.attempt.method {
-            Method::Multiscale if !(is_hopeful && factor * most_tightening > 1.0) => {
-                let budget = measured.map_or(Budget::Predicted, budget_after);
-                Attempt { method: Method::Cholesky, number: 0, memory_factor: 1.0, ..self.next(budget) }
-            }
-            Method::Cholesky if !is_hopeful => self.next(Budget::AllDouble),
-            _ => self.next(Budget::Given(budget)),
-        })
+    /// How many attempts by this method, with this one, have ended for such a reason.
+    fn count(&self, is_such: impl Fn(Reason) -> bool) -> usize {
+        let earlier = self.attempt.retries.iter().filter(|retry| retry.method == self.attempt.method);
+        1 + earlier.filter(|retry| is_such(retry.reason)).count()
     }
 
-    fn with_more_memory(self, growth: f64) -> Verdict {
-        let &Attempt { memory_factor, budget, .. } = self.attempt;
+    /// The next attempt has its budget multiplied by `factor`, unless that is hopeless.
+    fn tightened(self, factor: f64, reason: Reason, checked: &Checked) -> Verdict {
+        let misses = self.count(|reason| matches!(reason, Reason::Inaccurate { .. } | Reason::Unpredictable));
+        let most = match self.attempt.method {
+            Method::Multiscale => {
+                (self.order.rows.len() as f64 / SITES_A_TIGHTENING).powi(2).max(LEAST_TIGHTENING)
+            }
+            Method::Cholesky => self.budget / f64::EPSILON,
+        };
+        if misses < INACCURATE_ATTEMPTS && factor * most > 1.0 {
+            let budget = Budget::Given(self.budget * factor);
+            return Verdict::Again(Attempt { budget, ..self.next(reason) });
+        }
+        self.give_way(reason, Some(checked))
+    }
+
+    /// The multiscale method gives way to the whole factor, and that to all double. Each has its own forecast of memory.
+    fn give_way(self, reason: Reason, measured: Option<&Checked>) -> Verdict {
+        let budget = match self.attempt.method {
+            Method::Multiscale => measured.map_or(Budget::Predicted, budget_after),
+            Method::Cholesky => Budget::AllDouble,
+        };
+        Verdict::Again(Attempt { method: Method::Cholesky, budget, memory_factor: 1.0, ..self.next(reason) })
+    }
+
+    fn damaged(self) -> Verdict {
+        match self.attempt.method {
+            _ if self.count(|reason| reason == Reason::Damaged) < DAMAGED_ATTEMPTS => {
+                Verdict::Again(self.next(Reason::Damaged))
+            }
+            Method::Multiscale => self.give_way(Reason::Damaged, None),
+            Method::Cholesky => Verdict::Refused(Refusal::Damaged),
+        }
+    }
+
+    fn with_more_memory(self, growth: f64, reason: Reason) -> Verdict {
+        let memory_factor = self.attempt.memory_factor;
         if memory_factor > MOST_MEMORY_FACTOR {
             return Verdict::Refused(Refusal::OutOfMemory);
         }
-        Verdict::Again(Attempt { memory_factor: growth * memory_factor, ..self.next(budget) })
+        Verdict::Again(Attempt { memory_factor: growth * memory_factor, ..self.next(reason) })
     }
 
-    fn next(self, budget: Budget) -> Attempt {
-        let spent = Tally { strips: [0; 4], timeline: Vec::new(), ..self.spent };
-        Attempt { number: self.attempt.number + 1, budget, spent, ..self.attempt.clone() }
+    /// The same again, with new probes.
+    fn next(self, reason: Reason) -> Attempt {
+        let mut next = self.attempt.clone();
+        next.retries.push(Retry { method: next.method, reason });
+        Attempt { spent: Tally { strips: [0; 4], timeline: Vec::new(), ..self.spent }, ..next }
     }
 }
 
@@ -117,5 +153,37 @@ fn refusal(checked: &Checked, n: usize) -> Refusal {
         Refusal::NearZero { loglik: checked.loglik, bound: checked.error() }
     } else {
         Refusal::IllConditioned { bound: checked.error() / checked.loglik.abs() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use covariance::simulate::Case;
+    use geometry::Dataset;
+
+    use super::*;
+    use crate::request::Request;
+
+    fn after(attempt: &Attempt, end: impl FnOnce(Failed) -> Verdict) -> Attempt {
+        let order = Ordered::new(&Dataset::from_csv(b"x,y,value\n0,0,1\n").unwrap(), vec![0]);
+        match end(Failed { attempt, budget: 1e-6, order: &order, spent: Tally::default() }) {
+            Verdict::Again(next) => next,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn retries_for_memory_leave_those_for_accuracy_and_are_not_carried_into_all_double() {
+        let mut attempt = Attempt::first(Request::at(Case::Medium.model()), 1);
+        for _ in 0..INACCURATE_ATTEMPTS {
+            attempt = after(&attempt, |failed| failed.stopped(Failure::Memory));
+        }
+        let checked = Checked::new(&crate::check::tests::passing(), &crate::check::tests::PLAIN);
+        for _ in 1..INACCURATE_ATTEMPTS {
+            attempt = after(&attempt, |failed| failed.unpredictable(&checked, 2.0));
+            assert!(matches!(attempt.budget, Budget::Given(_)) && attempt.memory_factor == 8.0);
+        }
+        attempt = after(&attempt, |failed| failed.unpredictable(&checked, 2.0));
+        assert_eq!((attempt.budget, attempt.memory_factor), (Budget::AllDouble, 1.0));
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::attempt::Attempt;
 use crate::graph::Interval;
 use crate::queries::{Coefficients, Prediction};
-use crate::report::Report;
+use crate::report::{Report, Retry};
 
 /// What an attempt comes to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Answer {
     pub prediction: Option<Prediction>,
     /// Of every bit of the factor.
     pub checksum: u64,
+    /// Why each earlier attempt gave no answer.
+    pub retries: Vec<Retry>,
     /// What it cost.
     pub report: Report,
     /// The timeline of the last attempt, if one was asked for.
@@ -62,6 +64,17 @@ pub enum Refusal {
     NotPositiveDefinite {
         /// Counted from 1, without the header.
         row: usize,
+    },
+    /// Two rows are at one site, and there is no nugget.
+    #[error(
+        "the covariance matrix is not positive definite: the site in data row {row} repeats that in data row \
+         {first}, and the nugget is 0; raise the nugget, or merge repeated sites"
+    )]
+    RepeatedSite {
+        /// Counted from 1, without the header.
+        row: usize,
+        /// The earlier row.
+        first: usize,
     },
     /// Rounding in double precision is too coarse for this matrix.
     #[error(
@@ -104,6 +117,11 @@ pub enum Refusal {
         "the factor outgrew the nodes' memory, though more was set aside at each try; add nodes or memory"
     )]
     OutOfMemory,
+    /// Every attempt found that numbers had changed in memory.
+    #[error(
+        "numbers changed in the nodes' memory at every attempt; test the nodes' hardware, and submit again"
+    )]
+    Damaged,
     /// A kernel panicked. The evaluation ends, so that it cannot take down one node after another.
     #[error("a fault in Cholla stopped the evaluation ({0}); please report it")]
     Bug(String),
@@ -120,12 +138,12 @@ impl Refusal {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Input(_) => "invalid_input",
-            Self::NotPositiveDefinite { .. } => "not_positive_definite",
+            Self::NotPositiveDefinite { .. } | Self::RepeatedSite { .. } => "not_positive_definite",
             Self::IllConditioned { .. } | Self::NearZero { .. } | Self::Overflow | Self::Unpredictable => {
                 "inaccurate"
             }
             Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
-            Self::Bug(_) => "internal",
+            Self::Damaged | Self::Bug(_) => "internal",
         }
     }
 }

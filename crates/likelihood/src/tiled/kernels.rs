@@ -67,14 +67,14 @@ fn operand(forms: &[Held], precision: Precision) -> &Cast {
 
 /// Factors a diagonal tile that starts at `first_row` of the matrix.
 pub(super) fn potrf(node: &Node, rule: &Rule, mut tile: Dense, first_row: usize) -> Ran {
-    let failure = match tile.cholesky() {
-        Ok(()) => (0..tile.rows()).find(|&index| tile.get(index, index).powi(2) < LEAST_PIVOT),
-        Err(pivot) => Some(pivot.index),
-    };
-    match failure {
-        None => keep(node, rule, rule.measure(&tile.strip_squares()), Original::new(tile, Precision::F64)),
-        Some(index) => Err(Failure::Pivot { site: first_row + index }),
-    }
+    factor(&mut tile).map_err(|row| Failure::Pivot { site: first_row + row })?;
+    keep(node, rule, rule.measure(&tile.strip_squares()), Original::new(tile, Precision::F64))
+}
+
+/// Replaces a tile by its Cholesky factor, or fails with the first row whose pivot is not clearly positive.
+pub(crate) fn factor(tile: &mut Dense) -> Result<(), usize> {
+    tile.cholesky().map_err(|pivot| pivot.index)?;
+    (0..tile.rows()).find(|&row| tile.get(row, row).powi(2) < LEAST_PIVOT).map_or(Ok(()), Err)
 }
 
 pub(super) fn trsm(node: &Node, rule: &Rule, mut tile: Dense, diagonal: &[Held], its_norms: &Norms) -> Ran {
