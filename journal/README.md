@@ -13,6 +13,7 @@ first from 6,000 sites.
 |---|---|
 | [check](check.md) | the two bounds, their proofs, the holes that review found, and the second witness to every entry |
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
+| [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |
 | [scouting](scouting.md) † | not computing the tiles that will vanish |
@@ -25,6 +26,7 @@ first from 6,000 sites.
 | Runtime | |
 |---|---|
 | [engine](engine.md) | who knows an edge, room without deadlock, and the 512-node simulation |
+| [structure](structure.md) | a task class in one place, and two methods as peers |
 | [left-looking](left-looking.md) † | against right-looking; plain against symmetric grids |
 | [tile-size](tile-size.md) † | 192 to 512, by the size of the matrix |
 | [admission](admission.md) | narrow gangs against wide; the memory ceiling |
