@@ -6,6 +6,10 @@
 The search is evolutionary. A problem is described by its genes, and scores its largest error divided by that error's bound.
 The best few of each niche (a layout, a method, a question, and a large or small bound) are bred further, so that one
 promising kind of problem cannot crowd out the others. It starts from random problems, and a seed fixes its course for a given program.
+
+Problems on rings may be of any size. This aims at what only large datasets reach, such as the far field and the upper levels:
+
+    python tests/search.py --ring-sites 40000 --only '{"layout": "rings", "method": "multiscale"}'
 """
 
 import argparse
@@ -26,15 +30,18 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 import exact
 import numpy as np
 from cluster import BINARY, Cluster
+from exact.fourier import Factor, Rings, RingSolution
 
 TOLERANCE = 1e-8
 GENERATION = 96
 KEPT_IN_A_NICHE = 3
 NEW_SITES = 12
+# With more rows than this, the whole factor would take up the search's time.
+LARGE = 10_000
 # A request's options for each way of answering.
 METHODS = {"multiscale": {"method": "multiscale"}, "cholesky": {"method": "cholesky"}, "double": {"precision": "double"}}
 CHOICES = {
-    "layout": ["stations", "blobs", "lattice", "line", "uniform"],
+    "layout": ["stations", "blobs", "lattice", "line", "uniform", "rings"],
     "method": list(METHODS),
     "question": ["loglik", "mean", "reml", "kriging", "universal kriging"],
     "space": ["plane", "plane", "solid", "sphere", "pole"],
@@ -48,6 +55,8 @@ CHOICES = {
     "round_smoothness": [None, None, None, 0.5, 1.0, 1.5, 2.5],
     "tile": [None, None, 32, 100],
     "nodes": [1, 1, 2, 3],
+    "drawn": [False, True],  # on rings, a draw from the model is added to the values
+    "repeats": [1, 1, 1, 2, 5],  # of each ring
 }
 # These are drawn and mutated on a logarithmic scale. Lengths are relative to the layout's size, and values to the nugget's root.
 RANGES = {
@@ -76,6 +85,7 @@ class Limits:
 
     sites: int = 1200
     rows: int = 4000
+    ring_sites: int = 3000
 
 
 def random_genes(rng):
@@ -144,24 +154,42 @@ def place(genes, points):
     return ["lon", "lat"], np.column_stack([lon % 360 - 180, np.maximum(lat, -90)]), 111 * degrees
 
 
+def lay_out_rings(genes, limits, rng):
+    """The rings, and their extent. Only on the sphere are the sites exactly where the reference has them, so kriging is always there."""
+    n, repeats = limits.ring_sites * genes["rows"] ** 0.3, genes["repeats"]
+    distinct = max(1, round(min(genes["groups"], np.sqrt(n)) / repeats))
+    counts = np.outer([1, 3, 5, 9, 15, 45], 2 ** np.arange(1, 20)).ravel()
+    count = counts[counts * distinct * repeats <= n].max()
+    unit = np.repeat((np.arange(distinct) + 1) / distinct if genes["regular"] else 1 - rng.random(distinct), repeats)
+    if genes["space"] in ("plane", "solid") and "kriging" not in genes["question"]:
+        heights = genes["size"] * genes["blob"] * rng.random(len(unit)) if genes["space"] == "solid" else None
+        return Rings.concentric(genes["size"] * unit, count, heights), genes["size"]
+    unit *= 1 - genes["jittered"] * genes["jitter"] * rng.random(len(unit))
+    if genes["space"] == "sphere":
+        return Rings.grid(70 - min(genes["size"], 150) * unit, count), 12_742
+    degrees = min(genes["size"], 179)
+    return Rings.grid(90 - degrees * unit, count), 111 * degrees
+
+
+def signal_at(genes, points, group, rng):
+    return genes["patterned"] * pattern(genes, group, rng) + genes["wave"] * np.sin(3 * points.sum(axis=1))
+
+
+def near(points, reach, rng):
+    """New sites, from all but on an old one to `reach` away."""
+    steps = reach * np.geomspace(1e-18, 1, NEW_SITES)[:, None] * rng.standard_normal((NEW_SITES, points.shape[1]))
+    return points[rng.integers(len(points), size=NEW_SITES)] + steps
+
+
 class Problem:
-    """A dataset and a request, with the exact answer."""
+    """A dataset and a request, with the exact answer. The new sites follow the old ones in `coordinates`."""
 
     def __init__(self, genes, limits):
-        rng = np.random.default_rng(genes["seed"])
-        points, group = lay_out(genes, limits, rng)
-        signal = genes["patterned"] * pattern(genes, group, rng) + genes["wave"] * np.sin(3 * points.sum(axis=1))
-        if genes["with_background"]:  # sites that are too far apart to matter, but that pilots and samples will see
-            count = max(1, int(genes["background"] * (limits.sites - len(np.unique(points, axis=0)))))
-            reach = max(1, 1e3 * genes["range"]) if genes["space"] in ("plane", "solid") else 1
-            points = np.vstack([points, reach * rng.random((count, points.shape[1]))])
-            signal = np.concatenate([signal, np.zeros(count)])
-        n, question = len(points), genes["question"]
+        rng, question, self.rings = np.random.default_rng(genes["seed"]), genes["question"], None
+        points, signal, size = (self.on_rings if genes["layout"] == "rings" else self.scattered)(genes, limits, rng)
+        n = len(signal)
         signal += genes["noise"] * rng.standard_normal(n) + (question not in ("loglik", "kriging")) * genes["level"]
-        order = rng.permutation(n) if genes["shuffled"] else np.arange(n)
-        new = points[rng.integers(n, size=NEW_SITES)] + np.geomspace(1e-18, 1, NEW_SITES)[:, None] * rng.standard_normal((NEW_SITES, points.shape[1]))
-        points = np.vstack([points[order], new])
-        self.axes, self.coordinates, size = place(genes, points)
+        self.order = rng.permutation(n) if genes["shuffled"] else np.arange(n)
         self.covariate = np.sign(points[:, 0] - np.median(points[:, 0])) + genes["blob"] * rng.standard_normal(len(points)) + genes["offset"]
         self.parameters = {
             "variance": genes["variance"],
@@ -169,7 +197,9 @@ class Problem:
             "smoothness": genes["round_smoothness"] or genes["smoothness"],
             "nugget": genes["with_nugget"] * genes["nugget"] * genes["variance"],
         }
-        self.values = signal[order] * np.sqrt(genes["nugget"] * genes["variance"])
+        self.values = signal * np.sqrt(genes["nugget"] * genes["variance"])
+        if self.rings and genes["drawn"]:
+            self.values += np.nan_to_num(Factor(self.rings, self.parameters).draw(rng))
         self.options = METHODS[genes["method"]] | {"tile": genes["tile"], "nodes": genes["nodes"]}
         if question not in ("loglik", "kriging"):
             self.options["mean"] = {"covariates": ["covariate"] if genes["seed"] % 2 else [], "reml": question == "reml"}
@@ -183,16 +213,42 @@ class Problem:
                 self.parameters[name] *= float(np.exp(2 * shift))
             self.exact = self.solve()
 
+    def scattered(self, genes, limits, rng):
+        """Places the sites. Returns them in about the unit cube, the signal at the old ones, and the length of that unit."""
+        points, group = lay_out(genes, limits, rng)
+        signal = signal_at(genes, points, group, rng)
+        if genes["with_background"]:  # sites that are too far apart to matter, but that pilots and samples will see
+            count = max(1, int(genes["background"] * (limits.sites - len(np.unique(points, axis=0)))))
+            reach = max(1, 1e3 * genes["range"]) if genes["space"] in ("plane", "solid") else 1
+            points = np.vstack([points, reach * rng.random((count, points.shape[1]))])
+            signal = np.concatenate([signal, np.zeros(count)])
+        points = np.vstack([points, near(points, 1, rng)])
+        self.axes, self.coordinates, size = place(genes, points)
+        return points, signal, size
+
+    def on_rings(self, genes, limits, rng):
+        """The groups are the rings, or sectors across them."""
+        self.rings, size = lay_out_rings(genes, limits, rng)
+        sites, geographic = self.rings.coordinates, self.rings.geographic
+        self.axes = ["lon", "lat"] if geographic else ["x", "y", "z"][: sites.shape[1]]
+        self.coordinates = np.vstack([sites, np.clip(near(sites, size / 111, rng), [-180, -90], [180, 90])]) if geographic else sites
+        ring, step = np.divmod(np.arange(len(sites)), self.rings.count)
+        group = ring if genes["with_background"] else step * round(genes["groups"]) // self.rings.count
+        points = self.coordinates / (180 if geographic else size)
+        return points, signal_at(genes, points[: len(sites)], group, rng), size
+
     def solve(self):
         n, mean = len(self.values), self.options.get("mean")
         end = None if "predict" in self.options else n
         terms = np.column_stack([np.ones_like(self.covariate), self.covariate])[:, : 1 + len(mean["covariates"]) if mean else 0]
-        data = self.coordinates[:n], self.axes[0] == "lon", self.values
-        return exact.Solution(*data, self.parameters, terms[:n], bool(mean and mean["reml"]), self.coordinates[n:end], terms[n:end])
+        question = terms[:n], bool(mean and mean["reml"]), self.coordinates[n:end], terms[n:end]
+        if self.rings:
+            return RingSolution(Factor(self.rings, self.parameters), self.values, *question)
+        return exact.Solution(self.coordinates[:n], self.axes[0] == "lon", self.values, self.parameters, *question)
 
     def csv(self):
         n = len(self.values)
-        rows = np.column_stack([self.coordinates[:n], self.covariate[:n], self.values]).tolist()
+        rows = np.column_stack([self.coordinates[:n], self.covariate[:n], self.values])[self.order].tolist()
         return "\n".join([",".join([*self.axes, "covariate", "value"]), *(",".join(map(repr, row)) for row in rows)]) + "\n"
 
 
@@ -240,10 +296,19 @@ class Search:
         cluster, problem = self.cluster, Problem(genes, self.limits)
         dataset = cluster.upload(problem.csv())
         fit = cluster.new_fit(dataset)
-        evaluation = cluster.evaluate(fit, problem.parameters, **problem.options)
+        seq = cluster.submit(fit, problem.parameters, **problem.options)
+        if genes["method"] == "multiscale" and len(problem.values) > LARGE:
+            self.cancel_if_it_gives_way(fit, seq)
+        evaluation = cluster.result(fit, seq)
         cluster.request("DELETE", f"/v1/fits/{fit}")
         cluster.request("DELETE", f"/v1/datasets/{dataset}")
         return Trial(genes, problem, evaluation, problem.exact.shares(evaluation) if evaluation["state"] == "saved" else {})
+
+    def cancel_if_it_gives_way(self, fit, seq):
+        request = self.cluster.request
+        while request("GET", f"/v1/fits/{fit}/evaluations/{seq}?wait=1")["state"] not in ("saved", "failed"):
+            if any(run["fit"] == fit and run["method"] == "cholesky" for run in request("GET", "/v1/runs")["runs"]):
+                request("POST", f"/v1/fits/{fit}/cancel", {})
 
     def best(self):
         """Of each niche, the highest score first."""
@@ -266,7 +331,7 @@ class Search:
                 if trial.score > 1:
                     self.over[trial.niche] += 1
                 if trial.shares:
-                    if not trial.problem.exact.error(trial.evaluation) <= TOLERANCE:
+                    if not trial.problem.exact.error(trial.evaluation) <= TOLERANCE + trial.problem.exact.own_error:
                         self.wrong.append(str(trial))
                     self.niches[trial.niche] = sorted([*self.niches[trial.niche], trial], key=lambda t: -t.score)[:KEPT_IN_A_NICHE]
 
@@ -289,13 +354,14 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--sites", type=int, default=Limits.sites, help="the most distinct sites in a problem")
     parser.add_argument("--rows", type=int, default=Limits.rows, help="the most rows, where sites are repeated")
+    parser.add_argument("--ring-sites", type=int, default=Limits.ring_sites, help="the most sites on rings")
     parser.add_argument("--nodes", type=int, default=max(3, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--only", type=json.loads, help='genes to hold fixed, such as {"method": "multiscale"}')
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="where to write the best problem of each niche")
     options = parser.parse_args()
     print(f"{BINARY}, seed {options.seed}", flush=True)
     with tempfile.TemporaryDirectory() as folder, Cluster(options.nodes, folder) as cluster:
-        search, began, record = Search(cluster, options.seed, Limits(options.sites, options.rows), options.only), time.monotonic(), None
+        search, began, record = Search(cluster, options.seed, Limits(options.sites, options.rows, options.ring_sites), options.only), time.monotonic(), None
         try:
             for generation in itertools.takewhile(lambda _: time.monotonic() - began < 60 * options.minutes, itertools.count(1)):
                 search.breed()
