@@ -23,18 +23,26 @@ def in_threads(function, items):
         return list(pool.map(function, items))
 
 
-def cylindrical(points, geographic):
-    """Radius, angle and height."""
+def polar(points, geographic):
+    """The angle round the axis in degrees, and then the latitude, or the radius and the height."""
     points = points.astype(np.longdouble)
     if geographic:
-        lon, lat = points.T * PI / 180
-        return EARTH_RADIUS * np.cos(lat), lon, EARTH_RADIUS * np.sin(lat)
-    return np.hypot(points[:, 0], points[:, 1]), np.arctan2(points[:, 1], points[:, 0]), points[:, 2:].sum(axis=1)
+        return points[:, 0], points[:, 1]
+    return np.arctan2(points[:, 1], points[:, 0]) * 180 / PI, np.hypot(points[:, 0], points[:, 1]), points[:, 2:].sum(axis=1)
+
+
+def sine(degrees):
+    return np.sin(degrees * PI / 180)
 
 
 def distances(here, there):
-    (r, angle, z), (other_r, other_angle, other_z) = here, there
-    return np.sqrt((r - other_r) ** 2 + (z - other_z) ** 2 + 4 * r * other_r * np.sin((angle - other_angle) / 2) ** 2)
+    """Differences are taken in degrees, where they are exact, so that close sites lose no digits."""
+    turn = abs(here[0] - there[0])
+    chord = 2 * sine(np.minimum(turn, 360 - turn) / 2)
+    if len(here) == 2:
+        lat, other = here[1], there[1]
+        return EARTH_RADIUS * np.sqrt(4 * sine((lat - other) / 2) ** 2 + sine(90 - abs(lat)) * sine(90 - abs(other)) * chord**2)
+    return np.sqrt((here[1] - there[1]) ** 2 + (here[2] - there[2]) ** 2 + here[1] * there[1] * chord**2)
 
 
 def hartley(vectors):
@@ -53,7 +61,8 @@ class Rings:
         self.rings, self.count, _ = coordinates.shape
         assert self.count % 2 == 0
         self.coordinates, self.geographic, self.blur = coordinates.reshape(self.rings * self.count, -1), geographic, blur
-        self.radii, _, self.heights = cylindrical(coordinates[:, 0], geographic)
+        first, *self.places = polar(coordinates[:, 0], geographic)
+        self.angles = first[0] + np.longdouble(360) * np.arange(self.count) / self.count
 
     @classmethod
     def concentric(cls, radii, count, heights=None):
@@ -79,10 +88,9 @@ class Factor:
         count, half = rings.count, rings.count // 2 + 1
         self.frequency = np.minimum(np.arange(count), count - np.arange(count))
         self.lower = np.zeros((half, rings.rings, rings.rings), np.longdouble)
-        angles = (2 * PI * np.arange(half) / count)[:, None]
 
         def fill(a):
-            apart = distances((rings.radii[a], 0, rings.heights[a]), (rings.radii[: a + 1], angles, rings.heights[: a + 1]))
+            apart = distances([rings.angles[0], *(axis[a] for axis in rings.places)], [rings.angles[:half, None], *(axis[: a + 1] for axis in rings.places)])
             self.lower[:, a, : a + 1] = fft.dct(self.covariance(apart), type=1, axis=0)
             self.lower[:, a, a] += parameters["nugget"]
 
@@ -116,9 +124,8 @@ class Factor:
 
     def crosses(self, points):
         """A row of covariances with the sites for each point."""
-        rings = self.rings
-        sites = rings.radii[:, None], PI * (2 * np.arange(rings.count, dtype=np.longdouble) / rings.count - rings.geographic), rings.heights[:, None]
-        return [self.covariance(distances(point, sites)).ravel() for point in zip(*cylindrical(points, rings.geographic))]
+        sites = self.rings.angles, *(axis[:, None] for axis in self.rings.places)
+        return [self.covariance(distances(point, sites)).ravel() for point in zip(*polar(points, self.rings.geographic))]
 
 
 def orthogonalize(rows):
