@@ -191,6 +191,22 @@ impl Client {
         self.send(Request::new(Method::DELETE, &format!("/v1/tokens/{id}"), Bytes::new())).await
     }
 
+    /// The default quotas, and the accounts that this token may see.
+    pub async fn quotas(&mut self) -> Result<api::Quotas, Error> {
+        self.get("/v1/quotas").await
+    }
+
+    /// Changes the defaults, or the quotas of one name.
+    pub async fn set_quotas(&mut self, quotas: &api::NewQuotas) -> Result<api::Quotas, Error> {
+        self.post("/v1/quotas", quotas).await
+    }
+
+    /// Gives a name the default quotas again.
+    pub async fn reset_quotas(&mut self, name: &str) -> Result<api::Quotas, Error> {
+        let escaped: String = name.bytes().map(|byte| format!("%{byte:02X}")).collect();
+        self.send(Request::new(Method::DELETE, &format!("/v1/quotas/{escaped}"), Bytes::new())).await
+    }
+
     /// Has a node hand over its work, its vote and its copies, and stop.
     pub async fn dismiss(&mut self, node: &str) -> Result<api::Node, Error> {
         self.send(Request::new(Method::POST, &format!("/v1/nodes/{node}/leave"), Bytes::new())).await

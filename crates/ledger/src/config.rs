@@ -29,6 +29,8 @@ pub struct Config {
     pub queue_limit: usize,
     /// Log entries between snapshots.
     pub snapshot_every: u64,
+    /// Bytes of requests and answers between snapshots, if that comes sooner.
+    pub snapshot_bytes: u64,
     /// Bytes of settled evaluations at which they are moved from memory to pages on disk.
     pub shelve_bytes: usize,
     /// How long an upload may take to make its copies. After that they are erased, and it has to be repeated.
@@ -48,6 +50,7 @@ impl Config {
             founding_wait: Duration::from_millis(1500),
             queue_limit: 8192,
             snapshot_every: 8192,
+            snapshot_bytes: 32 << 20,
             shelve_bytes: 1 << 20,
             upload_patience: Duration::from_secs(900),
         }

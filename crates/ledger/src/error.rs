@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::quota::Resource;
+
 pub(crate) const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
 
 /// Why a call to the ledger was turned down.
@@ -81,6 +83,39 @@ pub enum Error {
     /// This node cannot copy the ledger, for the reason given.
     #[error("this node cannot copy the ledger ({0}); ask a voter that `cholla status` names")]
     NoBackup(String),
+    /// The caller has too much waiting.
+    #[error(
+        "your share of the queue is full ({evaluations} evaluations, or {} MiB of requests); try again when some have ended",
+        bytes >> 20
+    )]
+    QueueShareFull {
+        /// The most that one owner may have unfinished.
+        evaluations: usize,
+        /// The most that this owner's waiting attempts may take at present.
+        bytes: u64,
+    },
+    /// The caller would have more than an operator allows.
+    #[error(
+        "your `{resource}` quota is {}, you have {}, and this needs {} more; delete datasets or fits, or ask \
+         an operator to raise it with `cholla quota set`",
+        resource.amount(*quota), resource.amount(*used), resource.amount(*asked)
+    )]
+    OverQuota {
+        /// Which quota.
+        resource: Resource,
+        /// What is allowed.
+        quota: u64,
+        /// What the caller has.
+        used: u64,
+        /// What the request would add.
+        asked: u64,
+    },
+    /// All tokens of this name were revoked, and the operator has not said that the new one may have their work.
+    #[error(
+        "this name's tokens were revoked, and a new one would own their datasets and fits; choose another name \
+         or, if it is for the same person, ask to `inherit` them"
+    )]
+    RetiredName,
 }
 
 /// What was not found.
@@ -106,12 +141,13 @@ impl Error {
         match self {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
             Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) => "unavailable",
-            Self::QueueFull { .. } | Self::TooFewCopies => "unavailable",
+            Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
+            Self::OverQuota { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
             Self::DatasetInUse { .. } | Self::DatasetDeleted | Self::UploadDeleted => "conflict",
-            Self::FitAtWork => "conflict",
+            Self::FitAtWork | Self::RetiredName => "conflict",
             Self::TooLong { .. } => "invalid_input",
         }
     }

@@ -14,6 +14,7 @@ use transport::{Endpoint, Peer};
 
 use crate::context::Context;
 use crate::presence::Presence;
+use crate::quota::{Amounts, Quotas};
 use crate::record::*;
 use crate::route::{Router, answer_call};
 use crate::state::{Command, Key, Order, Outcome, Query, Reply};
@@ -91,15 +92,18 @@ impl Ledger {
         self.router.outage()
     }
 
-    /// Records a token's hash. A repeated key returns the first token.
+    /// Records a token's hash. A repeated key returns the first token. A name whose tokens were all revoked is
+    /// refused, unless the new token is to `inherit` what they made.
     pub async fn issue_token(
         &self,
         caller: &Caller,
         key: Option<String>,
         hash: Digest,
         grantee: Caller,
+        inherit: bool,
     ) -> Result<Token, Error> {
-        expect!(self.order(caller, key, Order::IssueToken { hash, grantee }).await, Token)
+        let order = Order::IssueToken { hash, grantee, forbid_inheritance: !inherit };
+        expect!(self.order(caller, key, order).await, Token)
     }
 
     /// Revokes a token, at once on every node.
@@ -115,6 +119,27 @@ impl Ledger {
     /// Whom the token with this hash stands for, if it is valid.
     pub async fn authenticate(&self, hash: Digest) -> Result<Option<Caller>, Error> {
         expect!(self.read(Query::Authenticate(hash)).await, Caller)
+    }
+
+    /// The default quotas, and the accounts that the caller may see.
+    pub async fn quotas(&self, caller: &Caller) -> Result<Quotas, Error> {
+        expect!(self.read(Query::Quotas(caller.clone())).await, Quotas)
+    }
+
+    /// Changes some quotas of `owner`, or else the defaults. With no `changes`, `owner` has the defaults again.
+    pub async fn set_quotas(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        owner: Option<String>,
+        changes: Amounts,
+    ) -> Result<(), Error> {
+        self.order(caller, key, Order::SetQuotas { owner, changes }).await.map(drop)
+    }
+
+    /// Refuses a file that the caller's quotas have no room for, before any copy of it is made.
+    pub async fn may_upload(&self, caller: &Caller, hash: Digest, size: u64) -> Result<(), Error> {
+        self.read(Query::MayUpload(caller.clone(), hash, size)).await.map(drop)
     }
 
     /// Where to put a new file, best first, and how many disks must have it before it is recorded.

@@ -22,6 +22,7 @@ mod error;
 mod handle;
 mod leader;
 mod presence;
+mod quota;
 mod record;
 mod route;
 mod seat;
@@ -35,6 +36,7 @@ pub use admission::MOST_RUNS_PER_NODE;
 pub use config::Config;
 pub use error::{Error, Kind};
 pub use handle::Ledger;
+pub use quota::{Account, Amounts, Quotas, Resource};
 pub use record::*;
 pub use seat::{
     Inventory, LEDGER_FILE, Recovered, force_recovery, inspect_backup, permit_founding, restore_backup,

@@ -47,6 +47,12 @@ class Unauthorized(ChollaError):
     code = "unauthorized"
 
 
+class OverQuota(ChollaError):
+    """You would have more datasets, fits or storage than an operator allows."""
+
+    code = "over_quota"
+
+
 class NotFound(ChollaError):
     """There is no such fit or dataset, or it is someone else's."""
 

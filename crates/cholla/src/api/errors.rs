@@ -56,6 +56,8 @@ pub enum Code {
     Conflict,
     /// A bug, or nodes of different versions.
     Internal,
+    /// The analyst would have more than an operator allows.
+    OverQuota,
 }
 
 impl Code {

@@ -12,6 +12,9 @@ pub struct NewToken {
     /// An operator sees all fits and manages tokens and nodes.
     #[serde(default)]
     pub operator: bool,
+    /// Needed if all earlier tokens of this name were revoked: the new one then owns their datasets and fits.
+    #[serde(default)]
+    pub inherit: bool,
 }
 
 /// A right to use the cluster.

@@ -62,6 +62,9 @@ enum TokenAction {
         /// Let it see all fits and manage tokens and nodes
         #[arg(long)]
         operator: bool,
+        /// Give it the datasets and fits of this name's revoked tokens, as when replacing a token that has leaked
+        #[arg(long)]
+        inherit: bool,
     },
     /// List the tokens in force
     List,
@@ -136,8 +139,8 @@ pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
 pub async fn token(options: TokenOptions, output: Output) -> Result<(), Failure> {
     let mut client = options.server.client()?;
     match options.action {
-        TokenAction::Issue { name, operator } => {
-            let token = client.issue_token(&api::NewToken { name, operator }).await?;
+        TokenAction::Issue { name, operator, inherit } => {
+            let token = client.issue_token(&api::NewToken { name, operator, inherit }).await?;
             output.result(&token, |token| token.token.clone().unwrap_or_default());
         }
         TokenAction::List => output.result(&client.tokens().await?, |list| {

@@ -12,6 +12,7 @@ mod model;
 mod output;
 mod plan;
 mod predict;
+mod quota;
 mod session;
 mod simulate;
 
@@ -73,6 +74,8 @@ enum Command {
     Datasets(datasets::Options),
     /// Issue, list or revoke tokens (operators only)
     Token(admin::TokenOptions),
+    /// Show or change how much each analyst may keep on a cluster
+    Quota(quota::Options),
     /// Have a node hand over its work and leave the cluster (operators only)
     Leave(admin::LeaveOptions),
     /// Copy every result, dataset and token of a running cluster into a folder (operators only)
@@ -143,6 +146,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Fits(options) => block_on(admin::fits(options, output)),
         Command::Datasets(options) => block_on(datasets::run(options, output)),
         Command::Token(options) => block_on(admin::token(options, output)),
+        Command::Quota(options) => block_on(quota::run(options, output)),
         Command::Leave(options) => block_on(admin::leave(options, output)),
         Command::Backup(options) => block_on(backup::backup(options, output)),
         Command::Restore(options) => backup::restore(&options, output),

@@ -14,7 +14,7 @@ impl IntoResponse for Error {
         let (status, hint) = match self.code {
             Code::InvalidInput => (StatusCode::BAD_REQUEST, None),
             Code::Unauthorized => (StatusCode::UNAUTHORIZED, Some((header::WWW_AUTHENTICATE, "Bearer"))),
-            Code::Forbidden => (StatusCode::FORBIDDEN, None),
+            Code::Forbidden | Code::OverQuota => (StatusCode::FORBIDDEN, None),
             Code::NotFound => (StatusCode::NOT_FOUND, None),
             Code::Conflict | Code::Cancelled => (StatusCode::CONFLICT, None),
             Code::Internal => (StatusCode::INTERNAL_SERVER_ERROR, None),

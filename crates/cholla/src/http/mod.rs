@@ -14,6 +14,7 @@ mod history;
 mod metrics;
 mod openapi;
 mod page;
+mod quotas;
 mod room;
 mod runs;
 mod server;
@@ -52,6 +53,8 @@ fn router() -> Router<App> {
         .routes(routes!(evaluations::trace))
         .routes(routes!(tokens::issue_token, tokens::list_tokens))
         .routes(routes!(tokens::revoke_token))
+        .routes(routes!(quotas::list_quotas, quotas::set_quotas))
+        .routes(routes!(quotas::reset_quotas))
         .routes(routes!(cluster::ready))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::leave))

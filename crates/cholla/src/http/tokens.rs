@@ -7,7 +7,7 @@ use ledger::{Caller, Role};
 use super::app::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, OPERATOR, Path};
-use crate::api::{NewToken, Token, Tokens, invalid};
+use crate::api::{Code, Error, NewToken, Token, Tokens, invalid};
 use crate::node::secrets::Secrets;
 
 const LONGEST_NAME: usize = 64;
@@ -18,21 +18,34 @@ pub async fn issue_token(
     State(app): State<App>,
     Bearer(caller): Bearer,
     Key(key): Key,
-    Document(NewToken { name, operator }): Document<NewToken>,
+    Document(NewToken { name, operator, inherit }): Document<NewToken>,
 ) -> Reply<Token> {
-    if !(1..=LONGEST_NAME).contains(&name.len()) || name.contains(char::is_control) {
-        return Err(invalid(format!("name must be 1 to {LONGEST_NAME} bytes of printable text")));
-    }
+    check_name(&name)?;
     if name == OPERATOR && !operator {
         return Err(invalid(format!(
             "name `{OPERATOR}` owns the operator's fits; choose another for an analyst"
         )));
     }
     let key = key.unwrap_or_else(|| rand::random::<u128>().to_string());
-    let secret = app.node.secrets.mint(&caller.owner, &key);
+    // The token that the nodes were started with keeps its name in force.
+    let inherit = inherit || name == OPERATOR;
     let grantee = Caller { owner: name, role: if operator { Role::Operator } else { Role::Analyst } };
-    let issued = app.node.ledger.issue_token(&caller, Some(key), Secrets::hash(&secret), grantee).await?;
+    let secret = app.node.secrets.mint(&caller.owner, &key);
+    let hash = Secrets::hash(&secret);
+    let issued = app.node.ledger.issue_token(&caller, Some(key), hash, grantee.clone(), inherit).await?;
+    // A key gives the same secret for ever, and so the same token, even after the ledger has forgotten the key.
+    if issued.revoked || issued.caller != grantee {
+        let message = "this idempotency key belongs to a token that is revoked or someone else's; choose a new key";
+        return Err(Error::new(Code::Conflict, message));
+    }
     Ok(Json(Token { token: Some(secret), ..show(issued) }))
+}
+
+pub fn check_name(name: &str) -> Result<(), Error> {
+    if (1..=LONGEST_NAME).contains(&name.len()) && !name.contains(char::is_control) {
+        return Ok(());
+    }
+    Err(invalid(format!("name must be 1 to {LONGEST_NAME} bytes of printable text")))
 }
 
 /// List the tokens in force.

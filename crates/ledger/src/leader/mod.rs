@@ -29,6 +29,7 @@ use self::detector::Detector;
 use crate::admission::admit;
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::quota::DEFAULT_QUOTAS;
 use crate::seat::{Proposal, Voter, is_within_reach, knock};
 use crate::state::{Command, Decision, Outcome};
 
@@ -92,6 +93,9 @@ impl Office {
         let last_beat = *self.context.last_beat.lock();
         if last_beat.is_none_or(|beat| beat.elapsed() > self.context.config.failure_timeout * 3 / 2) {
             drop(self.propose(Command::Pardon).await?);
+        }
+        if !self.voter.record.state().has_accounts() {
+            drop(self.propose(Command::OpenAccounts(DEFAULT_QUOTAS.into())).await?);
         }
         Some(())
     }

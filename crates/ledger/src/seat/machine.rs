@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
@@ -63,6 +64,7 @@ impl Applied {
 pub struct Record {
     applied: RwLock<Applied>,
     bells: [Notify; BELLS],
+    bulk: AtomicU64,
     /// Rung after every command, for the one task that does admission.
     pub changed: Notify,
 }
@@ -79,6 +81,11 @@ impl Record {
     /// A copy, which shares most of its memory with the record.
     pub fn copy(&self) -> Applied {
         self.applied.read().clone()
+    }
+
+    /// The bytes of requests and answers that have been applied since this node took its seat.
+    pub fn bulk(&self) -> u64 {
+        self.bulk.load(Ordering::Relaxed)
     }
 
     /// Completes when the topic may have changed since this call. Call it before looking.
@@ -102,8 +109,12 @@ impl Machine {
         let snapshot = store.contents().snapshot.clone();
         let applied = snapshot.map(|(meta, bytes)| Applied::from_snapshot(&meta, &bytes)).transpose()?;
         let applied = RwLock::new(applied.unwrap_or_default());
-        let record =
-            Record { applied, bells: std::array::from_fn(|_| Notify::new()), changed: Notify::new() };
+        let record = Record {
+            applied,
+            bulk: 0.into(),
+            bells: std::array::from_fn(|_| Notify::new()),
+            changed: Notify::new(),
+        };
         Ok(Self { record: Arc::new(record), store })
     }
 }
@@ -122,6 +133,9 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
+            if let EntryPayload::Normal(proposal) = &entry.payload {
+                self.record.bulk.fetch_add(proposal.command.bulk() as u64, Ordering::Relaxed);
+            }
             let (outcome, topics, pages) = {
                 let mut applied = self.record.applied.write();
                 (applied.apply(entry), applied.state.take_changes(), applied.state.take_pages())

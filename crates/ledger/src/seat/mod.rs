@@ -5,6 +5,7 @@
 
 mod archive;
 mod backup;
+mod compaction;
 mod fence;
 mod founding;
 mod gate;
@@ -214,6 +215,7 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     tokio::select! {
         () = leader::lead_when_elected(context, &voter) => {}
         () = founding::remind_seeds(context) => {}
+        _ = compaction::keep_compacting(&context.config, &voter) => {}
     }
     Err(io::Error::other("Raft has stopped"))
 }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::shelf::Reference;
+use crate::quota::{Amounts, Quotas};
 use crate::record::*;
 
 /// Names an evaluation: its fit and its `seq`.
@@ -46,20 +47,56 @@ pub enum Command {
     ExpectUpload(Digest),
     /// From a member: it has tried for long to get this file onto its disk, and goes on trying.
     Lacks { member: MemberId, hash: Digest },
+
+    /// From the leader: begin to count what each owner has, under these default quotas.
+    OpenAccounts(Amounts),
+}
+
+impl Command {
+    /// The bytes in those of its parts whose length a client decides.
+    pub fn bulk(&self) -> usize {
+        match self {
+            Self::Client { order: Order::Submit { submission, .. }, .. } => {
+                submission.request.len() + submission.attempt.len()
+            }
+            Self::Client { order: Order::CreateFit { spec: Some(bytes), .. }, .. }
+            | Self::Report {
+                verdict: Verdict::Answer(bytes) | Verdict::Again { attempt: bytes, .. }, ..
+            } => bytes.len(),
+            _ => 0,
+        }
+    }
 }
 
 /// What a client can ask for.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Order {
-    IssueToken { hash: Digest, grantee: Caller },
+    IssueToken {
+        hash: Digest,
+        grantee: Caller,
+        /// Refuse a name whose tokens have all been revoked, since the new token would get its datasets and fits.
+        #[serde(default)]
+        forbid_inheritance: bool,
+    },
     RevokeToken(u64),
     RecordDataset(Upload),
-    CreateFit { dataset: DatasetId, spec: Option<Bytes> },
+    CreateFit {
+        dataset: DatasetId,
+        spec: Option<Bytes>,
+    },
     CancelFit(FitId),
-    Submit { fit: FitId, submission: Submission, queue_limit: usize },
+    Submit {
+        fit: FitId,
+        submission: Submission,
+        queue_limit: usize,
+    },
     CancelEvaluation(Place),
     DeleteDataset(DatasetId),
     DeleteFit(FitId),
+    SetQuotas {
+        owner: Option<String>,
+        changes: Amounts,
+    },
 }
 
 /// Makes an order take effect once.
@@ -104,4 +141,5 @@ pub enum Reply {
     Era(u64),
     Index(u64),
     Condemned(Vec<Digest>),
+    Quotas(Quotas),
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::accounts::dataset_cost;
 use super::keys::Subject;
 use super::members::Enrolled;
 use super::{State, numbered};
@@ -26,7 +27,7 @@ pub struct Recorded {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct File {
     n: usize,
-    size: u64,
+    pub size: u64,
     /// Each owner's dataset with this content.
     pub datasets: BTreeMap<String, DatasetId>,
     /// Every disk that ever held it. None is forgotten: it may come back with the last copy.
@@ -49,14 +50,19 @@ impl State {
         if holders.len() < self.copies_required() || may_be_erased {
             return Err(Error::TooFewCopies);
         }
+        self.check_upload(caller, &hash, size).inspect_err(|_| self.drop_upload(hash))?;
         self.expected_uploads.remove(&hash);
         let file = self.files.entry(hash).or_default();
         (file.n, file.size) = (n, size);
         let new_holders: Vec<_> = holders.into_iter().filter(|&disk| file.holders.insert(disk)).collect();
+        let is_new = !file.datasets.contains_key(&caller.owner);
         let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
             self.datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });
             self.datasets.len() as u64
         });
+        if is_new {
+            self.charge(&caller.owner, &dataset_cost(size));
+        }
         // A disk that came back old since it saved its copy was not yet a holder, so it had no recheck.
         for disk in new_holders {
             if let Some(&member) = self.by_disk.get(&disk) {

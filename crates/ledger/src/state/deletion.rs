@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use super::accounts::dataset_cost;
 use super::keys::Subject;
 use super::{State, numbered};
 use crate::record::*;
@@ -23,12 +24,14 @@ impl State {
         }
         let dataset = &mut self.datasets[id as usize - 1];
         dataset.deleted = true;
-        let hash = dataset.hash;
+        let (hash, owner) = (dataset.hash, dataset.owner.clone());
         let file = self.files.entry(hash).or_default();
-        file.datasets.remove(&dataset.owner);
+        file.datasets.remove(&owner);
+        let size = file.size;
         if file.datasets.is_empty() {
             self.condemn(hash);
         }
+        self.refund(&owner, &dataset_cost(size));
         Ok(Subject::Dataset(id))
     }
 

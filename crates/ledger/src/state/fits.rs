@@ -9,17 +9,20 @@ use super::keys::Subject;
 use super::runs::{Loss, Task};
 use super::{Outcome, PageId, Place, Reply, State, Topic};
 use crate::record::*;
-use crate::{Error, Kind};
+use crate::{Error, Kind, Resource, share_of};
 
 /// One owner may fill this fraction of the queue, so that the others can still submit.
 const OWNERS_TO_FILL_QUEUE: usize = 4;
+/// What all waiting attempts may take in each voter's memory, and so in every snapshot.
+/// Only those with sites to predict are large.
+const QUEUE_BYTES: u64 = 32 << 20;
 /// Roughly what an evaluation takes in memory, beside its request and its answer.
 const STEP_BYTES: usize = 160;
 
 /// A fit, as it is stored.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Series {
-    owner: String,
+    pub owner: String,
     pub dataset: DatasetId,
     spec: Option<Bytes>,
     /// The member last appointed, which may since have gone.
@@ -34,6 +37,9 @@ pub struct Series {
     pub settled: u64,
     created: Stamp,
     ended: Option<Stamp>,
+    /// The storage that its owner has been charged for it.
+    #[serde(default)]
+    charged: u64,
 }
 
 impl Series {
@@ -101,6 +107,10 @@ impl State {
         spec: Option<Bytes>,
     ) -> Result<Subject, Error> {
         self.check_dataset(caller, dataset)?;
+        let charged = if self.has_accounts() { spec.as_ref().map_or(0, Bytes::len) as u64 } else { 0 };
+        let cost = [(Resource::Fits, 1), (Resource::Storage, charged)];
+        self.check_quotas(caller, &cost)?;
+        self.charge(&caller.owner, &cost);
         self.last_fit += 1;
         let id = self.last_fit;
         if spec.is_some() {
@@ -118,6 +128,7 @@ impl State {
             settled: 0,
             created: self.now,
             ended: None,
+            charged,
         };
         self.fits.insert(id, Arc::new(series));
         self.appoint_drivers();
@@ -125,7 +136,7 @@ impl State {
     }
 
     pub(super) fn appoint_drivers(&mut self) {
-        while let Some(&fit) = self.undriven.first() {
+        while let Some(fit) = self.next_to_drive() {
             let staying = self.members.iter().filter(|(_, enrolled)| !enrolled.member.leaving);
             let Some((&id, _)) = staying.min_by_key(|(_, enrolled)| enrolled.drives.len()) else { return };
             self.undriven.remove(&fit);
@@ -150,8 +161,11 @@ impl State {
             _ if self.datasets[series.dataset as usize - 1].deleted => return Err(Error::DatasetDeleted),
             Some(ahead) if ahead > next => return Err(Error::OutOfTurn),
             None if series.spec.is_some() => return Err(Error::OutOfTurn),
-            _ => self.check_room(&series.owner, queue_limit)?,
+            // An optimizer is allowed to finish.
+            Some(_) => {}
+            None => self.check_quotas(caller, &[(Resource::Storage, (STEP_BYTES + request.len()) as u64)])?,
         }
+        self.check_room(&series.owner, queue_limit, attempt.len())?;
         let submitted = self.now;
         let step = Step {
             request,
@@ -167,17 +181,22 @@ impl State {
         Ok(Subject::Evaluation((fit, next)))
     }
 
-    fn check_room(&self, owner: &str, limit: usize) -> Result<(), Error> {
-        let (mut all, mut own) = (0, 0);
+    fn check_room(&self, owner: &str, limit: usize, bytes: usize) -> Result<(), Error> {
+        let (mut all, mut own, mut own_bytes, mut other_bytes) = (0, 0, bytes as u64, 0);
         for (&fit, backlog) in &self.active {
+            let is_own = self.series(fit).owner == owner;
             all += backlog.len();
-            own += if self.series(fit).owner == owner { backlog.len() } else { 0 };
+            own += if is_own { backlog.len() } else { 0 };
+            let waiting: usize = backlog.waiting.values().map(|task| task.attempt.len()).sum();
+            *if is_own { &mut own_bytes } else { &mut other_bytes } += waiting as u64;
         }
-        let share = limit.div_ceil(OWNERS_TO_FILL_QUEUE);
-        match (all >= limit, own >= share) {
-            (true, _) => Err(Error::QueueFull { limit }),
-            (_, true) => Err(Error::QueueFull { limit: share }),
-            _ => Ok(()),
+        let (evaluations, bytes) = (limit.div_ceil(OWNERS_TO_FILL_QUEUE), share_of(QUEUE_BYTES, other_bytes));
+        if all >= limit {
+            Err(Error::QueueFull { limit })
+        } else if own >= evaluations || (own_bytes > bytes && self.has_accounts()) {
+            Err(Error::QueueShareFull { evaluations, bytes })
+        } else {
+            Ok(())
         }
     }
 
@@ -189,8 +208,12 @@ impl State {
         self.withdraw(place);
         *if outcome.is_ok() { &mut self.saved } else { &mut self.failed } += 1;
         self.unshelved.insert(place.0);
-        self.unshelved_bytes +=
-            STEP_BYTES + self.step(place).request.len() + outcome.as_ref().map_or(0, Bytes::len);
+        let bytes = STEP_BYTES + self.step(place).request.len() + outcome.as_ref().map_or(0, Bytes::len);
+        self.unshelved_bytes += bytes;
+        if self.has_accounts() {
+            self.series_mut(place.0).charged += bytes as u64;
+            self.charge(&self.series(place.0).owner.clone(), &[(Resource::Storage, bytes as u64)]);
+        }
         self.step_mut(place).outcome = Some((self.now, outcome));
         let series = self.advance(place.0);
         while series.steps.get(series.index(series.settled)).is_some_and(|step| step.outcome.is_some()) {
@@ -216,6 +239,7 @@ impl State {
         if self.active.contains_key(&fit) || (series.spec.is_some() && series.state == FitState::Open) {
             return Err(Error::FitAtWork);
         }
+        self.refund(&series.owner.clone(), &[(Resource::Fits, 1), (Resource::Storage, series.charged)]);
         self.fits.remove(&fit);
         self.unshelved.remove(&fit);
         self.changed.push(Topic::Fit(fit));
@@ -238,6 +262,7 @@ impl State {
         unsettled.for_each(|seq| self.end((fit, seq), Err(Failure::Cancelled)));
         self.undriven.remove(&fit);
         driver.and_then(|id| self.touch(id)).map(|enrolled| enrolled.drives.remove(&fit));
+        self.appoint_drivers();
     }
 
     fn driver(&self, fit: FitId) -> Option<&Member> {

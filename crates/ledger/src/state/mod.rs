@@ -3,6 +3,7 @@
 //! Every voter applies the same [`Command`]s in the same order. The cost of one command depends on the work
 //! under way, never on the length of the history.
 
+mod accounts;
 mod command;
 mod datasets;
 mod deletion;
@@ -26,6 +27,7 @@ pub use self::command::{Command, Decision, Key, Order, Place, Reply};
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
 use crate::Error;
+use crate::quota::Quotas;
 use crate::record::*;
 
 /// What a command or a query comes to.
@@ -81,6 +83,10 @@ pub struct State {
     failed: u64,
     losses: u64,
 
+    /// `None` until the leader has opened the accounts.
+    #[serde(default)]
+    quotas: Option<Quotas>,
+
     #[serde(skip)]
     changed: Vec<Topic>,
     #[serde(skip)]
@@ -113,6 +119,7 @@ impl State {
             Command::Pardon => self.pardon(),
             Command::Shelve => self.shelve(),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
+            Command::OpenAccounts(defaults) => self.open_accounts(defaults),
         }
         Ok(Reply::Done)
     }
@@ -130,7 +137,13 @@ impl State {
             return self.show(earlier?);
         }
         let subject = match order {
-            Order::IssueToken { hash, grantee } => self.tokens.issue(caller, hash, grantee, self.now),
+            Order::IssueToken { hash, grantee, forbid_inheritance } => {
+                require_operator(caller)?;
+                if forbid_inheritance && self.tokens.is_retired(&grantee.owner) {
+                    return Err(Error::RetiredName);
+                }
+                Ok(self.tokens.issue(hash, grantee, self.now))
+            }
             Order::RevokeToken(id) => self.tokens.revoke(caller, id),
             Order::RecordDataset(upload) => self.record_dataset(caller, upload),
             Order::DeleteDataset(id) => self.delete_dataset(caller, id),
@@ -141,6 +154,7 @@ impl State {
                 self.submit(caller, fit, submission, queue_limit)
             }
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
+            Order::SetQuotas { owner, changes } => self.set_quotas(caller, owner, changes),
         }?;
         self.keys.remember(&caller.owner, &key, gist, subject);
         self.show(subject)

@@ -53,6 +53,9 @@ pub enum Query {
     Index,
     /// What the first order with this idempotency key made.
     Keyed(Caller, Key),
+    Quotas(Caller),
+    /// Whether the caller's quotas have room for a file of this size.
+    MayUpload(Caller, Digest, u64),
 }
 
 impl Query {
@@ -120,6 +123,10 @@ impl State {
                 })
             }
             Query::Condemned(among) => Reply::Condemned(self.condemned(among)),
+            Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
+            Query::MayUpload(caller, hash, size) => {
+                self.check_upload(caller, hash, *size).map(|()| Reply::Done)?
+            }
             Query::Status(caller) => Reply::Status(self.status(caller, leader)),
         })
     }

@@ -2,9 +2,10 @@ use proptest::prelude::*;
 use transport::Peer;
 
 use super::*;
-use crate::Kind;
 use crate::admission::{Cuts, admit};
+use crate::quota::DEFAULT_QUOTAS;
 use crate::wire::{decode, encode};
+use crate::{Kind, Resource};
 
 const DEMAND: Demand = Demand { bytes: 100, bytes_per_node: 0, useful_nodes: 3 };
 const HASH: Digest = [1; 32];
@@ -32,6 +33,7 @@ impl State {
             .unwrap();
         (1..=2).for_each(|member| drop(state.take(Command::Holds { member, hash: HASH, era: 0 })));
         state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+        state.take(Command::OpenAccounts(DEFAULT_QUOTAS.into())).unwrap();
         state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
         state
     }
@@ -291,7 +293,7 @@ fn a_fetch_that_stalls_counts_as_no_copy() {
 fn an_analyst_neither_sees_nor_crowds_out_another() {
     let mut state = State::sample(3);
     (0..20).for_each(|_| drop(state.send(1).unwrap()));
-    assert_eq!(state.send(2), Err(Error::QueueFull { limit: 20 }));
+    assert!(matches!(state.send(2), Err(Error::QueueShareFull { evaluations: 20, .. })));
     let order = |order| Command::Client { caller: analyst("bob"), key: Key::Drawn(0), order };
     assert_eq!(state.take(order(Order::CancelFit(1))), Err(Error::NotFound(Kind::Fit)));
     assert_eq!(
@@ -299,9 +301,59 @@ fn an_analyst_neither_sees_nor_crowds_out_another() {
         Err(Error::NotFound(Kind::Dataset))
     );
     assert_eq!(
-        state.take(order(Order::IssueToken { hash: HASH, grantee: analyst("bob") })),
+        state.take(order(Order::IssueToken {
+            hash: HASH,
+            grantee: analyst("bob"),
+            forbid_inheritance: true
+        })),
         Err(Error::Forbidden)
     );
+}
+
+fn limit(state: &mut State, resource: Resource, quota: u64) {
+    let order = Order::SetQuotas { owner: Some("ann".into()), changes: [(resource, quota)].into() };
+    let caller = Caller { owner: "operator".into(), role: Role::Operator };
+    state.take(Command::Client { caller, key: Key::Drawn(state.index.into()), order }).unwrap();
+}
+
+#[test]
+fn what_was_made_before_the_accounts_counts_and_deleting_everything_leaves_nothing_charged() {
+    let mut state = State::sample(3);
+    let used = |state: &State| state.show_quotas(&analyst("ann")).accounts["ann"].used.clone();
+    assert_eq!(used(&state), [(Resource::Storage, 9), (Resource::Datasets, 1), (Resource::Fits, 2)].into());
+    limit(&mut state, Resource::Storage, 200);
+    let run = state.launch(&[1]);
+    state.succeed(1, run).unwrap();
+    assert!(matches!(state.send(1), Err(Error::OverQuota { resource: Resource::Storage, .. })));
+    for order in [Order::DeleteFit(1), Order::DeleteFit(2), Order::DeleteDataset(1), Order::DeleteDataset(1)]
+    {
+        state.order(order).unwrap();
+    }
+    assert!(used(&state).values().all(|&amount| amount == 0));
+}
+
+#[test]
+fn the_copies_of_an_upload_that_is_over_quota_are_erased() {
+    let mut state = State::sample(3);
+    limit(&mut state, Resource::Datasets, 1);
+    let upload = |hash| Order::RecordDataset(Upload { hash, n: 5, size: 9, holders: vec![1, 2], era: 0 });
+    state.take(Command::ExpectUpload([2; 32])).unwrap();
+    assert!(matches!(state.order(upload([2; 32])), Err(Error::OverQuota { .. })));
+    assert_eq!(state.condemned(&[HASH, [2; 32]]), [[2; 32]]);
+    state.order(upload(HASH)).unwrap();
+}
+
+#[test]
+fn optimizers_beyond_the_quota_wait_for_their_turn() {
+    let mut state = State::sample(3);
+    limit(&mut state, Resource::Optimizers, 1);
+    (0..3).for_each(|_| drop(state.order(Order::CreateFit { dataset: 1, spec: Some("s".into()) }).unwrap()));
+    let driven = |state: &State| Vec::from_iter((3..=5).filter(|&fit| state.show_fit(fit).driver.is_some()));
+    assert_eq!(driven(&state), [3]);
+    state.order(Order::CancelFit(3)).unwrap();
+    assert_eq!(driven(&state), [4]);
+    limit(&mut state, Resource::Optimizers, 2);
+    assert_eq!(driven(&state), [4, 5]);
 }
 
 /// One of everything that can happen, aimed at things that may or may not exist.

@@ -16,14 +16,19 @@ pub struct Tokens {
 }
 
 impl Tokens {
-    pub fn issue(&mut self, by: &Caller, hash: Digest, to: Caller, now: Stamp) -> Result<Subject, Error> {
-        require_operator(by)?;
+    pub fn issue(&mut self, hash: Digest, to: Caller, now: Stamp) -> Subject {
         let id = *self.by_hash.entry(hash).or_insert_with(|| {
             let id = self.all.len() as u64 + 1;
             self.all.push(Token { id, hash, caller: to, issued: now, revoked: false });
             id
         });
-        Ok(Subject::Token(id))
+        Subject::Token(id)
+    }
+
+    /// Whether the name has had tokens, and all of them are revoked.
+    pub fn is_retired(&self, name: &str) -> bool {
+        let mut tokens = self.all.iter().filter(|token| token.caller.owner == name).peekable();
+        tokens.peek().is_some() && tokens.all(|token| token.revoked)
     }
 
     pub fn revoke(&mut self, by: &Caller, id: u64) -> Result<Subject, Error> {

@@ -24,6 +24,7 @@ impl Datasets {
         csv: Bytes,
     ) -> Result<Dataset, api::Error> {
         let file = self.files.adopt(csv).await;
+        self.ledger.may_upload(caller, file.hash, file.bytes.len() as u64).await?;
         let n = self.parse(&caller.owner, file.clone()).await?.dataset().len();
         let era = self.ledger.expect_upload(file.hash).await?;
         let holders = self.replicate(&file).await?;

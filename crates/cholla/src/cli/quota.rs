@@ -1,0 +1,72 @@
+//! `cholla quota`.
+
+use indicatif::HumanBytes;
+
+use super::output::{Failure, Output, titled};
+use super::session::Server;
+use crate::api::{Amounts, NewQuotas, Quotas};
+use crate::node::parse_size;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    server: Server,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show your quotas and what you have used, or everyone's for an operator (the default)
+    List,
+    /// Change quotas (operators only)
+    Set {
+        /// The name that the analyst's tokens were issued under [default: every name without quotas of its own]
+        name: Option<String>,
+        /// Room for datasets and saved evaluations, such as 50GiB
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        storage: Option<u64>,
+        /// Most datasets
+        #[arg(long, value_name = "COUNT")]
+        datasets: Option<u64>,
+        /// Most fits, running or kept
+        #[arg(long, value_name = "COUNT")]
+        fits: Option<u64>,
+        /// Most fits that the cluster optimizes at once; further ones wait
+        #[arg(long, value_name = "COUNT")]
+        optimizers: Option<u64>,
+    },
+    /// Give a name the default quotas again (operators only)
+    Reset {
+        /// As `cholla quota` lists it
+        name: String,
+    },
+}
+
+pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    let mut client = options.server.client()?;
+    let quotas = match options.action.unwrap_or(Action::List) {
+        Action::List => client.quotas().await?,
+        Action::Set { name, storage, datasets, fits, optimizers } => {
+            client.set_quotas(&NewQuotas { name, storage, datasets, fits, optimizers }).await?
+        }
+        Action::Reset { name } => client.reset_quotas(&name).await?,
+    };
+    output.result(&quotas, table);
+    Ok(())
+}
+
+fn table(quotas: &Quotas) -> String {
+    let cells = |Amounts { storage, datasets, fits, optimizers }| {
+        [HumanBytes(storage).to_string(), datasets.to_string(), fits.to_string(), optimizers.to_string()]
+    };
+    let row = |name: &str, [storage, datasets, fits, optimizers]: [String; 4]| {
+        [name.to_owned(), storage, datasets, fits, optimizers]
+    };
+    let accounts = quotas.accounts.iter().map(|account| {
+        let (used, quotas) = (cells(account.used), cells(account.quotas));
+        row(&account.name, std::array::from_fn(|i| format!("{} of {}", used[i], quotas[i])))
+    });
+    let rows = std::iter::once(row("(default)", cells(quotas.defaults))).chain(accounts);
+    titled(["NAME", "STORAGE", "DATASETS", "FITS", "OPTIMIZERS"], rows)
+}

@@ -1,0 +1,75 @@
+//! `/v1/quotas`.
+
+use axum::Json;
+use axum::extract::State;
+use ledger::{Caller, Resource};
+
+use super::app::App;
+use super::errors::Reply;
+use super::extract::{Bearer, Document, Key, Path};
+use super::tokens::check_name;
+use crate::api::{Account, Amounts, NewQuotas, Quotas, invalid};
+
+/// The default quotas, and what you have used of yours. An operator sees everyone's.
+#[utoipa::path(get, path = "/v1/quotas", tag = "quotas", responses((status = OK, body = Quotas)))]
+pub async fn list_quotas(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Quotas> {
+    show(&app, &caller).await
+}
+
+/// Change the defaults, or the quotas of one name. For operators. Lowering a quota deletes nothing.
+#[utoipa::path(post, path = "/v1/quotas", tag = "quotas", request_body = NewQuotas,
+    responses((status = OK, body = Quotas)))]
+pub async fn set_quotas(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    Document(NewQuotas { name, storage, datasets, fits, optimizers }): Document<NewQuotas>,
+) -> Reply<Quotas> {
+    name.as_deref().map(check_name).transpose()?;
+    let given = [
+        (Resource::Storage, storage),
+        (Resource::Datasets, datasets),
+        (Resource::Fits, fits),
+        (Resource::Optimizers, optimizers),
+    ];
+    let changes: ledger::Amounts =
+        given.into_iter().filter_map(|(resource, quota)| Some((resource, quota?))).collect();
+    if changes.is_empty() {
+        return Err(invalid("give at least one of `storage`, `datasets`, `fits` and `optimizers`"));
+    }
+    app.node.ledger.set_quotas(&caller, key, name.clone(), changes.clone()).await?;
+    tracing::info!(name, ?changes, by = caller.owner, "changed quotas");
+    show(&app, &caller).await
+}
+
+/// Give a name the default quotas again. For operators.
+#[utoipa::path(delete, path = "/v1/quotas/{name}", tag = "quotas", params(("name" = String, Path)),
+    responses((status = OK, body = Quotas)))]
+pub async fn reset_quotas(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(name): Path<String>,
+) -> Reply<Quotas> {
+    check_name(&name)?;
+    app.node.ledger.set_quotas(&caller, None, Some(name), ledger::Amounts::new()).await?;
+    show(&app, &caller).await
+}
+
+async fn show(app: &App, caller: &Caller) -> Reply<Quotas> {
+    let ledger::Quotas { defaults, accounts } = app.node.ledger.quotas(caller).await?;
+    let account = |(name, ledger::Account { quotas, used })| {
+        let quotas = defaults.clone().into_iter().chain(quotas).collect();
+        Account { name, quotas: amounts(&quotas), used: amounts(&used) }
+    };
+    Ok(Json(Quotas { accounts: accounts.into_iter().map(account).collect(), defaults: amounts(&defaults) }))
+}
+
+fn amounts(amounts: &ledger::Amounts) -> Amounts {
+    let of = |resource| amounts.get(&resource).copied().unwrap_or(0);
+    Amounts {
+        storage: of(Resource::Storage),
+        datasets: of(Resource::Datasets),
+        fits: of(Resource::Fits),
+        optimizers: of(Resource::Optimizers),
+    }
+}

@@ -1,0 +1,29 @@
+//! Keeps the log small in bytes. Raft itself only counts entries, and one request for a prediction can be a
+//! thousand times the usual size.
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::sleep;
+
+use super::Voter;
+use crate::Config;
+
+/// Takes a snapshot after every [`Config::snapshot_bytes`]. Returns when Raft has stopped.
+pub async fn keep_compacting(config: &Config, voter: &Voter) -> Option<()> {
+    // What came after the snapshot before last is kept, for followers that are a little behind.
+    let mut previous = None;
+    loop {
+        let began_at = voter.record.bulk();
+        while voter.record.bulk() - began_at < config.snapshot_bytes {
+            sleep(config.tick()).await;
+        }
+        let index = voter.record.state().index();
+        while voter.raft.metrics().borrow_watched().snapshot.is_none_or(|last| last.index < index) {
+            // This does nothing while a snapshot is being built.
+            voter.raft.trigger().snapshot().await.ok()?;
+            sleep(config.tick()).await;
+        }
+        if let Some(upto) = previous.replace(index) {
+            voter.raft.trigger().purge_log(upto).await.ok()?;
+        }
+    }
+}
