@@ -1,6 +1,6 @@
 //! The runs that a node has a part in, and which of them a free worker should serve.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use likelihood::Kernels;
 use ptg::Stint;
@@ -36,7 +36,7 @@ struct Entry {
     duty: Duty,
     me: usize,
     stage: Stage,
-    /// Worker time received, weighted so that each fit gets an equal share.
+    /// Worker time received, weighted so that each analyst gets an equal share, and each of their fits of that.
     served: f64,
 }
 
@@ -167,9 +167,11 @@ impl Board {
 
     /// Charges worker time to a run's fit.
     pub fn charge(&mut self, id: u64, seconds: f64) {
-        let Some(fit) = self.entries.get(&id).map(|entry| entry.duty.fit) else { return };
-        let siblings = self.entries.values().filter(|entry| entry.duty.fit == fit).count();
-        self.entries.entry(id).and_modify(|entry| entry.served += seconds * siblings as f64);
+        let Some(&Duty { fit, owner, .. }) = self.entries.get(&id).map(|entry| &entry.duty) else { return };
+        let fits =
+            self.entries.values().filter(|entry| entry.duty.owner == owner).map(|entry| entry.duty.fit);
+        let weight = fits.clone().filter(|&other| other == fit).count() * BTreeSet::from_iter(fits).len();
+        self.entries.entry(id).and_modify(|entry| entry.served += seconds * weight as f64);
     }
 
     pub fn take_outgoing(&mut self) -> Vec<Batch> {

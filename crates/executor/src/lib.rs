@@ -51,7 +51,9 @@ pub struct Config {
 pub struct Duty {
     /// Names one start of one attempt, and is never reused.
     pub run: u64,
-    /// Workers are shared equally between fits.
+    /// Workers are shared equally between owners.
+    pub owner: u64,
+    /// An owner's share is divided equally between their fits.
     pub fit: u64,
     /// All who started the run, this node included.
     pub gang: Vec<Peer>,

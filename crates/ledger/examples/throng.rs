@@ -112,7 +112,7 @@ async fn analyst(
     until: Instant,
 ) -> Result<Vec<Duration>> {
     let caller = &Caller { owner: owner.to_string(), role: Role::Operator };
-    let demand = Demand { bytes: 0, bytes_per_node: 0, useful_nodes: gang };
+    let demand = Demand { useful_nodes: gang, ..Demand::default() };
     let (mut times, mut fit) = (Vec::new(), 0);
     while Instant::now() < until {
         if times.len().is_multiple_of(EVALUATIONS_A_FIT) {

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
 
 use crate::Config;
+use crate::admission::Health;
 use crate::directory::Directory;
 use crate::leader::Office;
 use crate::record::DiskId;
@@ -61,6 +62,7 @@ pub struct Context {
     pub summons: Notify,
     /// When a leader last answered this node's heartbeat.
     pub last_beat: Mutex<Option<Instant>>,
+    pub health: Mutex<Health>,
     pub halt: Halt,
     twin: Warning,
     stranger: Warning,
@@ -82,6 +84,7 @@ impl Context {
             awaited: Mutex::default(),
             summons: Notify::new(),
             last_beat: Mutex::default(),
+            health: Mutex::default(),
             twin: Warning::default(),
             stranger: Warning::default(),
             stop: CancellationToken::new(),

@@ -334,6 +334,11 @@ impl Ledger {
         }
     }
 
+    /// Says what fraction of a core each worker gets. Admission avoids a node that is much slower than the others.
+    pub fn report_speed(&self, speed: f64) {
+        self.context.health.lock().speed = speed;
+    }
+
     /// Says that a member of a run's gang cannot be reached. Repeat it for as long as that lasts.
     pub fn complain(&self, run: RunId, about: Peer) {
         self.presence.complain(run, about.id);

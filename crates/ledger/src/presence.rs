@@ -52,6 +52,7 @@ impl Presence {
                 member: Member { peer, disk: context.disk, profile, leaving: false },
                 version,
                 can_vote: context.store.lock().is_some(),
+                health: *context.health.lock(),
                 complaints: std::mem::take(&mut *self.complaints.lock()).into_iter().collect(),
             };
             let reply = match router.ask(Request::Beat(beat)).await {

@@ -18,6 +18,8 @@ pub type FitId = u64;
 pub type RunId = u64;
 /// Names one incarnation of a node: the `id` of its [`Peer`].
 pub type MemberId = u64;
+/// A hash of an owner's name, by which work is shared out.
+pub type OwnerId = u64;
 /// Drawn at random when a data folder is first used. It outlives the process, but not a wipe.
 pub type DiskId = u64;
 /// A cryptographic hash, of a dataset's file or of a token.
@@ -169,7 +171,7 @@ pub enum FitState {
 }
 
 /// What an attempt is expected to need.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Demand {
     /// Memory, over the gang.
     pub bytes: u64,
@@ -177,6 +179,12 @@ pub struct Demand {
     pub bytes_per_node: u64,
     /// A wider gang would be no faster.
     pub useful_nodes: usize,
+    /// The nodes of a wider gang would wait for more than half of the time. If unknown, it is `useful_nodes`.
+    #[serde(default)]
+    pub efficient_nodes: Option<usize>,
+    /// Milliseconds on one node, or zero if unknown.
+    #[serde(default)]
+    pub work: u64,
 }
 
 /// An evaluation to be queued.
@@ -320,6 +328,8 @@ pub struct Run {
     pub run: RunId,
     /// The evaluation's fit.
     pub fit: FitId,
+    /// The fit's owner.
+    pub owner: OwnerId,
     /// The evaluation's place in the fit.
     pub seq: u64,
     /// The data.

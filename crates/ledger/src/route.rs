@@ -102,12 +102,20 @@ impl Router {
     }
 
     /// Keeps a connection to every voter, or the whole cluster would have to make them when the leader fails.
+    /// Also times this node's link.
     pub async fn keep_in_touch(&self) {
         loop {
             sleep(IN_TOUCH_EVERY.mul_f64(rand::random_range(0.5..1.0))).await;
             let mut voters = self.context.directory.borrow().voters.clone();
             voters.retain(|&voter| voter != self.context.address);
-            join_all(voters.into_iter().map(|voter| self.context.ping(voter))).await;
+            let round_trip = async |voter| {
+                // The first may have to open the connection.
+                self.context.ping(voter).await.ok()?;
+                let sent = Instant::now();
+                self.context.ping(voter).await.ok().map(|()| sent.elapsed())
+            };
+            let round_trips = join_all(voters.into_iter().map(round_trip)).await;
+            self.context.health.lock().round_trip = round_trips.into_iter().flatten().min();
         }
     }
 

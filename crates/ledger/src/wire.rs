@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::Health;
 use crate::record::{Member, MemberId, RunId};
 use crate::state::{Command, Outcome, Query};
 
@@ -46,6 +47,7 @@ pub struct Beat {
     pub version: Option<u64>,
     /// Whether its disk can keep the log.
     pub can_vote: bool,
+    pub health: Health,
     /// The members that it cannot reach, by run.
     pub complaints: Vec<(RunId, MemberId)>,
 }

@@ -35,7 +35,8 @@ pub async fn issue_token(
     let issued = app.node.ledger.issue_token(&caller, Some(key), hash, grantee.clone(), inherit).await?;
     // A key gives the same secret for ever, and so the same token, even after the ledger has forgotten the key.
     if issued.revoked || issued.caller != grantee {
-        let message = "this idempotency key belongs to a token that is revoked or someone else's; choose a new key";
+        let message =
+            "this idempotency key belongs to a token that is revoked or someone else's; choose a new key";
         return Err(Error::new(Code::Conflict, message));
     }
     Ok(Json(Token { token: Some(secret), ..show(issued) }))

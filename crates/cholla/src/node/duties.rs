@@ -113,8 +113,8 @@ fn duty(node: &Node, run: &Run, problem: Arc<Problem>) -> Option<Duty> {
         }
         return None;
     };
-    let &Run { run: id, fit, lost, memory, bf16, .. } = run;
-    Some(Duty { run: id, fit, gang: run.gang.to_vec(), lost, memory, attempt, bf16, problem })
+    let &Run { run: id, owner, fit, lost, memory, bf16, .. } = run;
+    Some(Duty { run: id, owner, fit, gang: run.gang.to_vec(), lost, memory, attempt, bf16, problem })
 }
 
 /// Fetches and parses a dataset, and refuses the runs that have waited too long for it.

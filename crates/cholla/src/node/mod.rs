@@ -10,6 +10,7 @@ mod options;
 pub(crate) mod records;
 pub(crate) mod secrets;
 pub(crate) mod shares;
+mod speed;
 mod startup;
 mod tile_maps;
 pub(crate) mod tls;
@@ -111,6 +112,7 @@ pub(crate) fn work(node: &Arc<Node>, events: mpsc::Receiver<Event>) -> JoinHandl
     tile_maps::answer(node);
     tokio::spawn(datasets::keep_sweeping(node.clone()));
     tokio::spawn(host::keep_releasing());
+    tokio::spawn(speed::keep_measuring(node.clone()));
     tokio::spawn(duties::follow(node.clone(), events))
 }
 

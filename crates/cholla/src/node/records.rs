@@ -20,6 +20,8 @@ use crate::api::{self, Code, Estimates, Mean, NewEvaluation, Precision};
 const LARGEST_TILE: usize = 4096;
 /// Bounds the bookkeeping that a request can cause by asking for tiny tiles.
 const MOST_TILES_ACROSS: usize = 4096;
+/// A gang is widened beyond this parallel efficiency only with nodes that nobody else can use better.
+const LEAST_EFFICIENCY: f64 = 0.5;
 
 /// What the ledger keeps of a request for good. New sites are many, so they leave only a digest, by which a
 /// request that is sent again is recognized.
@@ -166,10 +168,15 @@ fn check_new_sites(columns: &api::NewSites, mean: &covariance::Mean) -> Result<A
 }
 
 fn price(attempt: &Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
-    let likelihood::Demand { bytes, bytes_per_node, useful_nodes } =
-        Forecast::new(n, attempt, machine).demand();
+    let forecast = Forecast::new(n, attempt, machine);
+    let likelihood::Demand { bytes, bytes_per_node, useful_nodes } = forecast.demand();
+    let alone = forecast.seconds(1);
+    let mut widths = std::iter::successors(Some(useful_nodes), |&nodes| (nodes > 1).then(|| nodes * 7 / 8));
+    let efficient_nodes =
+        widths.find(|&nodes| forecast.seconds(nodes) * nodes as f64 * LEAST_EFFICIENCY <= alone);
+    let work = (alone * 1e3) as u64;
     let attempt = postcard::to_extend(attempt, attempt_mark().to_vec()).expect("attempts are plain data");
-    (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes })
+    (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes, efficient_nodes, work })
 }
 
 pub fn verdict(verdict: Verdict, n: usize, machine: Machine, trace: Option<Location>) -> ledger::Verdict {

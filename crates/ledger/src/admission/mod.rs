@@ -1,25 +1,43 @@
 //! Admission: which waiting evaluations start now, and on which nodes. A pure function.
 //!
 //! Every node added to a gang adds traffic, and on small machines traffic costs more than arithmetic. So the
-//! nodes are divided evenly between the fits, and a fit's share between its evaluations: a lone evaluation is
-//! as wide as is useful, and under load gangs are narrow and have their nodes to themselves. Runs share a
-//! node only when a fit would otherwise have to wait for what others hold beyond their share.
+//! nodes are divided evenly between the analysts, an analyst's share between their fits, and a fit's share between
+//! its evaluations. A lone evaluation is as wide as is useful, and under load gangs are narrow and have their nodes
+//! to themselves. Runs share a node only when a fit would otherwise have to wait for what others hold beyond their
+//! share.
+//!
+//! | File | Decides |
+//! |---|---|
+//! | `division` | how many nodes each analyst and each fit may count on |
+//! | this one | whose turn it is, how wide its gang should be, and which young runs give nodes back |
+//! | `gang` | which nodes |
+//! | `history`, `health` | what the leader has seen of the fits and of the nodes, beyond the record |
 
+mod division;
+mod gang;
+mod health;
+mod history;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use transport::Peer;
 
-use crate::record::{Demand, RunId};
+use self::division::Share;
+pub use self::division::Want;
+pub use self::gang::MOST_RUNS_PER_NODE;
+use self::gang::{Access, Cluster, footprint};
+pub use self::health::{Health, grade};
+pub use self::history::History;
+use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId};
 use crate::state::{Decision, Place};
 
-/// A fit that is below its share starts at once, beside runs that cannot be taken back, up to this many.
-pub const MOST_RUNS_PER_NODE: usize = 16;
-/// A node with many workers takes a run for each this many, since a small evaluation cannot use them all.
-const THREADS_PER_RUN: usize = 8;
+/// A run is recalled only if it has used less than this fraction of the time that it will take on its share.
+const RECALL_FRACTION: u64 = 8;
+/// And only if that time is at least this many milliseconds. A shorter run is soon out of the way.
+const SHORTEST_RECALLED: u64 = 1_000;
 
 /// A member that takes work.
 #[derive(Debug, Clone)]
@@ -27,13 +45,26 @@ pub struct Node {
     pub peer: Peer,
     pub threads: usize,
     pub memory: u64,
-    /// Its runs, and the bytes that each holds.
-    pub runs: Vec<(RunId, u64)>,
+    pub runs: Vec<Tenant>,
     /// A quiet node is in no new gang, but its memory still counts against a refusal.
     pub answering: bool,
+    /// One, unless it is much slower than the others.
+    pub speed: f64,
+    /// Whether its link is much slower than the others'.
+    pub is_distant: bool,
+    /// Those that it has computed on lately.
+    pub datasets: Vec<DatasetId>,
 }
 
-/// A waiting evaluation.
+/// A run, as one of its nodes sees it.
+#[derive(Debug, Clone, Copy)]
+pub struct Tenant {
+    pub run: RunId,
+    pub owner: OwnerId,
+    pub memory: u64,
+}
+
+/// An evaluation that has not ended.
 #[derive(Debug, Clone, Copy)]
 pub struct Job {
     pub place: Place,
@@ -42,182 +73,202 @@ pub struct Job {
     pub forced: Option<usize>,
 }
 
-/// A fit with work.
-#[derive(Debug, Clone)]
+/// An evaluation that has a gang.
+#[derive(Debug, Clone, Copy)]
+pub struct Running {
+    pub job: Job,
+    pub run: RunId,
+    pub width: usize,
+    /// Milliseconds since the evaluation first started.
+    pub age: u64,
+}
+
+/// A fit that has work, or is about to.
+#[derive(Debug, Clone, Default)]
 pub struct Queue {
+    pub fit: FitId,
+    pub owner: OwnerId,
+    pub dataset: DatasetId,
     /// The first of its waiting evaluations, in order.
     pub jobs: VecDeque<Job>,
+    pub running: Vec<Running>,
     /// All its evaluations that wait or run.
     pub unfinished: usize,
-    /// Nodes that its runs take.
-    pub held: usize,
-    /// Nodes that all its evaluations could use.
-    pub wanted: usize,
+    /// All that it ever had.
+    pub submitted: u64,
+    pub want: Want,
     /// The cluster's latest run when it was last served.
     pub since: RunId,
+    /// Where it ran last, or where it searches for its starting point.
+    pub last_gang: Vec<MemberId>,
 }
 
 /// Pairs of nodes that lately could not reach each other, the lower address first.
 pub type Cuts = BTreeSet<(SocketAddr, SocketAddr)>;
 
-/// Decides what starts, and what can never fit. `resting` fits have just had their last answer, and a node is
-/// kept for the next point of each.
-pub fn admit(nodes: Vec<Node>, mut queues: Vec<Queue>, resting: usize, cuts: &Cuts) -> Vec<Decision> {
-    let mut capacities: Vec<u64> = nodes.iter().map(|node| node.memory).collect();
-    capacities.sort_unstable_by(|a, b| b.cmp(a));
-    let nodes: Vec<Node> = nodes.into_iter().filter(|node| node.answering).collect();
-    let share = fair_share(&queues, nodes.len());
-    let due: usize = queues.iter().map(|queue| queue.held.max(queue.wanted.min(share))).sum();
-    let spare = nodes.len().saturating_sub(due + resting);
-    let mut cluster = Cluster { nodes, capacities, cuts, spare, reserved: None };
-    let mut decisions = Vec::new();
-
-    queues.retain(|queue| !queue.jobs.is_empty() && !cluster.nodes.is_empty());
-    while let Some(next) = (0..queues.len()).min_by_key(|&i| (queues[i].held, queues[i].since)) {
-        let queue = &mut queues[next];
-        let decision = queue.jobs.pop_front().and_then(|job| cluster.decide(job, queue, share));
-        match decision {
-            Some(decision) => decisions.push(decision),
-            None => drop(queues.swap_remove(next)),
-        }
+impl Node {
+    /// A node in good health, with no runs.
+    pub fn new(peer: Peer, threads: usize, memory: u64) -> Self {
+        let (runs, datasets) = Default::default();
+        Self { peer, threads, memory, runs, answering: true, speed: 1.0, is_distant: false, datasets }
     }
-    decisions
 }
 
-/// The whole nodes that each fit may count on. What a small fit cannot use goes to the others.
-fn fair_share(queues: &[Queue], nodes: usize) -> usize {
-    let mut wants: Vec<usize> = queues.iter().map(|queue| queue.wanted).collect();
-    wants.sort_unstable();
-    let mut left = nodes;
-    for (served, &want) in wants.iter().enumerate() {
-        let share = left / (wants.len() - served);
-        if want > share {
-            return share.max(1);
-        }
-        left -= want;
+impl Job {
+    pub fn want(&self) -> Want {
+        let useful = self.forced.unwrap_or(self.demand.useful_nodes).clamp(1, u16::MAX.into());
+        let efficient =
+            self.forced.or(self.demand.efficient_nodes).map_or(useful, |nodes| nodes.clamp(1, useful));
+        Want { efficient, useful, work: self.demand.work }
     }
-    nodes.max(1)
 }
 
-/// Bytes on each node of a gang. They leave room for the tiles of one lost member, or in the narrowest gangs
-/// for some of them: a repair that runs out of memory starts over.
-fn footprint(demand: &Demand, width: usize) -> u64 {
-    let part = demand.bytes.div_ceil(width as u64);
-    let heirloom = if width > 1 { part / (width as u64 - 1).max(4) } else { 0 };
-    part.saturating_add(heirloom).saturating_add(demand.bytes_per_node)
+impl Queue {
+    fn without_evaluations(&self) -> Self {
+        let (jobs, running) = Default::default();
+        Self { jobs, running, unfinished: 0, last_gang: self.last_gang.clone(), ..*self }
+    }
 }
 
-struct Cluster<'a> {
-    nodes: Vec<Node>,
-    /// The memory of every member, largest first.
-    capacities: Vec<u64>,
-    cuts: &'a Cuts,
-    /// Nodes that are left when every fit has its share. They go to whoever asks first.
-    spare: usize,
-    reserved: Option<Reservation>,
+/// A fit's standing while its turns are taken.
+struct Claim {
+    queue: Queue,
+    share: Share,
+    /// The nodes that its runs take.
+    held: usize,
 }
 
-/// Memory kept for the longest-waiting evaluation that did not fit: runs later than `since` must leave
-/// `bytes` on each node. When the earlier ones have ended it fits, and until then small work goes on.
-#[derive(Clone, Copy)]
-struct Reservation {
-    since: RunId,
-    bytes: u64,
-}
+/// Decides what starts, what is recalled to start again on fewer nodes, and what can never fit.
+pub fn admit(mut nodes: Vec<Node>, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decision> {
+    let capacities = Capacities::of(&nodes);
+    nodes.retain(|node| node.answering);
+    if nodes.is_empty() {
+        return Vec::new();
+    }
+    // Slow nodes are in nobody's share. They are used when that is faster than doing without them.
+    let sound = nodes.iter().filter(|node| node.speed == 1.0).count();
+    let shares = division::shares(&Vec::from_iter(queues.iter().map(|it| (it.owner, it.want))), sound);
+    let claim = |(queue, share): (Queue, Share)| Claim {
+        held: queue.running.iter().map(|it| it.width).sum(),
+        queue,
+        share,
+    };
+    let mut claims = Vec::from_iter(queues.into_iter().zip(shares).map(claim));
+    let mut decisions = recall(&mut claims, &mut nodes, &capacities);
 
-impl Cluster<'_> {
-    fn decide(&mut self, job: Job, queue: &mut Queue, share: usize) -> Option<Decision> {
-        let Job { place, attempts, demand, forced } = job;
-        let fits = |width: usize| footprint(&demand, width) <= self.capacities[width - 1];
-        let widths = 1..=self.capacities.len();
-        let Some(narrowest) = widths.clone().find(|&width| fits(width)) else {
-            let width = self.capacities.len();
-            let needed = footprint(&demand, width).saturating_mul(width as u64);
-            return Some(Decision::TooLarge { place, needed, available: self.capacities.iter().sum() });
+    let kept = claims.iter().filter(|claim| claim.held == 0).flat_map(|Claim { queue, share, .. }| {
+        queue.last_gang.iter().take(share.of_fit).map(move |&node| (node, queue))
+    });
+    let mut cluster = Cluster::new(nodes, kept, cuts);
+    let mut held_by = BTreeMap::<OwnerId, usize>::new();
+    claims.iter().for_each(|claim| *held_by.entry(claim.queue.owner).or_default() += claim.held);
+    claims.retain(|claim| !claim.queue.jobs.is_empty());
+    loop {
+        let has_its_share = |claim: &Claim| held_by[&claim.queue.owner] >= claim.share.of_owner;
+        let turn = |&i: &usize| (has_its_share(&claims[i]), claims[i].held, claims[i].queue.since);
+        let Some(next) = (0..claims.len()).min_by_key(turn) else { return decisions };
+        let claim = &mut claims[next];
+        let access = if has_its_share(claim) { Access::BesideOwnRuns } else { Access::Anywhere };
+        let Some(decision) = claim.decide(&mut cluster, &capacities, access) else {
+            claims.swap_remove(next);
+            continue;
         };
-        let widest = widths.clone().rfind(|&width| fits(width)).unwrap_or(narrowest);
-        // Where it can, a run leaves a tenth of a node's memory, so that small ones can start beside it.
-        let leaves_room = |&width: &usize| footprint(&demand, width) <= self.capacities[width - 1] / 10 * 9;
-        let roomy = widths.into_iter().find(leaves_room).unwrap_or(widest);
-        let due = share.saturating_sub(queue.held);
-        let even =
-            (due / (queue.jobs.len() + 1)).max(1) + usize::from(queue.unfinished == 1 && self.spare > 0);
-        let width = forced.unwrap_or(even.min(demand.useful_nodes).max(roomy));
-        let width = width.min(self.nodes.len()).clamp(narrowest, widest);
+        if let Decision::Start { gang, .. } = &decision {
+            claim.held += gang.len();
+            *held_by.entry(claim.queue.owner).or_default() += gang.len();
+        }
+        decisions.push(decision);
+    }
+}
+
+/// The first of a burst of fits cannot know of the rest, and takes too many nodes. If the rest find too few idle,
+/// runs that are wider than their shares and have only just begun go back to the head of their queues.
+fn recall(claims: &mut [Claim], nodes: &mut [Node], capacities: &Capacities) -> Vec<Decision> {
+    let starving = claims.iter().filter(|claim| claim.held == 0 && !claim.queue.jobs.is_empty());
+    let due: usize = starving.map(|claim| claim.share.of_fit).sum();
+    if 4 * nodes.iter().filter(|node| node.runs.is_empty()).count() >= 3 * due {
+        return Vec::new();
+    }
+    let mut recalled = BTreeSet::new();
+    for Claim { queue, share, held } in claims {
+        for &Running { job, run, width, age } in &queue.running {
+            let narrower = || capacities.widths(&job.demand).map_or(width, |it| it.roomy.max(share.of_fit));
+            if job.forced.is_none() && width > share.of_fit && width > narrower() {
+                let milliseconds = job.demand.work / narrower() as u64;
+                if milliseconds >= SHORTEST_RECALLED && age < milliseconds / RECALL_FRACTION {
+                    recalled.insert(run);
+                    queue.jobs.push_front(job);
+                    *held -= width;
+                }
+            }
+        }
+    }
+    nodes.iter_mut().for_each(|node| node.runs.retain(|tenant| !recalled.contains(&tenant.run)));
+    recalled.into_iter().map(Decision::Recall).collect()
+}
+
+impl Claim {
+    /// What becomes of the fit's first waiting evaluation, unless it has to go on waiting.
+    fn decide(&mut self, cluster: &mut Cluster, capacities: &Capacities, access: Access) -> Option<Decision> {
+        let job @ Job { place, attempts, demand, forced } = self.queue.jobs.pop_front()?;
+        let Some(Widths { narrowest, roomy, widest }) = capacities.widths(&demand) else {
+            return Some(capacities.refusal(place, &demand));
+        };
+        let (share, useful) = (self.share.of_fit, job.want().useful);
+        let due = share.saturating_sub(self.held);
+        let even = (due / (self.queue.jobs.len() + 1)).max(1);
+        let width = forced.unwrap_or(even.min(useful).max(roomy));
+        let width = width.min(cluster.nodes.len()).clamp(narrowest, widest);
         // Where memories differ, a width between two that fit may not fit.
-        let width = (narrowest..=width).rfind(|&width| fits(width)).unwrap_or(narrowest);
+        let width = (narrowest..=width).rfind(|&width| capacities.hold(&demand, width)).unwrap_or(narrowest);
         // On the last scraps of its fit's share it would end long after it could by waiting for its siblings.
-        let if_it_waits = (share / queue.unfinished).min(demand.useful_nodes).min(widest);
-        if queue.held > 0 && forced.is_none() && 2 * width < if_it_waits {
+        let if_it_waits = (share / self.queue.unfinished).min(useful).min(widest);
+        if self.held > 0 && forced.is_none() && 2 * width < if_it_waits {
             return None;
         }
-
-        let entitled = queue.held == 0 || width <= due;
-        let spare = self.spare >= width.saturating_sub(due);
-        let has_slot = |node: &Node| match (entitled, node.threads / THREADS_PER_RUN) {
-            (true, _) => node.runs.len() < MOST_RUNS_PER_NODE,
-            (false, runs) => node.runs.len() < runs.max(usize::from(spare)),
-        };
-        // Better a narrower gang than one that shares its nodes, and goes at the pace of the busiest.
-        let least = if forced.is_some() { width } else { width.div_ceil(2).max(narrowest) };
-        let idle = self.nodes.iter().filter(|node| node.runs.is_empty()).count();
-        let width = if idle >= least { width.min(idle) } else { width };
-        let Some(gang) = self.find_gang(&demand, width, least, narrowest, has_slot) else {
-            if queue.held == 0 && self.reserved.is_none() {
-                self.reserved = Some(Reservation { since: queue.since, bytes: footprint(&demand, width) });
+        let access = if self.held == 0 || width <= due { access } else { Access::Idle };
+        let Some((gang, memory)) = cluster.take_gang(&job, &self.queue, narrowest..=width, access) else {
+            if self.held == 0 {
+                cluster.reserve(self.queue.since, footprint(&demand, width));
             }
             return None;
         };
-        let memory = footprint(&demand, gang.len());
-        gang.iter().for_each(|&i| self.nodes[i].runs.push((RunId::MAX, memory)));
-        queue.held += gang.len();
-        self.spare = self.spare.saturating_sub(gang.len().saturating_sub(due));
-        Some(Decision::Start {
-            place,
-            attempts,
-            gang: gang.iter().map(|&i| self.nodes[i].peer.id).collect(),
-            memory,
-        })
+        Some(Decision::Start { place, attempts, gang, memory })
+    }
+}
+
+/// The memory of every member, largest first.
+struct Capacities(Vec<u64>);
+
+/// The gangs that could hold an evaluation, if their nodes had nothing else.
+struct Widths {
+    narrowest: usize,
+    /// The narrowest that leaves a tenth of each node's memory, so that small runs can start beside it.
+    roomy: usize,
+    widest: usize,
+}
+
+impl Capacities {
+    fn of(nodes: &[Node]) -> Self {
+        let mut memories = Vec::from_iter(nodes.iter().map(|node| node.memory));
+        memories.sort_unstable_by(|a, b| b.cmp(a));
+        Self(memories)
     }
 
-    /// The least loaded `width` nodes with room, or as few as `least`. Cut links may leave only `narrowest`.
-    fn find_gang(
-        &self,
-        demand: &Demand,
-        width: usize,
-        least: usize,
-        narrowest: usize,
-        has_slot: impl Fn(&Node) -> bool,
-    ) -> Option<Vec<usize>> {
-        let has_room = |i: usize, width| self.room(&self.nodes[i]) >= footprint(demand, width);
-        let mut open: Vec<usize> =
-            (0..self.nodes.len()).filter(|&i| has_slot(&self.nodes[i]) && has_room(i, width)).collect();
-        if open.len() < least {
-            return None;
-        }
-        open.sort_by_cached_key(|&i| {
-            let node = &self.nodes[i];
-            let cuts = self.cuts.iter().filter(|(a, b)| [a, b].contains(&&node.peer.address)).count();
-            // A lone node needs no links. In a gang, one badly connected node would shut out the rest.
-            (if width > 1 { cuts } else { 0 }, ((node.runs.len() + 1) << 16) / node.threads.max(1))
-        });
-        let mut gang: Vec<usize> = Vec::with_capacity(width);
-        for i in open {
-            if gang.len() < width && (self.cuts.is_empty() || !gang.iter().any(|&j| self.is_cut(i, j))) {
-                gang.push(i);
-            }
-        }
-        (gang.len() >= narrowest && gang.iter().all(|&i| has_room(i, gang.len()))).then_some(gang)
+    fn hold(&self, demand: &Demand, width: usize) -> bool {
+        footprint(demand, width) <= self.0[width - 1]
     }
 
-    fn room(&self, node: &Node) -> u64 {
-        let used_after = |since| node.runs.iter().filter(|run| run.0 > since).map(|run| run.1).sum::<u64>();
-        let reserved = self.reserved.map_or(0, |Reservation { since, bytes }| bytes + used_after(since));
-        node.memory.saturating_sub(used_after(0).max(reserved))
+    fn widths(&self, demand: &Demand) -> Option<Widths> {
+        let all = || 1..=self.0.len();
+        let narrowest = all().find(|&width| self.hold(demand, width))?;
+        let widest = all().rfind(|&width| self.hold(demand, width))?;
+        let roomy = all().find(|&width| footprint(demand, width) <= self.0[width - 1] / 10 * 9);
+        Some(Widths { narrowest, roomy: roomy.unwrap_or(widest), widest })
     }
 
-    fn is_cut(&self, i: usize, j: usize) -> bool {
-        let (a, b) = (self.nodes[i].peer.address, self.nodes[j].peer.address);
-        self.cuts.contains(&(a.min(b), a.max(b)))
+    fn refusal(&self, place: Place, demand: &Demand) -> Decision {
+        let needed = footprint(demand, self.0.len()).saturating_mul(self.0.len() as u64);
+        Decision::TooLarge { place, needed, available: self.0.iter().sum() }
     }
 }

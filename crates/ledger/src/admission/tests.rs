@@ -1,3 +1,5 @@
+use std::time::{Duration, Instant};
+
 use proptest::prelude::*;
 
 use super::*;
@@ -7,16 +9,45 @@ const GIB: u64 = 1 << 30;
 fn nodes(count: u64) -> Vec<Node> {
     let node = |id| {
         let peer = Peer { id, address: ([127, 0, 0, 1], id as u16).into() };
-        Node { peer, threads: 1, memory: 4 * GIB, runs: Vec::new(), answering: true }
+        Node::new(peer, 1, 4 * GIB)
     };
     (0..count).map(node).collect()
 }
 
 fn queue(fit: u64, jobs: u64, bytes: u64, useful_nodes: usize) -> Queue {
-    let demand = Demand { bytes, bytes_per_node: 1 << 20, useful_nodes };
+    let demand = Demand { bytes, bytes_per_node: 1 << 20, useful_nodes, ..Demand::default() };
     let jobs: VecDeque<_> =
         (0..jobs).map(|seq| Job { place: (fit, seq), attempts: 1, demand, forced: None }).collect();
-    Queue { unfinished: jobs.len(), wanted: jobs.len() * useful_nodes.max(1), jobs, held: 0, since: 0 }
+    let want = Want::total(jobs.iter().map(Job::want));
+    Queue { fit, dataset: fit, unfinished: jobs.len(), want, jobs, ..Queue::default() }
+}
+
+/// A fit with one evaluation, which takes `seconds` on one node.
+fn sized(fit: u64, seconds: u64, efficient: usize, useful: usize) -> Queue {
+    let mut queue = queue(fit, 1, GIB, useful);
+    let job = &mut queue.jobs[0];
+    (job.demand.work, job.demand.efficient_nodes) = (1000 * seconds, Some(efficient));
+    Queue { want: job.want(), ..queue }
+}
+
+/// Gives the fit a run on these nodes, which takes `memory` on each.
+fn occupy(nodes: &mut [Node], queue: &mut Queue, run: RunId, memory: u64) {
+    nodes.iter_mut().for_each(|node| node.runs.push(Tenant { run, owner: queue.owner, memory }));
+    let job = queue.jobs.pop_back().unwrap();
+    queue.running.push(Running { job, run, width: nodes.len(), age: 0 });
+}
+
+/// The gang of each fit that starts.
+fn gangs(nodes: Vec<Node>, queues: Vec<Queue>) -> BTreeMap<FitId, Vec<MemberId>> {
+    let start = |decision| match decision {
+        Decision::Start { place: (fit, _), gang, .. } => Some((fit, gang)),
+        _ => None,
+    };
+    admit(nodes, queues, &Cuts::new()).into_iter().filter_map(start).collect()
+}
+
+fn widths(nodes: Vec<Node>, queues: Vec<Queue>) -> Vec<usize> {
+    gangs(nodes, queues).values().map(Vec::len).collect()
 }
 
 /// The fit and the width of each start.
@@ -25,7 +56,7 @@ fn starts(nodes: Vec<Node>, queues: Vec<Queue>) -> Vec<(u64, usize)> {
         Decision::Start { place: (fit, _), gang, .. } => (fit, gang.len()),
         refusal => panic!("{refusal:?}"),
     };
-    admit(nodes, queues, 0, &Cuts::new()).into_iter().map(start).collect()
+    admit(nodes, queues, &Cuts::new()).into_iter().map(start).collect()
 }
 
 #[test]
@@ -35,35 +66,101 @@ fn a_lone_evaluation_is_as_wide_as_is_useful() {
 }
 
 #[test]
-fn twelve_fits_have_nodes_to_themselves_and_the_spare_ones_are_spread() {
-    let twelve = || (1..=12).map(|fit| queue(fit, 1, GIB, 24)).collect();
-    let widths = |count| Vec::from_iter(starts(nodes(count), twelve()).iter().map(|start| start.1));
-    assert_eq!(widths(24), [2; 12]);
-    assert_eq!(widths(16), [2, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1]);
-    assert_eq!(widths(4), [1; 12]);
+fn twelve_fits_have_nodes_to_themselves_and_the_largest_get_the_spare_ones() {
+    let seconds = |fit| [5, 5, 16, 5, 5, 7, 5, 5, 7, 5, 5, 5][fit as usize];
+    let twelve = || (0..12).map(|fit| sized(fit, seconds(fit), 8, 24)).collect();
+    assert_eq!(widths(nodes(24), twelve()), [2; 12]);
+    assert_eq!(widths(nodes(16), twelve()), [1, 1, 3, 1, 1, 2, 1, 1, 2, 1, 1, 1]);
+    assert_eq!(widths(nodes(4), twelve()), [1; 12]);
 }
 
 #[test]
-fn a_node_is_kept_for_a_fit_between_two_points() {
-    let decisions = admit(nodes(3), vec![queue(1, 1, GIB, 3), queue(2, 1, GIB, 3)], 1, &Cuts::new());
-    assert!(decisions.iter().all(|start| matches!(start, Decision::Start { gang, .. } if gang.len() == 1)));
+fn nodes_that_would_mostly_wait_in_one_gang_go_to_another() {
+    assert_eq!(widths(nodes(100), vec![sized(1, 2, 8, 40), sized(2, 200, 120, 300)]), [8, 92]);
+    assert_eq!(widths(nodes(100), vec![sized(1, 2, 8, 40)]), [40]);
+}
+
+#[test]
+fn nodes_are_divided_between_analysts_before_fits() {
+    let modest = Queue { owner: 1, ..sized(99, 5, 16, 16) };
+    let gangs = gangs(nodes(16), (0..40).map(|fit| sized(fit, 5, 16, 16)).chain([modest]).collect());
+    assert_eq!(gangs[&99].len(), 8);
+    assert!(gangs.range(..99).flat_map(|(_, gang)| gang).all(|node| !gangs[&99].contains(node)));
+}
+
+#[test]
+fn one_analyst_leaves_slots_for_another() {
+    assert_eq!(starts(nodes(1), (0..40).map(|fit| queue(fit, 1, 1, 1)).collect()).len(), 12);
+}
+
+#[test]
+fn fits_come_back_to_their_own_nodes_in_whatever_order_they_submit() {
+    let (mut history, now) = (History::default(), Instant::now());
+    let mut admit = |fits: &[FitId], submitted| {
+        let mut queues = fits.iter().map(|&fit| Queue { submitted, ..sized(fit, fit, 8, 8) }).collect();
+        history.complete(&mut queues, |_| true, now);
+        history.note(&admit(nodes(7), queues.clone(), &Cuts::new()));
+        gangs(nodes(7), queues)
+    };
+    admit(&[1, 2, 3], 1);
+    let first = admit(&[1, 2, 3], 2);
+    for fit in [3, 1, 2, 2, 3] {
+        assert_eq!(BTreeSet::from_iter(&admit(&[fit], 3)[&fit]), BTreeSet::from_iter(&first[&fit]));
+    }
+}
+
+#[test]
+fn a_fit_that_does_not_come_back_is_forgotten() {
+    let (mut history, now) = (History::default(), Instant::now());
+    history.complete(&mut vec![sized(1, 5, 8, 8)], |_| true, now);
+    let mut resting = |seconds| {
+        let mut queues = Vec::new();
+        history.complete(&mut queues, |_| true, now + Duration::from_secs(seconds));
+        Vec::from_iter(queues.iter().map(|queue| queue.want))
+    };
+    assert_eq!((resting(1), resting(2)), (vec![Want::ONE_NODE], vec![]));
+}
+
+#[test]
+fn a_burst_recalls_a_young_run_but_not_an_old_one() {
+    let burst = |age| {
+        let (mut cluster, mut queues) =
+            (nodes(60), Vec::from_iter((1..=6).map(|fit| sized(fit, 200, 60, 60))));
+        occupy(&mut cluster, &mut queues[0], 1, GIB);
+        queues[0].running[0].age = age;
+        widths(cluster, queues)
+    };
+    assert_eq!((burst(100), burst(3_000)), (vec![10; 6], vec![10; 5]));
+}
+
+#[test]
+fn a_slow_or_distant_node_is_used_only_where_it_helps() {
+    let well = Health { speed: 0.9, round_trip: Some(Duration::from_millis(1)) };
+    for sick in
+        [Health { speed: 0.25, ..well }, Health { round_trip: Some(Duration::from_millis(200)), ..well }]
+    {
+        let mut cluster = nodes(4);
+        grade(&mut cluster, &[sick, well, Health { speed: 0.7, ..well }, well]);
+        assert_eq!(gangs(cluster.clone(), vec![sized(1, 9, 4, 4)])[&1], [1, 2, 3]);
+        assert_eq!(widths(cluster.clone(), vec![queue(1, 1, 12 * GIB, 4)]), [4]);
+        assert_eq!(starts(cluster, vec![queue(1, 40, GIB, 4)]).len(), 4);
+    }
 }
 
 #[test]
 fn a_batch_runs_on_gangs_of_one_and_does_not_hold_up_a_small_fit() {
     assert_eq!(starts(nodes(4), vec![queue(1, 40, GIB, 4)]), [(1, 1); 4]);
-    let mut full = nodes(4);
-    full.iter_mut().for_each(|node| node.runs = vec![(1, GIB), (2, GIB)]);
-    let batch = Queue { held: 8, unfinished: 40, ..queue(1, 32, GIB, 4) };
+    let (mut full, mut batch) = (nodes(4), queue(1, 40, GIB, 4));
+    (1..=2).for_each(|run| occupy(&mut full, &mut batch, run, GIB));
     assert_eq!(starts(full, vec![batch, queue(2, 1, 1 << 20, 1)]), [(2, 1)]);
 }
 
 #[test]
 fn an_evaluation_waits_for_its_siblings_rather_than_start_on_scraps() {
     let third = |held| {
-        let mut cluster = nodes(86);
-        cluster[..held].iter_mut().for_each(|node| node.runs = vec![(1, GIB)]);
-        starts(cluster, vec![Queue { held, unfinished: 3, wanted: 126, ..queue(1, 1, GIB, 42) }])
+        let (mut cluster, mut queue) = (nodes(86), queue(1, 3, GIB, 42));
+        cluster[..held].chunks_mut(held / 2).for_each(|gang| occupy(gang, &mut queue, 1, GIB));
+        starts(cluster, vec![queue])
     };
     assert_eq!(third(84), []);
     assert_eq!(third(60), [(1, 26)]);
@@ -72,7 +169,7 @@ fn an_evaluation_waits_for_its_siblings_rather_than_start_on_scraps() {
 #[test]
 fn memory_is_kept_for_a_huge_evaluation_while_small_ones_use_the_rest() {
     let mut busy = nodes(4);
-    busy.iter_mut().for_each(|node| node.runs = vec![(5, 2 * GIB)]);
+    occupy(&mut busy, &mut queue(9, 1, GIB, 4), 5, 2 * GIB);
     let huge = Queue { since: 5, ..queue(1, 1, 9 * GIB, 4) };
     let later = |fit, bytes| Queue { since: 6, ..queue(fit, 1, bytes, 1) };
     assert_eq!(starts(busy, vec![huge, later(2, 3 * GIB / 2), later(3, GIB / 2)]), [(3, 1)]);
@@ -83,7 +180,7 @@ fn only_what_no_gang_could_hold_is_too_large() {
     let mut quiet = nodes(4);
     quiet[0].answering = false;
     assert_eq!(starts(quiet, vec![queue(1, 1, 11 * GIB, 4)]), []);
-    let refused = admit(nodes(4), vec![queue(1, 1, 14 * GIB, 4)], 0, &Cuts::new());
+    let refused = admit(nodes(4), vec![queue(1, 1, 14 * GIB, 4)], &Cuts::new());
     assert!(matches!(refused[..], [Decision::TooLarge { needed, available, .. }] if needed > available));
 }
 
@@ -109,7 +206,7 @@ proptest! {
             queue.jobs.iter_mut().for_each(|job| job.forced = forced);
             queue
         });
-        let decisions = admit(cluster.clone(), queues.collect(), 0, &Cuts::new());
+        let decisions = admit(cluster.clone(), queues.collect(), &Cuts::new());
         prop_assert!(!decisions.is_empty());
         for decision in decisions {
             let Decision::Start { gang, memory, .. } = decision else { continue };

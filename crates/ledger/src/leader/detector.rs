@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use crate::admission::Health;
 use crate::record::MemberId;
 
 /// When many fall silent at once the fault is more likely the leader's, and it waits this much longer.
@@ -21,6 +22,7 @@ pub struct Detector {
 struct Heard {
     at: Instant,
     can_vote: bool,
+    health: Health,
 }
 
 impl Detector {
@@ -29,8 +31,17 @@ impl Detector {
     }
 
     pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
-        self.heard.insert(member, Heard { at: now, can_vote });
+        self.heard.insert(member, Heard { at: now, can_vote, health: self.health(member) });
         self.missed.take_if(|(missed, _)| *missed == member);
+    }
+
+    /// Keeps what a member that was just heard says of its health.
+    pub fn note_health(&mut self, member: MemberId, health: Health) {
+        self.heard.entry(member).and_modify(|heard| heard.health = health);
+    }
+
+    pub fn health(&self, member: MemberId) -> Health {
+        self.heard.get(&member).map(|heard| heard.health).unwrap_or_default()
     }
 
     /// Takes the voters' word that a member has been silent `since`. That is beyond this leader's self-doubt.

@@ -26,10 +26,11 @@ use tokio_util::sync::CancellationToken;
 
 use self::complaints::Complaints;
 use self::detector::Detector;
-use crate::admission::admit;
+use crate::admission::{History, admit, grade};
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::quota::DEFAULT_QUOTAS;
+use crate::record::Stamp;
 use crate::seat::{Proposal, Voter, is_within_reach, knock};
 use crate::state::{Command, Decision, Outcome};
 
@@ -64,6 +65,10 @@ pub async fn lead_when_elected(context: &Arc<Context>, voter: &Arc<Voter>) {
             _ => sleep(context.config.tick() / 8).await,
         }
     }
+}
+
+fn stamp() -> Stamp {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }
 
 /// Withdraws the office however its holder's task ends.
@@ -132,8 +137,7 @@ impl Office {
     }
 
     async fn propose(&self, command: Command) -> Option<Outcome> {
-        let at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-        self.voter.raft.client_write(Proposal { at, command }).await.ok().map(|written| written.data)
+        self.voter.raft.client_write(Proposal { at: stamp(), command }).await.ok().map(|written| written.data)
     }
 
     /// Puts the voters and the length of the log in the directory, from where they spread to every node.
@@ -211,7 +215,7 @@ impl Office {
     /// Runs after every commit. The timeout is for what changes without one, such as who is answering.
     async fn keep_admitting(&self) {
         let config = &self.context.config;
-        let (mut census, mut settled_at) = (None, self.began);
+        let (mut census, mut settled_at, mut history) = (None, self.began, History::default());
         loop {
             let now = Instant::now();
             let current = self.voter.record.state().census();
@@ -222,31 +226,36 @@ impl Office {
                 }
                 _ => settled_at = settled_at.max(now + config.beat() * 2),
             }
-            let mut decisions = self.decide(now);
-            decisions.retain(|decision| now >= settled_at || matches!(decision, Decision::Start { .. }));
+            let mut decisions = self.decide(&mut history, now);
+            decisions.retain(|decision| now >= settled_at || !matches!(decision, Decision::TooLarge { .. }));
+            history.note(&decisions);
             if decisions.is_empty() || self.propose(Command::Admit(decisions)).await.is_none() {
                 drop(timeout(config.tick(), self.voter.record.changed.notified()).await);
             }
         }
     }
 
-    fn decide(&self, now: Instant) -> Vec<Decision> {
+    fn decide(&self, history: &mut History, now: Instant) -> Vec<Decision> {
         let state = self.voter.record.state();
-        let queues = state.queues();
+        let mut queues = state.queues(stamp());
+        history.complete(&mut queues, |fit| state.is_open(fit), now);
         if queues.iter().all(|queue| queue.jobs.is_empty()) {
             return Vec::new();
         }
-        let (mut nodes, resting) = (state.nodes(), state.resting());
+        let mut nodes = state.nodes();
         drop(state);
         let detector = self.detector.lock();
         nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));
+        let healths = Vec::from_iter(nodes.iter().map(|node| detector.health(node.peer.id)));
         drop(detector);
+        grade(&mut nodes, &healths);
+        history.warm(&mut nodes);
         // Or the first few to find a new leader would get all the work.
         if now - self.began < self.context.config.beat() && nodes.iter().any(|node| !node.answering) {
             return Vec::new();
         }
         let cuts = self.complaints.lock().cuts();
-        admit(nodes, queues, resting, &cuts)
+        admit(nodes, queues, &cuts)
     }
 
     /// Calls at lost members, a few at a time, lest one is back and knows none of the present voters.

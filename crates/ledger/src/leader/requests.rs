@@ -65,7 +65,10 @@ impl Office {
 
     fn note(&self, beat: &Beat) {
         let (from, now) = (beat.member.peer, Instant::now());
-        self.detector.lock().hear(from.id, beat.can_vote, now);
+        let mut detector = self.detector.lock();
+        detector.hear(from.id, beat.can_vote, now);
+        detector.note_health(from.id, beat.health);
+        drop(detector);
         let state = self.voter.record.state();
         for &(run, about) in &beat.complaints {
             if let Some(about) = state.member(about) {

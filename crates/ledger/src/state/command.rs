@@ -108,11 +108,22 @@ pub enum Key {
     Drawn(u128),
 }
 
-/// What is to become of a waiting evaluation.
+/// What is to become of an evaluation.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Decision {
-    Start { place: Place, attempts: u32, gang: Vec<MemberId>, memory: u64 },
-    TooLarge { place: Place, needed: u64, available: u64 },
+    Start {
+        place: Place,
+        attempts: u32,
+        gang: Vec<MemberId>,
+        memory: u64,
+    },
+    TooLarge {
+        place: Place,
+        needed: u64,
+        available: u64,
+    },
+    /// Takes a run's gang away. Its evaluation waits again, and that counts as neither an attempt nor a loss.
+    Recall(RunId),
 }
 
 /// The answer to a command or a query.

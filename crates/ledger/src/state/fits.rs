@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use super::keys::Subject;
 use super::runs::{Loss, Task};
@@ -45,6 +46,14 @@ pub struct Series {
 impl Series {
     pub fn submitted(&self) -> u64 {
         self.shelved + self.steps.len() as u64
+    }
+
+    pub fn owner_id(&self) -> OwnerId {
+        XxHash3_64::oneshot(self.owner.as_bytes())
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.state == FitState::Open
     }
 
     fn index(&self, seq: u64) -> usize {

@@ -9,6 +9,7 @@ mod datasets;
 mod deletion;
 mod fits;
 mod keys;
+mod load;
 mod members;
 mod query;
 mod runs;
@@ -72,8 +73,6 @@ pub struct State {
     pages_made: u64,
     /// The fits with evaluations that have not ended.
     active: BTreeMap<FitId, runs::Backlog>,
-    /// Fits whose last evaluation has just ended, and when.
-    resting: BTreeMap<FitId, Stamp>,
     /// Open optimizers with no member to drive them.
     undriven: BTreeSet<FitId>,
     runs: BTreeMap<RunId, runs::Underway>,

@@ -10,14 +10,7 @@ use transport::Peer;
 
 use super::{Decision, Place, State};
 use crate::Error;
-use crate::admission::{Job, Node, Queue};
 use crate::record::*;
-
-/// Waiting evaluations of one fit that admission sees at once. It is called again when they have started.
-const LOOK_AHEAD: usize = 64;
-
-/// How long an optimizer is expected to think between an answer and its next point, in milliseconds.
-const REST_MS: u64 = 500;
 
 /// Times that an attempt starts again because of cuts, before it is refused.
 const MOST_SPLITS: u8 = 8;
@@ -32,19 +25,13 @@ pub struct Task {
     pub splits: u8,
 }
 
-impl Task {
-    fn useful_nodes(&self) -> usize {
-        self.nodes.unwrap_or(self.demand.useful_nodes).clamp(1, u16::MAX.into())
-    }
-}
-
 /// The evaluations of one fit that have not ended, by `seq`.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Backlog {
     pub waiting: BTreeMap<u64, Task>,
-    running: BTreeMap<u64, RunId>,
+    pub running: BTreeMap<u64, RunId>,
     /// The cluster's latest run when this fit last started one, or began to wait.
-    since: RunId,
+    pub since: RunId,
 }
 
 impl Backlog {
@@ -56,10 +43,10 @@ impl Backlog {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Underway {
     pub place: Place,
-    task: Task,
-    gang: Arc<[Peer]>,
+    pub task: Task,
+    pub gang: Arc<[Peer]>,
     lost: Option<usize>,
-    memory: u64,
+    pub memory: u64,
     bf16: bool,
     /// Whether the others would rebuild a member's tiles bit for bit.
     repairable: bool,
@@ -83,7 +70,6 @@ impl Loss {
 impl State {
     pub(super) fn enqueue(&mut self, (fit, seq): Place, task: Task) {
         let since = self.last_run;
-        self.resting.remove(&fit);
         let backlog = self.active.entry(fit).or_insert_with(|| Backlog { since, ..Backlog::default() });
         backlog.waiting.insert(seq, task);
     }
@@ -94,8 +80,6 @@ impl State {
         let (waiting, run) = (backlog.waiting.remove(&seq), backlog.running.remove(&seq));
         if backlog.len() == 0 {
             self.active.remove(&fit);
-            self.resting.retain(|_, since| self.now.abs_diff(*since) < REST_MS);
-            self.resting.insert(fit, self.now);
         }
         let Some(run) = run else { return waiting };
         let underway = self.runs.remove(&run)?;
@@ -124,6 +108,7 @@ impl State {
             Decision::TooLarge { place, needed, available } if waits(place) => {
                 self.end(place, Err(Failure::TooLarge { needed, available }));
             }
+            Decision::Recall(run) if self.runs.contains_key(&run) => self.requeue(run),
             _ => {}
         }
     }
@@ -242,50 +227,7 @@ impl State {
         let Underway { place: (fit, seq), ref task, ref gang, lost, memory, bf16, .. } = self.runs[&run];
         let dataset = self.show_dataset(self.series(fit).dataset);
         let (request, attempt) = (self.step((fit, seq)).request.clone(), task.attempt.clone());
-        Run { run, fit, seq, dataset, gang: gang.clone(), lost, memory, request, attempt, bf16 }
-    }
-
-    /// The fits with work, as admission sees them.
-    pub fn queues(&self) -> Vec<Queue> {
-        let queue = |(&fit, backlog): (&FitId, &Backlog)| {
-            let job = |(&seq, task): (&u64, &Task)| {
-                let attempts = self.step((fit, seq)).attempts;
-                Job { place: (fit, seq), attempts, demand: task.demand, forced: task.nodes }
-            };
-            let running = backlog.running.values().map(|run| &self.runs[run].task);
-            Queue {
-                jobs: backlog.waiting.iter().take(LOOK_AHEAD).map(job).collect(),
-                unfinished: backlog.len(),
-                held: backlog.running.values().map(|run| self.runs[run].gang.len()).sum(),
-                wanted: backlog
-                    .waiting
-                    .values()
-                    .take(LOOK_AHEAD)
-                    .chain(running)
-                    .map(Task::useful_nodes)
-                    .sum(),
-                since: backlog.since,
-            }
-        };
-        self.active.iter().map(queue).collect()
-    }
-
-    /// How many fits have just had their last answer, and are likely to submit again.
-    pub fn resting(&self) -> usize {
-        self.resting.values().filter(|&&since| self.now.abs_diff(since) < REST_MS).count()
-    }
-
-    /// The members that take work, as admission sees them.
-    pub fn nodes(&self) -> Vec<Node> {
-        let staying = self.members.values().filter(|enrolled| !enrolled.member.leaving);
-        staying
-            .map(|enrolled| Node {
-                peer: enrolled.member.peer,
-                threads: enrolled.member.profile.threads,
-                memory: enrolled.member.profile.memory,
-                runs: enrolled.runs.iter().map(|run| (*run, self.runs[run].memory)).collect(),
-                answering: true,
-            })
-            .collect()
+        let owner = self.series(fit).owner_id();
+        Run { run, fit, owner, seq, dataset, gang: gang.clone(), lost, memory, request, attempt, bf16 }
     }
 }

@@ -7,7 +7,8 @@ use crate::quota::DEFAULT_QUOTAS;
 use crate::wire::{decode, encode};
 use crate::{Kind, Resource};
 
-const DEMAND: Demand = Demand { bytes: 100, bytes_per_node: 0, useful_nodes: 3 };
+const DEMAND: Demand =
+    Demand { bytes: 100, bytes_per_node: 0, useful_nodes: 3, efficient_nodes: None, work: 9_000 };
 const HASH: Digest = [1; 32];
 
 fn analyst(owner: &str) -> Caller {
@@ -362,9 +363,7 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
     let some_member = state.members.keys().nth(a as usize % 5).copied().unwrap_or(id);
     match what {
         0..=2 => state.send(a % 4),
-        3..=5 => {
-            state.take(Command::Admit(admit(state.nodes(), state.queues(), state.resting(), &Cuts::new())))
-        }
+        3..=5 => state.take(Command::Admit(admit(state.nodes(), state.queues(state.now), &Cuts::new()))),
         6..=8 => state.succeed(some_member, run),
         9..=10 => state.take(Command::Join(member(id))),
         11 => state.take(Command::Evict(vec![some_member])),
@@ -523,7 +522,7 @@ proptest! {
             drop(decode(&[&[second][..], &rest].concat()).map(|order| state.order(order)));
             drop(decode(&bytes).map(|query| state.answer(&query, member(1).peer.address)));
             state.members.keys().for_each(|&id| drop(state.assignments(id)));
-            state.take(Command::Admit(admit(state.nodes(), state.queues(), 0, &Cuts::new()))).unwrap();
+            state.take(Command::Admit(admit(state.nodes(), state.queues(0), &Cuts::new()))).unwrap();
         }
     }
 }

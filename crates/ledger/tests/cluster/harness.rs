@@ -40,7 +40,7 @@ pub fn operator() -> Caller {
 }
 
 pub fn submission(request: &str, nodes: usize) -> Submission {
-    let demand = Demand { bytes: 1 << 20, bytes_per_node: 0, useful_nodes: nodes };
+    let demand = Demand { bytes: 1 << 20, useful_nodes: nodes, ..Demand::default() };
     let request = Bytes::copy_from_slice(request.as_bytes());
     Submission { attempt: request.clone(), request, demand, nodes: Some(nodes), seq: None }
 }

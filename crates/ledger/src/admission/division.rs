@@ -1,0 +1,84 @@
+//! Dividing the nodes: first between analysts, and then each analyst's share between their fits.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use crate::record::OwnerId;
+
+/// What an evaluation, a fit or an analyst could use.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Want {
+    /// Nodes that would work for at least half of the time.
+    pub efficient: usize,
+    /// Nodes that would make it faster at all.
+    pub useful: usize,
+    /// Milliseconds that its largest evaluation would take on one node.
+    pub work: u64,
+}
+
+impl Want {
+    /// A fit that is searching for its starting point, or of which nothing else is known.
+    pub const ONE_NODE: Self = Self { efficient: 1, useful: 1, work: 0 };
+
+    pub fn total(wants: impl IntoIterator<Item = Self>) -> Self {
+        wants.into_iter().fold(Self::default(), |sum, want| Self {
+            efficient: sum.efficient + want.efficient,
+            useful: sum.useful + want.useful,
+            work: sum.work.max(want.work),
+        })
+    }
+}
+
+/// The nodes that a fit may count on, and those that all fits of its owner may.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Share {
+    pub of_fit: usize,
+    pub of_owner: usize,
+}
+
+/// A share for each fit, given its owner and what it wants. No share is less than one node.
+pub fn shares(fits: &[(OwnerId, Want)], nodes: usize) -> Vec<Share> {
+    let mut by_owner = BTreeMap::<OwnerId, Vec<usize>>::new();
+    fits.iter().enumerate().for_each(|(fit, &(owner, _))| by_owner.entry(owner).or_default().push(fit));
+    let wants = |own: &[usize]| Vec::from_iter(own.iter().map(|&fit| fits[fit].1));
+    let totals = Vec::from_iter(by_owner.values().map(|own| Want::total(wants(own))));
+    let mut shares = vec![Share::default(); fits.len()];
+    for (own, of_owner) in by_owner.values().zip(divide(&totals, nodes)) {
+        for (&fit, of_fit) in own.iter().zip(divide(&wants(own), of_owner)) {
+            shares[fit] = Share { of_fit, of_owner };
+        }
+    }
+    shares
+}
+
+/// Max-min fairness in whole nodes, among the nodes that each can use efficiently. Each node that is then left goes
+/// to whoever has the most work for each node, and can still gain from it.
+fn divide(wants: &[Want], nodes: usize) -> Vec<usize> {
+    let level = water_level(wants.iter().map(|want| want.efficient).collect(), nodes);
+    let mut shares = Vec::from_iter(wants.iter().map(|want| want.efficient.min(level).max(1)));
+    let bid = |i: usize, share: usize| {
+        let Want { efficient, useful, work } = wants[i];
+        (share < useful).then_some((share < efficient, work / share as u64, Reverse(share), Reverse(i)))
+    };
+    let mut bids: BinaryHeap<_> = shares.iter().enumerate().filter_map(|(i, &share)| bid(i, share)).collect();
+    for _ in shares.iter().sum()..nodes {
+        let Some((.., Reverse(i))) = bids.pop() else { break };
+        shares[i] += 1;
+        bids.extend(bid(i, shares[i]));
+    }
+    shares
+}
+
+/// The most that everyone can have, if those who want less take only that.
+fn water_level(mut wants: Vec<usize>, nodes: usize) -> usize {
+    wants.sort_unstable();
+    let mut left = nodes;
+    for (served, &want) in wants.iter().enumerate() {
+        let level = left / (wants.len() - served);
+        if want > level {
+            return level;
+        }
+        left -= want;
+    }
+    nodes
+}

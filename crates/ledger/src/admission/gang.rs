@@ -1,0 +1,161 @@
+//! Choosing the nodes of one gang.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
+
+use super::{Cuts, Job, Node, Queue, Tenant};
+use crate::record::{Demand, FitId, MemberId, OwnerId, RunId};
+use crate::share_of;
+
+/// A fit that is below its share starts at once, beside runs that cannot be taken back, up to this many.
+pub const MOST_RUNS_PER_NODE: usize = 16;
+/// A node with many workers takes a run for each this many, since a small evaluation cannot use them all.
+const THREADS_PER_RUN: usize = 8;
+/// In a gang, a node behind a slow link counts as this many times slower than it computes.
+const DISTANCE_PENALTY: f64 = 4.0;
+
+/// Bytes on each node of a gang. They leave room for the tiles of one lost member, or in the narrowest gangs
+/// for some of them: a repair that runs out of memory starts over.
+pub fn footprint(demand: &Demand, width: usize) -> u64 {
+    let part = demand.bytes.div_ceil(width as u64);
+    let inherited = if width > 1 { part / (width as u64 - 1).max(4) } else { 0 };
+    part.saturating_add(inherited).saturating_add(demand.bytes_per_node)
+}
+
+/// Which nodes an evaluation may start on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Access {
+    /// Any: both its fit and its owner are within their shares.
+    Anywhere,
+    /// Those that no other analyst uses: its owner has more fits than nodes.
+    BesideOwnRuns,
+    /// Only idle ones: its fit has its share already.
+    Idle,
+}
+
+/// The nodes that answer, with what has been promised on them so far.
+pub struct Cluster<'a> {
+    pub nodes: Vec<Node>,
+    /// For each node, the fit and the owner that it is kept for, until that fit's next evaluation starts.
+    kept: Vec<Option<(FitId, OwnerId)>>,
+    cuts: &'a Cuts,
+    reserved: Option<Reservation>,
+}
+
+/// Memory kept for the longest-waiting evaluation that did not fit: runs later than `since` must leave
+/// `bytes` on each node. When the earlier ones have ended it fits, and until then small work goes on.
+#[derive(Clone, Copy)]
+struct Reservation {
+    since: RunId,
+    bytes: u64,
+}
+
+impl<'a> Cluster<'a> {
+    /// `kept` lists nodes, and the fit that each is kept for.
+    pub fn new<'q>(
+        nodes: Vec<Node>,
+        kept: impl Iterator<Item = (MemberId, &'q Queue)>,
+        cuts: &'a Cuts,
+    ) -> Self {
+        let kept: HashMap<_, _> = kept.map(|(node, queue)| (node, (queue.fit, queue.owner))).collect();
+        let kept = nodes.iter().map(|node| kept.get(&node.peer.id).copied()).collect();
+        Self { nodes, kept, cuts, reserved: None }
+    }
+
+    pub fn reserve(&mut self, since: RunId, bytes: u64) {
+        self.reserved.get_or_insert(Reservation { since, bytes });
+    }
+
+    /// Takes the fastest gang with one of these `widths`. Returns its members, and the bytes that it has on each.
+    pub fn take_gang(
+        &mut self,
+        job: &Job,
+        queue: &Queue,
+        widths: RangeInclusive<usize>,
+        access: Access,
+    ) -> Option<(Vec<MemberId>, u64)> {
+        let (narrowest, width) = widths.into_inner();
+        let has_room = |i: usize| self.room(i) >= footprint(&job.demand, width);
+        let open = (0..self.nodes.len()).filter(|&i| self.has_slot(i, queue, access) && has_room(i));
+        let open = Vec::from_iter(open);
+        if open.len() < if job.forced.is_some() { width } else { width.div_ceil(2).max(narrowest) } {
+            return None;
+        }
+        let mut gang = self.best_connected(open, queue, width);
+
+        // A gang goes at the pace of its slowest member, so it is widened only while that makes it faster.
+        let (mut room, mut slowest, mut best) = (u64::MAX, u64::MAX, None);
+        for (&i, width) in gang.iter().zip(1..) {
+            (room, slowest) = (room.min(self.room(i)), slowest.min(self.pace(i, queue.fit, gang.len())));
+            if width >= narrowest && room >= footprint(&job.demand, width) {
+                let pace = if job.forced.is_some() { 1 } else { slowest };
+                best = best.max(Some((pace * width as u64, Reverse(width))));
+            }
+        }
+        gang.truncate(best?.1.0);
+
+        let memory = footprint(&job.demand, gang.len());
+        for &i in &gang {
+            self.nodes[i].runs.push(Tenant { run: RunId::MAX, owner: queue.owner, memory });
+        }
+        self.kept.iter_mut().for_each(|kept| _ = kept.take_if(|(fit, _)| *fit == queue.fit));
+        Some((gang.iter().map(|&i| self.nodes[i].peer.id).collect(), memory))
+    }
+
+    /// Up to `width` of the `open` nodes that reach each other: the fastest first, and of those the warmest.
+    fn best_connected(&self, mut open: Vec<usize>, queue: &Queue, width: usize) -> Vec<usize> {
+        let last_gang = BTreeSet::from_iter(&queue.last_gang);
+        open.sort_by_cached_key(|&i| {
+            let node = &self.nodes[i];
+            let cuts = self.cuts.iter().filter(|(a, b)| [a, b].contains(&&node.peer.address)).count();
+            let warmth = (last_gang.contains(&node.peer.id), node.datasets.contains(&queue.dataset));
+            // A lone node needs no links. In a gang, one badly connected node would shut out the rest.
+            let cuts = if width > 1 { cuts } else { 0 };
+            (cuts, Reverse((self.pace(i, queue.fit, width), warmth)), node.runs.len(), node.datasets.len())
+        });
+        let mut gang: Vec<usize> = Vec::with_capacity(width);
+        for i in open {
+            if gang.len() < width && (self.cuts.is_empty() || !gang.iter().any(|&j| self.is_cut(i, j))) {
+                gang.push(i);
+            }
+        }
+        gang
+    }
+
+    /// How fast a new run of `fit` would go on a node, in thousandths of a worker.
+    fn pace(&self, i: usize, fit: FitId, width: usize) -> u64 {
+        let node = &self.nodes[i];
+        let speed = node.speed / if node.is_distant && width > 1 { DISTANCE_PENALTY } else { 1.0 };
+        (1e3 * speed * node.threads as f64 / (self.load(i, fit) + 1) as f64) as u64
+    }
+
+    /// A node's runs, and the one that it is kept for.
+    fn load(&self, i: usize, fit: FitId) -> usize {
+        self.nodes[i].runs.len() + usize::from(self.kept[i].is_some_and(|(other, _)| other != fit))
+    }
+
+    fn has_slot(&self, i: usize, queue: &Queue, access: Access) -> bool {
+        let node = &self.nodes[i];
+        let others = node.runs.iter().filter(|tenant| tenant.owner != queue.owner).count();
+        let slots = share_of(MOST_RUNS_PER_NODE as u64, others as u64).max(1) as usize;
+        let is_within_slots = node.runs.len() < MOST_RUNS_PER_NODE.min(others + slots);
+        let is_own = others == 0 && self.kept[i].is_none_or(|(_, owner)| owner == queue.owner);
+        let is_idle = self.load(i, queue.fit) < (node.threads / THREADS_PER_RUN).max(1);
+        is_within_slots
+            && (access == Access::Anywhere || (access == Access::BesideOwnRuns && is_own) || is_idle)
+    }
+
+    fn room(&self, i: usize) -> u64 {
+        let node = &self.nodes[i];
+        let used_after =
+            |since| node.runs.iter().filter(|it| it.run > since).map(|it| it.memory).sum::<u64>();
+        let reserved = self.reserved.map_or(0, |Reservation { since, bytes }| bytes + used_after(since));
+        node.memory.saturating_sub(used_after(0).max(reserved))
+    }
+
+    fn is_cut(&self, i: usize, j: usize) -> bool {
+        let (a, b) = (self.nodes[i].peer.address, self.nodes[j].peer.address);
+        self.cuts.contains(&(a.min(b), a.max(b)))
+    }
+}

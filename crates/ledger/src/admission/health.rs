@@ -1,0 +1,44 @@
+//! Which nodes are much slower than the others, by their own measurements.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+
+/// A node is slow below this fraction of the median's speed. Smaller differences come and go, and following them
+/// would move fits off their warm nodes.
+const SLOW: f64 = 0.6;
+/// A node is distant if its round trip is this much longer than twice the median's.
+const DISTANT: Duration = Duration::from_millis(30);
+
+/// What a node says of itself in each heartbeat.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Health {
+    /// The fraction of a core that each of its workers gets while it has work.
+    pub speed: f64,
+    /// The shortest of its latest round trips to the voters, once it has made any.
+    pub round_trip: Option<Duration>,
+}
+
+impl Default for Health {
+    fn default() -> Self {
+        Self { speed: 1.0, round_trip: None }
+    }
+}
+
+/// Marks the nodes that are slow or distant. `healths` is in the order of `nodes`.
+pub fn grade(nodes: &mut [Node], healths: &[Health]) {
+    let mut speeds = Vec::from_iter(healths.iter().map(|health| health.speed));
+    let mut round_trips = Vec::from_iter(healths.iter().filter_map(|health| health.round_trip));
+    speeds.sort_unstable_by(f64::total_cmp);
+    round_trips.sort_unstable();
+    let usual_round_trip = round_trips.get(round_trips.len().saturating_sub(1) / 2);
+    for (node, health) in nodes.iter_mut().zip(healths) {
+        let speed = health.speed / speeds[speeds.len() / 2];
+        node.speed = if speed < SLOW { speed } else { 1.0 };
+        let round_trips = health.round_trip.zip(usual_round_trip);
+        node.is_distant =
+            round_trips.is_some_and(|(own, &usual)| own > usual.saturating_mul(2).saturating_add(DISTANT));
+    }
+}

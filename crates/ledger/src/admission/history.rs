@@ -1,0 +1,86 @@
+//! What the leader remembers between admissions: where each fit ran last, which nodes have which datasets in
+//! memory, and which fits are about to submit again. Pure: the time is passed in.
+//!
+//! None of it is in the record. A new leader starts without it, which costs a few cold starts.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use super::{Node, Queue, Want};
+use crate::record::{DatasetId, FitId, MemberId};
+use crate::state::Decision;
+
+/// How long an optimizer is expected to think between an answer and its next point: this long, or a tenth of the
+/// time that its last points took if that is longer.
+const REST: Duration = Duration::from_millis(500);
+const BUSY_FOR_EACH_REST: u32 = 10;
+/// The datasets that a node is taken to have in memory.
+const WARM_DATASETS: usize = 3;
+
+#[derive(Default)]
+pub struct History {
+    fits: BTreeMap<FitId, Seen>,
+    /// Latest first.
+    warm: HashMap<MemberId, VecDeque<DatasetId>>,
+}
+
+/// A fit that has work, or has just had.
+struct Seen {
+    /// As it was last seen, without its evaluations.
+    queue: Queue,
+    busy_since: Instant,
+    resting_since: Option<Instant>,
+    /// Whether it has ever come back from a rest. Many fits have only one evaluation.
+    is_looping: bool,
+}
+
+impl History {
+    /// Notes which fits have work. Fills in where they ran last, and adds those that are resting and still open.
+    pub fn complete(&mut self, queues: &mut Vec<Queue>, is_open: impl Fn(FitId) -> bool, now: Instant) {
+        let mut before = std::mem::take(&mut self.fits);
+        for queue in queues.iter_mut() {
+            let (mut busy_since, mut is_looping) = (now, false);
+            if let Some(seen) = before.remove(&queue.fit) {
+                busy_since = seen.resting_since.map_or(seen.busy_since, |_| now);
+                // The rest may have been too short for anyone to see it.
+                is_looping = seen.is_looping || seen.queue.submitted < queue.submitted;
+                queue.last_gang = seen.queue.last_gang;
+            }
+            let queue = queue.without_evaluations();
+            self.fits.insert(queue.fit, Seen { queue, busy_since, resting_since: None, is_looping });
+        }
+        for (fit, mut seen) in before {
+            let since = *seen.resting_since.get_or_insert(now);
+            if now - since < REST.max((since - seen.busy_since) / BUSY_FOR_EACH_REST) && is_open(fit) {
+                let want = if seen.is_looping { seen.queue.want } else { Want::ONE_NODE };
+                queues.push(Queue { want, ..seen.queue.clone() });
+                self.fits.insert(fit, seen);
+            }
+        }
+    }
+
+    /// Fills in the datasets of each node, and forgets the nodes that have gone.
+    pub fn warm(&mut self, nodes: &mut [Node]) {
+        let mut before = std::mem::take(&mut self.warm);
+        for node in nodes {
+            let datasets = before.remove(&node.peer.id).unwrap_or_default();
+            node.datasets = datasets.iter().copied().collect();
+            self.warm.insert(node.peer.id, datasets);
+        }
+    }
+
+    /// Notes where evaluations are about to start.
+    pub fn note(&mut self, decisions: &[Decision]) {
+        for decision in decisions {
+            let Decision::Start { place: (fit, _), gang, .. } = decision else { continue };
+            let Some(Seen { queue, .. }) = self.fits.get_mut(fit) else { continue };
+            queue.last_gang.clone_from(gang);
+            for &member in gang {
+                let datasets = self.warm.entry(member).or_default();
+                datasets.retain(|&dataset| dataset != queue.dataset);
+                datasets.push_front(queue.dataset);
+                datasets.truncate(WARM_DATASETS);
+            }
+        }
+    }
+}

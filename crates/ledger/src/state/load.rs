@@ -1,0 +1,73 @@
+//! The fits and the members, as admission sees them.
+
+use super::State;
+use super::runs::{Backlog, Task};
+use crate::admission::{Job, Node, Queue, Running, Tenant, Want};
+use crate::record::*;
+
+/// Waiting evaluations of one fit that admission sees at once. It is called again when they have started.
+const LOOK_AHEAD: usize = 64;
+
+impl State {
+    /// The fits with evaluations that have not ended, and those whose drivers search for a starting point.
+    /// `now` is on the leader's clock.
+    pub fn queues(&self, now: Stamp) -> Vec<Queue> {
+        let drives = self.members.iter().flat_map(|(&id, it)| it.drives.iter().map(move |&fit| (id, fit)));
+        let searches = drives.filter(|&(_, fit)| self.series(fit).submitted() == 0);
+        let searches =
+            searches.map(|(driver, fit)| Queue { last_gang: vec![driver], ..self.empty_queue(fit) });
+        self.active.iter().map(|(&fit, backlog)| self.queue(fit, backlog, now)).chain(searches).collect()
+    }
+
+    fn empty_queue(&self, fit: FitId) -> Queue {
+        let series = self.series(fit);
+        let (owner, dataset, submitted) = (series.owner_id(), series.dataset, series.submitted());
+        Queue { fit, owner, dataset, submitted, want: Want::ONE_NODE, ..Queue::default() }
+    }
+
+    fn queue(&self, fit: FitId, backlog: &Backlog, now: Stamp) -> Queue {
+        let job = |(&seq, task): (&u64, &Task)| {
+            let attempts = self.step((fit, seq)).attempts;
+            Job { place: (fit, seq), attempts, demand: task.demand, forced: task.nodes }
+        };
+        let running = |(seq, &run): (&u64, &RunId)| {
+            let underway = &self.runs[&run];
+            let age = self.step(underway.place).started.map_or(0, |started| now.abs_diff(started));
+            Running { job: job((seq, &underway.task)), run, width: underway.gang.len(), age }
+        };
+        let jobs = Vec::from_iter(backlog.waiting.iter().take(LOOK_AHEAD).map(job));
+        let running = Vec::from_iter(backlog.running.iter().map(running));
+        let want = Want::total(jobs.iter().chain(running.iter().map(|it| &it.job)).map(Job::want));
+        Queue {
+            jobs: jobs.into(),
+            running,
+            unfinished: backlog.len(),
+            want,
+            since: backlog.since,
+            ..self.empty_queue(fit)
+        }
+    }
+
+    /// Whether the fit could still submit an evaluation.
+    pub fn is_open(&self, fit: FitId) -> bool {
+        self.fits.get(&fit).is_some_and(|series| series.is_open())
+    }
+
+    /// The members that take work.
+    pub fn nodes(&self) -> Vec<Node> {
+        let tenant = |&run: &RunId| {
+            let underway = &self.runs[&run];
+            Tenant { run, owner: self.series(underway.place.0).owner_id(), memory: underway.memory }
+        };
+        let staying = self.members.values().filter(|enrolled| !enrolled.member.leaving);
+        staying
+            .map(|enrolled| {
+                let Member { peer, ref profile, .. } = enrolled.member;
+                Node {
+                    runs: enrolled.runs.iter().map(tenant).collect(),
+                    ..Node::new(peer, profile.threads, profile.memory)
+                }
+            })
+            .collect()
+    }
+}
