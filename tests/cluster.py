@@ -110,7 +110,7 @@ class Cluster:
         try:
             with DIRECT.open(request, timeout=timeout) as response:
                 is_json = response.headers.get_content_type() == "application/json"
-                return json.load(response) if is_json else response.read().decode()
+                return json.load(response) if is_json else response.read().decode(errors="replace")
         except urllib.error.HTTPError as error:
             raise Refused(error.code, json.load(error)["error"]) from None
 

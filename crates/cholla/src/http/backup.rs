@@ -5,7 +5,7 @@ use axum::extract::State;
 use ledger::DatasetId;
 use tokio_util::io::ReaderStream;
 
-use super::App;
+use super::app::App;
 use super::extract::{Bearer, Path, require_operator};
 use crate::api::Error;
 

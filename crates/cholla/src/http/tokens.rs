@@ -34,9 +34,8 @@ pub async fn issue_token(
     let hash = Secrets::hash(&secret);
     let issued = app.node.ledger.issue_token(&caller, Some(key), hash, grantee.clone(), inherit).await?;
     // A key gives the same secret for ever, and so the same token, even after the ledger has forgotten the key.
-    if issued.revoked || issued.caller != grantee {
-        let message =
-            "this idempotency key belongs to a token that is revoked or someone else's; choose a new key";
+    if issued.caller != grantee {
+        let message = "this idempotency key was once used to issue a different token; choose a new one";
         return Err(Error::new(Code::Conflict, message));
     }
     Ok(Json(Token { token: Some(secret), ..show(issued) }))

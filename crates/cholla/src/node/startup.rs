@@ -1,4 +1,4 @@
-//! From flags to the parts of a node.
+//! From flags to the parts of a node, and setting those to work.
 
 use std::fs::{self, Permissions};
 use std::future::ready;
@@ -14,6 +14,7 @@ use ledger::{Ledger, Profile};
 use likelihood::Machine;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use transport::Endpoint;
 
@@ -22,7 +23,7 @@ use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
 use super::secrets::{BUILD, Secrets};
 use super::shares::Shares;
 use super::traces::Traces;
-use super::{Error, Node, Options, host};
+use super::{Error, Node, Options, duties, host, inquiries, speed, tile_maps};
 
 /// Machines that start together may not know each other's names at first.
 const SEED_LOOKUPS: usize = 60;
@@ -97,7 +98,7 @@ pub async fn start(
     let node = Node {
         machine: Machine { threads, flops: Machine::USUAL_FLOPS, network },
         ledger,
-        datasets,
+        datasets: Arc::new(datasets),
         traces,
         secrets,
         endpoint,
@@ -108,6 +109,16 @@ pub async fn start(
         asked_to_leave: Notify::new(),
     };
     Ok((Arc::new(node), events, listener))
+}
+
+/// Sets a node to work. The task that is returned ends only if the node breaks down.
+pub(crate) fn work(node: &Arc<Node>, events: mpsc::Receiver<Event>) -> JoinHandle<()> {
+    inquiries::answer(node);
+    tile_maps::answer(node);
+    tokio::spawn(node.datasets.clone().keep_sweeping());
+    tokio::spawn(host::keep_releasing());
+    tokio::spawn(speed::keep_measuring(node.clone()));
+    tokio::spawn(duties::follow(node.clone(), events))
 }
 
 /// Earlier versions left the folder open to all users. Closing it shuts them out of everything inside.
