@@ -11,6 +11,7 @@ from a lost node with no code of its own. After the check, batches of 128 sites 
 in double. One tile for each batch then adds up `|W|^2`, `C'X` and `W'Z`.
 
 An evaluation takes at most 4,096 sites, which keeps its request under the ledger's 1 MiB even with 24 covariates.
+With more, the clients send fewer sites at a time.
 The sites are kept only while it runs; its record has their digest. Each chunk factors the matrix again.
 
 Considered, and not built:

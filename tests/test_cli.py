@@ -1,6 +1,7 @@
 """The command line as a user or a script meets it."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from cluster import BINARY, Cluster, cholla, printed, wait_until
+from samples import sites
 
 POINT = ["--variance", 1, "--range", 0.1, "--smoothness", 0.5, "--nugget", 0.05]
 
@@ -155,4 +157,17 @@ def test_up_brings_the_same_cluster_back(data, tmp_path):
     assert not any(Path(f"/proc/{node['pid']}").exists() for node in first.nodes)
     with Cluster(3, tmp_path) as second:
         assert (second.urls, second.token) == (first.urls, first.token)
+        # Only the command that read the file knows its columns.
+        del fit["data"], fit["range_unit"]
         assert printed("fits", "follow", fit["id"], env=access(second)) == fit
+
+
+def test_a_log_hears_of_the_progress_of_a_long_fit(tmp_path):
+    (tmp_path / "data.csv").write_bytes(sites(1500))
+    endless = [BINARY, "fit", tmp_path / "data.csv", "--precision=double", "--tile=1", "--threads=1"]
+    with subprocess.Popen(endless, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            lines = list(itertools.takewhile(lambda line: "] evaluation 1: " not in line, process.stderr))
+            assert process.poll() is None and not any("token" in line for line in lines), lines
+        finally:
+            process.terminate()

@@ -63,6 +63,17 @@ def test_a_huge_mean_costs_no_digits(cluster, table, method):
         assert found["report"]["method"] == method
 
 
+@pytest.mark.parametrize("method", ["cholesky", "multiscale"])
+def test_a_hundred_covariates_match(cluster, method):
+    table, rng = draw(1000), np.random.default_rng(3)
+    region = rng.integers(0, 81, len(table))
+    extra = {f"region{level}": (region == level).astype(float) for level in range(1, 81)}
+    extra |= {f"wave{k}": np.sin(k * table["x"] + (k % 5) * table["y"] ** 2 + rng.normal(0, 0.1, 1000)) for k in range(1, 19)}
+    table, mean = pd.concat([table, pd.DataFrame(extra)], axis=1), {"covariates": ["height", "year", *extra], "reml": True}
+    found = cluster.evaluate(open_fit(cluster, table), PARAMETERS, mean=mean, method=method, tile=128, nodes=3)
+    agree(found, Dense(table, PARAMETERS, mean), method)
+
+
 def test_real_data_match(real_data, cluster):
     for path in real_data:
         table = pd.read_csv(path).sample(2000, random_state=1)
@@ -92,7 +103,7 @@ def test_bad_covariates_are_named(cluster, covariates, words):
         cluster.new_fit(dataset, optimize={"mean": {"covariates": covariates}})
 
 
-@pytest.mark.parametrize("covariates", [["value"], ["x"] * 25, ["x", "y"]])
+@pytest.mark.parametrize("covariates", [["value"], ["x"] * 101, ["x", "y"]])
 def test_impossible_means_are_refused_at_once(cluster, covariates):
     with pytest.raises(Refused, match="400 invalid_input"):
         cluster.submit(open_fit(cluster, draw(3)), PARAMETERS, mean={"covariates": covariates})

@@ -124,3 +124,13 @@ def test_the_tile_map_advances_and_a_lost_node_shows(browser, tmp_path):
         await_text(browser, "#nodes-title", "1 node lost")
         cluster.kill(0)
         await_text(browser, "#trouble", "does not answer")
+
+
+def test_the_address_that_a_fit_prints_signs_in_and_shows_that_fit(browser, cluster):
+    dataset = cluster.upload(sites(20))
+    wanted, _ = cluster.new_fit(dataset), cluster.new_fit(dataset)
+    browser.get("about:blank")
+    browser.get(f"{cluster.urls[0]}/#fit={wanted}&token={cluster.token}")
+    chosen = "return document.querySelector('[aria-current] td')?.innerText"
+    wait_until(lambda: browser.execute_script(chosen) == wanted, "the fit to be chosen")
+    assert cluster.token not in browser.current_url

@@ -73,6 +73,11 @@ impl Client {
         Ok(Self { http: connector(&servers)?, servers, current: 0, token, has_been_answered: false.into() })
     }
 
+    /// The node that is being talked to.
+    pub fn server(&self) -> &Url {
+        &self.servers[self.current]
+    }
+
     /// Learns of a few more nodes, so that losing the only one named does not end a long wait.
     pub async fn discover(&mut self) -> Result<(), Error> {
         if self.servers.len() < SERVERS {
@@ -144,6 +149,11 @@ impl Client {
     /// The fits that this token may see.
     pub async fn fits(&mut self) -> Result<api::Fits, Error> {
         self.get("/v1/fits").await
+    }
+
+    /// A fit as it is now.
+    pub async fn fit(&mut self, fit: &str) -> Result<api::Fit, Error> {
+        self.get(&format!("/v1/fits/{fit}")).await
     }
 
     /// A fit, once it is over or more than `ended` of its evaluations are, or else after a few seconds.

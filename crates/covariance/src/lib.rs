@@ -13,7 +13,7 @@ mod small_factor;
 
 pub use family::{FAMILIES, Family};
 pub use generator::{Covariance, Precise};
-pub use mean::{Design, Mean, MeanError};
+pub use mean::{Design, MAX_COVARIATES, Mean, MeanError};
 pub use model::{Model, ModelError};
 pub use parameter::{Domain, Parameter, Role, Search, Transform};
 pub use small_factor::SmallFactor;

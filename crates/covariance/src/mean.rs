@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tile::CompensatedSum;
 
 /// The most covariates that a mean may have.
-const MAX_COVARIATES: usize = 24;
+pub const MAX_COVARIATES: usize = 100;
 /// A column is collinear if isolating it from the earlier ones magnifies their roundings this much.
 const MOST_MAGNIFICATION: f64 = 1e8;
 const INTERCEPT: &str = "intercept";

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 pub struct Mean {
     /// Whether it has a constant term; true unless told otherwise.
     pub intercept: bool,
-    /// Up to 24 numeric columns, by name.
+    /// Up to 100 numeric columns, by name.
     pub covariates: Vec<String>,
     /// Use the restricted likelihood.
     pub reml: bool,

@@ -120,7 +120,8 @@ pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
         FitsAction::List => output.result(&client.fits().await?, |list| fit_table(&list.fits)),
         FitsAction::Follow { id } => {
             client.discover().await?;
-            fit::conclude(&fit::follow(&mut client, &id).await?, output)?;
+            let fit = &fit::follow(&mut client, &id).await?;
+            fit::conclude(&fit::Concluded { fit, data: None, range_unit: None }, output)?;
         }
         FitsAction::Export { id } => {
             let csv = client.history(&id).await?;

@@ -7,7 +7,8 @@ use std::{fs, io};
 use ledger::{Inventory, LEDGER_FILE};
 use serde_json::json;
 
-use super::output::{self, Failure, Output, count};
+use super::output::{Failure, Output, count};
+use super::progress;
 use super::session::{Interrupts, Server};
 use super::{admin, cannot, invalid, local};
 use crate::api::{Code, Error};
@@ -58,7 +59,7 @@ pub async fn backup(options: BackupOptions, output: Output) -> Result<(), Failur
 }
 
 async fn download(client: &mut Client, draft: &Path) -> Result<Inventory, Error> {
-    let _spinner = output::spinner("copying the ledger and the datasets");
+    let _spinner = progress::spinner("copying the ledger and the datasets");
     client.discover_voters().await?;
     client.download("/v1/backup/ledger", &draft.join(LEDGER_FILE)).await?;
     let inventory = ledger::inspect_backup(draft).map_err(cannot("read the copy of the ledger"))?;

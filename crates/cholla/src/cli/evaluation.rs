@@ -3,6 +3,7 @@
 use indicatif::ProgressBar;
 
 use super::output;
+use super::progress;
 use crate::api::{Error, Evaluation, Method, NewEvaluation, Precision};
 use crate::client::Client;
 
@@ -46,7 +47,7 @@ impl<'a> Pending<'a> {
         let (Self { fit, request, mut latest }, mut resubmissions) = (self, 0);
         loop {
             while !latest.state.is_final() {
-                output::advance(bar, overall(latest.progress.unwrap_or(0.0)));
+                progress::advance(bar, overall(latest.progress.unwrap_or(0.0)));
                 bar.set_message(latest.waiting_for.unwrap_or_default());
                 latest = client.await_evaluation(fit, latest.seq).await?;
             }

@@ -2,10 +2,15 @@
 
 use std::path::PathBuf;
 
+use serde::Serialize;
+
+use super::data::{ColumnOptions, Data};
 use super::evaluation::MethodOptions;
+use super::given::Reading;
 use super::invalid;
 use super::model::{self, CovarianceOption, MeanOptions, settings};
 use super::output::{self, Failure, Output, count};
+use super::progress;
 use super::session::{ClusterOptions, Interrupts, Session};
 use crate::api::{self, Code, Error, Fit, FitState};
 use crate::client::Client;
@@ -13,7 +18,7 @@ use crate::client::Client;
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
 pub struct Options {
-    /// CSV, plain or gzipped, with columns x,y[,z],value or lon,lat,value
+    /// The measurements: CSV, plain or gzipped, or Parquet
     data: PathBuf,
 
     #[command(flatten)]
@@ -43,6 +48,9 @@ pub struct Options {
     detach: bool,
 
     #[command(flatten)]
+    columns: ColumnOptions,
+
+    #[command(flatten)]
     mean: MeanOptions,
 
     #[command(flatten)]
@@ -50,6 +58,8 @@ pub struct Options {
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    let terms = options.mean.terms();
+    let data = Data::read(&options.data, &options.columns, &terms)?;
     let optimize = api::Optimize {
         covariance: options.covariance.covariance,
         start: settings(&options.start)?,
@@ -58,20 +68,18 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         precision: options.how.precision,
         method: options.how.method,
         tile: options.how.tile,
-        mean: options.mean.mean(),
+        mean: options.mean.mean(&data),
         standard_errors: !options.no_standard_errors,
     };
     // A mistyped name should not wait for a cluster to start.
     let named = optimize.start.iter().chain(optimize.fixed.iter());
     api::model_named(optimize.covariance.as_deref())?.with_some(named).map_err(invalid)?;
-    // The fit would say this too, but only at its end. What is wrong with a file, the session will say.
-    let dataset = std::fs::metadata(&options.data).ok().filter(|file| file.is_file());
-    let dataset = dataset.and_then(|_| geometry::Dataset::from_csv(&std::fs::read(&options.data).ok()?).ok());
-    if let Some(warning) = dataset.and_then(|dataset| crate::optimizer::unbounded(&dataset, &optimize)) {
+    // The fit would say this too, but only at its end.
+    if let Some(warning) = crate::optimizer::unbounded(&data.dataset, &optimize) {
         output::note(format_args!("warning: {warning}"));
     }
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.cluster, &options.data)).await?;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
     if options.detach && !session.is_remote() {
         return Err(invalid("--detach needs a cluster that stays up; pass --server URL").into());
     }
@@ -82,41 +90,72 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
     let id = &fit.id;
     output::note(format_args!("Fitting {}", count(session.dataset.n, "site")));
+    if let Some(page) = session.page(id) {
+        output::note(format_args!("Watch it at {page}"));
+    }
     if session.is_remote() {
         output::note(format_args!("The fit goes on without you: `cholla fits follow {id}` returns to it"));
     }
     match session.attend(&mut interrupts, async |client| follow(client, id).await).await {
-        Ok(fit) => conclude(&fit, output),
+        Ok(fit) => {
+            let range_unit = match data.dataset.is_geographic() {
+                true => "km".into(),
+                false => format!("units of {}", data.axis_names().join(", ")),
+            };
+            let reading = Reading { columns: options.columns, terms, dropped: data.dropped };
+            conclude(&Concluded { fit: &fit, data: Some(reading), range_unit: Some(range_unit) }, output)
+        }
         Err(error) if session.is_remote() => Err(Failure::of(&fit, error)),
         Err(error) => Err(error.into()),
     }
 }
 
-/// Shows each clear improvement until the search is over.
+/// Shows the progress of each evaluation, and each clear improvement, until the search is over.
 pub async fn follow(client: &mut Client, id: &str) -> Result<Fit, Error> {
-    let spinner = output::spinner("waiting for the first evaluation");
-    let (mut ended, mut shown) = (0, f64::NEG_INFINITY);
+    let (mut bar, mut stage) = (progress::spinner("looking for a starting point"), None);
+    let (mut fit, mut shown) = (client.await_fit(id, 0).await?, f64::NEG_INFINITY);
     loop {
-        let fit = client.await_fit(id, ended).await?;
-        match fit.state {
-            FitState::Running => {}
-            FitState::Open if fit.ended < fit.evaluations => {}
-            _ => return Ok(fit),
+        let (ended, is_evaluating) = (fit.ended, fit.ended < fit.evaluations);
+        if fit.state != FitState::Running && !(fit.state == FitState::Open && is_evaluating) {
+            return Ok(fit);
         }
-        ended = fit.ended;
-        if let (Some(loglik), Some(parameters)) = (fit.loglik, &fit.parameters) {
-            spinner.set_message(format!("{}, best {loglik:.3}", count(ended, "evaluation")));
-            if loglik > shown + 0.01 {
-                let point = output::point(parameters);
-                spinner.suspend(|| output::note(format_args!("{ended:>4}  loglik {loglik:.3}  {point}")));
-                shown = loglik;
+        if let (Some(loglik), Some(parameters)) =
+            (fit.loglik.filter(|loglik| *loglik > shown + 0.01), &fit.parameters)
+        {
+            let point = output::point(parameters);
+            bar.suspend(|| output::note(format_args!("{ended:>4}  loglik {loglik:.3}  {point}")));
+            shown = loglik;
+        }
+        if is_evaluating {
+            if stage.is_none() {
+                bar = progress::bar().with_elapsed(bar.elapsed());
             }
+            if stage.replace(ended) != Some(ended) {
+                progress::advance(&bar, 0.0);
+                bar.set_prefix(format!("evaluation {}: ", ended + 1));
+            }
+            let evaluation = client.await_evaluation(id, ended).await?;
+            progress::advance(&bar, evaluation.progress.unwrap_or(0.0));
+            bar.set_message(evaluation.waiting_for.unwrap_or_default());
         }
+        fit = if is_evaluating { client.fit(id).await? } else { client.await_fit(id, ended).await? };
     }
 }
 
+/// A fit that is over, with what only the command that read the data knows.
+#[derive(Serialize)]
+pub struct Concluded<'a> {
+    #[serde(flatten)]
+    pub fit: &'a Fit,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data: Option<Reading>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub range_unit: Option<String>,
+}
+
 /// Prints the estimates of a fit that is over, or says why it has none.
-pub fn conclude(fit: &Fit, output: Output) -> Result<(), Failure> {
+pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
+    let fit = concluded.fit;
     let (parameters, loglik) = match (fit.state, &fit.parameters, fit.loglik) {
         (FitState::Done | FitState::Open, Some(parameters), Some(loglik)) => (parameters, loglik),
         (FitState::Cancelled, ..) => {
@@ -127,7 +166,7 @@ pub fn conclude(fit: &Fit, output: Output) -> Result<(), Failure> {
             return Err(Failure::of(fit, fit.error.clone().unwrap_or_else(empty)));
         }
     };
-    output.result(fit, |fit| {
+    output.result(concluded, |_| {
         let api::Inference { mean, coefficients, uncertainty, aic, .. } = &fit.inference;
         let mut rows: Vec<_> = coefficients.iter().flat_map(model::rows).collect();
         rows.extend(parameters.iter().map(|(name, value)| model::row(name, value, uncertainty.as_ref())));
@@ -140,7 +179,12 @@ pub fn conclude(fit: &Fit, output: Output) -> Result<(), Failure> {
             None => "The best of",
         };
         let estimates = output::table(rows);
-        format!("{verdict} {}:\n\n{estimates}", count(fit.evaluations, "evaluation"))
+        let unit = concluded
+            .range_unit
+            .as_ref()
+            .map(|unit| format!("\n\nThe range is in {unit}."))
+            .unwrap_or_default();
+        format!("{verdict} {}:\n\n{estimates}{unit}", count(fit.evaluations, "evaluation"))
     });
     for warning in &fit.warnings {
         output::note(format_args!("warning: {warning}"));

@@ -6,21 +6,19 @@ use indicatif::HumanBytes;
 
 use super::cannot;
 use super::evaluation::{MethodOptions, Pending};
-use super::model::{self, MeanOptions, ParameterOptions};
+use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count};
 use super::session::{ClusterOptions, Interrupts, Session};
+use super::{model, progress};
 use crate::api::{self, Evaluation};
 
 #[derive(clap::Args)]
-#[command(allow_negative_numbers = true, mut_args = ParameterOptions::require)]
+#[command(allow_negative_numbers = true)]
 pub struct Options {
-    /// CSV, plain or gzipped, with columns x,y[,z],value or lon,lat,value
-    data: PathBuf,
-
     #[command(flatten)]
-    parameters: ParameterOptions,
+    given: GivenOptions,
 
-    #[command(flatten)]
+    #[command(flatten, next_help_heading = "How to compute")]
     how: MethodOptions,
 
     /// How many nodes share the evaluation [default: all of --nodes, or the cluster's choice]
@@ -32,29 +30,27 @@ pub struct Options {
     trace: Option<PathBuf>,
 
     #[command(flatten)]
-    mean: MeanOptions,
-
-    #[command(flatten)]
     cluster: ClusterOptions,
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let MethodOptions { precision, method, tile } = options.how;
-    let mean = options.mean.mean().filter(|_| options.mean.any());
+    let Given { data, model, mean } = options.given.load()?;
+    let mean = mean.filter(|_| options.given.has_mean());
     let request = api::NewEvaluation {
         method,
         tile,
         nodes: options.gang.or(options.cluster.nodes.map(usize::from)),
         trace: options.trace.is_some(),
-        ..api::NewEvaluation::new(&options.parameters.all()?, mean, precision)
+        ..api::NewEvaluation::new(&model, mean, precision)
     };
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.cluster, &options.data)).await?;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
     let fit = session.open_fit(&mut interrupts, None).await?.id;
 
     let outcome = session.attend(&mut interrupts, async |client| {
         let pending = Pending::submit(client, &fit, request).await?;
-        let evaluation = pending.finish(client, &output::bar(), |share| share).await?;
+        let evaluation = pending.finish(client, &progress::bar(), |share| share).await?;
         if let (Some(path), None) = (&options.trace, &evaluation.error) {
             let trace = client.trace(&fit, evaluation.seq).await?;
             std::fs::write(path, trace.get()).map_err(cannot(format!("write {}", path.display())))?;

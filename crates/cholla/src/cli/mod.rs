@@ -3,15 +3,18 @@
 mod admin;
 mod backup;
 mod covariances;
+mod data;
 mod datasets;
 mod evaluation;
 mod fit;
+mod given;
 mod local;
 mod loglik;
 mod model;
 mod output;
 mod plan;
 mod predict;
+mod progress;
 mod quota;
 mod session;
 mod simulate;
@@ -89,6 +92,9 @@ enum Command {
         /// The shell that will source it
         shell: clap_complete::Shell,
     },
+    /// Print a Parquet file as CSV, for the R client
+    #[command(hide = true)]
+    Csv { file: std::path::PathBuf },
     /// Make a temporary folder, print its path, and remove it when standard input closes
     #[command(hide = true)]
     Scratch,
@@ -155,6 +161,9 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cholla", &mut script);
             Ok(std::io::stdout().write_all(&script).map_err(cannot("write the script"))?)
+        }
+        Command::Csv { file } => {
+            Ok(std::io::stdout().write_all(&data::as_csv(&file)?).map_err(cannot("write the table"))?)
         }
         Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),
         Command::Embed(options) => block_on(local::embed::run(options, output)),

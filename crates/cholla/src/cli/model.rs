@@ -2,6 +2,7 @@
 
 use covariance::Model;
 
+use super::data::{Data, Terms};
 use super::output::{self, figure};
 use crate::api::{self, Error, Estimates, Mean, Parameters, invalid};
 
@@ -40,14 +41,8 @@ pub struct CovarianceOption {
 
 impl ParameterOptions {
     /// The parameters that have flags of their own.
-    const NAMED: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
+    pub const NAMED: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
     pub const FLAGS: [&str; 6] = ["variance", "range", "smoothness", "nugget", "covariance", "with"];
-
-    /// For a command that needs every parameter. What other covariances need is checked by [`Self::all`].
-    pub fn require(flag: clap::Arg) -> clap::Arg {
-        let is_named = Self::NAMED.contains(&flag.get_id().as_str());
-        if is_named { flag.required_unless_present_any(["covariance", "with"]) } else { flag }
-    }
 
     /// Whether any value was given.
     pub fn any(&self) -> bool {
@@ -105,9 +100,13 @@ pub struct MeanOptions {
     #[arg(long)]
     no_intercept: bool,
 
-    /// Columns of the data that the mean is linear in
+    /// Columns of the data that the mean is linear in; one that holds text is a factor
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     covariates: Vec<String>,
+
+    /// Columns whose values are categories, even if they are numbers
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    factors: Vec<String>,
 
     /// Use the restricted likelihood, which allows for the coefficients being estimated
     #[arg(long)]
@@ -117,13 +116,20 @@ pub struct MeanOptions {
 impl MeanOptions {
     /// Whether any of the flags was given.
     pub fn any(&self) -> bool {
-        self.intercept || self.no_intercept || self.reml || !self.covariates.is_empty()
+        self.intercept
+            || self.no_intercept
+            || self.reml
+            || !self.covariates.is_empty()
+            || !self.factors.is_empty()
+    }
+
+    pub fn terms(&self) -> Terms {
+        Terms { covariates: self.covariates.clone(), factors: self.factors.clone() }
     }
 
     /// Nothing for a zero mean.
-    pub fn mean(&self) -> Option<Mean> {
-        let covariates = self.covariates.iter().map(|name| name.trim().into()).collect();
-        let mean = Mean { intercept: !self.no_intercept, covariates, reml: self.reml };
+    pub fn mean(&self, data: &Data) -> Option<Mean> {
+        let mean = Mean { intercept: !self.no_intercept, covariates: data.covariates(), reml: self.reml };
         (mean.intercept || !mean.covariates.is_empty()).then_some(mean)
     }
 }

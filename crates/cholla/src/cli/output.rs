@@ -1,16 +1,12 @@
-//! What the user sees: one JSON object or readable text, and progress.
+//! What the user sees: one JSON object or readable text.
 
 use std::io::Write;
-use std::time::Duration;
 
 use comfy_table::{Table, presets};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::api::{Error, Parameters};
-
-const BAR_STEPS: u64 = 1000;
 
 #[derive(Clone, Copy)]
 pub enum Output {
@@ -65,28 +61,6 @@ impl Output {
 /// A line on standard error.
 pub fn note(line: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{line}");
-}
-
-/// A bar that is drawn only on a terminal and gone when dropped.
-pub fn bar() -> ProgressBar {
-    progress("{spinner} {elapsed:>3} [{bar:30}] {percent:>3}% {wide_msg}")
-}
-
-/// Fills this share of a [`bar`].
-pub fn advance(bar: &ProgressBar, share: f64) {
-    bar.set_position((share * BAR_STEPS as f64) as u64);
-}
-
-/// As [`bar`], for work of unknown length.
-pub fn spinner(message: impl Into<String>) -> ProgressBar {
-    progress("{spinner} {elapsed:>3} {wide_msg}").with_message(message.into())
-}
-
-fn progress(template: &str) -> ProgressBar {
-    let style = ProgressStyle::with_template(template).expect("a fixed template").progress_chars("=> ");
-    let bar = ProgressBar::new(BAR_STEPS).with_style(style).with_finish(ProgressFinish::AndClear);
-    bar.enable_steady_tick(Duration::from_millis(120));
-    bar
 }
 
 /// Aligned columns without rules.

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::model::ParameterOptions;
 use super::output::{self, Output, count, rough};
+use super::progress;
 use super::{invalid, read};
 use crate::api::{Error, Method, Precision};
 use crate::node::parse_size;
@@ -126,7 +127,7 @@ fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
     let (Some(dataset), Ok(_)) = (dataset, options.parameters.all()) else {
         return Err(invalid("to plan for a point, give the dataset and all the parameters"));
     };
-    let _spinner = output::spinner("trying a few regressions");
+    let _spinner = progress::spinner("trying a few regressions");
     Ok(match Difficulty::measure(&Problem::new(dataset), &first).map_err(invalid)? {
         Some(difficulty) => (sites, first, difficulty),
         None => (sites, by(Some(likelihood::Method::Cholesky)), Difficulty::USUAL),

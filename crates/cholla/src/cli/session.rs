@@ -1,13 +1,13 @@
 //! Where a command runs: on a cluster that is up, or on one started for the purpose.
 
-use std::path::Path;
+use std::io::IsTerminal;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use super::data::Data;
 use super::local::{Resources, scratch::ScratchCluster};
-use super::{cannot, invalid, output, read};
+use super::{cannot, invalid, progress};
 use crate::api::{self, Code, Error};
 use crate::client::Client;
 
@@ -67,18 +67,15 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn open(cluster: &ClusterOptions, data: &Path) -> Result<Self, Error> {
-        let csv = Bytes::from(read(data)?);
+    pub async fn open(cluster: &ClusterOptions, data: &Data) -> Result<Self, Error> {
         let for_this_machine = cluster.nodes.is_some() || cluster.resources.any();
         let (mut client, scratch) = if for_this_machine || cluster.server.urls().is_empty() {
             if !cluster.server.server.is_empty() {
                 return Err(invalid("a running cluster has its own threads and memory; drop those flags"));
             }
-            // Bad data is reported before any process is started for it.
-            let sites = geometry::Dataset::from_csv(&csv).map_err(invalid)?.len();
             // One process shares tiles without copying them, so more nodes on one machine only cost.
             let nodes = cluster.nodes.map_or(1, usize::from);
-            let share = cluster.resources.share(nodes, sites.div_ceil(SITES_A_THREAD));
+            let share = cluster.resources.share(nodes, data.dataset.len().div_ceil(SITES_A_THREAD));
             let (scratch, client) = ScratchCluster::start(nodes, &share).await?;
             (client, Some(scratch))
         } else {
@@ -86,13 +83,25 @@ impl Session {
             client.discover().await?;
             (client, None)
         };
-        let _spinner = output::spinner("storing the data");
-        Ok(Self { dataset: client.upload(csv).await?, client, scratch })
+        let _spinner = progress::spinner("storing the data");
+        Ok(Self { dataset: client.upload(data.csv.clone()).await?, client, scratch })
     }
 
     /// Whether the cluster outlives this command.
     pub fn is_remote(&self) -> bool {
         self.scratch.is_none()
+    }
+
+    /// Where a browser shows the fit. A cluster that ends with this command has a token that the user cannot know, so
+    /// the address holds it, but only on a terminal: other people may read a log.
+    pub fn page(&self, fit: &str) -> Option<String> {
+        let page = format!("{}#fit={fit}", self.client.server());
+        match &self.scratch {
+            None => Some(page),
+            Some(scratch) => {
+                std::io::stderr().is_terminal().then(|| format!("{page}&token={}", scratch.token()))
+            }
+        }
     }
 
     /// Opens a fit of the dataset.

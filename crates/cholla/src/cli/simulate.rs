@@ -7,7 +7,8 @@ use covariance::simulate::{Case, Layout, Simulation};
 use serde_json::json;
 
 use super::model::ParameterOptions;
-use super::output::{self, Output, count};
+use super::output::{Output, count};
+use super::progress;
 use super::{cannot, invalid};
 use crate::api::{Error, Parameters};
 
@@ -45,7 +46,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let model = options.parameters.or(options.case.model())?;
     let layout = options.layout.unwrap_or(options.case.layout());
     let (sites, seed) = (options.sites, options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
-    let spinner = output::spinner("drawing the field");
+    let spinner = progress::spinner("drawing the field");
     let sample = Simulation { layout, model, sites, seed }.draw().map_err(invalid)?;
     drop(spinner);
 

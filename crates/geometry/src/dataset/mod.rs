@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 pub use columns::Columns;
 pub use error::{CellProblem, DataError};
-pub use table::MAX_ROWS;
-use table::Table;
+pub use table::{MAX_ROWS, Table};
 
 use crate::sites::Sites;
 
@@ -27,18 +26,8 @@ impl Dataset {
     /// Reads plain or gzipped CSV with columns `x,y,value`, `x,y,z,value` or `lon,lat,value`.
     pub fn from_csv(bytes: &[u8]) -> Result<Self, DataError> {
         let mut table = Table::open(bytes)?;
-        let planar = table.has("x") && table.has("y");
-        if planar && table.has("lon") && table.has("lat") {
-            return Err(DataError::TwoGeometries);
-        }
-        let geographic = !planar && (table.has("lon") || table.has("lat"));
-        let axes: &[(&str, Domain)] = if geographic {
-            &[("lon", longitude), ("lat", latitude)]
-        } else if table.has("z") {
-            &[("x", coordinate), ("y", coordinate), ("z", coordinate)]
-        } else {
-            &[("x", coordinate), ("y", coordinate)]
-        };
+        let axes = axes_among(table.header())?;
+        let geographic = axes[0].0 == "lon";
         let columns = axes.iter().map(|(name, _)| table.find(name)).collect::<Result<Vec<_>, _>>()?;
         let value_column = table.find("value")?;
 
@@ -55,6 +44,11 @@ impl Dataset {
             return Err(DataError::NoRows);
         }
         Ok(Self { sites: sites(geographic, points), values, axes, source: bytes.into() })
+    }
+
+    /// The columns that would be the coordinates of a file with this header.
+    pub fn axes_among(header: &[String]) -> Result<Vec<String>, DataError> {
+        Ok(axes_among(header)?.iter().map(|(name, _)| (*name).into()).collect())
     }
 
     /// The number of rows, at least one.
@@ -74,7 +68,7 @@ impl Dataset {
     }
 
     /// Whether the sites came as longitude and latitude, which puts distances in km.
-    fn is_geographic(&self) -> bool {
+    pub fn is_geographic(&self) -> bool {
         self.axes[0].0 == "lon"
     }
 
@@ -96,6 +90,20 @@ impl Dataset {
     /// Parses any columns of the file, such as covariates, in one pass.
     pub fn columns(&self, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
         columns::read(&self.source, names)
+    }
+}
+
+fn axes_among(header: &[String]) -> Result<&'static [(&'static str, Domain)], DataError> {
+    let has = |name| header.iter().any(|column| column == name);
+    let planar = has("x") && has("y");
+    if planar && has("lon") && has("lat") {
+        Err(DataError::TwoGeometries)
+    } else if !planar && (has("lon") || has("lat")) {
+        Ok(&[("lon", longitude), ("lat", latitude)])
+    } else if has("z") {
+        Ok(&[("x", coordinate), ("y", coordinate), ("z", coordinate)])
+    } else {
+        Ok(&[("x", coordinate), ("y", coordinate)])
     }
 }
 

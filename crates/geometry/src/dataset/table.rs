@@ -1,5 +1,6 @@
 //! Rows of untrusted CSV, read in bounded memory.
 
+use std::borrow::Cow;
 use std::io::{self, Read, Take};
 
 use csv::{ByteRecord, Reader, ReaderBuilder};
@@ -16,7 +17,8 @@ pub(super) const MAX_FIELD_BYTES: usize = 4096;
 const MAX_ROW_BYTES: u64 = 1 << 20;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
-pub(super) struct Table<'a> {
+/// A plain or gzipped CSV file, read one row at a time.
+pub struct Table<'a> {
     /// The allowance is renewed for each row, because the parser buffers a row whole.
     reader: Reader<Take<Box<dyn Read + 'a>>>,
     header: Vec<String>,
@@ -25,6 +27,7 @@ pub(super) struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
+    /// Reads the header.
     pub fn open(bytes: &'a [u8]) -> Result<Self, DataError> {
         let text: Box<dyn Read> = if bytes.starts_with(&GZIP_MAGIC) {
             Box::new(MultiGzDecoder::new(bytes))
@@ -44,10 +47,12 @@ impl<'a> Table<'a> {
         Ok(table)
     }
 
-    pub fn has(&self, name: &str) -> bool {
-        self.header.iter().any(|column| column == name)
+    /// The names of the columns.
+    pub fn header(&self) -> &[String] {
+        &self.header
     }
 
+    /// The place of the one column with this name.
     pub fn find(&self, name: &str) -> Result<usize, DataError> {
         let mut matches = (0..self.header.len()).filter(|&column| self.header[column] == name);
         match (matches.next(), matches.next()) {
@@ -72,8 +77,18 @@ impl<'a> Table<'a> {
         if found == expected { Ok(true) } else { Err(DataError::Ragged { row: self.row, found, expected }) }
     }
 
-    pub fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
-        let text = String::from_utf8_lossy(self.record[column].trim_ascii());
+    /// A cell of the current row, without the spaces around it.
+    pub fn text(&self, column: usize) -> Cow<'_, str> {
+        String::from_utf8_lossy(self.record[column].trim_ascii())
+    }
+
+    /// A cell of the current row, as a number that can be computed with.
+    pub fn measurement(&self, column: usize) -> Result<f64, DataError> {
+        self.number(column, super::measurement)
+    }
+
+    pub(super) fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
+        let text = self.text(column);
         let missing = || ["", "na", "n/a", "null", "none"].iter().any(|word| text.eq_ignore_ascii_case(word));
         let problem = match text.parse::<f64>() {
             Ok(number) if number.is_nan() => CellProblem::Missing,

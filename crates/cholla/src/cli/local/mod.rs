@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
-use super::output::{self, count};
+use super::output::count;
+use super::progress;
 use super::{cannot, invalid};
 use crate::api::{Code, Error};
 use crate::client::Client;
@@ -146,7 +147,7 @@ impl Cluster {
     /// Waits until every node takes work, and until the ledger can spare any one of them.
     async fn ready(&mut self) -> Result<Client, Error> {
         let nodes = self.nodes.len();
-        let _spinner = output::spinner(format!("starting {}", count(nodes as u64, "node")));
+        let _spinner = progress::spinner(format!("starting {}", count(nodes as u64, "node")));
         let client = Client::new(&self.urls(), &self.token)?;
         let voters = if nodes < SEEDS { 1 } else { SEEDS as u64 };
         let start = Instant::now();

@@ -36,6 +36,10 @@ impl Drop for Keeper {
 }
 
 impl ScratchCluster {
+    pub fn token(&self) -> &str {
+        &self.cluster.token
+    }
+
     pub async fn start(nodes: usize, flags: &[String]) -> Result<(Self, Client), Error> {
         let (keeper, lease, dir) = lease_folder().map_err(cannot("make a temporary folder"))?;
         let (tethered, tether) = io::pipe().map_err(cannot("make a pipe"))?;

@@ -38,7 +38,7 @@ pub fn draw(file: impl Write, places: &Places, all: &Prediction) -> io::Result<(
         let corner = Point::new(left, TOP);
         canvas.write(title, corner + Point::new(frame.size[0] / 2, -14), Alignment::Center);
         frame.paint(&mut canvas, corner, values, colours);
-        frame.label(&mut canvas, corner, &places.axes);
+        frame.label(&mut canvas, corner, &places.labels);
     }
     let mut encoder = png::Encoder::new(BufWriter::new(file), size.width, size.height);
     encoder.set_color(png::ColorType::Rgb);

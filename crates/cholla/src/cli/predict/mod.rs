@@ -9,17 +9,15 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use covariance::Model;
-use geometry::Dataset;
-use likelihood::MAX_NEW_SITES;
 use serde::Serialize;
 
 use self::places::Places;
 use super::evaluation::Pending;
-use super::model::{MeanOptions, ParameterOptions};
+use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::session::{ClusterOptions, Interrupts, Session};
-use super::{cannot, invalid, read};
-use crate::api::{self, Code, Error, Mean, NewEvaluation, Parameters, Prediction};
+use super::{cannot, invalid, progress};
+use crate::api::{self, Code, Error, NewEvaluation, Parameters, Prediction};
 use crate::client::Client;
 
 /// Evaluations that are submitted and not yet collected.
@@ -29,18 +27,10 @@ const IN_FLIGHT: usize = 8;
 #[group(skip)]
 #[command(allow_negative_numbers = true)]
 pub struct Options {
-    /// The measurements, as for `cholla fit`
-    data: PathBuf,
-
-    /// Take the parameters and the mean from what `cholla fit --json` printed
-    #[arg(long, value_name = "FILE", conflicts_with_all = ParameterOptions::FLAGS)]
-    #[arg(required_unless_present_any = ParameterOptions::FLAGS)]
-    fit: Option<PathBuf>,
-
     #[command(flatten)]
-    parameters: ParameterOptions,
+    given: GivenOptions,
 
-    #[command(flatten)]
+    #[command(flatten, next_help_heading = "The prediction")]
     places: places::Options,
 
     /// Write the coordinates, mean and variance here [default: standard output, without --map or --json]
@@ -54,9 +44,6 @@ pub struct Options {
     /// The arithmetic; double gives tighter bounds on the variances
     #[arg(long, value_enum, default_value_t)]
     precision: api::Precision,
-
-    #[command(flatten)]
-    mean: MeanOptions,
 
     #[command(flatten)]
     cluster: ClusterOptions,
@@ -77,9 +64,8 @@ struct Summary {
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
-    let (model, mean) = options.model()?;
-    let dataset = Dataset::from_csv(&read(&options.data)?).map_err(invalid)?;
-    let places = Places::new(&options.places, &dataset, &Mean::model(mean.as_ref()).covariates)?;
+    let Given { data, model, mean } = options.given.load()?;
+    let places = Places::new(&options.places, &data)?;
     if options.map.is_some() && places.axes.len() > 2 {
         return Err(invalid("a map needs sites in a plane or on the sphere; drop --map").into());
     }
@@ -89,7 +75,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
 
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.cluster, &options.data)).await?;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
     let fit = session.open_fit(&mut interrupts, None).await?.id;
     let request = NewEvaluation::new(&model, mean, options.precision);
     let outcome =
@@ -101,28 +87,6 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 }
 
 impl Options {
-    fn model(&self) -> Result<(Model, Option<Mean>), Error> {
-        let Some(path) = &self.fit else {
-            return Ok((self.parameters.all()?, self.mean.mean()));
-        };
-        if self.mean.any() {
-            return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
-        }
-        match serde_json::from_slice(&read(path)?) {
-            Ok(api::Fit {
-                state: api::FitState::Done,
-                covariance,
-                parameters: Some(parameters),
-                inference,
-                ..
-            }) => Ok((parameters.model(covariance.as_deref())?, inference.mean)),
-            _ => Err(invalid(format!(
-                "{} is not a finished fit; save what `cholla fit --json` prints",
-                path.display()
-            ))),
-        }
-    }
-
     fn present(&self, model: &Model, places: &Places, all: Prediction, output: Output) -> Result<(), Error> {
         if let Some(path) = &self.out {
             File::create(path).and_then(|file| write_csv(file, places, &all)).map_err(unwritable(path))?;
@@ -160,9 +124,9 @@ async fn krige(
     request: &NewEvaluation,
     places: &Places,
 ) -> Result<Prediction, Error> {
-    let chunks = places.columns.rows().div_ceil(MAX_NEW_SITES);
+    let chunks = places.columns.rows().div_ceil(places.chunk_length());
     let chunk = |index| NewEvaluation { predict: Some(places.chunk(index)), ..request.clone() };
-    let (bar, mut all, mut submitted) = (output::bar(), Prediction::default(), VecDeque::new());
+    let (bar, mut all, mut submitted) = (progress::bar(), Prediction::default(), VecDeque::new());
     for index in 0..chunks {
         for ahead in index + submitted.len()..chunks.min(index + IN_FLIGHT) {
             submitted.push_back(Pending::submit(client, fit, chunk(ahead)).await?);
@@ -181,7 +145,7 @@ async fn krige(
 
 fn write_csv(file: impl Write, places: &Places, all: &Prediction) -> std::io::Result<()> {
     let mut file = BufWriter::new(file);
-    writeln!(file, "{},mean,variance", places.axes.join(","))?;
+    writeln!(file, "{},mean,variance", places.labels.join(","))?;
     for (site, (mean, variance)) in all.mean.iter().zip(&all.variance).enumerate() {
         for axis in 0..places.axes.len() {
             write!(file, "{:?},", places.coordinates(axis)[site])?;

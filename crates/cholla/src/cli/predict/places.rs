@@ -1,17 +1,21 @@
 //! Where to predict: the rows of a file, or a grid.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use geometry::{Columns, Dataset, MAX_ROWS};
+use geometry::{Columns, MAX_ROWS};
 use likelihood::MAX_NEW_SITES;
 
 use crate::api::{Error, NewSites};
-use crate::cli::{invalid, read};
+use crate::cli::data::Data;
+use crate::cli::invalid;
+
+/// Coordinates and covariates in one request, which the ledger limits to 1 MiB.
+const MOST_NUMBERS: usize = 27 * 4096;
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// Predict at the rows of this CSV file, which has the coordinates and every covariate
+    /// Predict at the rows of this file, which has the coordinates and every covariate
     #[arg(long, value_name = "FILE", required_unless_present = "grid", conflicts_with = "grid")]
     at: Option<PathBuf>,
 
@@ -31,38 +35,29 @@ pub struct Options {
 }
 
 pub struct Places {
-    /// The names of the coordinates.
+    /// The cluster's names for the coordinates.
     pub axes: Vec<String>,
-    /// Those and the covariates.
+    /// The user's.
+    pub labels: Vec<String>,
+    /// The coordinates and the covariates.
     pub columns: Columns,
     /// A grid's spacing along each axis.
     pub spacing: Option<[f64; 2]>,
 }
 
 impl Places {
-    pub fn new(options: &Options, dataset: &Dataset, covariates: &[String]) -> Result<Self, Error> {
-        let places = match (&options.at, &options.grid) {
-            (Some(path), _) => Self::read(path, dataset.axes(), covariates)?,
-            (None, size) => Self::grid(size.as_deref().unwrap_or(""), &options.bounds, dataset, covariates)?,
+    pub fn new(options: &Options, data: &Data) -> Result<Self, Error> {
+        let Some(path) = &options.at else {
+            return Self::grid(options.grid.as_deref().unwrap_or(""), &options.bounds, data);
         };
-        dataset.locate(&places.columns).map_err(|error| invalid(format!("in the new sites: {error}")))?;
-        Ok(places)
-    }
-
-    fn read(path: &Path, axes: Vec<String>, covariates: &[String]) -> Result<Self, Error> {
-        let columns = Columns::from_csv(&read(path)?, &[&axes, covariates].concat());
-        let columns = columns.map_err(|error| invalid(format!("in {}: {error}", path.display())))?;
-        Ok(Self { axes, columns, spacing: None })
+        let columns =
+            data.new_sites(path).map_err(|error| invalid(format!("in {}: {error}", path.display())))?;
+        Ok(Self { axes: data.dataset.axes(), labels: data.axis_names(), columns, spacing: None })
     }
 
     /// Row by row from the bottom left, with the edges included.
-    fn grid(size: &str, bounds: &[f64], dataset: &Dataset, covariates: &[String]) -> Result<Self, Error> {
-        let axes = dataset.axes();
-        if let Some(name) = axes.iter().chain(covariates).find(|name| !axes[..2].contains(name)) {
-            return Err(invalid(format!(
-                "a grid has no values of `{name}`; list the sites in a file, for --at"
-            )));
-        }
+    fn grid(size: &str, bounds: &[f64], data: &Data) -> Result<Self, Error> {
+        let (dataset, axes) = (&data.dataset, data.dataset.axes());
         let edges = match *bounds {
             [] => {
                 let coordinates = dataset.columns(&axes).map_err(invalid)?;
@@ -83,18 +78,26 @@ impl Places {
         let column = |axis: usize| {
             let index = |site: usize| if axis == 0 { site % counts[0] } else { site / counts[0] };
             let coordinate = |site| (edges[axis].0 + index(site) as f64 * spacing[axis]).min(edges[axis].1);
-            (axes[axis].clone(), (0..counts[0] * counts[1]).map(coordinate).collect())
+            (0..counts[0] * counts[1]).map(coordinate).collect()
         };
-        Ok(Self { columns: Columns([column(0), column(1)].into()), axes, spacing: Some(spacing) })
+        let columns = data.sites_at(&[column(0), column(1)]).map_err(|name| {
+            invalid(format!("a grid has no values of `{name}`; list the sites in a file, for --at"))
+        })?;
+        dataset.locate(&columns).map_err(|error| invalid(format!("in the new sites: {error}")))?;
+        Ok(Self { columns, axes, labels: data.axis_names(), spacing: Some(spacing) })
     }
 
     pub fn coordinates(&self, axis: usize) -> &[f64] {
         &self.columns.0[&self.axes[axis]]
     }
 
-    /// As many as one evaluation takes.
+    /// How many sites one evaluation takes.
+    pub fn chunk_length(&self) -> usize {
+        MAX_NEW_SITES.min(MOST_NUMBERS / self.columns.0.len())
+    }
+
     pub fn chunk(&self, index: usize) -> NewSites {
-        let rows = index * MAX_NEW_SITES..self.columns.rows().min((index + 1) * MAX_NEW_SITES);
+        let rows = index * self.chunk_length()..self.columns.rows().min((index + 1) * self.chunk_length());
         self.columns.0.iter().map(|(name, column)| (name.clone(), column[rows.clone()].to_vec())).collect()
     }
 }

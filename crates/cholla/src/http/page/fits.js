@@ -9,7 +9,7 @@ const FLOOR = 1e-3;
 const PLOT = { left: 50, right: 668, top: 10, bottom: 290 };
 
 let fits = [];
-let chosen;
+let chosen = new URLSearchParams(location.hash.slice(1)).get("fit");
 /** What the chart was drawn from. */
 let charted;
 

@@ -53,5 +53,12 @@ $("sign-in").onsubmit = async (event) => {
   }
 };
 
+// The address that `cholla fit` prints may hold a token, which should not stay in the browser's history.
+const asked = new URLSearchParams(location.hash.slice(1));
+if (asked.has("token")) {
+  sessionStorage.token = asked.get("token");
+  asked.delete("token");
+  history.replaceState(null, "", `#${asked}`);
+}
 show("token" in sessionStorage);
 [refreshCluster, refreshFits, refreshTiles].forEach(keepFresh);

@@ -1,0 +1,228 @@
+//! The user's files: CSV or Parquet, with any names for the columns, gaps and factors.
+
+mod columns;
+mod parquet;
+
+use std::path::Path;
+
+use bytes::Bytes;
+use geometry::{Columns, Dataset, Table};
+use serde::{Deserialize, Serialize};
+
+use self::columns::{Column, Rows, holds_only_text};
+use self::parquet::{Parquet, is_parquet};
+use super::output::note;
+use super::{invalid, read};
+use crate::api::Error;
+
+/// Which columns to read. `cholla fit --json` prints these, so that `--fit` finds the same ones.
+#[derive(clap::Args, Clone, Default, Serialize, Deserialize)]
+#[command(next_help_heading = "The data")]
+#[serde(default)]
+pub struct ColumnOptions {
+    /// The columns with Euclidean coordinates [default: x,y[,z], or lon,lat in degrees]
+    #[arg(long, value_name = "A,B[,C]", value_delimiter = ',')]
+    coordinates: Vec<String>,
+
+    /// The columns with longitude and latitude, in degrees
+    #[arg(long, value_name = "LON,LAT", value_delimiter = ',', conflicts_with = "coordinates")]
+    lon_lat: Vec<String>,
+
+    /// The column to model [default: value]
+    #[arg(long, value_name = "COLUMN")]
+    value: Option<String>,
+
+    /// Drop the rows that lack a coordinate, the value or a covariate, and say how many
+    #[arg(long)]
+    drop_missing: bool,
+}
+
+/// The columns of the mean, by the user's names.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Terms {
+    pub covariates: Vec<String>,
+    pub factors: Vec<String>,
+}
+
+/// Measurements that are ready for the cluster.
+pub struct Data {
+    pub csv: Bytes,
+    pub dataset: Dataset,
+    /// Rows that were left out for their gaps.
+    pub dropped: usize,
+    axes: Vec<Column>,
+    terms: Vec<Column>,
+    drop_missing: bool,
+}
+
+impl Data {
+    pub fn read(path: &Path, options: &ColumnOptions, terms: &Terms) -> Result<Self, Error> {
+        let file = File::open(path)?;
+        let mut columns = options.sites_and_value(&file.header)?;
+        let (axes, first_term) = (columns.len() - 1, columns.len());
+        let named = Vec::from_iter(terms.covariates.iter().chain(&terms.factors).map(|name| name.trim()));
+        if named.contains(&&*columns[axes].source) {
+            let value = &columns[axes].source;
+            return Err(invalid(format!(
+                "`{value}` is what the mean explains, so it cannot be a covariate; drop it"
+            )));
+        }
+        let csv =
+            file.csv(&Vec::from_iter(columns.iter().map(|it| &*it.source).chain(named.iter().copied())))?;
+        for name in named {
+            let is_declared = terms.factors.iter().any(|factor| factor.trim() == name);
+            if !is_declared || !columns[first_term..].iter().any(|column| column.source == name) {
+                let is_factor = is_declared || holds_only_text(&csv, name).map_err(invalid)?;
+                columns.push(Column::covariate(name, is_factor, &columns[..first_term]));
+            }
+        }
+        let rows = Rows::find(&csv, &columns, options.drop_missing)?;
+        rows.find_levels(&csv, &mut columns)?;
+        rows.report(&columns).into_iter().for_each(note);
+        for (column, level) in columns.iter().filter_map(|column| Some((&column.source, column.reference()?)))
+        {
+            note(format_args!("`{column}` is a factor; its levels are compared with {level:?}"));
+        }
+        // An unchanged file is the same dataset for the cluster, whichever covariates a command uses.
+        let is_ready = options.coordinates.is_empty() && options.lon_lat.is_empty() && rows.dropped() == 0;
+        let csv = if is_ready && columns.iter().all(Column::is_unchanged) {
+            csv
+        } else {
+            rows.write(&csv, &columns)?.into()
+        };
+        let dataset = Dataset::from_csv(&csv).map_err(|error| rows.locate(error, &columns))?;
+        let (axes, terms) = (columns[..axes].to_vec(), columns[first_term..].to_vec());
+        let data =
+            Self { csv, dataset, dropped: rows.dropped(), axes, terms, drop_missing: options.drop_missing };
+        data.dataset.columns(&data.covariates()).map_err(|error| rows.locate(error, &columns))?;
+        Ok(data)
+    }
+
+    /// The mean's covariates as the cluster names them, with a column for each level of a factor but the first.
+    pub fn covariates(&self) -> Vec<String> {
+        self.terms.iter().flat_map(Column::names).collect()
+    }
+
+    /// The user's names for the coordinates.
+    pub fn axis_names(&self) -> Vec<String> {
+        self.axes.iter().map(|axis| axis.source.clone()).collect()
+    }
+
+    /// New sites, from a file with the same coordinates and covariates.
+    pub fn new_sites(&self, path: &Path) -> Result<Columns, Error> {
+        let (file, columns) = (File::open(path)?, [&self.axes[..], &self.terms].concat());
+        let csv = file.csv(&Vec::from_iter(columns.iter().map(|column| &*column.source)))?;
+        let rows = Rows::find(&csv, &columns, self.drop_missing)?;
+        rows.report(&columns).into_iter().for_each(|report| note(format_args!("In the new sites: {report}")));
+        let names = Vec::from_iter(columns.iter().flat_map(Column::names));
+        let sites = Columns::from_csv(&rows.write(&csv, &columns)?, &names);
+        let sites = sites.and_then(|sites| self.dataset.locate(&sites).map(|_| sites));
+        sites.map_err(|error| rows.locate(error, &columns))
+    }
+
+    /// New sites from their first two coordinates alone. Fails with the name of any other column that they need.
+    pub fn sites_at(&self, coordinates: &[Vec<f64>; 2]) -> Result<Columns, &str> {
+        let mut sites = Columns::default();
+        for column in self.axes.iter().chain(&self.terms) {
+            let axis =
+                self.axes[..2].iter().position(|axis| axis.source == column.source && !column.is_factor());
+            sites.0.insert(column.names().remove(0), coordinates[axis.ok_or(&*column.source)?].clone());
+        }
+        Ok(sites)
+    }
+}
+
+impl ColumnOptions {
+    /// These flags, with what they leave open taken from `earlier`.
+    pub fn or(&self, earlier: Self) -> Self {
+        let sites = if self.coordinates.is_empty() && self.lon_lat.is_empty() { &earlier } else { self };
+        let value = self.value.clone().or_else(|| earlier.value.clone());
+        Self { value, drop_missing: self.drop_missing || earlier.drop_missing, ..sites.clone() }
+    }
+
+    /// The coordinates, then the value.
+    fn sites_and_value(&self, header: &[String]) -> Result<Vec<Column>, Error> {
+        let value = self.value.as_deref().unwrap_or("value").trim();
+        let pair = |sources: &[String], names: &[&str]| {
+            Vec::from_iter(
+                sources.iter().zip(names).map(|(source, name)| Column::renamed(source.trim(), name)),
+            )
+        };
+        let mut columns = match (self.coordinates.len(), self.lon_lat.len()) {
+            (0, 0) => {
+                let others = Vec::from_iter(header.iter().filter(|name| *name != value).cloned());
+                let axes = Dataset::axes_among(&others)
+                    .map_err(|error| invalid(format!("{error}, or {NAME_THEM}")))?;
+                axes.iter().map(|axis| Column::renamed(axis, axis)).collect()
+            }
+            (2 | 3, 0) => pair(&self.coordinates, &["x", "y", "z"]),
+            (0, 2) => pair(&self.lon_lat, &["lon", "lat"]),
+            _ => return Err(invalid("--coordinates takes two or three columns, and --lon-lat two")),
+        };
+        columns.push(Column::renamed(value, "value"));
+        for (index, Column { source, .. }) in columns.iter().enumerate() {
+            if !header.contains(source) {
+                return Err(invalid(format!("{}; {NAME_THEM}", no_column(source, header))));
+            } else if columns[..index].iter().any(|earlier| earlier.source == *source) {
+                return Err(invalid(format!(
+                    "`{source}` is named twice among the coordinates and the value"
+                )));
+            }
+        }
+        Ok(columns)
+    }
+}
+
+const NAME_THEM: &str =
+    "say which columns to use with --coordinates A,B or --lon-lat LON,LAT, and --value COLUMN";
+
+fn no_column(name: &str, header: &[String]) -> String {
+    let header: String = header.join(",").chars().take(400).collect();
+    format!("no column is named `{name}` in the header {header:?}")
+}
+
+/// A whole Parquet file as CSV, for a client that cannot read Parquet.
+pub fn as_csv(path: &Path) -> Result<Bytes, Error> {
+    let file = File::open(path)?;
+    file.csv(&Vec::from_iter(file.header.iter().map(String::as_str)))
+}
+
+struct File {
+    header: Vec<String>,
+    contents: Contents,
+}
+
+enum Contents {
+    Csv(Bytes),
+    Parquet(Parquet),
+}
+
+impl File {
+    fn open(path: &Path) -> Result<Self, Error> {
+        let bytes = Bytes::from(read(path)?);
+        if is_parquet(&bytes) {
+            let parquet = Parquet::open(bytes).map_err(unreadable)?;
+            return Ok(Self { header: parquet.header(), contents: Contents::Parquet(parquet) });
+        }
+        let header = Table::open(&bytes).map_err(invalid)?.header().to_vec();
+        Ok(Self { header, contents: Contents::Csv(bytes) })
+    }
+
+    /// CSV with at least these columns.
+    fn csv(&self, columns: &[&str]) -> Result<Bytes, Error> {
+        if let Some(name) = columns.iter().find(|name| !self.header.iter().any(|column| column == *name)) {
+            return Err(invalid(no_column(name, &self.header)));
+        }
+        match &self.contents {
+            Contents::Csv(csv) => Ok(csv.clone()),
+            Contents::Parquet(parquet) => {
+                Ok(parquet.to_csv(|name| columns.contains(&name)).map_err(unreadable)?.into())
+            }
+        }
+    }
+}
+
+fn unreadable(error: ::parquet::errors::ParquetError) -> Error {
+    invalid(format!("the Parquet file cannot be read ({error}); write it again"))
+}

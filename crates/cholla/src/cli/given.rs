@@ -1,0 +1,105 @@
+//! Data with a model whose parameters are known: from flags, or from what `cholla fit --json` printed.
+
+use std::path::PathBuf;
+
+use covariance::Model;
+use serde::{Deserialize, Serialize};
+
+use super::data::{ColumnOptions, Data, Terms};
+use super::model::{MeanOptions, ParameterOptions};
+use super::{invalid, read};
+use crate::api::{self, Error, Mean};
+
+#[derive(clap::Args)]
+#[command(mut_args = require_parameter)]
+pub struct GivenOptions {
+    /// The measurements: CSV, plain or gzipped, or Parquet
+    data: PathBuf,
+
+    /// Take the parameters, the mean and the columns from what `cholla fit --json` printed
+    #[arg(long, value_name = "FILE", conflicts_with_all = ParameterOptions::FLAGS)]
+    fit: Option<PathBuf>,
+
+    #[command(flatten)]
+    parameters: ParameterOptions,
+
+    #[command(flatten)]
+    columns: ColumnOptions,
+
+    #[command(flatten)]
+    mean: MeanOptions,
+}
+
+/// What other covariances than the default need is checked by [`ParameterOptions::all`].
+fn require_parameter(flag: clap::Arg) -> clap::Arg {
+    let is_named = ParameterOptions::NAMED.contains(&flag.get_id().as_str());
+    if is_named { flag.required_unless_present_any(["covariance", "with", "fit"]) } else { flag }
+}
+
+/// What `cholla fit --json` prints beside the fit.
+#[derive(Serialize, Deserialize)]
+pub struct Reading {
+    #[serde(flatten)]
+    pub columns: ColumnOptions,
+    #[serde(flatten)]
+    pub terms: Terms,
+    pub dropped: usize,
+}
+
+pub struct Given {
+    pub data: Data,
+    pub model: Model,
+    pub mean: Option<Mean>,
+}
+
+impl GivenOptions {
+    /// Whether the user said what the mean is.
+    pub fn has_mean(&self) -> bool {
+        self.fit.is_some() || self.mean.any()
+    }
+
+    pub fn load(&self) -> Result<Given, Error> {
+        #[derive(Deserialize)]
+        struct Beside {
+            data: Option<Reading>,
+        }
+        let Some(path) = &self.fit else {
+            let model = self.parameters.all()?;
+            let data = Data::read(&self.data, &self.columns, &self.mean.terms())?;
+            return Ok(Given { mean: self.mean.mean(&data), model, data });
+        };
+        if self.mean.any() {
+            return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
+        }
+        let json = read(path)?;
+        let (
+            Ok(api::Fit {
+                state: api::FitState::Done,
+                covariance,
+                parameters: Some(parameters),
+                inference,
+                ..
+            }),
+            Ok(Beside { data: reading }),
+        ) = (serde_json::from_slice(&json), serde_json::from_slice(&json))
+        else {
+            let path = path.display();
+            return Err(invalid(format!(
+                "{path} is not a finished fit; save what `cholla fit --json` prints"
+            )));
+        };
+        let covariates = Mean::model(inference.mean.as_ref()).covariates;
+        let (columns, terms) = match reading {
+            Some(Reading { columns, terms, .. }) => (columns, terms),
+            None => (ColumnOptions::default(), Terms { covariates: covariates.clone(), factors: Vec::new() }),
+        };
+        let data = Data::read(&self.data, &self.columns.or(columns), &terms)?;
+        if data.covariates() != covariates {
+            let found = data.covariates();
+            return Err(invalid(format!(
+                "the fit has the covariates {covariates:?}, but this data gives {found:?}"
+            )));
+        }
+        Ok(Given { data, model: parameters.model(covariance.as_deref())?, mean: inference.mean })
+    }
+}
