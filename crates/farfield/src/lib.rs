@@ -2,6 +2,8 @@
 //!
 //! Orders and bounds have the same bits on every CPU, because nodes that never compare notes must agree on them.
 
+mod difference;
 mod interpolation;
 
+pub use difference::{Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};

@@ -11,6 +11,10 @@ pub enum Place {
     Rotated,
     /// A square of an upper level, as a node remembers it.
     Remembered,
+    /// The covariances of two far cells, as they are expanded from their moments.
+    Expanded,
+    /// A cell's moments, as they are kept with its dataset.
+    Moment,
     /// A quad, as a patch keeps it.
     Kept,
     /// A block's share of the log-determinant, as it is added up.

@@ -160,7 +160,7 @@ fn one_of_each<T>(all: impl IntoIterator<Item = (Tile, T)>) -> BTreeMap<Class, (
 fn damage_to_any_class_of_tile_is_caught_or_bounded() {
     let victim = usual_victim();
     let classes = one_of_each(victim.census.held.take().into_iter().sorted().map(|tile| (tile, ())));
-    assert_eq!(classes.len(), 17, "{classes:?}");
+    assert_eq!(classes.len(), 18, "{classes:?}");
     for (tile, ()) in classes.into_values() {
         // A row of the values, one of the mean's terms, and a probe.
         let flips =

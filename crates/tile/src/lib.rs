@@ -31,8 +31,9 @@ pub use accumulator::{Accumulator, Term};
 pub use cast::Cast;
 pub use dense::{Dense, Pivot};
 pub use kernels::bordered::{Bordered, TARGET_PANELS, trace_of_form};
+pub use kernels::expansion::{Axis, Fit, Lanes, MOST_ORDER, Monomials, Polynomial};
 pub use kernels::family::{arithmetic, has_fast_bf16};
-pub use kernels::fingerprint::{Fingerprint, fingerprint};
+pub use kernels::fingerprint::{Fingerprint, fingerprint, fingerprints};
 pub use kernels::mixing::{
     BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, review_blocks, rotate_blocks,
 };

@@ -4,10 +4,11 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 
+use crate::buffer::Shape;
 use crate::format::Scale;
 use crate::kernels::convert;
 use crate::wire::{Header, WireError};
-use crate::{Cast, Dense, Precision, Singles};
+use crate::{Cast, Dense, Precision, STRIP, Singles};
 
 /// A tile was asked for in more precision than it was kept in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +41,25 @@ impl Original {
             (buffer, scale) = convert::narrowed(&buffer, precision);
         }
         Self::holding(Cast::new(Header { shape, precision, scale, whole: true }, buffer))
+    }
+
+    /// A tile that carries these bytes, and then zeros. Unlike numbers, they are kept bit for bit.
+    pub fn of_bytes(bytes: &[u8]) -> Self {
+        let shape = Self::shape_of_bytes(bytes.len());
+        let Dense { mut buffer, .. } = Dense::zeros(shape.rows, shape.cols);
+        bytemuck::cast_slice_mut::<f64, u8>(buffer.entries_mut())[..bytes.len()].copy_from_slice(bytes);
+        let header = Header { shape, precision: Precision::F64, scale: Scale::default(), whole: true };
+        Self::holding(Cast::new(header, buffer))
+    }
+
+    /// The [size](Cast::size) of a tile that carries this many bytes.
+    pub fn size_of_bytes(bytes: usize) -> usize {
+        let Shape { rows, cols } = Self::shape_of_bytes(bytes);
+        Cast::size(rows, cols, Precision::F64)
+    }
+
+    fn shape_of_bytes(bytes: usize) -> Shape {
+        Shape { rows: STRIP, cols: bytes.div_ceil(STRIP * size_of::<f64>()).max(1) }
     }
 
     /// Finishes a tile of singles likewise.

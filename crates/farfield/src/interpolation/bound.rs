@@ -110,6 +110,11 @@ impl ErrorBound {
         Some((orders, total))
     }
 
+    /// The error of interpolating along one straight side that is this far from the other point, by its order.
+    pub(crate) fn along(&self, half: f64, gap: f64) -> Option<impl Fn(usize) -> f64> {
+        self.decay(Side { half, angle: 0.0 }, gap).map(|decay| move |order| decay.at(order))
+    }
+
     /// Nothing if the side is so many ranges long, or so few, that its Gaussians are not among the bins.
     fn decay(&self, side: Side, gap: f64) -> Option<Decay> {
         let reach = gap + side.half;

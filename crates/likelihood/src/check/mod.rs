@@ -47,6 +47,10 @@ pub struct Sums {
     /// The fingerprint of the entries behind the regressions and the coarse matrix, less that of another
     /// generation of them. Unless it is zero, nothing else here means anything.
     pub(crate) unmatched: Fingerprint,
+    /// The most by which the errors of expansions can have moved the regressions' traces.
+    pub(crate) expanded: f64,
+    /// The square of a bound on the Frobenius norm of those errors in the coarse matrix.
+    pub(crate) expanded_coarse: f64,
     pub(crate) grams: Grams,
     /// Empty unless the check is of second order.
     pub(crate) moments: Moments,
@@ -67,6 +71,8 @@ impl Sums {
         self.by_weights += other.by_weights;
         self.by_pivots += other.by_pivots;
         self.unmatched += other.unmatched;
+        self.expanded += other.expanded;
+        self.expanded_coarse += other.expanded_coarse;
         self.grams.add(&other.grams);
         self.moments.add(&other.moments);
         self.trace += other.trace;
@@ -132,12 +138,14 @@ impl Defects {
         };
         let (norm, rescaling) = (norm + unseen, sites * setting.log_scale);
         let terms = sites * TAU.ln() + rescaling.abs() + log_pivots.abs();
+        let precision = sums.sensitivity.inverse_norm();
+        // A smaller budget makes the expansions more accurate too.
+        let expanded = sums.expanded + precision * sums.expanded_coarse.sqrt();
         let logdet = LogDeterminant {
             value: log_pivots + sums.trace / probes + second_term + rescaling,
-            factor_error: error + (sums.by_weights - sums.by_pivots).abs(),
+            factor_error: error + expanded + (sums.by_weights - sums.by_pivots).abs(),
             rounding_error: unseen * (1.0 + 2.0 * (size + unseen)) + 4.0 * ROUNDOFF * terms,
         };
-        let precision = sums.sensitivity.inverse_norm();
         (Self { norm, remainder: remainder / (1.0 - norm), precision, entry_error, sites }, logdet)
     }
 

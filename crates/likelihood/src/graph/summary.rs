@@ -35,6 +35,15 @@ pub enum Summary {
     },
     /// Some columns of a sparse inverse factor.
     Patch(Arc<Patch>),
+    /// Covariances between near cells, for other nodes to keep.
+    Band {
+        /// The nodes that want them.
+        readers: Arc<[u32]>,
+        /// How many pairs of cells.
+        pairs: usize,
+        /// Of the tile as it was finished.
+        checksum: u64,
+    },
     /// Vectors on some parts of the sites, side by side.
     Parts {
         /// Which parts, in order.

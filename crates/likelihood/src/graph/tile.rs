@@ -51,6 +51,8 @@ classes! {
 
     Patch [patch] "regress" "the regressions of patch {patch}";
     PatchProbes [patch] "back" "the probes of patch {patch}";
+    Band [patch] "regress" "the near pairs above patch {patch}";
+    Bands [level, node] "regress" "the near pairs of level {level} on node {node}";
     Coarse [i, j] "coarse" "tile ({i}, {j}) of the coarse matrix";
     Probes [span] "back" "the probes of span {span}";
     Residual [span] "check" "the residuals of span {span}";

@@ -7,11 +7,10 @@
 
 use std::sync::Arc;
 
-use arrayvec::ArrayVec;
 use geometry::SIBLINGS;
 use itertools::iproduct;
 use ptg::{Form, Grid, Home};
-use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, Square};
+use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision};
 
 use super::Operator;
 use super::entries::Entries;
@@ -89,16 +88,12 @@ impl Products {
     }
 }
 
-/// Is shown each block of squares after its last use, with its first cells, and returns its fingerprint.
-type Fingerprinter = dyn Fn([usize; 2], &[&[Square]]) -> Fingerprint + Send + Sync;
-
 /// The operator, which is also the class of its products.
 #[derive(Clone)]
 pub(crate) struct EveryEntry {
     pub products: Products,
     pub setup: Arc<Setup>,
     pub entries: Entries,
-    pub fingerprint: Arc<Fingerprinter>,
 }
 
 impl Operator for EveryEntry {
@@ -121,7 +116,8 @@ pub(crate) struct Open {
     spans: Vec<(u32, Dense)>,
     /// The pairs of spans that have gone into them.
     pairs: Vec<[usize; 2]>,
-    /// Of the entries of those, on and below the diagonal.
+    /// Of the entries of those, less that of a second generation. A wrong entry is used both ways, so the probes
+    /// would see only its square.
     entries: Fingerprint,
 }
 
@@ -213,9 +209,12 @@ impl EveryEntry {
                     }
                 }
                 // After their last use, so that no change to them can slip in between.
-                let used: ArrayVec<_, SIDE> =
-                    block.chunks(SIDE).take(height).map(|row| &row[..width]).collect();
-                *entries += (self.fingerprint)([rows.start + r, columns.start + c], &used);
+                for (row, squares) in (r..r + height).zip(block.chunks_mut(SIDE)) {
+                    let squares = &mut squares[..width];
+                    *entries += tile::fingerprint(squares.as_flattened().as_flattened());
+                    self.entries.generate(rows.start + row, columns.start + c, squares);
+                    *entries -= tile::fingerprint(squares.as_flattened().as_flattened());
+                }
             }
         }
     }
@@ -235,7 +234,7 @@ impl EveryEntry {
             let part = part.squares(panel);
             product.squares_mut(panel)[place * cells..][..part.len()].copy_from_slice(part);
         }
-        let sums = Some(Arc::new(Sums { unmatched: -*entries, ..Sums::default() }));
+        let sums = Some(Arc::new(Sums { unmatched: *entries, ..Sums::default() }));
         finish(
             Summary::Parts { parts: spans.iter().map(|entry| entry.0).collect(), sums },
             node.keep(product)?,

@@ -4,6 +4,7 @@ use std::num::Wrapping;
 
 use super::family::{Family, Job};
 use super::simd::Isa;
+use crate::{PANEL, Quad};
 
 /// Fingerprints add up: that of a set of numbers is the sum of those of its parts.
 pub type Fingerprint = Wrapping<u64>;
@@ -11,6 +12,18 @@ pub type Fingerprint = Wrapping<u64>;
 /// A change to any bit of one number changes this, even if the number is counted many times.
 pub fn fingerprint(numbers: &[f64]) -> Fingerprint {
     Family::current().run(Sum(numbers))
+}
+
+/// The fingerprint of each quad of a square.
+pub fn fingerprints(quads: &[Quad; PANEL]) -> [Fingerprint; PANEL] {
+    crate::vectorized(
+        #[inline(always)]
+        || {
+            let mut sums = [Fingerprint::default(); PANEL];
+            sums.iter_mut().zip(quads).for_each(|(own, quad)| *own = sum(quad.as_flattened()));
+            sums
+        },
+    )
 }
 
 #[inline(always)]

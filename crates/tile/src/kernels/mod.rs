@@ -10,6 +10,7 @@ mod amx;
 mod block;
 pub(crate) mod bordered;
 pub(crate) mod convert;
+pub(crate) mod expansion;
 pub(crate) mod family;
 pub(crate) mod fingerprint;
 pub(crate) mod mixing;

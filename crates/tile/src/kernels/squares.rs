@@ -18,8 +18,8 @@ pub fn add_products(sum: &mut Square, a: &[Square], b: &[Square], step: usize) {
 }
 
 /// A hash of every bit.
-pub fn checksum(squares: &[Square]) -> u64 {
-    twox_hash::XxHash3_64::oneshot(bytemuck::cast_slice(squares))
+pub fn checksum(numbers: &[impl bytemuck::NoUninit]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(bytemuck::cast_slice(numbers))
 }
 
 struct Products<'a, const TRANSPOSED: bool> {

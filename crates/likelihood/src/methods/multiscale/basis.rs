@@ -4,11 +4,12 @@
 //! field. The basis is a function of the sites and the model alone, whichever ones a node has kept.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use covariance::Covariance;
 use geometry::{Hierarchy, Level, SIBLINGS};
 
+use super::matrix::Moments;
 use crate::faults::{self, Place};
 use crate::problem::{Ordered, Problem};
 
@@ -24,6 +25,8 @@ pub(super) struct Basis {
     /// The sites in cells, and then the padding.
     pub order: Arc<Ordered>,
     pub levels: Vec<Level>,
+    /// Made for the first model that can use them.
+    pub moments: OnceLock<Arc<Moments>>,
 }
 
 /// The one used last comes first.
@@ -54,23 +57,25 @@ impl Basis {
                 faults::expose(Place::Rotation, rotation.as_flattened_mut());
             }
         }
-        Self { order: Arc::new(Ordered { rows, sites }), levels }
+        Self { order: Arc::new(Ordered { rows, sites }), levels, moments: OnceLock::new() }
     }
 }
 
-/// The widest spacing of a level's smooth variables at which noise still outweighs the field's details. Their
-/// variance is taken to be that of a fourth difference, which is blind to what the smooth variables carry.
-fn widest_noisy_grain(covariance: &Covariance, level: usize) -> f64 {
+/// About the variance of the field's details among variables that are this far apart. It is that of a fourth
+/// difference, which is blind to what the smooth variables carry.
+pub(super) fn detail_variance(covariance: &Covariance, grain: f64) -> f64 {
     const FOURTH_DIFFERENCE: [f64; 5] = [1.0, -112.0 / 70.0, 56.0 / 70.0, -16.0 / 70.0, 2.0 / 70.0];
+    let at = |steps: u8| covariance.at_squared_distance((f64::from(steps) * grain).powi(2));
+    (0..).zip(FOURTH_DIFFERENCE).map(|(steps, weight)| weight * at(steps)).sum()
+}
+
+/// The widest spacing of a level's smooth variables at which noise still outweighs the field's details.
+fn widest_noisy_grain(covariance: &Covariance, level: usize) -> f64 {
     let model = covariance.model();
     let noise = model.nugget() / SIBLINGS.pow(level as u32 + 1) as f64;
-    let signal = |grain: f64| -> f64 {
-        let at = |steps: u8| covariance.at_squared_distance((f64::from(steps) * grain).powi(2));
-        (0..).zip(FOURTH_DIFFERENCE).map(|(steps, weight)| weight * at(steps)).sum()
-    };
     // From a power of two near the range, so that the steps do not move with it.
     let widest = 4.0 * f64::from_bits(model.range().to_bits() >> 52 << 52);
     let grains = std::iter::successors(Some(widest), |grain| Some(grain / 2.0)).take(40);
     let mut grains = grains.flat_map(|grain| [grain, grain / GRAIN_STEP]);
-    grains.find(|&grain| signal(grain).abs() < MOST_SIGNAL * noise).unwrap_or(-1.0)
+    grains.find(|&grain| detail_variance(covariance, grain).abs() < MOST_SIGNAL * noise).unwrap_or(-1.0)
 }

@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use super::audit::Witnessed;
 use super::basis::Basis;
 use super::matrix::Matrix;
 use super::shape::Shape;
@@ -19,7 +18,6 @@ pub(super) struct Context {
     /// What the regressions aim to keep `|F|^2` below.
     pub budget: f64,
     pub matrix: Matrix,
-    witnessed: OnceLock<Witnessed>,
     data: OnceLock<Vec<Vec<Vec<f64>>>>,
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
@@ -28,19 +26,15 @@ pub(super) struct Context {
 impl Context {
     pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64) -> Self {
         let entries = Entries { order: basis.order.clone(), covariance: setup.covariance.clone() };
-        let matrix = Matrix::new(basis.clone(), entries, Witnessed::bytes(&shape));
-        let (witnessed, data, has_given_up) = Default::default();
-        Self { setup, basis, shape, budget, matrix, witnessed, data, has_given_up }
-    }
-
-    pub fn witnessed(&self) -> &Witnessed {
-        self.witnessed.get_or_init(|| Witnessed::new(&self.shape))
+        let matrix = Matrix::new(basis.clone(), entries, &shape, budget);
+        let (data, has_given_up) = Default::default();
+        Self { setup, basis, shape, budget, matrix, data, has_given_up }
     }
 
     /// The data in the wavelet basis: by vector, then by level, with the coarse variables last.
     pub fn data(&self) -> &[Vec<Vec<f64>>] {
         self.data.get_or_init(|| {
-            let (setup, Basis { order, levels }) = (&self.setup, &*self.basis);
+            let (setup, Basis { order, levels, .. }) = (&self.setup, &*self.basis);
             let sites =
                 |vector| (0..self.shape.padded()).map(|site| setup.value(order, vector, site)).collect();
             (0..setup.data_vectors()).map(|vector| wavelets::analyse_vector(levels, sites(vector))).collect()

@@ -8,6 +8,8 @@ use super::shape::Shape;
 
 /// Blocks tried at the finest level. Each level above has a quarter as many, and they take far longer.
 const BLOCKS: usize = 48;
+/// Levels tried. One block of a higher one stands on most of the sites, and all of them are little of the work.
+const LEVELS: usize = 3;
 /// The variables in a regression of the benchmark cases, to which the forecast's constants are fitted.
 const USUAL_ORDER: f64 = 540.0;
 /// A regression's time grows with this power of its variables: a cube to factor them, and a square to choose them.
@@ -24,7 +26,7 @@ impl Difficulty {
     pub(super) fn of(Context { shape, matrix, budget: whole_budget, .. }: &Context) -> Option<Self> {
         let budget = whole_budget / shape.blocks() as f64;
         let (mut workspace, mut difficulty, mut unexplained) = (Workspace::default(), Self::USUAL, 0.0);
-        for level in 0..shape.levels {
+        for level in 0..shape.levels.min(LEVELS) {
             let (blocks, mut cost) = (shape.blocks_in(level), 0.0);
             let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
             for block in (0..tried).map(|nth| (2 * nth + 1) * blocks / (2 * tried)) {
@@ -32,7 +34,7 @@ impl Difficulty {
                 cost += ((regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
                 unexplained += regression.unexplained * blocks as f64 / tried as f64;
             }
-            difficulty.0[level] = (cost / tried as f64).powf(POWER.recip());
+            difficulty.0[level..].fill((cost / tried as f64).powf(POWER.recip()));
         }
         (unexplained < HOPELESS * whole_budget).then_some(difficulty)
     }

@@ -45,7 +45,7 @@ pub(crate) fn cost(
     // A wider gang has more products, but the copy on each node more than allows for them.
     let products = Products::new(shape.spans).counts().iter().sum::<usize>() as f64 * copy;
     let shared = FACTOR_BYTES * difficulty.0[0] * n + 10.0 * copy + products + 16.0 * coarse.entries();
-    let remembered = (Matrix::MOST_BYTES as f64).min(n * n / 4.0);
+    let remembered = Matrix::bytes(shape) as f64;
     Cost {
         seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
             + seconds(shape, machine, vectors, difficulty),

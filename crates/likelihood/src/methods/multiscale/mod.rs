@@ -8,7 +8,6 @@
 //! The trace of `F` can be computed exactly, so the error in the log-likelihood is of second order in `F`. That
 //! is why so few predictors will do. See `journal/multiscale.md`, and [`classes`] for the graph.
 
-mod audit;
 mod basis;
 mod classes;
 mod context;
@@ -60,16 +59,14 @@ impl Multiscale {
 impl Factor for Multiscale {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
         let context = Arc::new(self.context());
-        let noting = context.clone();
         let operator = EveryEntry {
             products: Products::new(self.shape.spans),
             setup: self.setup.clone(),
             entries: context.matrix.entries.clone(),
-            fingerprint: Arc::new(move |cells, squares| noting.witnessed().note(cells, squares)),
         };
         graph.expect([
-            (Stage::Regress, 0.3),
-            (Stage::Coarse, 0.2),
+            (Stage::Regress, 0.48),
+            (Stage::Coarse, 0.02),
             (Stage::Product, 0.45),
             (Stage::PatchCheck, 0.05),
         ]);
@@ -91,6 +88,10 @@ impl Factor for Multiscale {
     fn least_receive_bytes(&self) -> u64 {
         let (vectors, shape) = (self.setup.vectors(), &self.shape);
         let sites = shape.most_read().max(Products::new(shape.spans).most_read());
-        shape.tiling.least_receive_bytes(vectors).max(doubles(vectors, sites))
+        shape
+            .tiling
+            .least_receive_bytes(vectors)
+            .max(doubles(vectors, sites))
+            .max(classes::band::most_bytes(shape))
     }
 }

@@ -9,8 +9,9 @@ use tile::PANEL;
 use crate::operator::Spans;
 use crate::tiled::{Arithmetic, Tiling, grid};
 
-/// The coarse matrix takes a cube of its order, and another level takes four times the generating of the last.
-const MOST_SITES: [usize; 3] = [10_000, 100_000, 1_500_000];
+/// The most sites for each number of levels. The coarse matrix then has 2,500 rows or so, and its factor takes about as
+/// long as regressing them would.
+const MOST_SITES: [usize; 6] = [10_000, 40_000, 160_000, 1_000_000, 4_000_000, 16_000_000];
 /// At most this many variables make a patch.
 const PATCH: usize = 2_048;
 /// A smaller patch would take hardly less time, as it has much the same surroundings to generate.
@@ -19,8 +20,6 @@ const FEWEST_BLOCKS: usize = 3;
 const MOST_COARSE_TILES: usize = 1_000;
 /// The coarse matrix is small, and with fewer tiles a side on each node its factor would only wait for them.
 const COARSE_TILES_A_NODE: usize = 7;
-/// In a wider gang a node's products would seldom have the entries that its patches were made from.
-const WIDEST_WITNESSING: usize = 8;
 
 /// The shape of one attempt by the multiscale method.
 #[derive(Clone, Copy, Debug)]
@@ -105,8 +104,12 @@ impl Shape {
         (0..self.levels).map(|level| self.blocks_in(level)).sum()
     }
 
+    pub fn cells_in(&self, level: usize) -> usize {
+        self.padded() / Hierarchy::sites_in_cell(level)
+    }
+
     pub fn blocks_in(&self, level: usize) -> usize {
-        self.padded() / Hierarchy::sites_in_cell(level + 1)
+        self.cells_in(level + 1)
     }
 
     /// How many patches there are, at all levels.
@@ -117,19 +120,43 @@ impl Shape {
     /// As many for each node, where there are enough blocks. No bit of the factor depends on this.
     pub fn patches_in(&self, level: usize) -> usize {
         let blocks = self.blocks_in(level);
-        // In a gang the upper levels are dear to generate twice. One node remembers them, and may have many workers.
-        let most = if self.nodes == 1 { PATCH >> level.saturating_sub(1) } else { PATCH };
+        // The upper levels have few blocks, and a node may have many workers.
+        let most = PATCH >> level.saturating_sub(2).min(2);
         let each = (blocks * SIBLINGS * PANEL).div_ceil(most * self.nodes).next_power_of_two();
         (each * self.nodes).min(blocks / FEWEST_BLOCKS).clamp(1, 1 << self.cuts())
     }
 
+    /// The levels in the order of their patches. All above the first wait for what it hands up, and the finest
+    /// level, which waits for nothing, fills that time.
+    fn turns(&self) -> impl Iterator<Item = usize> + use<> {
+        let levels = self.levels;
+        [1, 0].into_iter().filter(move |&level| level < levels).chain(2..levels)
+    }
+
+    /// The patches of a level. The level above the top has none, and comes last.
+    pub fn patches_of(&self, level: usize) -> Range<usize> {
+        let first =
+            self.turns().take_while(|&other| other != level).map(|other| self.patches_in(other)).sum();
+        first..first + if level < self.levels { self.patches_in(level) } else { 0 }
+    }
+
+    /// The patch that has a cell.
+    pub fn patch_with(&self, level: usize, cell: usize) -> usize {
+        let (mut low, mut high) = (self.patches_of(level).start, self.patches_of(level).end);
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            *(if self.patch(middle).1.start <= cell / SIBLINGS { &mut low } else { &mut high }) = middle;
+        }
+        low
+    }
+
     /// The level of a patch, and its place among those of that level.
     fn level_of(&self, mut patch: usize) -> (usize, usize) {
-        let mut level = 0;
-        while let Some(later) = patch.checked_sub(self.patches_in(level)) {
-            (level, patch) = (level + 1, later);
+        for level in self.turns() {
+            let Some(later) = patch.checked_sub(self.patches_in(level)) else { return (level, patch) };
+            patch = later;
         }
-        (level, patch)
+        unreachable!("there is such a patch")
     }
 
     /// The level of a patch, and its blocks.
@@ -145,12 +172,6 @@ impl Shape {
     pub fn home_of_patch(&self, patch: usize) -> Home {
         let (level, nth) = self.level_of(patch);
         Home { node: nth * self.nodes / self.patches_in(level), strand: patch + level }
-    }
-
-    /// Whether the patches' entries are generated again while the gang waits for the coarse factor. Otherwise their
-    /// audits come last, and take what they can from the products.
-    pub fn audits_early(&self) -> bool {
-        self.nodes > WIDEST_WITNESSING
     }
 
     /// How often the sites can be cut in two, in whole cells above the top level.

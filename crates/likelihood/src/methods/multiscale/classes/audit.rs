@@ -1,15 +1,17 @@
-//! Another generation of the entries that a patch's trace was taken from, to cancel its fingerprint in the total.
+//! Another generation of what a patch's trace was taken from, to cancel its fingerprint in the total, and the error
+//! of the expansions among that.
 
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::Precision;
+use tile::{Precision, QUAD};
 
-use super::columns::announced;
+use super::columns::{Block, announced, blocks};
 use crate::check::Sums;
-use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
 use crate::graph::{Class, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
+use crate::methods::multiscale::matrix::audit::Audit;
 
 pub(super) struct Audits(pub Arc<Context>);
 
@@ -23,31 +25,25 @@ impl TaskClass<1> for Audits {
         (0..self.0.shape.patches()).map(|patch| [patch])
     }
 
-    /// Early audits go to the nodes that the coarse factor leaves idle, if those are at least half.
     fn home(&self, [patch]: [usize; 1]) -> Home {
-        let (shape, busy) = (&self.0.shape, self.0.shape.tiling.grid.nodes());
-        if shape.audits_early() && 2 * busy <= shape.nodes {
-            return Home { node: busy + patch % (shape.nodes - busy), strand: patch };
-        }
-        shape.home_of_patch(patch)
+        self.0.shape.home_of_patch(patch)
     }
 
+    /// A gang has this to do while it waits for the coarse factor.
     fn rank(&self, [patch]: [usize; 1]) -> u64 {
-        if self.0.shape.audits_early() { Stage::EarlyAudit } else { Stage::LateAudit }.rank(patch, 0, 0)
+        Stage::Audit.rank(patch, 0, 0)
     }
 
     fn steps(&self, _: [usize; 1]) -> usize {
         1
     }
 
-    /// A late audit waits for the patch's check, which shows that the products are done.
     fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        let check = (!self.0.shape.audits_early()).then(|| Class::PatchCheck.at(at));
-        inputs([Class::Patch.at(at)].into_iter().chain(check))
+        inputs([Class::Patch.at(at)])
     }
 
     fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Arc<Patch>> {
-        Plan::RunOn(announced(inputs[0]), Reads::new())
+        Plan::Run(announced(inputs[0]))
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
@@ -55,8 +51,20 @@ impl TaskClass<1> for Audits {
     }
 
     fn run(&self, _: &Node, [nth]: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
-        let (level, patch) = (self.0.shape.patch(nth).0, steps[0].task);
-        let entries = self.0.witnessed().of_blocks(&self.0.matrix, level, &patch.cells, patch.places());
-        announce(Summary::of_sums(Sums { unmatched: -entries, ..Sums::default() }))
+        let (Context { setup, shape, matrix, .. }, patch) = (&*self.0, steps[0].task);
+        let level = shape.patch(nth).0;
+        let weighed =
+            blocks(patch, steps[0].operand(0), setup.panels()).map(|Block { places, weights, .. }| {
+                let mut squares = vec![0.0; places.len()];
+                // The finest level has no expansions to weigh.
+                let quads = weights.as_flattened().chunks(QUAD).filter(|_| level > 0);
+                for (quad, at) in quads.zip((0..places.len()).cycle()) {
+                    squares[at] += tile::dot(quad.as_flattened(), quad.as_flattened());
+                }
+                (places, squares)
+            });
+        let Audit { sources, error } = matrix.audit(level, &patch.cells, weighed);
+        matrix.check_what_was_used()?;
+        announce(Summary::of_sums(Sums { unmatched: -sources, expanded: error, ..Sums::default() }))
     }
 }

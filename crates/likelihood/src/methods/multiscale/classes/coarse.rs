@@ -5,10 +5,10 @@ use std::sync::Arc;
 use ptg::{Form, Home};
 use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, Square};
 
+use super::band::gathered;
 use crate::check::{Grams, Sums};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Failure, Stage, Summary, Tile};
-use crate::methods::multiscale::audit::are_orthogonal;
 use crate::methods::multiscale::context::Context;
 use crate::tiled::probing::System;
 use crate::tiled::{Source, Tiling};
@@ -54,12 +54,12 @@ impl TaskClass<2> for Coarse {
         1
     }
 
-    fn inputs(&self, _: [usize; 2], _: usize) -> Inputs {
-        Inputs::new()
+    fn inputs(&self, at: [usize; 2], _: usize) -> Inputs {
+        inputs(gathered(self.0.shape.levels, self.home(at).node))
     }
 
     fn plan(&self, _: [usize; 2], _: usize, _: &[&Summary]) -> Plan<()> {
-        Plan::Run(())
+        Plan::RunOn((), Reads::new())
     }
 
     fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
@@ -68,22 +68,24 @@ impl TaskClass<2> for Coarse {
 
     /// A tile on the diagonal has both halves.
     fn run(&self, node: &Node, [i, j]: [usize; 2], (): &mut (), _: &[Step<()>]) -> Ran {
-        let Context { shape, matrix, basis, .. } = &*self.0;
+        let Context { shape, matrix, .. } = &*self.0;
         self.0.is_worth_going_on()?;
         let [rows, columns] = [i, j].map(|t| shape.coarse_cells(t));
         let places = itertools::iproduct!(0..rows.len(), 0..columns.len()).filter(|&(r, c)| i != j || r >= c);
         let mut tile = Dense::zeros(rows.len() * PANEL, columns.len() * PANEL);
-        let (mut square, mut entries) = (BLANK, Fingerprint::default());
+        let (mut square, mut entries, mut expanded_coarse) = (BLANK, Fingerprint::default(), 0.0);
         for (r, c) in places.clone() {
-            entries += matrix.between(shape.levels, rows.start + r, columns.start + c, &mut square);
+            let cells @ [a, b] = [rows.start + r, columns.start + c];
+            entries += matrix.coarse(cells, &mut square);
+            let witness = matrix.witness(shape.levels, cells);
+            entries -= witness.whole();
+            expanded_coarse += witness.error * witness.error * if a == b { 1.0 } else { 2.0 };
             tile.squares_mut(r)[c] = square;
             if i == j {
                 tile.squares_mut(c)[r] = transposed(&square);
             }
         }
-        if ![rows, columns].into_iter().all(|cells| are_orthogonal(&basis.levels, shape.levels - 1, cells)) {
-            return Err(Failure::Damaged);
-        }
+        matrix.check_what_was_used()?;
         let tile = node.keep(tile)?;
         let checksum = tile.whole().checksum();
         let of = |r: usize, c: usize| tile::fingerprint(tile.whole().squares(r)[c].as_flattened());
@@ -91,7 +93,7 @@ impl TaskClass<2> for Coarse {
             // A square's mirror image counts for nothing, unless it differs.
             entries += if i == j { of(r, c) + of(r, c) - of(c, r) } else { of(r, c) };
         }
-        let sums = Arc::new(Sums { unmatched: entries, ..Sums::default() });
+        let sums = Arc::new(Sums { unmatched: entries, expanded_coarse, ..Sums::default() });
         finish(Summary::Checksummed { checksum, sums }, tile)
     }
 }

@@ -4,17 +4,20 @@
 //! |------------------|---------------------|-------------------------------|--------------------------------------------|
 //! | `Patch`          |                     |                               | the columns of `U` for some blocks         |
 //! | `PatchProbes`    |                     | its `Patch`                   | those columns times `[w G]`                |
+//! | `Band`           |                     |                               | the near pairs of cells above a patch      |
+//! | `Bands`          | band of a level     | those that the node wants     | nothing: the node keeps their pairs        |
 //! | `Coarse`         |                     |                               | a tile of the coarse matrix                |
 //! | `Probes`         | patch, coarse block | `PatchProbes`, the Back sweep | `X = U [w G]` on a span                    |
 //! | `Residual`       | term of the product | that term                     | `Sigma X - [v 0]` on a span, in wavelets   |
 //! | `CoarseResidual` | span                | its `Residual`                | the coarse variables, for the Defect sweep |
 //! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
-//! | `Audit`          |                     | the summary of its `Patch`    | its entries' fingerprint, generated again  |
+//! | `Audit`          |                     | its `Patch`                   | its sources' fingerprint, and their error  |
 //!
 //! Vectors have a vector to a row, the data first. In the wavelet basis a span has the cells of each level in turn,
 //! and last the coarse ones.
 
 mod audit;
+pub(super) mod band;
 mod coarse;
 mod coarse_check;
 mod columns;
@@ -40,6 +43,8 @@ pub(super) fn add_to(
     let (matrix, all_double) = (coarse::Coarse(context.clone()), Rule::new(tiling.tile, 0.0, false));
     graph.add(patch::Patches(context.clone()));
     graph.add(probes::OfPatch(context.clone()));
+    graph.add(band::Band(context.clone()));
+    graph.add(band::Bands(context.clone()));
     graph.add(matrix.clone());
     probing::add_to(graph, tiling, all_double, &context.setup, matrix);
     graph.add(probes::OnSpan(context.clone()));

@@ -6,8 +6,9 @@ use itertools::Itertools;
 use ptg::{Form, Home};
 use tile::{BLANK, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, Square, TARGET_PANELS};
 
+use super::band::gathered;
 use crate::check::Sums;
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::regress::{HOPELESS, Regression, Regressor, Workspace};
@@ -40,12 +41,12 @@ impl TaskClass<1> for Patches {
         1
     }
 
-    fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
-        Inputs::new()
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs(gathered(self.0.shape.patch(at[0]).0, self.home(at).node))
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
-        Plan::Run(())
+        Plan::RunOn((), Reads::new())
     }
 
     /// A patch never travels: its readers live where it does.

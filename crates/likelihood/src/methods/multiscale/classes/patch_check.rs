@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use geometry::SIBLINGS;
-use itertools::Itertools;
 use ptg::{Form, Home};
 use tile::{Cast, Dense, Precision, QUAD, TARGET_PANELS};
 
@@ -11,7 +9,6 @@ use super::columns::{Block, announced, blocks, within};
 use crate::check::Moments;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs, whole};
 use crate::graph::{Class, Failure, Patch, Stage, Summary};
-use crate::methods::multiscale::audit::are_orthogonal;
 use crate::methods::multiscale::context::Context;
 
 /// A step for each span, and one to finish.
@@ -97,10 +94,11 @@ impl TaskClass<1> for PatchChecks {
 
 impl PatchChecks {
     fn measure(&self, level: usize, patch: &Patch, tile: &Cast, residuals: &Dense) -> Ran {
-        let Context { setup, basis, .. } = &*self.0;
-        let mut reached = patch.cells.iter().map(|&cell| cell as usize / SIBLINGS).dedup();
-        let is_orthogonal = |block: usize| are_orthogonal(&basis.levels, level, block..block + 1);
-        if tile.checksum() != patch.checksum || !reached.all(is_orthogonal) {
+        let Context { setup, basis, matrix, .. } = &*self.0;
+        // The vectors have been through these rotations.
+        patch.cells.iter().for_each(|&cell| matrix.note_use(level, [cell as usize]));
+        matrix.check_what_was_used()?;
+        if tile.checksum() != patch.checksum {
             return Err(Failure::Damaged);
         }
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.

@@ -2,11 +2,11 @@
 
 use geometry::{Level, SIBLINGS};
 use rustc_hash::FxHashMap;
-use tile::{Aligned, BLANK, BLOCK_QUADS, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads, Square};
+use tile::{Aligned, BLOCK_QUADS, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads};
 
 use crate::faults::{self, Place};
-use crate::methods::multiscale::audit::mark;
-use crate::methods::multiscale::matrix::Matrix;
+use crate::methods::multiscale::matrix::audit::mark;
+use crate::methods::multiscale::matrix::{Extent, Matrix, Pair};
 
 /// Four variables of a cell: its smooth ones, or a third of its details.
 #[derive(Clone, Copy, Debug)]
@@ -54,24 +54,14 @@ pub(super) struct Nearby<'a> {
     slots: FxHashMap<u32, u32>,
     /// By the slots of the row and of the column.
     known: Vec<Vec<Known>>,
-    square: Aligned<Square>,
-    rotated: Aligned<[Quad; PANEL]>,
+    pair: Pair,
 }
 
 impl<'a> Nearby<'a> {
     pub fn new(matrix: &'a Matrix, level: usize, quads: &'a mut Quads) -> Self {
         quads.clear();
-        let (balances, slots, known, rotated) = Default::default();
-        Self {
-            matrix,
-            level,
-            quads,
-            balances,
-            slots,
-            known,
-            square: Aligned(BLANK),
-            rotated: Aligned(rotated),
-        }
+        let (balances, slots, known, pair) = Default::default();
+        Self { matrix, level, quads, balances, slots, known, pair }
     }
 
     pub fn cells(&self) -> &'a Level {
@@ -135,21 +125,13 @@ impl<'a> Nearby<'a> {
             }
             return self.known[a.slot as usize][b.slot as usize].first(extent).expect("it was just made");
         }
-        let (Aligned(square), Aligned(rotated)) = (&mut self.square, &mut self.rotated);
         let cells = [a.cell as usize, b.cell as usize];
-        let balance = self.matrix.remember(self.level, cells[0], cells[1], square);
-        let count = if extent == Known::SMOOTH {
-            let change;
-            (rotated[0], change) = self.matrix.project(self.level, cells, square);
-            self.balances.push(balance + change + mark(cells, 0, false));
-            1
-        } else {
-            let changes = self.matrix.rotate(self.level, cells, square, rotated);
-            self.balances.extend((0..PANEL).map(|quad| balance + changes[quad] + mark(cells, quad, false)));
-            PANEL
-        };
-        faults::expose(Place::Kept, rotated[..count].as_flattened_mut().as_flattened_mut());
-        let first = self.quads.extend(&rotated[..count]);
+        let wanted = if extent == Known::SMOOTH { Extent::Smooth } else { Extent::All };
+        self.matrix.pair(self.level, cells, wanted, &mut self.pair);
+        let (quads, balances) = (&mut self.pair.quads[..wanted as usize], &self.pair.balances);
+        self.balances.extend((0..quads.len()).map(|quad| balances[quad] + mark(cells, quad, false)));
+        faults::expose(Place::Kept, quads.as_flattened_mut().as_flattened_mut());
+        let first = self.quads.extend(quads);
         self.note(a, b, first, extent);
         first
     }

@@ -1,0 +1,224 @@
+//! The moments of sixteen weighted sums over some sites. They do not depend on the model.
+
+use geometry::{PARTS, Sites};
+use tile::{CompensatedSum, Lanes, MOST_ORDER, Monomials, PANEL, QUAD, QUADS_IN_PANEL, Square};
+
+/// Covers the rounding of a side's length.
+const SLACK: f64 = 1.0 + 4.0 * f64::EPSILON;
+/// A side that has any length has at least this share of the unit, so that none of its powers underflows.
+const SHORTEST: f64 = 1.0 / (1u64 << 55) as f64;
+/// The terms of an expansion shrink about this much with each degree.
+const DECAY: f64 = 6.0;
+/// In roundoffs of the most that a moment could be, in the 2-norm over the sums: what taking the moments of sites,
+/// or moving moments to another centre, and then combining them can add to their error.
+const STEP_ROUNDINGS: f64 = 160.0;
+
+/// A box, along the axes of an [`Expansion`].
+#[derive(Clone, Copy, Debug)]
+pub struct Cuboid {
+    /// Its middle.
+    pub centre: [f64; 3],
+    /// Half of each side. Any may be zero.
+    pub half: [f64; 3],
+}
+
+impl Cuboid {
+    /// The squared distance between the centres, over the squared half diagonal of the box of differences.
+    pub fn squared_separation(&self, other: &Self) -> f64 {
+        let square = |of: &dyn Fn(usize) -> f64| (0..3).map(|axis| of(axis) * of(axis)).sum::<f64>();
+        square(&|axis| self.centre[axis] - other.centre[axis])
+            / square(&|axis| self.half[axis] + other.half[axis])
+    }
+}
+
+/// The moments of some sums about the centre of a box that holds their sites.
+pub struct Multipole {
+    /// That box.
+    pub cuboid: Cuboid,
+    /// One for each monomial.
+    pub moments: Vec<Lanes>,
+    /// How often moments were combined on the way from the sites, for the bound on their rounding.
+    pub steps: u32,
+}
+
+/// The coordinates and the monomials in which all the moments of one dataset are taken.
+pub struct Expansion {
+    /// Which coordinate of a site each axis is, from the one along which cells are widest.
+    axes: [usize; 3],
+    /// A power of two, about the diameter. Moments are in this unit, so that none overflows.
+    pub(super) unit: f64,
+    pub(super) monomials: Monomials,
+    /// For each axis and monomial, the one with one power less along that axis.
+    lower: [Vec<Option<u16>>; 3],
+}
+
+impl Expansion {
+    /// For sites that come in compact cells of this many.
+    pub fn new(sites: &Sites, cell: usize) -> Self {
+        let sides_of = |first: usize| {
+            let points = || (first..sites.len().min(first + cell)).map(|site| sites.point(site));
+            let ends = |axis: usize| {
+                points().fold((f64::MAX, f64::MIN), |(a, b), p| (a.min(p[axis]), b.max(p[axis])))
+            };
+            [0, 1, 2].map(ends).map(|(low, high)| high - low)
+        };
+        let sides: Vec<_> = (0..sites.len()).step_by(cell).map(sides_of).collect();
+        // An axis costs more if most cells are thin along it. The others are then near for longer, but not wrong.
+        let cost = |axis: usize| {
+            let thinness = |sides: &[f64; 3]| sides[0].max(sides[1]).max(sides[2]) / sides[axis];
+            let mut all: Vec<_> = sides.iter().map(thinness).filter(|ratio| !ratio.is_nan()).collect();
+            all.sort_by(f64::total_cmp);
+            let usual = all.get(all.len() / 8).copied().unwrap_or(f64::INFINITY);
+            (1.0 + libm::log(usual) / libm::log(DECAY)).min(MOST_ORDER as f64) as usize
+        };
+        let (costs, mut axes) = ([0, 1, 2].map(cost), [0, 1, 2]);
+        axes.sort_by_key(|&axis| costs[axis]);
+        let monomials = Monomials::new([costs[axes[1]], costs[axes[2]]]);
+        let all = monomials.below(MOST_ORDER);
+        let lower = [0, 1, 2].map(|axis| {
+            let less = |mut exponents: [usize; 3]| {
+                exponents[axis] = exponents[axis].checked_sub(1)?;
+                all.iter().position(|&other| other == exponents).map(|at| at as u16)
+            };
+            all.iter().copied().map(less).collect()
+        });
+        let unit = libm::scalbn(1.0, libm::ilogb(sites.diameter().max(f64::MIN_POSITIVE)) + 1);
+        Self { axes, unit, monomials, lower }
+    }
+
+    /// How many moments there are below an order. They come in order of degree.
+    pub fn terms(&self, order: usize) -> usize {
+        self.monomials.below(order).len()
+    }
+
+    /// How many products of sixteen numbers a translation takes at this order.
+    pub fn products(&self, order: usize) -> usize {
+        self.monomials.products(order) + PANEL * self.terms(order)
+    }
+
+    /// A hash of all that the meaning of a moment depends on.
+    pub fn checksum(&self) -> u64 {
+        let (axes, costs) =
+            (self.axes.map(|axis| axis as f64), self.monomials.costs().map(|cost| cost as f64));
+        tile::checksum(&[axes, costs, [self.unit; 3]])
+    }
+
+    /// Of sixteen sites from `first` on, each by itself, of which those from `end` on count for nothing.
+    pub fn of_sites(&self, sites: &Sites, first: usize, end: usize) -> Multipole {
+        let parts: [[f64; PANEL]; PARTS] =
+            sites.parts().map(|part| *part[first..].first_chunk().expect("a whole cell"));
+        let (mut cuboid, mut powers) =
+            (Cuboid { centre: [0.0; 3], half: [0.0; 3] }, [[Lanes::default(); MOST_ORDER]; 3]);
+        for (nth, (axis, powers)) in self.axes.into_iter().zip(&mut powers).enumerate() {
+            let (low, high) =
+                parts[axis].iter().fold((f64::MAX, f64::MIN), |(a, b), &x| (a.min(x), b.max(x)));
+            let centre = low / 2.0 + high / 2.0;
+            let offsets: [f64; PANEL] =
+                std::array::from_fn(|r| (parts[axis][r] - centre) + parts[axis + 3][r]);
+            cuboid.centre[nth] = centre;
+            cuboid.half[nth] = self.padded(offsets.iter().fold(0.0, |most, offset| offset.abs().max(most)));
+            powers[0] = Lanes(std::array::from_fn(|r| f64::from(first + r < end)));
+            for power in 1..MOST_ORDER {
+                let scale = 1.0 / self.unit;
+                powers[power] = Lanes(std::array::from_fn(|r| {
+                    powers[power - 1].0[r] * (offsets[r] * scale) / power as f64
+                }));
+            }
+        }
+        let moment = |&[i, j, k]: &[usize; 3]| {
+            Lanes(std::array::from_fn(|r| powers[0][i].0[r] * powers[1][j].0[r] * powers[2][k].0[r]))
+        };
+        Multipole { cuboid, moments: self.monomials.below(MOST_ORDER).iter().map(moment).collect(), steps: 0 }
+    }
+
+    /// Puts one quad of the sums of each part side by side, about a centre of them all.
+    pub fn joined(&self, parts: &[Multipole; QUADS_IN_PANEL], quad: usize) -> Multipole {
+        let mut cuboid = parts[0].cuboid;
+        for axis in 0..3 {
+            let sides = || parts.iter().map(|part| (part.cuboid.centre[axis], part.cuboid.half[axis]));
+            let (low, high) =
+                sides().fold((f64::MAX, f64::MIN), |(a, b), (x, half)| (a.min(x - half), b.max(x + half)));
+            let centre = low / 2.0 + high / 2.0;
+            cuboid.centre[axis] = centre;
+            cuboid.half[axis] =
+                self.padded(sides().fold(0.0, |most, (x, half)| ((x - centre).abs() + half).max(most)));
+        }
+        let mut moments = vec![Lanes::default(); parts[0].moments.len()];
+        for (nth, part) in parts.iter().enumerate() {
+            for (to, from) in moments.iter_mut().zip(&part.moments) {
+                to.0.as_chunks_mut::<QUAD>().0[nth] = from.0.as_chunks().0[quad];
+            }
+        }
+        for axis in 0..3 {
+            let shift =
+                |lane: usize| (parts[lane / QUAD].cuboid.centre[axis] - cuboid.centre[axis]) / self.unit;
+            self.shift(&mut moments, axis, std::array::from_fn(shift));
+        }
+        Multipole { cuboid, moments, steps: parts.iter().fold(0, |most, part| part.steps.max(most)) }
+    }
+
+    /// Moves the sites of each sum by its own amount along an axis, by the binomial theorem.
+    fn shift(&self, moments: &mut [Lanes], axis: usize, by: [f64; PANEL]) {
+        let mut powers = [[1.0; PANEL]; MOST_ORDER];
+        for power in 1..MOST_ORDER {
+            powers[power] = std::array::from_fn(|lane| powers[power - 1][lane] * by[lane] / power as f64);
+        }
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for term in (0..moments.len()).rev() {
+                    let (Lanes(mut sums), mut at, mut power) = (moments[term], term, 0);
+                    while let Some(lower) = self.lower[axis][at] {
+                        (at, power) = (lower.into(), power + 1);
+                        (0..PANEL).for_each(|lane| sums[lane] += powers[power][lane] * moments[at].0[lane]);
+                    }
+                    moments[term] = Lanes(sums);
+                }
+            },
+        );
+    }
+
+    fn padded(&self, half: f64) -> f64 {
+        if half > 0.0 { (SLACK * half).max(SHORTEST * self.unit) } else { 0.0 }
+    }
+}
+
+impl Multipole {
+    /// Orthonormal combinations of the sums of one or two parts in the same box. Entry `[r][v]` of a part's square is
+    /// the weight of its sum `r` in the new sum `v`.
+    pub fn combined(parts: &[Self], weights: &[Square]) -> Self {
+        let mut moments = vec![Lanes::default(); parts[0].moments.len()];
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (part, weights) in parts.iter().zip(weights) {
+                    for (sums, Lanes(given)) in moments.iter_mut().zip(&part.moments) {
+                        let Lanes(mut all) = *sums;
+                        for (moment, weights) in given.iter().zip(weights) {
+                            (0..PANEL).for_each(|v| all[v] += moment * weights[v]);
+                        }
+                        *sums = Lanes(all);
+                    }
+                }
+                // These meet the largest term of every expansion, so they are rounded only once.
+                for v in 0..PANEL {
+                    let totals = parts.iter().flat_map(|part| part.moments[0].0);
+                    let weights = weights.as_flattened().iter().map(|row| row[v]);
+                    moments[0].0[v] = CompensatedSum::of_products(totals.zip(weights)).value();
+                }
+            },
+        );
+        Self { cuboid: parts[0].cuboid, moments, steps: parts[0].steps + parts.len() as u32 }
+    }
+
+    /// A hash of every bit.
+    pub fn checksum(&self) -> u64 {
+        let Cuboid { centre, half } = self.cuboid;
+        tile::checksum(&self.moments) ^ tile::checksum(&[centre, half, [self.steps.into(); 3]])
+    }
+
+    /// The most by which the first moment, and any other, is off, in roundoffs of the most that it could be.
+    pub(super) fn roundings(&self) -> [f64; 2] {
+        [2.0, STEP_ROUNDINGS].map(|each| each * f64::from(self.steps + 1))
+    }
+}

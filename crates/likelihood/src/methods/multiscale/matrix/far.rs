@@ -1,0 +1,121 @@
+//! Which pairs of cells are far enough apart to be [expanded](farfield::Expander), and how accurately.
+//!
+//! Nothing here is trusted: each expansion bounds its own error, and the check weighs those bounds by the weights of
+//! the regressions. The constants only aim to make that a small share of the tolerance.
+
+use std::sync::Arc;
+
+use farfield::{Expander, Plan};
+use geometry::Hierarchy;
+use tile::{PANEL, QUAD, Quad};
+
+use super::Purpose;
+use super::moments::{Moments, most_order, order_within};
+use crate::faults::{self, Place};
+use crate::methods::multiscale::basis::{Basis, detail_variance};
+use crate::operator::Entries;
+
+// An entry's tolerance is the variance of the two cells' details, times the budget for each site, times one of these.
+
+/// For the regressions, between cells that are three sides apart. At most one of them is near the block, and has
+/// much weight.
+const REGRESSED: f64 = 1e-3;
+/// The first level has three quarters of all expansions, so it is allowed this many times as much.
+const FIRST_LEVEL: f64 = 6.0;
+/// A mixed variable has weight all over its block, so its pairs are nearer than they look.
+const MIXED: f64 = 0.15;
+/// That tolerance grows with the fourth power of the distance, as the weights fall at least as fast, but only this much.
+const MOST_GROWTH: f64 = 1e4;
+/// For the next level, where both may be in the block itself.
+const HANDED_UP: f64 = 2e-3;
+/// For the coarse matrix, over the root of its order. Its inverse is known only by a loose bound on its norm.
+const COARSE: f64 = 4e-4;
+
+/// Whatever the budget, errors stay below this share of the variance of a detail, or they would spoil the regressions.
+const MOST_ERROR: f64 = 1e-4;
+/// An expansion for the regressions is made again by each patch. One that takes more products than this is kept.
+pub(super) const DEAR: usize = 6_000;
+/// At the first level, making a pair from entries and keeping it is cheaper than any expansion of more products.
+const MOST_AT_FIRST_LEVEL: usize = 4_200;
+
+pub(super) struct Far {
+    expander: Expander,
+    pub moments: Arc<Moments>,
+    /// The budget for `|F|^2`, for each site.
+    budget: f64,
+    /// From level 1.
+    levels: Vec<Cells>,
+}
+
+struct Cells {
+    /// About the standard deviation of each one's details.
+    deviations: Vec<f64>,
+    /// What each one's tolerance in the regressions is multiplied by.
+    allowances: Vec<f64>,
+    /// By purpose.
+    most_orders: [usize; 2],
+}
+
+impl Far {
+    /// Nothing if the covariance has no proved bound.
+    pub fn new(basis: &Basis, Entries { order, covariance }: &Entries, budget: f64) -> Option<Self> {
+        let expander = Expander::new(covariance.clone(), covariance.entry_error(&order.sites))?;
+        let moments = basis.moments.get_or_init(|| Arc::new(Moments::new(order, &basis.levels))).clone();
+        let level = |level: usize| {
+            let sites = Hierarchy::sites_in_cell(level);
+            let deviation = |cell| {
+                let side = 2.0 * moments.of(level, cell).cuboid.half.into_iter().fold(0.0, f64::max);
+                let field = (sites / PANEL) as f64 * detail_variance(covariance, side / QUAD as f64).abs();
+                (covariance.model().nugget() + field).sqrt()
+            };
+            let most = most_order(&moments.expansion, level);
+            let own = if level == 1 { order_within(&moments.expansion, MOST_AT_FIRST_LEVEL) } else { most };
+            let allowance = |cell| {
+                let is_mixed = basis.levels.get(level).is_some_and(|level| level.is_mixed(cell));
+                (if level == 1 { FIRST_LEVEL } else { 1.0 }) * if is_mixed { MIXED } else { 1.0 }
+            };
+            let cells = 0..order.sites.len() / sites;
+            Cells {
+                deviations: cells.clone().map(deviation).collect(),
+                allowances: cells.map(allowance).collect(),
+                most_orders: [own, most],
+            }
+        };
+        let (levels, budget) =
+            ((1..=basis.levels.len()).map(level).collect(), budget / order.rows.len() as f64);
+        Some(Self { expander, moments, budget, levels })
+    }
+
+    /// Nothing if the cells are too near.
+    pub fn plan(&self, level: usize, [a, b]: [usize; 2], purpose: Purpose) -> Option<Plan> {
+        if a == b {
+            return None;
+        }
+        let Cells { deviations, allowances, most_orders } = &self.levels[level - 1];
+        let cuboids = [a, b].map(|cell| &self.moments.of(level, cell).cuboid);
+        let coarse =
+            || COARSE / ((PANEL * self.levels[self.levels.len() - 1].deviations.len()) as f64).sqrt();
+        let share = match (purpose, self.levels.len() - level) {
+            (_, 0) => coarse(),
+            // The details here are smaller, and these pairs are only a part of the coarse matrix.
+            (Purpose::NextLevel, 1) => HANDED_UP.min(10.0 * coarse()),
+            (Purpose::NextLevel, _) => HANDED_UP,
+            (Purpose::Own, _) => {
+                let growth = (cuboids[0].squared_separation(cuboids[1]) / 8.0).powi(2).min(MOST_GROWTH);
+                REGRESSED * growth * allowances[a].min(allowances[b])
+            }
+        };
+        let share = (share * self.budget).min(MOST_ERROR / Hierarchy::sites_in_cell(level) as f64);
+        let tolerance = share * deviations[a] * deviations[b];
+        self.expander.plan(&self.moments.expansion, cuboids, tolerance, most_orders[purpose as usize])
+    }
+
+    /// Writes all sixteen quads, or the smooth one. Returns a bound on the Frobenius norm of their error, and their
+    /// cost in products.
+    pub fn expand(&self, level: usize, cells: [usize; 2], plan: &Plan, quads: &mut [Quad]) -> (f64, usize) {
+        let multipoles = cells.map(|cell| self.moments.of(level, cell));
+        let (error, cost) = self.expander.expand(&self.moments.expansion, plan, multipoles, quads);
+        faults::expose(Place::Expanded, quads.as_flattened_mut().as_flattened_mut());
+        (error * Hierarchy::sites_in_cell(level) as f64, cost)
+    }
+}

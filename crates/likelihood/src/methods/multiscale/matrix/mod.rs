@@ -1,0 +1,309 @@
+//! The covariances between the variables of any two cells of a level.
+//!
+//! At the finest level they are entries from the generator, rotated. Above it, two cells that are [far](far) apart are
+//! expanded from their [moments](moments), and two that are near are put together from the pairs of their children.
+//! A cell has only so many near ones, so the work is linear in the number of sites.
+//!
+//! The check must know that what is made here is right. So each quad comes with a *balance*: its fingerprint plus
+//! its balance is the fingerprint of its *sources*, the entries and expansions that it was made from. A reader takes
+//! that sum after its last use of the quad, and in the end it is held against a second generation. See [`audit`].
+
+pub(crate) mod audit;
+pub(crate) mod band;
+mod far;
+mod moments;
+mod store;
+mod table;
+
+use std::num::Wrapping;
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use geometry::{Hierarchy, Level, SIBLINGS};
+use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, PANEL, QUAD, Quad, Square};
+
+use self::audit::{Witness, Witnessed};
+use self::far::{DEAR, Far};
+pub(crate) use self::moments::Moments;
+use self::store::Store;
+use super::basis::Basis;
+use super::shape::Shape;
+use crate::faults::{self, Place};
+use crate::operator::Entries;
+
+/// A rotation is wrong if it misses its sums by more than this many times the sites in its cell. The diagonal is
+/// at most 2, so rounding could in the worst case do more than this, and in practice does under a quarter.
+const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
+/// Likewise for the sites in a block, which has four times as many sums to miss.
+const MIXING_SLACK: f64 = 2.0 * ROTATION_SLACK;
+/// Added to the balance of what is known to be wrong.
+const SPOILT: Fingerprint = Wrapping(0xd1b5_4a32_d192_ed03);
+
+/// About this many cells are near each cell on a surface, and before it.
+const USUALLY_NEAR: usize = 64;
+
+/// For variables that are rotated already, or never are.
+static UNROTATED: Aligned<[Square; SIBLINGS]> = {
+    let (mut identity, mut d) = (BLANK, 0);
+    while d < PANEL {
+        identity[d][d] = 1.0;
+        d += 1;
+    }
+    Aligned([identity; SIBLINGS])
+};
+
+/// How many quads of a pair are wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extent {
+    /// The first, between the smooth variables.
+    Smooth = 1,
+    All = PANEL as isize,
+}
+
+/// What a pair is wanted for, which decides how accurate an expansion must be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// The regressions of its own level, or the coarse matrix.
+    Own,
+    NextLevel,
+}
+
+/// The covariances of two cells after each one's own rotation, and before any mixing.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct Pair {
+    /// Column after column.
+    pub quads: [Quad; PANEL],
+    pub balances: [Fingerprint; PANEL],
+}
+
+/// One node's view of the matrix, at every level. The coarse variables count as the level above the top.
+pub(crate) struct Matrix {
+    basis: Arc<Basis>,
+    pub entries: Entries,
+    /// Without it all cells are near.
+    far: Option<Far>,
+    store: Store,
+    witnessed: Witnessed,
+}
+
+impl Matrix {
+    /// The expansions aim to add to the error a small share of what this `budget` for `|F|^2` does.
+    pub(crate) fn new(basis: Arc<Basis>, entries: Entries, shape: &Shape, budget: f64) -> Self {
+        let far = Far::new(&basis, &entries, budget);
+        Self { basis, entries, far, store: Store::new(shape), witnessed: Witnessed::new(shape) }
+    }
+
+    /// About what one node keeps of it.
+    pub(crate) fn bytes(shape: &Shape) -> usize {
+        Store::bytes(shape, USUALLY_NEAR)
+    }
+
+    pub fn levels(&self) -> &[Level] {
+        &self.basis.levels
+    }
+
+    /// Writes at least that much of the pair of cells `a >= b`. Its bits do not depend on what was asked before.
+    #[inline]
+    pub(crate) fn pair(&self, level: usize, cells: [usize; 2], extent: Extent, pair: &mut Pair) {
+        self.make(level, cells, (extent, Purpose::Own), pair);
+    }
+
+    /// Writes the square of the coarse matrix between cells `a >= b`, and returns its balance.
+    #[must_use]
+    pub(crate) fn coarse(&self, cells: [usize; 2], square: &mut Square) -> Fingerprint {
+        self.square(self.levels().len(), cells, Purpose::Own, square)
+    }
+
+    /// Writes the quads between blocks `a >= b`, as [`tile::rotate_blocks`] does. Returns the balance of each, which
+    /// stands for all the sources between the blocks.
+    pub(crate) fn between_blocks<const N: usize>(
+        &self,
+        level: usize,
+        blocks: [usize; 2],
+        quads: &mut [Quad; N],
+    ) -> [Fingerprint; N] {
+        let (sources, own) = self.mix(level, blocks, Purpose::Own, quads);
+        own.map(|own| sources - own)
+    }
+
+    fn make(&self, level: usize, cells: [usize; 2], (extent, purpose): (Extent, Purpose), pair: &mut Pair) {
+        if level == 0 {
+            let Aligned(square) = &mut Aligned([BLANK]);
+            self.generate(cells[0], cells[1], square);
+            return self.rotate(level, cells, (&square[0], Wrapping(0)), extent, pair);
+        }
+        if self.store.copy(level, cells, (extent, purpose), pair) {
+            return;
+        }
+        let (plan, is_near) = self.plan(level, cells, purpose);
+        if let (Some(far), Some(plan)) = (&self.far, plan) {
+            let (error, cost) = far.expand(level, cells, &plan, &mut pair.quads[..extent as usize]);
+            self.note_use(level, cells);
+            pair.balances[0] = Wrapping(0);
+            if extent == Extent::All {
+                let own = tile::fingerprints(&pair.quads);
+                let witness = Witness::of_expansion(&own, error);
+                (1..PANEL).for_each(|quad| pair.balances[quad] = witness.of(quad) - own[quad]);
+                if purpose == Purpose::Own {
+                    self.witnessed.note(level, cells, witness);
+                    if cost > DEAR && level < self.levels().len() {
+                        self.store.keep(level, cells, pair, false);
+                    }
+                }
+            }
+            return;
+        }
+        let Aligned(square) = &mut Aligned(BLANK);
+        let balance = self.assemble(level - 1, cells, square);
+        // Without expansions the next level asks for every pair of the first, and for each only once.
+        let is_kept = is_near && (purpose == Purpose::Own || level > 1 || self.far.is_some());
+        self.rotate(level, cells, (square, balance), if is_kept { Extent::All } else { extent }, pair);
+        if is_kept {
+            self.store.keep(level, cells, pair, true);
+        }
+    }
+
+    /// How to expand a pair above the finest level, if at all; and whether it is too near for any purpose.
+    fn plan(&self, level: usize, cells: [usize; 2], purpose: Purpose) -> (Option<farfield::Plan>, bool) {
+        let plan = |purpose| self.far.as_ref()?.plan(level, cells, purpose);
+        match (plan(Purpose::Own), purpose) {
+            (None, _) => (None, true),
+            (own, Purpose::Own) => (own, false),
+            (_, Purpose::NextLevel) => (plan(purpose), false),
+        }
+    }
+
+    /// All of a pair, as one square. Returns its balance, for the sources of all its quads.
+    fn square(&self, level: usize, cells: [usize; 2], purpose: Purpose, square: &mut Square) -> Fingerprint {
+        let mut pair = Pair::default();
+        self.make(level, cells, (Extent::All, purpose), &mut pair);
+        place_all(square, &pair.quads);
+        pair.balances.iter().sum()
+    }
+
+    /// The smooth part of the covariance of two blocks, which is that of two cells of the next level, and its balance.
+    fn assemble(&self, level: usize, blocks @ [a, b]: [usize; 2], square: &mut Square) -> Fingerprint {
+        let (mut balance, mut pair) = (Wrapping(0), Pair::default());
+        if self.is_mixed(level, blocks) {
+            let (sources, own) = self.mix(level, blocks, Purpose::NextLevel, &mut pair.quads);
+            place_all(square, &pair.quads);
+            balance = sources - own.iter().sum::<Fingerprint>();
+        } else {
+            let Aligned(entries) = &mut Aligned([BLANK; SIBLINGS]);
+            for r in 0..SIBLINGS {
+                let count = if a == b { r + 1 } else { SIBLINGS };
+                if level == 0 {
+                    self.generate(a * SIBLINGS + r, b * SIBLINGS, &mut entries[..count]);
+                }
+                for (c, entries) in entries[..count].iter().enumerate() {
+                    let cells = [a * SIBLINGS + r, b * SIBLINGS + c];
+                    match level {
+                        0 => self.rotate(level, cells, (entries, Wrapping(0)), Extent::Smooth, &mut pair),
+                        _ => self.make(level, cells, (Extent::Smooth, Purpose::NextLevel), &mut pair),
+                    }
+                    balance += pair.balances[0];
+                    place(square, [r, c], &pair.quads[0]);
+                }
+            }
+        }
+        if a == b { balance + mirror(square) } else { balance }
+    }
+
+    fn is_mixed(&self, level: usize, blocks: [usize; 2]) -> bool {
+        blocks.iter().any(|&block| self.levels()[level].mixings[block].is_some())
+    }
+
+    /// Writes the quads between two blocks. Returns the fingerprint of their sources, and that of each.
+    #[inline(never)]
+    fn mix<const N: usize>(
+        &self,
+        level: usize,
+        blocks @ [a, b]: [usize; 2],
+        purpose: Purpose,
+        quads: &mut [Quad; N],
+    ) -> (Fingerprint, [Fingerprint; N]) {
+        let (mut balance, Aligned(squares)) = (Wrapping(0), &mut Aligned([[BLANK; SIBLINGS]; SIBLINGS]));
+        for (r, squares) in squares.iter_mut().enumerate() {
+            let (row, count) = (a * SIBLINGS + r, if a == b { r + 1 } else { SIBLINGS });
+            if level == 0 {
+                self.generate(row, b * SIBLINGS, &mut squares[..count]);
+            }
+            for (c, square) in squares[..count].iter_mut().enumerate().filter(|_| level > 0) {
+                balance += self.square(level, [row, b * SIBLINGS + c], purpose, square);
+            }
+        }
+        for (r, c) in (0..if a == b { SIBLINGS } else { 0 }).flat_map(|r| (0..r).map(move |c| (r, c))) {
+            balance -= tile::fingerprint(squares[r][c].as_flattened());
+            squares[c][r] = std::array::from_fn(|v| squares[r][c].map(|column| column[v]));
+        }
+        let bases = blocks.map(|block| match self.levels()[level].basis(block) {
+            basis if level == 0 => basis,
+            basis => BlockBasis { rotations: &UNROTATED.0, ..basis },
+        });
+        tile::rotate_blocks(quads, squares, bases);
+        let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
+        faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
+        let review = tile::review_blocks(quads, squares, bases);
+        self.note_use(level, blocks.map(|block| block * SIBLINGS));
+        let is_right = review.gap <= MIXING_SLACK * Hierarchy::sites_in_cell(level + 1) as f64;
+        (balance + review.square + if is_right { Wrapping(0) } else { SPOILT }, review.quads)
+    }
+
+    /// The entries between cell `a` of the finest level and the cells from `first` on.
+    fn generate(&self, a: usize, first: usize, squares: &mut [Square]) {
+        self.entries.generate(a, first, squares);
+        faults::expose(Place::Generated, squares.as_flattened_mut().as_flattened_mut());
+    }
+
+    /// Rotates the square between two cells, which has this balance. The balances are spoilt unless the quads are
+    /// its rotation.
+    #[inline]
+    fn rotate(
+        &self,
+        level: usize,
+        cells: [usize; 2],
+        (square, balance): (&Square, Fingerprint),
+        extent: Extent,
+        Pair { quads, balances }: &mut Pair,
+    ) {
+        let [rows, columns] =
+            cells.map(|cell| self.levels().get(level).map_or(&UNROTATED.0[0], |it| &it.rotations[cell]));
+        let mut settle = |gap: f64, source: Fingerprint, own: &[Fingerprint]| {
+            let is_right = gap <= ROTATION_SLACK * Hierarchy::sites_in_cell(level) as f64;
+            let sources = balance + source + if is_right { Wrapping(0) } else { SPOILT };
+            balances.iter_mut().zip(own).for_each(|(balance, own)| *balance = sources - own);
+        };
+        if extent == Extent::Smooth {
+            let smooth = quads.first_chunk_mut().expect("a pair has a quad");
+            *smooth = [tile::project(square, rows, columns)];
+            faults::expose(Place::Projected, smooth[0].as_flattened_mut());
+            let review = tile::review(smooth, square, rows, columns);
+            settle(review.gap, review.square, &review.quads);
+        } else {
+            tile::rotate(quads, square, rows, columns);
+            faults::expose(Place::Rotated, quads.as_flattened_mut().as_flattened_mut());
+            let review = tile::review(quads, square, rows, columns);
+            settle(review.gap, review.square, &review.quads);
+        }
+        self.note_use(level, cells);
+    }
+}
+
+fn place_all(square: &mut Square, quads: &[Quad; PANEL]) {
+    quads.iter().enumerate().for_each(|(nth, quad)| place(square, [nth % SIBLINGS, nth / SIBLINGS], quad));
+}
+
+fn place(square: &mut Square, [r, c]: [usize; 2], quad: &Quad) {
+    square[c * QUAD..].iter_mut().zip(quad).for_each(|(column, part)| column.as_chunks_mut().0[r] = *part);
+}
+
+/// Copies the lower half of a square to the upper, and returns how much larger that makes its balance.
+fn mirror(square: &mut Square) -> Fingerprint {
+    let mut change = Wrapping(0);
+    for (c, r) in (0..PANEL).flat_map(|c| (0..c).map(move |r| (c, r))) {
+        change += tile::fingerprint(&[square[c][r]]) - tile::fingerprint(&[square[r][c]]);
+        square[c][r] = square[r][c];
+    }
+    change
+}

@@ -1,0 +1,96 @@
+//! The pairs above the finest level that are dear to make, and are wanted again by the next patch or level.
+//!
+//! A pair is a function of the sites and the model alone, so what a node has kept changes no bit.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, PoisonError};
+
+use tile::{Fingerprint, Quad};
+
+use super::table::Table;
+use super::{Extent, Pair, Purpose};
+use crate::faults::{self, Place};
+use crate::methods::multiscale::shape::Shape;
+
+/// The tables of a level have room for this many pairs in the row of each cell that a node works on, on average.
+const ROW: usize = 256;
+/// What all tables take for one pair, at most.
+const PAIR_BYTES: usize = 600;
+/// Whole pairs of the first level above the finest are dropped, the oldest first, when they take more than this.
+const WINDOW_BYTES: usize = 512 << 20;
+
+struct Kept {
+    /// With its balance. It is all that the next level wants, unless that is mixed.
+    smooth: (Quad, Fingerprint),
+    whole: Option<Box<Pair>>,
+    /// Otherwise it is an expansion, which is too rough for the next level.
+    is_near: bool,
+}
+
+pub(super) struct Store {
+    /// From level 1.
+    levels: Vec<Table<Kept>>,
+    /// The whole pairs of level 1, in the order in which they were made.
+    window: Mutex<VecDeque<[u32; 2]>>,
+}
+
+/// A table for each level from the first, and last for the coarse matrix.
+pub(super) fn tables<T>(shape: &Shape) -> Vec<Table<T>> {
+    (1..=shape.levels).map(|level| Table::new(shape.cells_in(level), room(shape, level))).collect()
+}
+
+/// A node works on its share of the cells, and on those round it.
+fn room(shape: &Shape, level: usize) -> usize {
+    let cells = shape.cells_in(level);
+    (ROW * cells.min(2 * cells / shape.nodes + 1_024)).min(cells * (cells + 1) / 2)
+}
+
+impl Store {
+    pub fn new(shape: &Shape) -> Self {
+        Self { levels: tables(shape), window: Mutex::default() }
+    }
+
+    /// The most that a node's tables take, if each cell has about `dear` pairs that are dear.
+    pub fn bytes(shape: &Shape, dear: usize) -> usize {
+        let of_level = |level| {
+            let pairs = room(shape, level).min(dear * room(shape, level).div_ceil(ROW).max(dear));
+            pairs * PAIR_BYTES
+                + (pairs * size_of::<Pair>()).min(if level == 1 { WINDOW_BYTES } else { usize::MAX })
+        };
+        (1..=shape.levels).map(of_level).sum()
+    }
+
+    /// Returns whether it had that much of the pair.
+    pub fn copy(
+        &self,
+        level: usize,
+        cells: [usize; 2],
+        (extent, purpose): (Extent, Purpose),
+        to: &mut Pair,
+    ) -> bool {
+        let copy = |kept: &mut Kept| {
+            match (extent, &kept.whole) {
+                _ if !kept.is_near && purpose == Purpose::NextLevel => return false,
+                (Extent::Smooth, _) => (to.quads[0], to.balances[0]) = kept.smooth,
+                (Extent::All, Some(whole)) => *to = **whole,
+                (Extent::All, None) => return false,
+            }
+            true
+        };
+        self.levels[level - 1].with(cells, copy).unwrap_or(false)
+    }
+
+    pub fn keep(&self, level: usize, cells: [usize; 2], pair: &Pair, is_near: bool) {
+        let mut whole = Box::new(*pair);
+        faults::expose(Place::Remembered, whole.quads.as_flattened_mut().as_flattened_mut());
+        let kept = Kept { smooth: (whole.quads[0], whole.balances[0]), whole: Some(whole), is_near };
+        if self.levels[level - 1].add(cells, kept, |old, new| old.whole = new.whole) && level == 1 {
+            let mut window = self.window.lock().unwrap_or_else(PoisonError::into_inner);
+            window.push_back(cells.map(|cell| cell as u32));
+            let is_full = window.len() > WINDOW_BYTES / size_of::<Pair>();
+            if let Some(oldest) = window.pop_front_if(|_| is_full) {
+                self.levels[0].with(oldest.map(|cell| cell as usize), |kept| kept.whole = None);
+            }
+        }
+    }
+}

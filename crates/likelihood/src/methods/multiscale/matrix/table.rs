@@ -1,0 +1,42 @@
+//! What a node keeps for pairs of cells during an attempt.
+
+use std::collections::hash_map::Entry;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use rustc_hash::FxHashMap;
+
+/// A value for each of some pairs of cells of one level. When it is full it takes no more.
+pub(super) struct Table<T> {
+    rows: Vec<Mutex<FxHashMap<u32, T>>>,
+    room: AtomicUsize,
+}
+
+impl<T> Table<T> {
+    pub fn new(cells: usize, room: usize) -> Self {
+        Self { rows: (0..cells).map(|_| Mutex::default()).collect(), room: room.into() }
+    }
+
+    /// Looks at a pair's value, if it has one.
+    pub fn with<R>(&self, [a, b]: [usize; 2], look: impl FnOnce(&mut T) -> R) -> Option<R> {
+        self.row(a).get_mut(&(b as u32)).map(look)
+    }
+
+    /// Adds a value, or `merges` it into the one that is there. Returns whether the table has the pair.
+    pub fn add(&self, [a, b]: [usize; 2], value: T, merge: impl FnOnce(&mut T, T)) -> bool {
+        match self.row(a).entry(b as u32) {
+            Entry::Occupied(mut old) => merge(old.get_mut(), value),
+            Entry::Vacant(_)
+                if self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(1)).is_err() =>
+            {
+                return false;
+            }
+            Entry::Vacant(place) => _ = place.insert(value),
+        }
+        true
+    }
+
+    fn row(&self, a: usize) -> MutexGuard<'_, FxHashMap<u32, T>> {
+        self.rows[a].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,406 @@
+//! The covariances of two cells from a polynomial in the difference of their sites, and from the cells' moments.
+//!
+//! If `k(x, y) = sum g[e] (x - y)^e / e!` over some exponents `e`, then the binomial theorem gives the covariance of
+//! two weighted sums of sites as `sum g[e + f] m[e] (-1)^f m'[f]`, where a *moment* `m[e]` is the weighted sum of
+//! `x^e / e!`. This is the translation step of a Cartesian fast multipole method. The polynomial is a Chebyshev
+//! interpolant that is cut off as early as its own coefficients allow.
+
+use std::sync::LazyLock;
+
+use bytemuck::{Pod, Zeroable};
+
+use super::family::{Family, Job};
+use super::quads::{QUAD, QUADS_IN_PANEL, Quad};
+use super::simd::{Isa, Solving, Vector};
+use crate::{Aligned, BLANK, PANEL, Square};
+
+/// The most nodes along an axis, and one more than the highest degree.
+pub const MOST_ORDER: usize = PANEL;
+/// Moments of the second cell that are taken together.
+const GROUP: usize = 2 * QUAD;
+/// Coefficients along each axis. A group reads past the highest degree by less than its size, and finds zeros there.
+const STRIDE: usize = MOST_ORDER + GROUP;
+
+/// One moment of each of a cell's variables, or values at the nodes of the first axis.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct Lanes(pub [f64; PANEL]);
+
+const ZEROS: Lanes = Lanes([0.0; PANEL]);
+
+/// The monomials of three coordinates, in order of degree.
+pub struct Monomials {
+    /// What one power of each coordinate counts for in the degree.
+    costs: [usize; 3],
+    exponents: Vec<[usize; 3]>,
+    /// Where each one's coefficient is in a [`Polynomial`], and then a group of zeros.
+    offsets: Vec<u32>,
+    /// How many have a degree below each number.
+    below: [usize; MOST_ORDER + 1],
+}
+
+impl Monomials {
+    /// A power of the first coordinate counts for 1, and of the others for these: more along an axis where cells are
+    /// thin, and [`MOST_ORDER`] where they are flat.
+    pub fn new([second, third]: [usize; 2]) -> Self {
+        let costs = [1, second.max(1), third.max(1)];
+        let (mut exponents, mut below) = (Vec::new(), [0; MOST_ORDER + 1]);
+        for degree in 0..MOST_ORDER {
+            exponents.extend(lines(costs, degree + 1).map(|(j, k, length)| [length - 1, j, k]));
+            below[degree + 1] = exponents.len();
+        }
+        let offsets = exponents.iter().map(|&[i, j, k]| (i + STRIDE * (j + STRIDE * k)) as u32);
+        Self { costs, offsets: offsets.chain([0; GROUP]).collect(), exponents, below }
+    }
+
+    /// Those of a degree below `order`.
+    pub fn below(&self, order: usize) -> &[[usize; 3]] {
+        &self.exponents[..self.below[order]]
+    }
+
+    /// How many products of a coefficient and a moment a translation takes at this order.
+    pub fn products(&self, order: usize) -> usize {
+        (0..order)
+            .map(|degree| (self.below[degree + 1] - self.below[degree]) * self.below[order - degree])
+            .sum()
+    }
+
+    /// What one power of each coordinate counts for in the degree.
+    pub fn costs(&self) -> [usize; 3] {
+        self.costs
+    }
+}
+
+/// The powers of the last two coordinates that have a degree below `order`, and how many of the first go with each.
+#[inline(always)]
+fn lines([_, second, third]: [usize; 3], order: usize) -> impl Iterator<Item = (usize, usize, usize)> {
+    (0..order.div_ceil(third)).flat_map(move |k| {
+        let left = order - k * third;
+        (0..left.div_ceil(second)).map(move |j| (j, k, left - j * second))
+    })
+}
+
+/// Chebyshev's polynomials in terms of `t^i / i!`, and the sum of the sizes of their coefficients in terms of `t^i`.
+static POWERS: LazyLock<(Aligned<Square>, [f64; MOST_ORDER])> = LazyLock::new(|| {
+    let mut powers = BLANK;
+    (powers[0][0], powers[1][1]) = (1.0, 1.0);
+    for (degree, i) in (2..MOST_ORDER).flat_map(|degree| (0..=degree).map(move |i| (degree, i))) {
+        let raised = i.checked_sub(1).map_or(0.0, |i| 2.0 * powers[degree - 1][i]);
+        powers[degree][i] = raised - powers[degree - 2][i];
+    }
+    let norms = powers.map(|polynomial| polynomial.iter().map(|power| power.abs()).sum());
+    let factorial = |i: usize| (1..=i).map(|factor| factor as f64).product::<f64>();
+    (Aligned(powers.map(|polynomial| std::array::from_fn(|i| polynomial[i] * factorial(i)))), norms)
+});
+
+/// The nodes along one axis of a box.
+#[derive(Clone, Copy)]
+pub struct Axis<'a> {
+    /// How many: 1 or a multiple of 4, and on the first axis [`MOST_ORDER`].
+    pub order: usize,
+    /// Half the side of the box.
+    pub half: f64,
+    /// What the value at each node adds to each Chebyshev coefficient.
+    pub transform: &'a Aligned<Square>,
+}
+
+/// How a [`Polynomial`] came out.
+#[derive(Clone, Copy, Debug)]
+pub struct Fit {
+    /// Its degree is below this.
+    pub order: usize,
+    /// The sum of the sizes of the Chebyshev coefficients that were cut off. It bounds what they come to in the box.
+    pub dropped: f64,
+    /// The value near the middle of the box, which is kept apart.
+    pub constant: f64,
+    /// A bound on the sum of the sizes of all its other terms in the box. Rounding is in proportion to it.
+    pub variation: f64,
+}
+
+/// A polynomial on a box about the origin, and the room to make and use one.
+pub struct Polynomial {
+    /// A line along the first axis for each node of the others: values at first, and then coefficients.
+    lines: Vec<Lanes>,
+    spare: Vec<Lanes>,
+    /// `g`, which is zero but for the lines that are `written`.
+    coefficients: Vec<f64>,
+    written: Vec<usize>,
+    order: usize,
+    constant: f64,
+}
+
+impl Default for Polynomial {
+    fn default() -> Self {
+        let (lines, spare) = (vec![ZEROS; MOST_ORDER.pow(2)], vec![ZEROS; MOST_ORDER.pow(2)]);
+        Self {
+            lines,
+            spare,
+            coefficients: vec![0.0; STRIDE.pow(3)],
+            written: Vec::new(),
+            order: 0,
+            constant: 0.0,
+        }
+    }
+}
+
+impl Polynomial {
+    /// Where to write the values at the nodes before a [fit](Self::fit), if the last two axes have these orders. The
+    /// second varies faster than the third.
+    pub fn values(&mut self, [second, third]: [usize; 2]) -> &mut [[f64; PANEL]] {
+        bytemuck::cast_slice_mut(&mut self.lines[..second * third])
+    }
+
+    /// Interpolates the values, and keeps the lowest order that drops at most `tolerance`, or else `most_order`.
+    pub fn fit(&mut self, monomials: &Monomials, axes: [Axis; 3], tolerance: f64, most_order: usize) -> Fit {
+        let (costs, orders) = (monomials.costs, [axes[1].order, axes[2].order]);
+        Family::current().run(Fitting { polynomial: self, costs, axes, orders, tolerance, most_order })
+    }
+
+    /// Writes the covariances of two cells' variables as [`rotate`](super::quads::rotate) does, or if there is room
+    /// for only one quad, the first of those with the same bits. The monomials are those of the fit.
+    pub fn translate(
+        &mut self,
+        monomials: &Monomials,
+        rows: &[Lanes],
+        columns: &[Lanes],
+        quads: &mut [Quad],
+    ) {
+        let terms = monomials.below[self.order];
+        self.spare.resize(self.spare.len().max(terms + GROUP), ZEROS);
+        let (rows, columns) = (&rows[..terms], &columns[..terms]);
+        Family::current().run(Translating { polynomial: self, monomials, rows, columns, quads });
+    }
+}
+
+struct Fitting<'a> {
+    polynomial: &'a mut Polynomial,
+    costs: [usize; 3],
+    axes: [Axis<'a>; 3],
+    /// Of the last two axes.
+    orders: [usize; 2],
+    tolerance: f64,
+    most_order: usize,
+}
+
+impl Job for Fitting<'_> {
+    type Output = Fit;
+
+    #[inline(always)]
+    fn run<I: Isa>(mut self, isa: I) -> Fit {
+        let constant = self.interpolate(isa);
+        let (order, dropped, variation) = self.cut_off();
+        self.convert(isa, order);
+        (self.polynomial.order, self.polynomial.constant) = (order, constant);
+        Fit { order, dropped, constant, variation }
+    }
+}
+
+impl Fitting<'_> {
+    /// Turns the values, less the one that it returns, into Chebyshev coefficients.
+    #[inline(always)]
+    fn interpolate<I: Isa>(&mut self, isa: I) -> f64 {
+        let (Polynomial { lines, spare, .. }, [second, third]) = (&mut *self.polynomial, self.orders);
+        let count = second * third;
+        let constant = lines[third / 2 * second + second / 2].0[PANEL / 2];
+        lines[..count].iter_mut().for_each(|line| line.0.iter_mut().for_each(|value| *value -= constant));
+        let Aligned(weights) = self.axes[0].transform;
+        for four in lines[..count.next_multiple_of(QUAD)].as_chunks_mut::<QUAD>().0 {
+            *four = combine(isa, PANEL, |node| &weights[node], |node, nth| four[nth].0[node]);
+        }
+        for (Axis { order, transform: Aligned(weights), .. }, step) in
+            [(self.axes[1], 1), (self.axes[2], second)]
+        {
+            if order == 1 {
+                continue;
+            }
+            for outer in (0..count).step_by(order * step) {
+                for (first, degree) in
+                    (outer..outer + step).flat_map(|at| (0..order / QUAD).map(move |d| (at, d)))
+                {
+                    let line = |node: usize| &lines[first + node * step].0;
+                    let four: [_; QUAD] =
+                        combine(isa, order, line, |node, nth| weights[node][degree * QUAD + nth]);
+                    (0..QUAD).for_each(|nth| spare[first + (degree * QUAD + nth) * step] = four[nth]);
+                }
+            }
+            std::mem::swap(lines, spare);
+        }
+        constant
+    }
+
+    /// The order that will do, what it drops, and the variation.
+    #[inline(always)]
+    fn cut_off(&self) -> (usize, f64, f64) {
+        let (lines, [second, third], norms) = (&self.polynomial.lines, self.orders, &POWERS.1);
+        // By the degree in the last two coordinates, and then by the power of the first.
+        let (mut sizes, mut weighted) = ([ZEROS; MOST_ORDER + 1], [0.0; PANEL]);
+        for (k, plane) in lines.chunks(second).take(third).enumerate() {
+            for (j, Lanes(line)) in plane.iter().enumerate() {
+                let Lanes(sizes) = &mut sizes[MOST_ORDER.min(j * self.costs[1] + k * self.costs[2])];
+                for i in 0..PANEL {
+                    sizes[i] += line[i].abs();
+                    weighted[i] += line[i].abs() * (norms[j] * norms[k]);
+                }
+            }
+        }
+        let mut by_degree = [0.0; 2 * MOST_ORDER];
+        for degree in 0..=MOST_ORDER {
+            (0..PANEL).for_each(|i| by_degree[degree + i] += sizes[degree].0[i]);
+        }
+        let (mut order, mut dropped) = (self.most_order, by_degree[self.most_order..].iter().sum::<f64>());
+        while order > 1 && dropped + by_degree[order - 1] <= self.tolerance {
+            order -= 1;
+            dropped += by_degree[order];
+        }
+        (order, dropped, crate::dot(&weighted, norms))
+    }
+
+    /// Writes `g` from the Chebyshev coefficients of a degree below `order`.
+    #[inline(always)]
+    fn convert<I: Isa>(&mut self, isa: I, order: usize) {
+        let Polynomial { lines: work, coefficients, written, .. } = &mut *self.polynomial;
+        let ([second, third], [_, by_second, by_third], Aligned(powers)) =
+            (self.orders, self.costs, &POWERS.0);
+        let planes = third.min(order.div_ceil(by_third));
+        let in_plane = |k: usize| second.min((order - k * by_third).div_ceil(by_second));
+        for k in 0..planes {
+            let (plane, count) = (&mut work[k * second..], in_plane(k));
+            for (j, line) in plane[..count].iter_mut().enumerate() {
+                let length = order - j * by_second - k * by_third;
+                [*line] = combine(isa, length, |i| &powers[i], |i, _| line.0[i]);
+            }
+            // A polynomial has only the powers of its own parity, and none above its degree.
+            for j in 0..count {
+                let terms = (count - j).div_ceil(2);
+                [plane[j]] = combine(isa, terms, |t| &plane[j + 2 * t].0, |t, _| powers[j + 2 * t][j]);
+            }
+        }
+        let mut scales = [[1.0; MOST_ORDER]; 3];
+        for (scales, Axis { half, .. }) in scales.iter_mut().zip(self.axes) {
+            let inverse = if half > 0.0 { 1.0 / half } else { 0.0 };
+            (1..order).for_each(|power| scales[power] = scales[power - 1] * inverse);
+        }
+        written.drain(..).for_each(|at| coefficients[at..][..PANEL].fill(0.0));
+        for (k, j) in (0..planes).flat_map(|k| (0..in_plane(k)).map(move |j| (k, j))) {
+            let terms = (planes.min((order - j * by_second).div_ceil(by_third)) - k).div_ceil(2);
+            let line = |t: usize| &work[(k + 2 * t) * second + j].0;
+            let [Lanes(line)] = combine(isa, terms, line, |t, _| powers[k + 2 * t][k]);
+            let (at, scale) = (STRIDE * (j + STRIDE * k), scales[1][j] * scales[2][k]);
+            for (i, coefficient) in coefficients[at..][..PANEL].iter_mut().enumerate() {
+                *coefficient = line[i] * scales[0][i] * scale;
+            }
+            written.push(at);
+        }
+    }
+}
+
+struct Translating<'a> {
+    polynomial: &'a mut Polynomial,
+    monomials: &'a Monomials,
+    rows: &'a [Lanes],
+    columns: &'a [Lanes],
+    quads: &'a mut [Quad],
+}
+
+impl Job for Translating<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) {
+        let Self { polynomial, monomials, rows, columns, quads } = self;
+        let Polynomial { spare: local, coefficients, order, constant, .. } = polynomial;
+        let (terms, is_whole) = (rows.len(), quads.len() > 1);
+        // First the local expansion: for each moment of the columns, its coefficient in each row.
+        let (mut degree, group) = (0, if is_whole { QUAD } else { GROUP });
+        for first in (0..terms).step_by(group) {
+            while monomials.below[degree + 1] <= first {
+                degree += 1;
+            }
+            let offsets = &monomials.offsets[..monomials.below[*order - degree]];
+            let rows = &rows[..offsets.len()];
+            let starts: [u32; GROUP] = *monomials.offsets[first..].first_chunk().expect("they are padded");
+            // SAFETY: every degree has a monomial, so the degrees of a group exceed its first by less than its size.
+            // The two exponents then add up to less than `STRIDE` on each axis.
+            let g = |e: usize, f: usize| unsafe {
+                *coefficients.as_ptr().add(starts[f] as usize).add(*offsets.get_unchecked(e) as usize)
+            };
+            if is_whole {
+                local[first..][..QUAD].copy_from_slice(&combine::<I, QUAD>(
+                    isa,
+                    rows.len(),
+                    |e| &rows[e].0,
+                    g,
+                ));
+            } else {
+                let sums: [_; GROUP] = combine_quads(isa, rows, g);
+                local[first..].iter_mut().zip(sums).for_each(|(to, sum)| to.0[..QUAD].copy_from_slice(&sum));
+            }
+        }
+        for (Lanes(local), [i, j, k]) in local.iter_mut().zip(&monomials.exponents[..terms]) {
+            let sign = 1.0 - 2.0 * ((i + j + k) % 2) as f64;
+            local.iter_mut().for_each(|lane| *lane *= sign);
+        }
+        // The constant is by far the largest term, so it comes last and is rounded least.
+        let (local, flat) = (&local[..terms], rows[0].0.map(|moment| moment * *constant));
+        for (c, quads) in quads.chunks_mut(QUADS_IN_PANEL).enumerate() {
+            let weight = |f: usize, v: usize| columns[f].0.as_chunks::<QUAD>().0[c % QUADS_IN_PANEL][v];
+            if is_whole {
+                let four: [_; QUAD] = combine(isa, terms, |f| &local[f].0, weight);
+                for (r, quad) in quads.iter_mut().enumerate() {
+                    (0..QUAD).for_each(|v| quad[v] = four[v].0.as_chunks().0[r]);
+                }
+            } else {
+                quads[0] = combine_quads(isa, local, weight);
+            }
+            for (quad, &flat) in quads.iter_mut().zip(flat.as_chunks().0) {
+                (0..QUAD).for_each(|v| quad[v] = isa.add_multiple(quad[v], flat, weight(0, v)));
+            }
+        }
+    }
+}
+
+/// `N` sums of `count` lines, each with its own weights.
+#[inline(always)]
+fn combine<'a, I: Isa, const N: usize>(
+    _: I,
+    count: usize,
+    line: impl Fn(usize) -> &'a [f64; PANEL],
+    weight: impl Fn(usize, usize) -> f64,
+) -> [Lanes; N] {
+    let (mut combined, lanes) = ([ZEROS; N], I::Double::LANES);
+    for lane in (0..PANEL).step_by(2 * lanes) {
+        // SAFETY: the first argument proves the features, and two vectors divide a panel.
+        unsafe {
+            let mut sums = [[I::Double::zero(); 2]; N];
+            for term in 0..count {
+                let start = line(term).as_ptr().add(lane);
+                let line = [I::Double::load(start), I::Double::load(start.add(lanes))];
+                for (nth, sums) in sums.iter_mut().enumerate() {
+                    let weight = I::Double::splat(weight(term, nth));
+                    *sums = [line[0].mul_add(weight, sums[0]), line[1].mul_add(weight, sums[1])];
+                }
+            }
+            for (Lanes(line), sums) in combined.iter_mut().zip(sums) {
+                sums[0].store(line.as_mut_ptr().add(lane));
+                sums[1].store(line.as_mut_ptr().add(lane + lanes));
+            }
+        }
+    }
+    combined
+}
+
+/// The first four lanes of [`combine`], with the same bits.
+#[inline(always)]
+fn combine_quads<I: Isa, const N: usize>(
+    isa: I,
+    lines: &[Lanes],
+    weight: impl Fn(usize, usize) -> f64,
+) -> [[f64; QUAD]; N] {
+    let mut sums = [[0.0; QUAD]; N];
+    for (term, Lanes(line)) in lines.iter().enumerate() {
+        for (nth, sum) in sums.iter_mut().enumerate() {
+            *sum = isa.add_multiple(*sum, line.as_chunks().0[0], weight(term, nth));
+        }
+    }
+    sums
+}
