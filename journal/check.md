@@ -81,9 +81,9 @@ double cast is stopped for being narrow, not for being double; the types are wha
 
 The multiscale method has an orthogonal basis `W` and a triangular `U`. With `F = U' W' Sigma W U - I`,
 
-    logdet Sigma = -2 log det U + tr F - |F|^2 / 2 + r,    |r| <= m |F|^2 / (3 (1 - m))
+    logdet Sigma = -2 log det U + tr F - |F|^2 / 2 + r,    |r| <= |F| |F^2| / (3 (1 - m))
 
-where `m` bounds the eigenvalues of `F` in size. The sites that fill the last cells have variance 1 and the value 0, and add
+where `m` bounds the eigenvalues of `F` in size, and their cubes are bounded by Cauchy and Schwarz. The sites that fill the last cells have variance 1 and the value 0, and add
 nothing to either side. The details' part of `tr F` is computed from the weights and the matrix. The coarse part is left to the
 check above, with four times its margin, which fails with a chance below `4 exp(-40)`. That leaves `|F|^2 = tr A`, for `A = F^2`.
 The probes give `H = G'AG`. They are drawn from the parameters and the attempt's number, and the choice of predictors never sees them.
@@ -97,9 +97,20 @@ for one such chi-squared `c`: `|A G1|^2 / |A|^2` is a weighted mean of them, and
 over all splits is 225 times the mean square of `H` off its diagonal, and obeys the same bound, again by convexity. By Markov's
 inequality with `a |A|^2 = 10.5`, `|A|` is at most 18.5 times that root mean square, but for `exp(-28.3)`. And `m^2 <= |A|`.
 
-**Its trace.** By Laurent and Massart's inequality, the mean of the diagonal of `H` is at most `2 sqrt(t/30) |A|` below `tr A`, and
-at most `(2 sqrt(t/30) + 2t/30) |A|` above, but for `exp(-t)` each. At `t = 28.3` these are within 1.95 and 3.9. The more directions
-`F` is spread over, the smaller `|A|` is beside `tr A`, and the narrower the bound.
+**Its trace.** By Laurent and Massart's inequality, the mean of the diagonal of `H` is at most `2 sqrt(t/30) |A|` below `tr A`, but for
+`exp(-t)`. At `t = 28.3` that is within `1.95 |A|`. Their bound for the other side is twice as wide, so we use the *least* entry of the
+diagonal. Each entry has mean `tr A` and variance `2 |A|^2`, so by Cantelli's inequality it exceeds `tr A + x |A|` with a chance of at most
+`2 / (2 + x^2)`. The entries are independent, and all 30 do with a chance below `exp(-t)` for `x = 1.78`. The more directions `F` is
+spread over, the smaller `|A|` is beside `tr A`, and the narrower the bound.
+
+**More probes.** The same three steps with `s` in place of 30 give the margins in `check/probes.rs`, where a test does the sums. The
+method takes 62 or 126; [policy](policy.md) says why. The check of first order, of the coarse matrix, uses 30 of them.
+
+| Probes | `A` over the overlaps | mean | least | the first times the second |
+|---|---|---|---|---|
+| 30 | 18.5 | 1.95 | 1.78 | 36 |
+| 62 | 5.85 | 1.36 | 1.08 | 8.0 |
+| 126 | 3.11 | 0.95 | 0.72 | 3.0 |
 
 That is three tails where the first check has four, 1.5e-12 an attempt, and the same one more for damage to `z`. An evaluation may
 make three such attempts before it gives way to the whole factor.

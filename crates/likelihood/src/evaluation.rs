@@ -39,12 +39,13 @@ impl Evaluation {
         if attempt.retries.last().is_some_and(|retry| retry.reason == Reason::Damaged) {
             problem.forget();
         }
-        let setup = Arc::new(attempt.setup(problem)?);
+        let mut setup = attempt.setup(problem)?;
         let targets =
             attempt.request.predict.as_ref().map(|new| Targets::new(problem.dataset(), &setup.design, new));
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
         let layout = attempt.layout(problem.dataset().len(), gang.nodes);
-        let budget = budget::choose(problem, &setup, &attempt, &layout)?;
+        let budget = budget::choose(problem, &mut setup, &attempt, &layout)?;
+        let setup = Arc::new(setup);
         let factor: Box<dyn Factor> = match layout {
             Layout::Whole(tiling) => {
                 let whole = Whole::new(
@@ -143,6 +144,12 @@ impl Evaluation {
     }
 
     fn failed(&self, spent: Tally) -> Failed<'_> {
-        Failed { attempt: &self.attempt, budget: self.budget, order: self.factor.order(), spent }
+        Failed {
+            attempt: &self.attempt,
+            budget: self.budget,
+            probes: self.setup.probes,
+            order: self.factor.order(),
+            spent,
+        }
     }
 }

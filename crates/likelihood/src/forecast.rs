@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::check::PROBES;
 use crate::methods::multiscale::{self, Difficulty, Multiscale};
 use crate::methods::whole;
 use crate::policy::{Attempt, Layout, Refusal, budget};
@@ -86,7 +85,7 @@ impl<'a> Forecast<'a> {
 
     fn cost(&self, nodes: usize) -> Cost {
         let (request, denser) = (&self.attempt.request, self.attempt.memory_factor);
-        let vectors = 1 + request.mean.terms() + PROBES;
+        let vectors = 1 + request.mean.terms() + self.attempt.probes().count;
         match self.attempt.layout(self.n, nodes) {
             Layout::Whole(tiling) => {
                 whole::forecast::cost(&tiling, self.machine, vectors, request.new_sites(), denser)
@@ -101,9 +100,9 @@ impl<'a> Forecast<'a> {
 impl Difficulty {
     /// Takes a few seconds. Nothing if the attempt is by the whole factor, or is likely to give way to that.
     pub fn measure(problem: &Problem, attempt: &Attempt) -> Result<Option<Self>, Refusal> {
-        let (setup, layout) = (attempt.setup(problem)?, attempt.layout(problem.dataset().len(), 1));
+        let (mut setup, layout) = (attempt.setup(problem)?, attempt.layout(problem.dataset().len(), 1));
         let Layout::Multiscale(shape) = layout else { return Ok(None) };
-        let budget = budget::choose(problem, &setup, attempt, &layout)?;
+        let budget = budget::choose(problem, &mut setup, attempt, &layout)?;
         Ok(Multiscale::new(problem, Arc::new(setup), shape, budget).difficulty())
     }
 }

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use tile::{Cast, Dense, PANEL};
 
-use crate::check::{Grams, PROBES};
+use crate::check::{Grams, Probes};
 use crate::problem::Ordered;
 use crate::request::Method;
 
@@ -21,6 +21,7 @@ pub(crate) struct Setup {
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
+    pub probes: Probes,
     seed: [u8; 32],
     method: Method,
 }
@@ -33,7 +34,7 @@ impl Setup {
         let covariance = Arc::new(Covariance::new(&model.scaled(scale * scale)));
         let seed = model.seed().map(|word| word.wrapping_add(nth.into()).to_le_bytes());
         let seed = seed.as_flattened().try_into().expect("four words");
-        Self { covariance, design, exponent, seed, method }
+        Self { covariance, design, exponent, probes: Probes::FEWEST, seed, method }
     }
 
     /// What a scaled value of 1 is in the data's units.
@@ -53,7 +54,7 @@ impl Setup {
 
     /// The data's vectors and the probes.
     pub fn vectors(&self) -> usize {
-        self.data_vectors() + PROBES
+        self.data_vectors() + self.probes.count
     }
 
     /// How many panels all the vectors take.
@@ -78,7 +79,7 @@ impl Setup {
     }
 
     /// Draws one stream of the probes' entries: the same on every node, and new for every point and attempt.
-    pub fn probes(&self, stream: u64) -> impl FnMut() -> f64 + use<> {
+    pub fn draw(&self, stream: u64) -> impl FnMut() -> f64 + use<> {
         let mut rng = ChaCha8Rng::from_seed(self.seed);
         rng.set_stream(stream << 1 | self.method as u64);
         move || rng.sample(StandardNormal)

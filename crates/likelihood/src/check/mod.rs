@@ -8,6 +8,7 @@ mod grams;
 mod kriging;
 mod measure;
 mod moments;
+mod probes;
 mod rounding;
 
 use std::f64::consts::TAU;
@@ -19,9 +20,10 @@ use self::grams::Direction;
 pub(crate) use self::grams::Grams;
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 pub(crate) use self::moments::Moments;
+pub(crate) use self::probes::Probes;
 pub(crate) use self::rounding::Sensitivity;
 
-/// With the values and an intercept, the probes make a block of 32 vectors.
+/// The probes that the check of first order takes. Where there are more, for that of second order, it leaves them out.
 pub(crate) const PROBES: usize = 30;
 /// `|F|` is at most this many times the root mean square of `|Fg|`.
 pub(crate) const NORM_MARGIN: f64 = 4.13;
@@ -246,13 +248,6 @@ impl Checked {
 /// The largest `|F|` that is expected to pass, for a log-likelihood of this size.
 pub(crate) fn tolerated_norm(loglik: f64) -> f64 {
     2.0 * TOLERANCE * loglik.abs() / TRACE_MARGIN
-}
-
-/// The largest `|F|^2` that is expected to pass the check of second order. Its margin narrows as more sites
-/// spread `F` over more directions.
-pub(crate) fn tolerated_squared_norm(loglik: f64, n: usize) -> f64 {
-    let margin = (300.0 / (n as f64).sqrt()).max(1.0);
-    4.0 * TOLERANCE * loglik.abs() / margin
 }
 
 #[cfg(test)]

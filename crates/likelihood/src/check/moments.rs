@@ -6,14 +6,8 @@
 use serde::{Deserialize, Serialize};
 use tile::{Dense, PANEL};
 
-use super::{Grams, PROBES, TRACE_MARGIN, accumulate};
+use super::{Grams, PROBES, Probes, TRACE_MARGIN, accumulate};
 
-/// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes.
-pub(super) const OVERLAP_MARGIN: f64 = 18.5;
-/// The mean of `|Fg|^2` is at most this many times `|F^2|` below `|F|^2`.
-const MEAN_MARGIN: f64 = 1.95;
-/// The least of them is at most this many times `|F^2|` above `|F|^2`.
-const LEAST_MARGIN: f64 = 1.78;
 /// Damage to the sweeps is taken to be at most this many times the asymmetry that it leaves.
 const DAMAGE_MARGIN: f64 = 100.0;
 
@@ -66,8 +60,11 @@ impl Moments {
 
     /// Completes `grams`, which has the sums over sites, and judges `F`. Nothing if the check is of first order.
     pub(super) fn judge(&self, grams: &mut Grams) -> Option<SecondOrder> {
-        let vectors = self.squares.len().isqrt();
-        let data = vectors.checked_sub(PROBES)?;
+        let vectors = Some(self.squares.len().isqrt()).filter(|&vectors| vectors > 0)?;
+        let data = grams.residual.len().isqrt();
+        let probes = Probes::ALL.into_iter().find(|probes| data + probes.count == vectors);
+        let probes = probes.expect("the margins are known for every count of probes");
+        let count = probes.count as f64;
         let (across, squares) = (|a, b| self.across[a * vectors + b], |a, b| self.squares[a * vectors + b]);
         for (a, b) in itertools::iproduct!(0..data, 0..data) {
             // `z' inv(I + F) z` is `z'z` but for third powers, so it is counted too.
@@ -79,20 +76,22 @@ impl Moments {
         }
         let over_pairs = |entry: &dyn Fn(usize, usize) -> f64| {
             let pairs = (data..vectors).flat_map(|a| (data..a).map(move |b| entry(a, b).powi(2)));
-            (pairs.sum::<f64>() / (PROBES * (PROBES - 1) / 2) as f64).sqrt()
+            (pairs.sum::<f64>() / (count * (count - 1.0) / 2.0)).sqrt()
         };
-        let squared_norm = (data..vectors).map(|probe| squares(probe, probe)).sum::<f64>() / PROBES as f64;
-        let of_square = OVERLAP_MARGIN * over_pairs(&squares);
+        let squared_norm = (data..vectors).map(|probe| squares(probe, probe)).sum::<f64>() / count;
+        let of_square = probes.overlap_margin * over_pairs(&squares);
         let least = (data..vectors).map(|probe| squares(probe, probe)).fold(squared_norm, f64::min);
-        let (above, below) =
-            (MEAN_MARGIN * of_square, squared_norm - (least - LEAST_MARGIN * of_square).max(0.0));
+        let (above, below) = (
+            probes.mean_margin * of_square,
+            squared_norm - (least - probes.least_margin * of_square).max(0.0),
+        );
         let damage = DAMAGE_MARGIN * over_pairs(&|a, b| across(a, b) - across(b, a));
         let second = above.max(below) + damage * (2.0 * squared_norm.sqrt() + damage);
         // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
         let largest = of_square.sqrt();
         let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
         // Regressions leave no trace but for rounding. If the probes prove one, they were given another matrix.
-        let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / PROBES as f64;
+        let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / count;
         let surplus = if trace.abs() <= TRACE_MARGIN * squared_norm.sqrt() { 0.0 } else { trace.abs() };
         Some(SecondOrder { squared_norm, error: second / 2.0 + third + surplus, largest })
     }
@@ -107,8 +106,12 @@ mod tests {
 
     /// What the probes measure of a diagonal `F`, with one vector of data.
     fn measured(eigenvalues: &[f64], seed: u64) -> Moments {
+        measured_by(Probes::FEWEST, eigenvalues, seed)
+    }
+
+    fn measured_by(probes: Probes, eigenvalues: &[f64], seed: u64) -> Moments {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
-        let g = Dense::from_fn(1 + PROBES, eigenvalues.len(), |_, _| rng.sample(StandardNormal));
+        let g = Dense::from_fn(1 + probes.count, eigenvalues.len(), |_, _| rng.sample(StandardNormal));
         let z = Dense::from_fn(g.rows(), g.cols(), |r, c| (f64::from(r > 0) + eigenvalues[c]) * g.get(r, c));
         Moments::of(&g, z, 1)
     }
@@ -119,9 +122,11 @@ mod tests {
 
     #[test]
     fn the_bounds_hold_whether_the_defect_is_spread_or_in_one_direction() {
-        for (rank, spike, seed) in itertools::iproduct!([0, 1, 20, 1_000], [0.0, 1e-4, 0.03], 0..20) {
+        for (probes, rank, spike, seed) in
+            itertools::iproduct!(Probes::ALL, [0, 1, 20, 1_000], [0.0, 1e-4, 0.03], 0..20)
+        {
             let eigenvalues = [[1e-4, -1e-4].repeat(rank), vec![spike]].concat();
-            let f = judged(&measured(&eigenvalues, seed));
+            let f = judged(&measured_by(probes, &eigenvalues, seed));
             let beyond_trace: f64 = eigenvalues.iter().map(|f| f.ln_1p() - f).sum();
             assert!((beyond_trace + f.squared_norm / 2.0).abs() <= f.error && f.largest >= spike);
         }
@@ -140,19 +145,5 @@ mod tests {
             squares.squares[row * (1 + PROBES) + column] = bad;
             assert!(!judged(&across).error.is_finite() && !judged(&squares).error.is_finite());
         }
-    }
-
-    #[test]
-    fn the_margins_have_the_stated_confidence() {
-        // Three tails of exp(-t) each. The names are those of `journal/check.md`.
-        let (t, s, half, theta) = (28.3, PROBES as f64, PROBES as f64 / 2.0, 10.5);
-        assert!(2.0 * (t / s).sqrt() <= MEAN_MARGIN);
-        assert!(s * (2.0 / (2.0 + LEAST_MARGIN.powi(2))).ln() <= -t);
-        // The density of a chi-squared with `half` degrees of freedom, over even steps in its logarithm.
-        let points = || (-30_000..6_000).map(|step| (f64::from(step) / 1e3).exp());
-        let density = |x: f64| x.powf(half / 2.0) * (-x / 2.0).exp();
-        let mean = points().map(|x| density(x) * (1.0 + 2.0 * theta * x).powf(-half / 2.0)).sum::<f64>()
-            / points().map(density).sum::<f64>();
-        assert!(theta * (half / OVERLAP_MARGIN).powi(2) + mean.ln() <= -t);
     }
 }

@@ -10,7 +10,7 @@ use geometry::{Hierarchy, Level};
 use serde::{Deserialize, Serialize};
 use tile::{Cast, PANEL, QUAD, QUADS_IN_PANEL, Square};
 
-use super::moments::OVERLAP_MARGIN;
+use super::probes::Probes;
 use super::{PROBES, accumulate};
 
 /// Multiplying by an orthogonal matrix of order `k` adds at most `k^1.5` roundoffs to the error of a square, as a
@@ -74,7 +74,7 @@ impl Sensitivity {
     /// A bound on the Frobenius norm of the inverse of the matrix that has a Cholesky factor.
     pub(super) fn inverse_norm(&self) -> f64 {
         let squares: f64 = self.overlaps.iter().map(|overlap| overlap * overlap).sum();
-        OVERLAP_MARGIN * (squares / self.overlaps.len().max(1) as f64).sqrt()
+        Probes::FEWEST.overlap_margin * (squares / self.overlaps.len().max(1) as f64).sqrt()
     }
 
     /// A matrix's entries add up, in size, to at most its order times its Frobenius norm.

@@ -3,6 +3,7 @@
 use covariance::MeanError;
 use serde::{Deserialize, Serialize};
 
+use crate::check::Probes;
 use crate::graph::Tally;
 use crate::methods::multiscale::Shape;
 use crate::methods::whole;
@@ -102,6 +103,16 @@ impl Attempt {
             self.method,
             self.retries.len() as u32,
         ))
+    }
+
+    /// The probes that it takes, unless its pilot asks for more. A second try takes the most: they cost less than
+    /// the more accurate regressions that they save.
+    pub(crate) fn probes(&self) -> Probes {
+        match (self.method, self.budget) {
+            (Method::Multiscale, Budget::Given(_)) => Probes::MOST,
+            (Method::Multiscale, _) => Probes::USUAL,
+            _ => Probes::FEWEST,
+        }
     }
 
     /// For `n` sites on a gang of `nodes`.

@@ -2,10 +2,10 @@
 //! method `|F|^2` itself.
 
 use super::attempt::{Attempt, Budget, Layout};
-use super::pilot::{Pilot, Singular};
+use super::pilot::{Guess, Pilot, Singular};
 use super::repeats;
 use super::verdict::Refusal;
-use crate::check::{self, NORM_MARGIN, VARIANCE_TOLERANCE};
+use crate::check::{self, NORM_MARGIN, Probes, TOLERANCE, VARIANCE_TOLERANCE};
 use crate::problem::Problem;
 use crate::setup::Setup;
 use crate::tiled::Tiling;
@@ -13,40 +13,53 @@ use crate::tiled::Tiling;
 /// The whole factor's predicted budget is stretched by this, to where the bound is about a third of the tolerance
 /// and seldom all of it.
 const WHOLE_STRETCH: f64 = 1.2;
-/// Likewise, for the multiscale method. More saves about what the second attempts cost (`journal/multiscale.md`).
-const MULTISCALE_STRETCH: f64 = 0.8;
+/// The multiscale method's budget takes `F^2` to have an effective rank of one for this many sites. On even sites it
+/// has one for about 20, so this leaves room for a factor whose errors gather in a few places (`journal/policy.md`).
+const SITES_A_RANK: f64 = 320.0;
+/// The share of the tolerance that each order of the check's terms may then take.
+const SHARE: f64 = 0.7;
+/// With a smaller log-likelihood for each site, the regressions are so dear that the most probes are worth having.
+const SMALL: f64 = 0.1;
 /// Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
 const MOST_SIZE: f64 = 30.0;
 
-/// Zero stands for all double. Fails if the matrix is plainly singular.
+/// Also sets how many probes the check takes. A budget of zero stands for all double. Fails if the matrix is plainly singular.
 pub(crate) fn choose(
     problem: &Problem,
-    setup: &Setup,
+    setup: &mut Setup,
     attempt: &Attempt,
     layout: &Layout,
 ) -> Result<f64, Refusal> {
     if attempt.request.model.nugget() == 0.0 {
         repeats::refuse(problem)?;
     }
-    let n = problem.dataset().len();
+    setup.probes = attempt.probes();
+    let n = problem.dataset().len() as f64;
     let known = match attempt.budget {
         Budget::Predicted => None,
-        Budget::Informed(size) => Some(size / n as f64),
+        Budget::Informed(size) => Some(Guess { size: size / n, misfit: 1.0 }),
         Budget::Given(budget) => return Ok(budget),
         Budget::AllDouble => return Ok(0.0),
     };
     let pilot = Pilot::new(problem, setup);
-    let size = known.map_or_else(|| pilot.size(), Ok).map(|size| size.min(MOST_SIZE) * n as f64);
+    let guess = known.map_or_else(|| pilot.guess(), Ok);
     match layout {
-        Layout::Multiscale(_) => match size {
-            Ok(size) => Ok(MULTISCALE_STRETCH * check::tolerated_squared_norm(size, n)),
-            Err(Singular { row }) => Err(Refusal::NotPositiveDefinite { row: row + 1 }),
-        },
+        Layout::Multiscale(_) => {
+            let Guess { size, misfit } =
+                guess.map_err(|Singular { row }| Refusal::NotPositiveDefinite { row: row + 1 })?;
+            if size < SMALL {
+                setup.probes = Probes::MOST;
+            }
+            let allowed = SHARE * 2.0 * TOLERANCE * n * size.min(MOST_SIZE);
+            let misfit = misfit.max(1.0) * (MOST_SIZE / size).min(1.0);
+            Ok(setup.probes.tolerated(allowed, n / SITES_A_RANK, misfit))
+        }
         Layout::Whole(tiling) => {
             let predicts = attempt.request.predict.is_some();
-            Ok(size
-                .and_then(|size| Ok(for_each_tile(tiling, size, pilot.precision()?, predicts)))
-                .unwrap_or(0.0))
+            let budget = |Guess { size, .. }| {
+                Ok(for_each_tile(tiling, n * size.min(MOST_SIZE), pilot.precision()?, predicts))
+            };
+            Ok(guess.and_then(budget).unwrap_or(0.0))
         }
     }
 }

@@ -82,6 +82,13 @@ pub(super) struct Singular {
     pub row: usize,
 }
 
+pub(super) struct Guess {
+    /// Of the log-likelihood, for each site: a low estimate, and never zero.
+    pub size: f64,
+    /// The mean square of the whitened data, which is 1 if the model fits.
+    pub misfit: f64,
+}
+
 pub(super) struct Pilot<'a> {
     dataset: &'a Dataset,
     setup: &'a Setup,
@@ -94,13 +101,14 @@ impl<'a> Pilot<'a> {
         Self { dataset, setup, cells: problem.cached(|_| true, || Cells::new(dataset)) }
     }
 
-    /// The size of the log-likelihood for each site: a low estimate, and never zero.
-    pub fn size(&self) -> Result<f64, Singular> {
+    pub fn guess(&self) -> Result<Guess, Singular> {
         let (mut cells, all) = (self.cells.spread(), self.cells.centres.len());
-        let mut terms = Vec::new();
+        let (mut terms, mut squares) = (Vec::new(), 0.0);
         loop {
             for cell in cells.by_ref().take(terms.len().max(FEWEST_CELLS)) {
-                terms.push(self.loglik(cell)?);
+                let [log_variance, square] = self.whiten(cell)?;
+                terms.push(-0.5 * (TAU.ln() + self.setup.log_scale() + log_variance + square));
+                squares += square;
             }
             let count = terms.len() as f64;
             let mean = terms.iter().sum::<f64>() / count;
@@ -110,7 +118,10 @@ impl<'a> Pilot<'a> {
             let (size, doubt) = ((mean + BIAS / 2.0).abs(), 2.0 * error + BIAS / 2.0);
             if size > CLEAR * error || terms.len() >= all.min(MOST_CELLS) {
                 // Where it may be zero, this leaves a second attempt to about a third of the cases.
-                return Ok((size - doubt).max(size / 2.0).max(doubt / 2.0));
+                return Ok(Guess {
+                    size: (size - doubt).max(size / 2.0).max(doubt / 2.0),
+                    misfit: squares / count,
+                });
             }
         }
     }
@@ -128,15 +139,17 @@ impl<'a> Pilot<'a> {
         Ok(trace / sites as f64)
     }
 
-    /// The mean over a cell's sites of their conditional log-densities.
-    fn loglik(&self, cell: usize) -> Result<f64, Singular> {
+    /// The means over a cell's sites of their conditional variances' logarithms, and of their whitened values' squares.
+    fn whiten(&self, cell: usize) -> Result<[f64; 2], Singular> {
         let (order, factor) = self.factor(cell)?;
         let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| self.setup.value(&order, 0, site));
         whitened.solve_transposed(factor.whole());
         let own = (order.rows.len() - 1) / CELL * CELL..order.rows.len();
-        let deviance = |site| whitened.get(0, site).powi(2) + 2.0 * factor.whole().get(site, site).ln();
-        Ok(-0.5
-            * (TAU.ln() + self.setup.log_scale() + own.clone().map(deviance).sum::<f64>() / own.len() as f64))
+        let mean = |term: &dyn Fn(usize) -> f64| own.clone().map(term).sum::<f64>() / own.len() as f64;
+        Ok([
+            mean(&|site| 2.0 * factor.whole().get(site, site).ln()),
+            mean(&|site| whitened.get(0, site).powi(2)),
+        ])
     }
 
     fn factor(&self, cell: usize) -> Result<(Ordered, Original), Singular> {

@@ -4,7 +4,7 @@
 
 use super::attempt::{Attempt, Budget};
 use super::verdict::{Refusal, Verdict};
-use crate::check::{Checked, TOLERANCE};
+use crate::check::{Checked, Probes, TOLERANCE};
 use crate::graph::{Failure, Tally};
 use crate::problem::Ordered;
 use crate::report::{Reason, Retry};
@@ -33,6 +33,7 @@ pub(crate) struct Failed<'a> {
     pub attempt: &'a Attempt,
     /// The error budget that it had.
     pub budget: f64,
+    pub probes: Probes,
     /// The order in which it took the sites.
     pub order: &'a Ordered,
     /// What it and all before it cost.
@@ -85,6 +86,11 @@ impl Failed<'_> {
     /// The next attempt has its budget multiplied by `factor`, unless that is hopeless.
     fn tightened(self, factor: f64, reason: Reason, checked: &Checked) -> Verdict {
         let misses = self.count(|reason| matches!(reason, Reason::Inaccurate { .. } | Reason::Unpredictable));
+        let factor = match self.attempt.method {
+            // The terms of third order gain only the square root of what the margin does.
+            Method::Multiscale => (factor * (self.probes.margin() / Probes::MOST.margin()).sqrt()).min(1.0),
+            _ => factor,
+        };
         let most = match self.attempt.method {
             Method::Multiscale => {
                 (self.order.rows.len() as f64 / SITES_A_TIGHTENING).powi(2).max(LEAST_TIGHTENING)
@@ -166,7 +172,13 @@ mod tests {
 
     fn after(attempt: &Attempt, end: impl FnOnce(Failed) -> Verdict) -> Attempt {
         let order = Ordered::new(&Dataset::from_csv(b"x,y,value\n0,0,1\n").unwrap(), vec![0]);
-        match end(Failed { attempt, budget: 1e-6, order: &order, spent: Tally::default() }) {
+        match end(Failed {
+            attempt,
+            budget: 1e-6,
+            probes: Probes::FEWEST,
+            order: &order,
+            spent: Tally::default(),
+        }) {
             Verdict::Again(next) => next,
             other => panic!("{other:?}"),
         }

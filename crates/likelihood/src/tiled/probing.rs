@@ -14,7 +14,7 @@ use super::cholesky::{Cholesky, Source};
 use super::rule::Rule;
 use super::sweep::{self, Block, Sweep};
 use super::tiling::Tiling;
-use crate::check::{PROBES, Sums};
+use crate::check::Sums;
 use crate::graph::class::{Inputs, Ran, finish};
 use crate::graph::{Class, Held, LikelihoodGraph, Stage, Summary, Tile};
 use crate::setup::Setup;
@@ -58,8 +58,12 @@ pub(crate) fn measured(tiling: &Tiling) -> impl Iterator<Item = Tile> + use<> {
 
 /// Block `t` of `[w G]`. Any node can draw the same probes again.
 pub(crate) fn with_probes(setup: &Setup, t: usize, whitened: &Cast) -> Dense {
-    let (mut draw, data) = (setup.probes(t as u64), whitened.rows());
-    Dense::from_fn(data + PROBES, whitened.cols(), |r, c| if r < data { whitened.get(r, c) } else { draw() })
+    let (mut draw, data) = (setup.draw(t as u64), whitened.rows());
+    Dense::from_fn(
+        setup.vectors(),
+        whitened.cols(),
+        |r, c| if r < data { whitened.get(r, c) } else { draw() },
+    )
 }
 
 fn set_data(

@@ -104,7 +104,7 @@ impl Patches {
     fn whiten_and_draw(&self, level: usize, block: usize, regression: &Regression) -> Vec<Square> {
         let (setup, data) = (&self.0.setup, self.0.data());
         let mut probes = vec![BLANK; setup.panels() * TARGET_PANELS];
-        let mut draw = setup.probes(((level as u64 + 1) << 32) + block as u64);
+        let mut draw = setup.draw(((level as u64 + 1) << 32) + block as u64);
         for (t, weights) in regression.weights.chunks(regression.weights.len() / TARGET_PANELS).enumerate() {
             for vector in 0..setup.vectors() {
                 let entries = match data.get(vector) {
