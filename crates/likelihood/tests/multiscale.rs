@@ -109,6 +109,7 @@ fn no_node_is_sent_what_it_does_not_read() {
     trial.cluster.limits.open_tiles = 10_000;
     let attempt = multiscale(Request::at(model), 2, 16);
     let (_, measures) = trial.run(&problem(Case::Medium, sites), attempt, ()).unwrap();
-    let copies_of_the_vectors = measures.peak_receive_bytes / (sites * 32 * 8) as u64;
+    // The values and 62 probes take 64 rows.
+    let copies_of_the_vectors = measures.peak_receive_bytes / (sites * 64 * 8) as u64;
     assert!(copies_of_the_vectors < 6, "one node held {copies_of_the_vectors}");
 }
