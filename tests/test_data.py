@@ -87,7 +87,9 @@ def test_degrees_under_other_names_and_a_trend_on_a_grid(run, tmp_path):
     table.set_axis(["Longitude", "Latitude", "z"], axis=1).to_csv(tmp_path / "own.csv", index=False)
     flags = [*as_flags(PARAMETERS | {"range": 200}), "--grid=5"]
     usual, _ = run("predict", tmp_path / "usual.csv", *flags, "--covariates=lat")
-    own, _ = run("predict", tmp_path / "own.csv", *flags, "--covariates=Latitude", "--lon-lat=Longitude,Latitude", "--value=z")
+    own, _ = run(
+        "predict", tmp_path / "own.csv", *flags, "--covariates=Latitude", "--lon-lat=Longitude,Latitude", "--value=z"
+    )
     assert own["prediction"]["mean"] == pytest.approx(usual["prediction"]["mean"], abs=1e-6)
 
 

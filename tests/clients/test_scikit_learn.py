@@ -1,10 +1,16 @@
 """Cholla against scikit-learn, converted as docs/parameters.md says. The R package's tests do the same for fields."""
 
+import warnings
+
 import cholla
 import numpy as np
 import pytest
+from cholla.sklearn import ChollaRegressor
 from sklearn.gaussian_process import GaussianProcessRegressor
 from sklearn.gaussian_process.kernels import ConstantKernel, Matern, WhiteKernel
+from sklearn.linear_model import LinearRegression
+from sklearn.model_selection import KFold, cross_val_score
+from sklearn.utils.estimator_checks import check_estimator
 
 POINTS = [
     cholla.Parameters(1.5, 0.2, 0.5, 0.2),
@@ -63,3 +69,18 @@ def test_the_maximum(survey, connection):
     ours = cholla.Model.from_arrays(sites, values, intercept=False, cluster=connection).fit(fixed={"smoothness": 1.5})
     assert ours.loglik == pytest.approx(theirs.log_marginal_likelihood_value_, abs=0.01)
     assert ours.parameters == pytest.approx((variance, length_scale / np.sqrt(3), 1.5, nugget), rel=0.03)
+
+
+def test_the_estimator_keeps_scikit_learns_rules():
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore", cholla.FitWarning)
+        check_estimator(ChollaRegressor())
+
+
+def test_the_estimator_is_cross_validated_by_workers(survey, connection):
+    ours = ChollaRegressor(["x", "y"], fixed={"smoothness": 0.5}, cluster=connection)
+    table, folds = survey[["height", "x", "slope", "y"]], KFold(2)
+    kriging = cross_val_score(ours, table, survey.value, cv=folds, n_jobs=2, error_score="raise")
+    assert (kriging > cross_val_score(LinearRegression(), table, survey.value, cv=folds) + 0.1).all()
+    mean, deviation = ours.fit(table[:300], survey.value[:300]).predict(table[300:], return_std=True)
+    assert np.std((survey.value[300:] - mean) / deviation) == pytest.approx(1, abs=0.2)

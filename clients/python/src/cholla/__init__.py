@@ -8,6 +8,7 @@ from .covariance import Covariance, Parameters
 from .errors import (
     Cancelled,
     ChollaError,
+    DataWarning,
     FitWarning,
     Inaccurate,
     InvalidInput,
@@ -21,13 +22,16 @@ from .errors import (
 )
 from .fit import Fit
 from .model import Model
-from .records import Estimates, Evaluation, Prediction
+from .prediction import Prediction
+from .records import Estimates, Evaluation
+from .saving import load
 
 __all__ = [
     "Cancelled",
     "ChollaError",
     "Cluster",
     "Covariance",
+    "DataWarning",
     "Estimates",
     "Evaluation",
     "Fit",
@@ -44,4 +48,5 @@ __all__ = [
     "TooLarge",
     "Unauthorized",
     "Unavailable",
+    "load",
 ]

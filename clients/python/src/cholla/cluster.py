@@ -65,6 +65,9 @@ class Cluster:
         if not self._token:
             raise errors.Unauthorized("pass your token or set CHOLLA_TOKEN; `cholla up` keeps one in DIR/token")
         self._ca_file = ca_file or os.environ.get("SSL_CERT_FILE")
+        # Copies of this object share it, in any process.
+        self.identity = uuid.uuid4().hex
+        self.is_local = False
         self._belongings: dict[int, _Belongings] = {}
         self._current = 0
         self._patience = min(patience, FIRST_PATIENCE_SECONDS)
@@ -96,7 +99,7 @@ class Cluster:
         except BaseException:
             _stop(process)
             raise
-        cluster._own.local = process
+        cluster._own.local, cluster.is_local = process, True
         return cluster
 
     def close(self) -> None:
@@ -128,6 +131,14 @@ class Cluster:
     def stopped(self) -> bool:
         """Whether this was a local cluster that has ended."""
         return self._own.local is not None and self._own.local.poll() is not None
+
+    def answers(self) -> bool:
+        """Whether any node takes the token. Each is asked once."""
+        for url in self.urls:
+            with contextlib.suppress(errors.ChollaError):
+                headers = {"Authorization": f"Bearer {self._token}"}
+                return bool(self._exchange(url, "GET", "/v1/covariances", headers, None, FIRST_ANSWER_SECONDS))
+        return False
 
     def status(self) -> Any:
         """The nodes, the queue and the active fits."""

@@ -77,6 +77,10 @@ class FitWarning(UserWarning):
     """Something to know before trusting an estimate."""
 
 
+class DataWarning(UserWarning):
+    """Rows were left out for their missing values."""
+
+
 _BY_CODE = {kind.code: kind for kind in ChollaError.__subclasses__()}
 
 

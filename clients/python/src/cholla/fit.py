@@ -1,12 +1,16 @@
 """A fitted model."""
 
+from os import PathLike
 from typing import TYPE_CHECKING, Any
 
 import pandas as pd
 from numpy.typing import ArrayLike
 
-from .records import Estimates, Precision, Prediction
-from .table import Table
+from .cluster import Cluster
+from .errors import NotFound
+from .prediction import Prediction
+from .records import Estimates, Precision
+from .sources import Table
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -31,8 +35,8 @@ class Fit:
         warnings: What to know before trusting the estimates.
     """
 
-    def __init__(self, model: "Model", json: Any) -> None:
-        self.model = model
+    def __init__(self, model: "Model", json: Any, cluster: str | None) -> None:
+        self.model, self._json, self._cluster = model, json, cluster
         self.id: str = json["id"]
         self.parameters = model.covariance.parameters(json["parameters"])
         self.uncertainty = Estimates.from_json(json.get("uncertainty"))
@@ -47,15 +51,26 @@ class Fit:
     def __repr__(self) -> str:
         return f"Fit({self.parameters}, loglik={self.loglik}, converged={self.converged})"
 
+    def __getstate__(self) -> dict[str, Any]:
+        """A pickle of a fit may be passed around, so it holds no shared cluster's token."""
+        return self.__dict__ | {"model": self.model._without_token()}
+
+    def save(self, path: str | PathLike[str]) -> None:
+        """Writes the estimates and the data to one file, which `cholla.load` reads on any machine."""
+        from . import saving
+
+        saving.save(self, path)
+
     def summary(self) -> Summary:
         """The estimates and their standard errors, as text."""
         covariance = pd.Series(self.parameters._asdict(), name="estimate").to_frame()
         covariance["std. error"] = self.uncertainty.standard_errors
-        tables = {"Covariance (range in km)" if self.model.geographic else "Covariance": covariance}
+        tables = {f"Covariance (range in {self.model.unit})": covariance}
         if self.model.coefficient_names:
             tables["Mean"] = self.coefficients.table()
         name = self.model.covariance.name.capitalize().replace("Matern", "Matérn")
         lines = [f"{name} model of {self.model.n:,} sites, fitted by {'REML' if self.model.reml else 'ML'}"]
+        lines += [f"({self.model.dropped:,} rows were dropped for missing values)"] * bool(self.model.dropped)
         for title, table in tables.items():
             lines += ["", title, table.to_string(float_format="{:.5g}".format, na_rep="-")]
         outcome = "converged" if self.converged else "NOT converged"
@@ -75,15 +90,21 @@ class Fit:
 
     def history(self) -> pd.DataFrame:
         """Every point that the search tried, in order. One that was refused has no log-likelihood."""
-        evaluations = self.model.cluster.request("GET", f"/v1/fits/{self.id}/evaluations")["evaluations"]
+        evaluations = self._home().request("GET", f"/v1/fits/{self.id}/evaluations")["evaluations"]
         return pd.DataFrame([each["parameters"] | {"loglik": each.get("loglik")} for each in evaluations])
 
     def delete(self) -> None:
         """Removes the fit and its `history` from the cluster. The estimates here stay, and can still predict."""
-        self.model.cluster.delete_fit(self.id)
+        self._home().delete_fit(self.id)
 
     def plot_convergence(self, ax: "Axes | None" = None) -> "Axes":
         """Shows how the search approached the maximum."""
         from . import plots
 
         return plots.convergence(self.history(), ax)
+
+    def _home(self) -> Cluster:
+        """On any other cluster, the same id is another fit's."""
+        if self._cluster is None or self.model.cluster.identity != self._cluster:
+            raise NotFound(f"fit {self.id} ran on a cluster that this copy does not know; ask that cluster for it")
+        return self.model.cluster

@@ -1,9 +1,10 @@
 """A dataset on a cluster, with the mean that is to be fitted to it."""
 
+import copy
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
 from functools import cached_property
-from os import PathLike
 from typing import TYPE_CHECKING, Any, Self
 from urllib.parse import quote
 
@@ -11,13 +12,17 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import errors
+from . import errors, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point
+from .data import Data, choose_terms, prepare
 from .fit import Fit
-from .records import Estimates, Evaluation, Method, Precision, Prediction
-from .series import Series, progress_bar
-from .table import EUCLIDEAN, GEOGRAPHIC, Columns, Table, as_frame, numeric
+from .placement import Placement, Ticket
+from .prediction import Prediction
+from .records import Estimates, Evaluation, Method, Precision
+from .series import progress_bar
+from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic
+from .sources import Source, Table
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -25,18 +30,37 @@ if TYPE_CHECKING:
 EVALUATIONS_IN_FLIGHT = 32
 PREDICTIONS_IN_FLIGHT = 8
 SITES_A_PREDICTION = 4096
+NUMBERS_A_PREDICTION = 27 * 4096
+
+
+@dataclass(frozen=True)
+class Spec:
+    """All that a model is, beside its data. A saved fit holds it as JSON, so a new field needs a default."""
+
+    value: str
+    covariates: list[str]
+    intercept: bool
+    covariance: Any
+    reml: bool
+    precision: Precision
+    method: Method | None
+    dropped: int
 
 
 class Model:
     """Values at sites, as a linear mean plus a Gaussian field plus noise. Making one uploads the data.
 
     Args:
-        data: A frame, a mapping of columns, or the path of a CSV file.
-        value: The column to model.
-        coordinates: The columns that hold the sites; by default `lon, lat` or `x, y[, z]`.
+        data: A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points or an xarray raster. Or
+            the path of a CSV, Parquet, GeoPackage, GeoTIFF or NetCDF file.
+        value: The column to model, by default `value`. Or a formula, such as "log(zinc) ~ soil + poly(height, 2)".
+        coordinates: The columns that hold the sites; by default the geometry, `lon, lat` or `x, y[, z]`.
+        crs: Their coordinate system, such as "EPSG:25832", unless the data has one. Maps are written with it, and new
+            sites in another are projected into it.
+        drop_missing: Leave out the rows with gaps, with a warning that counts them, instead of refusing them.
         geographic: Whether they are longitude and latitude in degrees; by default, if they are so named.
         covariance: The field's, by a name that `cholla covariances` lists.
-        covariates: Numeric columns of the mean, which may include coordinates.
+        covariates: Columns of the mean, which may include coordinates. One that is not numeric is a factor.
         intercept: Without it and without covariates, the mean is zero.
         reml: Use the restricted likelihood.
         precision: Both keep the log-likelihood to 1e-8, but "double" suits finite differences better.
@@ -48,10 +72,12 @@ class Model:
     def __init__(
         self,
         data: Table,
-        value: str = "value",
+        value: str | None = None,
         *,
         coordinates: Sequence[str] | None = None,
         geographic: bool | None = None,
+        crs: Any = None,
+        drop_missing: bool = False,
         covariance: str = "matern",
         covariates: Sequence[str] = (),
         intercept: bool = True,
@@ -60,19 +86,64 @@ class Model:
         method: Method | None = None,
         cluster: Cluster | None = None,
     ) -> None:
-        frame = as_frame(data)
-        self._values = numeric(frame, value)
-        self._columns = Columns.find(frame.drop(columns=value), coordinates, covariates, geographic)
-        csv = self._columns.select(frame).assign(value=self._values).to_csv(index=False).encode()
-        self._value, self._sites = value, frame[list(self._columns.coordinates)].copy()
-        self.n, self.geographic, self.reml, self.precision = len(frame), self._columns.geographic, reml, precision
-        self.method = method
-        self.coefficient_names = ["intercept"] * intercept + list(self._columns.covariates)
-        mean = {"intercept": intercept, "covariates": self._columns.sent_covariates, "reml": reml}
+        source = sources.read(data)
+        terms = choose_terms(source, value, covariates, intercept)
+        prepared = prepare(source, terms, drop_missing, names=coordinates, geographic=geographic, crs=crs)
+        cluster = cluster or default_cluster()
+        described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}")
+        listed = [covariates] if isinstance(covariates, str) else list(covariates)
+        value, dropped = terms.response[0] if value is None else value, len(source.frame) - len(prepared.frame)
+        self._set_up(prepared, Spec(value, listed, intercept, described, reml, precision, method, dropped), cluster)
+
+    @classmethod
+    def _assemble(cls, data: Data, spec: Spec, cluster: Cluster | None) -> Self:
+        model = cls.__new__(cls)
+        model._set_up(data, spec, cluster)
+        return model
+
+    def _set_up(self, data: Data, spec: Spec, cluster: Cluster | None) -> None:
+        self._data, self._spec, self._ticket = data, spec, Ticket(cluster)
+        self.n, self.dropped, self.geographic, self.crs = (
+            len(data.frame),
+            spec.dropped,
+            data.axes.geographic,
+            data.axes.crs,
+        )
+        self.reml, self.precision, self.method = spec.reml, spec.precision, spec.method
+        self.covariance = Covariance(spec.covariance)
+        self.coefficient_names = ["intercept"] * data.terms.intercept + data.covariates
+        mean = {"intercept": data.terms.intercept, "covariates": data.sent_covariates, "reml": spec.reml}
         self._mean = {"mean": mean} if self.coefficient_names else {}
-        self.cluster = cluster or default_cluster()
-        self.covariance = Covariance(self.cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}"))
-        self.dataset: str = self.cluster.request("POST", "/v1/datasets", csv)["id"]
+        if cluster:
+            self._placement = self._ticket.place(cluster, data.csv())
+
+    @cached_property
+    def _placement(self) -> Placement:
+        return self._ticket.redeem(self._data.csv)
+
+    @property
+    def cluster(self) -> Cluster:
+        """Where it computes. A model that was unpickled uses the default cluster if its own is gone."""
+        return self._placement.cluster
+
+    @property
+    def dataset(self) -> str:
+        """The data's id on that cluster."""
+        return self._placement.dataset
+
+    @property
+    def unit(self) -> str:
+        """Of distances, and so of the range."""
+        return self._data.axes.unit
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in self.__dict__.items() if name != "_placement"}
+
+    def _without_token(self) -> Self:
+        """A local cluster's token is kept for worker processes. It is worthless once this session has ended."""
+        model, cluster = copy.copy(self), self._ticket.cluster
+        model._ticket = replace(self._ticket, cluster=cluster if cluster and cluster.is_local else None)
+        return model
 
     @classmethod
     def from_arrays(
@@ -92,11 +163,11 @@ class Model:
         return cls(frame.assign(value=np.asarray(values)), covariates=names, **options)
 
     def __repr__(self) -> str:
-        return f"Model({self._value!r} at {self.n} sites, mean={self.coefficient_names})"
+        return f"Model({self._spec.value!r} at {self.n} sites, mean={self.coefficient_names})"
 
     def evaluate(self, parameters: Point, *, progress: bool | None = None) -> Evaluation:
         """The log-likelihood with its parts, its error bound, and the coefficients that maximize it."""
-        [json] = self._series.run([self._request(parameters, self.precision)], 1, progress)
+        [json] = self._placement.series.run([self._request(parameters, self.precision)], 1, progress)
         _raise_if_failed(json)
         return Evaluation(
             parameters=Parameters(**json["parameters"]),
@@ -124,7 +195,9 @@ class Model:
         inside = [index for index, point in enumerate(batch) if self.covariance.allows(point)]
         requests = [self._request(batch[index], self.precision) for index in inside]
         logliks = np.full(len(batch), -np.inf)
-        for index, json in zip(inside, self._series.run(requests, EVALUATIONS_IN_FLIGHT, progress), strict=True):
+        for index, json in zip(
+            inside, self._placement.series.run(requests, EVALUATIONS_IN_FLIGHT, progress), strict=True
+        ):
             try:
                 logliks[index] = _raise_if_failed(json)["loglik"]
             except (errors.NotPositiveDefinite, errors.Inaccurate):
@@ -186,7 +259,7 @@ class Model:
         found = json["state"], json["dataset"], json.get("covariance", "matern"), json.get("mean")
         if found != ("done", self.dataset, self.covariance.name, self._mean.get("mean")):
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
-        result = Fit(self, json)
+        result = Fit(self, json, self.cluster.identity)
         for warning in result.warnings:
             warnings.warn(warning, errors.FitWarning, stacklevel=3)
         return result
@@ -200,26 +273,33 @@ class Model:
         precision: Precision = "mixed",
         progress: bool | None = None,
     ) -> Prediction:
-        """Kriging at new sites: a table with the model's coordinates and covariates, or an array of each.
+        """Kriging at new sites: a table, points or a raster with the covariates, or an array of each.
 
         It needs the whole Cholesky factor, so on a large dataset it takes far longer than a log-likelihood.
         """
-        if isinstance(sites, pd.DataFrame | Mapping | str | PathLike):
-            frame = as_frame(sites)
+        if sources.is_table(sites):
+            source = sources.read(sites)
         else:
-            frame = _frame_of_arrays(sites, self._columns.coordinates, covariates, self._columns.covariates)
-        columns, request = self._columns.select(frame), self._request(parameters, precision)
-        if columns.empty:
-            raise errors.InvalidInput("give at least one site to predict at")
-        chunks = (columns[at : at + SITES_A_PREDICTION] for at in range(0, len(columns), SITES_A_PREDICTION))
+            source = Source(
+                _frame_of_arrays(np.asarray(sites), self._data.axes.names, covariates, self._data.terms.predictors)
+            )
+        (columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
+        length = min(SITES_A_PREDICTION, NUMBERS_A_PREDICTION // columns.shape[1])
+        chunks = (columns[at : at + length] for at in range(0, len(columns), length))
         requests = [request | {"predict": chunk.to_dict("list")} for chunk in chunks]
-        evaluations = self._series.run(requests, PREDICTIONS_IN_FLIGHT, progress)
+        evaluations = self._placement.series.run(requests, PREDICTIONS_IN_FLIGHT, progress)
         parts = [_raise_if_failed(json)["prediction"] for json in evaluations]
+        mean, variance = np.full((2, len(complete)), np.nan)
+        mean[complete], variance[complete] = (
+            np.concatenate([part[it] for part in parts]) for it in ("mean", "variance")
+        )
         return Prediction(
-            sites=frame[list(self._columns.coordinates)],
-            geographic=self.geographic,
-            mean=np.concatenate([part["mean"] for part in parts]),
-            variance=np.concatenate([part["variance"] for part in parts]),
+            sites=self._data.axes.locate(source) if source.sites is None else source.sites,
+            geographic=self.geographic if source.crs is None else is_geographic(source.crs),
+            crs=source.crs or self.crs,
+            raster=source.raster,
+            mean=mean,
+            variance=variance,
             mean_error_bound=max(part["mean_error_bound"] for part in parts),
             variance_error_bound=max(part["variance_error_bound"] for part in parts),
         )
@@ -229,9 +309,9 @@ class Model:
 
         Add any other coordinate or covariate before predicting, as in `model.grid().assign(elevation=0)`.
         """
-        x, y = self._columns.coordinates[:2]
+        (x, y), sites = self._data.axes.names[:2], self._data.sites
         if bounds is None:
-            bounds = self._sites[x].min(), self._sites[x].max(), self._sites[y].min(), self._sites[y].max()
+            bounds = sites[x].min(), sites[x].max(), sites[y].min(), sites[y].max()
         (x0, x1, y0, y1), (across, up) = bounds, np.broadcast_to(size, 2)
         xs, ys = np.meshgrid(np.linspace(x0, x1, across), np.linspace(y0, y1, up))
         return pd.DataFrame({x: xs.ravel(), y: ys.ravel()})
@@ -240,11 +320,14 @@ class Model:
         """Maps the data."""
         from . import plots
 
-        return plots.surface(self._sites, self._values, self._value, self.geographic, ax, style)
-
-    @cached_property
-    def _series(self) -> Series:
-        return Series(self.cluster, self.dataset)
+        return plots.surface(
+            self._data.sites,
+            np.asarray(self._data.values, float),
+            str(self._data.values.name),
+            self.geographic,
+            ax,
+            style,
+        )
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
         point = {"covariance": self.covariance.name, "parameters": self.covariance.parameters(parameters)._asdict()}

@@ -2,16 +2,11 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
+from typing import Any, Literal, Self, TypeAlias
 
-import numpy as np
 import pandas as pd
-from numpy.typing import NDArray
 
 from .covariance import Parameters
-
-if TYPE_CHECKING:
-    from matplotlib.axes import Axes
 
 Method: TypeAlias = Literal["cholesky", "multiscale"]
 Precision: TypeAlias = Literal["mixed", "double"]
@@ -54,28 +49,3 @@ class Evaluation:
     error_bound: float
     coefficients: Estimates = field(repr=False)
     report: Mapping[str, Any] = field(repr=False)
-
-
-@dataclass(frozen=True, eq=False)
-class Prediction:
-    """Kriging means and variances, with bounds on their absolute numerical errors.
-
-    The variance is the field's, with the coefficients' uncertainty. Add the nugget for a new measurement.
-    """
-
-    sites: pd.DataFrame = field(repr=False)
-    geographic: bool = field(repr=False)
-    mean: NDArray[np.float64]
-    variance: NDArray[np.float64]
-    mean_error_bound: float
-    variance_error_bound: float
-
-    def to_frame(self) -> pd.DataFrame:
-        return self.sites.assign(mean=self.mean, variance=self.variance)
-
-    def plot(self, what: Literal["mean", "sd"] = "mean", ax: "Axes | None" = None, **style: Any) -> "Axes":
-        """Maps the mean or its standard deviation: as an image for a grid, and otherwise as points."""
-        from . import plots
-
-        values = {"mean": self.mean, "sd": np.sqrt(self.variance)}[what]
-        return plots.surface(self.sites, values, what, self.geographic, ax, style)

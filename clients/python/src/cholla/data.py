@@ -1,0 +1,81 @@
+"""The user's data, and how it and new sites become the columns that the cluster reads."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from numpy.typing import NDArray
+
+from .errors import InvalidInput
+from .sites import EUCLIDEAN, GEOGRAPHIC, Axes
+from .sources import Source
+from .table import complete_rows, numeric, require
+from .terms import Columns, Formula
+
+# A covariate under one of these names would be read as something else.
+RESERVED = {*GEOGRAPHIC, *EUCLIDEAN, "value", "intercept"}
+
+
+class Data:
+    """The complete rows of the columns that a model uses.
+
+    Attributes:
+        frame: The columns of the value and the mean, as they were given.
+        covariates: The names of the mean's terms but the intercept.
+    """
+
+    def __init__(self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula) -> None:
+        self.frame, self.sites, self.axes, self.terms = frame, numeric(sites), axes, terms
+        self.values = terms.learn(frame)
+        self.covariates = list(terms.design(frame).columns)
+
+    @property
+    def sent_covariates(self) -> list[str]:
+        names = (str(name).strip() for name in self.covariates)
+        return [f"({name})" if name.lower() in RESERVED else name for name in names]
+
+    def csv(self) -> bytes:
+        return self._columns(self.sites, self.frame).assign(value=self.values.to_numpy()).to_csv(index=False).encode()
+
+    def new_sites(self, source: Source) -> tuple[pd.DataFrame, NDArray[np.bool_]]:
+        """The cluster's columns for the complete rows, and which rows those are."""
+        sites = self.axes.locate(source)
+        if sites.empty:
+            raise InvalidInput("give at least one site to predict at")
+        # A trend in the coordinates is a trend in the model's own coordinates.
+        own = [name for name in sites.columns if name in self.frame and self.frame[name].equals(self.sites[name])]
+        frame = require(
+            source.frame.assign(**{name: sites[name] for name in own if source.sites is not None}),
+            self.terms.predictors,
+        )
+        complete = complete_rows([sites, frame], "are predicted as NaN")
+        return self._columns(numeric(sites[complete]), frame[complete]), complete
+
+    def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame) -> pd.DataFrame:
+        numbers = np.column_stack([sites, self.terms.design(frame)])
+        return pd.DataFrame(numbers, columns=[*self.axes.sent, *self.sent_covariates])
+
+
+def choose_terms(source: Source, value: str | None, covariates: Sequence[str], intercept: bool) -> Columns | Formula:
+    if isinstance(value, str) and "~" in value and value not in source.frame:
+        if len(covariates) or not intercept:
+            raise InvalidInput(
+                "the formula says what the mean is; drop `covariates` and `intercept`, or write `~ 0 + ...`"
+            )
+        return Formula(value, source.frame)
+    if value is None:
+        layers = [name for name in source.frame.columns if source.sites is not None and name not in source.sites]
+        value = layers[0] if len(layers) == 1 else "value"
+    return Columns(value, [covariates] if isinstance(covariates, str) else covariates, intercept)
+
+
+def prepare(source: Source, terms: Columns | Formula, drop_missing: bool, **axes: Any) -> Data:
+    """`axes` are the names, `geographic` and `crs` that the user gave."""
+    frame = require(source.frame, terms.response + terms.predictors)
+    found = Axes.find(source, **axes, others=list(frame.columns))
+    is_geometry = axes["names"] is None and source.sites is not None
+    sites = source.sites if is_geometry and source.sites is not None else require(source.frame, found.names)
+    # A raster's empty cells are no mistake.
+    complete = complete_rows([frame, sites], "are dropped" if drop_missing or source.raster else None)
+    return Data(frame[complete], sites[complete], found, terms)

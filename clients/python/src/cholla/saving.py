@@ -1,0 +1,51 @@
+"""Fits in files. A file is a zip archive of JSON and Parquet, so later versions and other programs can read it."""
+
+import io
+import json
+import zipfile
+from dataclasses import asdict
+from os import PathLike
+
+import pandas as pd
+
+from .cluster import Cluster
+from .data import Data, choose_terms
+from .errors import InvalidInput
+from .fit import Fit
+from .model import Model, Spec
+from .sites import Axes
+from .sources import Source
+
+FORMAT = 1
+
+
+def save(fit: Fit, path: str | PathLike[str]) -> None:
+    data = fit.model._data
+    described = {"format": FORMAT, "fit": fit._json, "model": asdict(fit.model._spec), "axes": asdict(data.axes)}
+    # Parquet wants text for the names of columns, and pandas does not.
+    described["columns"] = list(data.frame.columns)
+    tables = {"data.parquet": data.frame.rename(columns=str), "sites.parquet": data.sites.rename(columns=str)}
+    members = {name: table.to_parquet(index=False) for name, table in tables.items()}
+    members["fit.json"] = json.dumps(described, indent=1).encode()
+    with zipfile.ZipFile(path, "w") as archive:
+        for name, contents in members.items():
+            archive.writestr(name, contents)
+
+
+def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
+    """Reads what `Fit.save` wrote. No cluster is started until the fit has to compute.
+
+    A formula is code, and is evaluated again, so load only files that you trust.
+    """
+    try:
+        with zipfile.ZipFile(path) as archive:
+            described = json.loads(archive.read("fit.json"))
+            frame, sites = (pd.read_parquet(io.BytesIO(archive.read(f"{name}.parquet"))) for name in ("data", "sites"))
+    except (zipfile.BadZipFile, KeyError):
+        raise InvalidInput(f"{path} was not written by `Fit.save`") from None
+    if described["format"] > FORMAT:
+        raise InvalidInput(f"{path} was written by a later version of cholla; upgrade this one")
+    spec, axes = Spec(**described["model"]), Axes(**described["axes"] | {"names": tuple(described["axes"]["names"])})
+    frame, sites = frame.set_axis(described["columns"], axis=1), sites.set_axis(list(axes.names), axis=1)
+    data = Data(frame, sites, axes, choose_terms(Source(frame), spec.value, spec.covariates, spec.intercept))
+    return Fit(Model._assemble(data, spec, cluster), described["fit"], None)
