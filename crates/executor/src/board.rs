@@ -1,14 +1,15 @@
 //! The runs that a node has a part in, and which of them a free worker should serve.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use likelihood::Kernels;
 use ptg::Stint;
 use transport::Peer;
 
-use crate::run::{Run, Tools};
+use crate::duty::Duty;
+use crate::program::Program;
+use crate::run::{Run, RunStatus};
 use crate::wire::{Batch, Message, Note};
-use crate::{Duty, RunStatus};
 
 /// Gang members start a little apart. Notes that come first are kept, up to this many and for this long.
 const MOST_EARLY_NOTES: usize = 100_000;
@@ -17,31 +18,31 @@ const EARLY_TICKS: u64 = 20;
 const MOST_CREDIT: f64 = 0.25;
 
 /// What a worker is to do.
-pub(crate) enum Job {
+pub(crate) enum Work<P: Program> {
     /// Build a run's graph.
-    Prepare(u64, usize, Box<Duty>),
+    Prepare(u64, usize, Arc<Duty<P>>),
     /// Apply some tasks of a run.
-    Compute(u64, Tools, Stint<Kernels>),
+    Compute(u64, Arc<P>, Stint<P::Kernel>),
     /// Free a run's tiles, which is too slow for any other thread.
-    Discard(Box<Run>),
+    Discard(Box<Run<P>>),
 }
 
-enum Stage {
+enum Stage<P: Program> {
     Waiting,
     Preparing,
-    Running(Box<Run>),
+    Running(Box<Run<P>>),
 }
 
-struct Entry {
-    duty: Duty,
+struct Entry<P: Program> {
+    duty: Arc<Duty<P>>,
     me: usize,
-    stage: Stage,
-    /// Worker time received, weighted so that each analyst gets an equal share, and each of their fits of that.
+    stage: Stage<P>,
+    /// Worker time received, weighted so that each owner gets an equal share, and each of their jobs of that.
     served: f64,
 }
 
-impl Entry {
-    fn run(&mut self) -> Option<&mut Run> {
+impl<P: Program> Entry<P> {
+    fn run(&mut self) -> Option<&mut Run<P>> {
         if let Stage::Running(run) = &mut self.stage { Some(run) } else { None }
     }
 
@@ -58,18 +59,18 @@ impl Entry {
     }
 }
 
-struct Early {
+struct Early<P: Program> {
     tick: u64,
     run: u64,
     from: u64,
-    note: Note,
+    note: Note<P>,
 }
 
-pub(crate) struct Board {
-    entries: BTreeMap<u64, Entry>,
+pub(crate) struct Board<P: Program> {
+    entries: BTreeMap<u64, Entry<P>>,
     #[expect(clippy::vec_box, reason = "runs are boxed already")]
-    discarded: Vec<Box<Run>>,
-    early: VecDeque<Early>,
+    discarded: Vec<Box<Run<P>>>,
+    early: VecDeque<Early<P>>,
     receive_budget: u64,
     /// What the run served last had received.
     clock: f64,
@@ -77,7 +78,7 @@ pub(crate) struct Board {
     pub closed: bool,
 }
 
-impl Board {
+impl<P: Program> Board<P> {
     pub fn new(receive_budget: u64) -> Self {
         Self {
             entries: BTreeMap::new(),
@@ -90,22 +91,21 @@ impl Board {
         }
     }
 
-    pub fn reconcile(&mut self, duties: Vec<Duty>, me: Peer) {
+    pub fn reconcile(&mut self, duties: Vec<Duty<P>>, me: Peer) {
         let mut before = std::mem::take(&mut self.entries);
         for duty in duties {
             let place = duty.gang.iter().position(|peer| peer.id == me.id);
             let Some(me) = place.filter(|&me| duty.lost != Some(me)) else { continue };
-            let mut entry = before.remove(&duty.run).unwrap_or_else(|| Entry {
-                duty: duty.clone(),
-                me,
-                stage: Stage::Waiting,
-                served: self.clock,
-            });
-            if let (None, Some(lost)) = (entry.duty.lost, duty.lost) {
-                entry.duty.lost = Some(lost);
+            let (stage, served, was_lost) = match before.remove(&duty.run) {
+                Some(entry) => (entry.stage, entry.served, entry.duty.lost),
+                None => (Stage::Waiting, self.clock, None),
+            };
+            let duty = Arc::new(Duty { lost: was_lost.or(duty.lost), ..duty });
+            let mut entry = Entry { duty, me, stage, served };
+            if let (None, Some(lost)) = (was_lost, entry.duty.lost) {
                 entry.run().into_iter().for_each(|run| run.engine.lose(lost));
             }
-            self.entries.insert(duty.run, entry);
+            self.entries.insert(entry.duty.run, entry);
         }
         for entry in before.into_values() {
             if let Stage::Running(run) = entry.stage {
@@ -116,7 +116,7 @@ impl Board {
     }
 
     /// Starts a run that a worker has prepared, unless its duty was withdrawn meanwhile.
-    pub fn start(&mut self, id: u64, mut run: Box<Run>) {
+    pub fn start(&mut self, id: u64, mut run: Box<Run<P>>) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         entry.duty.lost.into_iter().for_each(|lost| run.engine.lose(lost));
         for early in self.early.iter().filter(|early| early.run == id) {
@@ -127,11 +127,11 @@ impl Board {
         self.share_receive_budget();
     }
 
-    pub fn run(&mut self, id: u64) -> Option<&mut Run> {
+    pub fn run(&mut self, id: u64) -> Option<&mut Run<P>> {
         self.entries.get_mut(&id)?.run()
     }
 
-    pub fn deliver(&mut self, id: u64, from: u64, message: Message) {
+    pub fn deliver(&mut self, id: u64, from: u64, message: Message<P>) {
         if let Some(run) = self.run(id) {
             run.take_in(from, message);
         } else if let Message::Notes(notes) = message {
@@ -144,10 +144,10 @@ impl Board {
         !self.discarded.is_empty() || self.entries.values().any(|entry| entry.claim().is_some())
     }
 
-    /// What other nodes wait for goes first; otherwise the fit that has had least.
-    pub fn take_job(&mut self) -> Option<Job> {
+    /// What other nodes wait for goes first; otherwise the job that has had least.
+    pub fn take_work(&mut self) -> Option<Work<P>> {
         if let Some(run) = self.discarded.pop() {
-            return Some(Job::Discard(run));
+            return Some(Work::Discard(run));
         }
         let claims = self.entries.iter_mut().filter_map(|(&id, entry)| Some((entry.claim()?, id, entry)));
         let ((is_routine, _), id, entry) =
@@ -157,24 +157,24 @@ impl Board {
             self.clock = self.clock.max(entry.served);
         }
         match entry.run() {
-            Some(run) => Some(Job::Compute(id, run.tools.clone(), run.engine.take_stint()?)),
+            Some(run) => Some(Work::Compute(id, run.program.clone(), run.engine.take_stint()?)),
             None => {
                 entry.stage = Stage::Preparing;
-                Some(Job::Prepare(id, entry.me, Box::new(entry.duty.clone())))
+                Some(Work::Prepare(id, entry.me, entry.duty.clone()))
             }
         }
     }
 
-    /// Charges worker time to a run's fit.
+    /// Charges worker time to a run's job.
     pub fn charge(&mut self, id: u64, seconds: f64) {
-        let Some(&Duty { fit, owner, .. }) = self.entries.get(&id).map(|entry| &entry.duty) else { return };
-        let fits =
-            self.entries.values().filter(|entry| entry.duty.owner == owner).map(|entry| entry.duty.fit);
-        let weight = fits.clone().filter(|&other| other == fit).count() * BTreeSet::from_iter(fits).len();
+        let Some(&Duty { job, owner, .. }) = self.entries.get(&id).map(|entry| &*entry.duty) else { return };
+        let jobs =
+            self.entries.values().filter(|entry| entry.duty.owner == owner).map(|entry| entry.duty.job);
+        let weight = jobs.clone().filter(|&other| other == job).count() * BTreeSet::from_iter(jobs).len();
         self.entries.entry(id).and_modify(|entry| entry.served += seconds * weight as f64);
     }
 
-    pub fn take_outgoing(&mut self) -> Vec<Batch> {
+    pub fn take_outgoing(&mut self) -> Vec<Batch<P>> {
         self.entries.iter_mut().filter_map(|(&id, entry)| entry.run()?.take_outgoing(id)).collect()
     }
 
@@ -187,7 +187,7 @@ impl Board {
     }
 
     pub fn statuses(&mut self) -> Vec<RunStatus> {
-        let status = |(&id, entry): (&u64, &mut Entry)| match entry.run() {
+        let status = |(&id, entry): (&u64, &mut Entry<P>)| match entry.run() {
             Some(run) => run.status(id),
             None => RunStatus { run: id, progress: 0.0, waiting_for: None },
         };

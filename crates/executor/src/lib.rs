@@ -1,83 +1,49 @@
-//! One node's share of the evaluations: worker threads, an engine for each run, and their traffic.
+//! Runs [`ptg`] graphs on one node of a cluster: worker threads, an engine for each run, and their traffic.
 //!
-//! This is the shell round `ptg`'s engine that has the threads, the sockets and the clock. It decides nothing
-//! about gangs or losses: it is told its [`Duty`]s, and reports [`Event`]s.
+//! This is the shell round `ptg`'s engine that has the threads, the sockets and the clock. It runs any [`Program`],
+//! and decides nothing about gangs or losses: it is told its [`Duty`]s, and reports [`Event`]s.
+//!
+//! # Running a graph of your own
+//!
+//! 1. Describe the tiles and their tasks as a [`ptg::Graph`], and the arithmetic as a [`ptg::Kernel`].
+//! 2. Implement [`Program`], which says how a tile becomes bytes and which tile ends the run.
+//! 3. On every node, [start](Executor::start) an executor and give it the same [`Duty`].
+//! 4. If a node dies, give the others that duty again with its `lost` set. They make the lost tiles again.
+//!
+//! This is `examples/heat.rs`, which the tests run:
+//!
+//! ```no_run
+#![doc = include_str!("../examples/heat.rs")]
+//! ```
 
 mod board;
-mod meter;
+mod busy;
+mod duty;
+mod program;
 mod run;
-mod tile_map;
-mod trace;
+mod shared;
 mod wire;
 mod worker;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
-use likelihood::{Attempt, Ceiling, Pool, Problem, Verdict};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
+use ptg::Engine;
 use tokio::sync::mpsc;
-use transport::{Endpoint, Peer};
+use transport::Endpoint;
 
 use self::board::Board;
-use self::meter::BusyClock;
-pub use self::meter::resident_bytes;
-pub use self::tile_map::{Cell, TileMap};
-pub use self::trace::chrome_trace;
+pub use self::busy::BusyClock;
+pub use self::duty::{Config, Duty, Event};
+pub use self::program::{Malformed, Observation, Place, Program, Wire};
+pub use self::run::RunStatus;
+use self::shared::Shared;
 use self::worker::or_die;
 
 /// An engine that has got nowhere for this long asks again.
 const TICK: Duration = Duration::from_millis(250);
 const MOST_EVENTS: usize = 1024;
-
-/// A node's resources.
-#[derive(Clone, Copy, Debug)]
-pub struct Config {
-    /// Worker threads.
-    pub threads: usize,
-    /// Bytes of other nodes' tiles, over all runs.
-    pub receive_budget: u64,
-    /// Bytes of this node's own tiles, over all runs.
-    pub memory: u64,
-    /// Large runs are stopped if the process reaches this, whatever they were admitted with.
-    pub ceiling: Ceiling,
-    /// How long a peer that a run waits for may be silent, directly and through relays, before it is reported.
-    pub link_patience: Duration,
-}
-
-/// This node's part in one run.
-#[derive(Clone)]
-pub struct Duty {
-    /// Names one start of one attempt, and is never reused.
-    pub run: u64,
-    /// Workers are shared equally between owners.
-    pub owner: u64,
-    /// An owner's share is divided equally between their fits.
-    pub fit: u64,
-    /// All who started the run, this node included.
-    pub gang: Vec<Peer>,
-    /// The one of them that has been lost.
-    pub lost: Option<usize>,
-    /// The bytes that the run was admitted with on this node.
-    pub memory: u64,
-    /// What to compute.
-    pub attempt: Attempt,
-    /// Whether all of the gang have fast bfloat16.
-    pub bf16: bool,
-    /// The data.
-    pub problem: Arc<Problem>,
-}
-
-/// Something that the ledger should know.
-#[derive(Debug)]
-#[expect(missing_docs, reason = "each variant explains its fields")]
-pub enum Event {
-    /// A run has come to a verdict. The node keeps its tiles until the duty is withdrawn.
-    Ended { run: u64, verdict: Box<Verdict> },
-    /// A run waits for a peer that does not answer. Repeated for as long as that lasts.
-    Unreachable { run: u64, peer: Peer },
-}
 
 /// What a node is doing.
 #[derive(Clone, Debug)]
@@ -88,74 +54,17 @@ pub struct Status {
     pub runs: Vec<RunStatus>,
 }
 
-/// How one run is going on one node.
-#[derive(Clone, Debug)]
-pub struct RunStatus {
-    /// Which.
-    pub run: u64,
-    /// From 0 to 1.
-    pub progress: f64,
-    /// What it waits for, if it is stalled.
-    pub waiting_for: Option<String>,
-}
-
-struct Shared {
-    config: Config,
-    endpoint: Endpoint,
-    events: mpsc::Sender<Event>,
-    pool: Arc<Pool>,
-    busy: Arc<BusyClock>,
-    board: Mutex<Board>,
-    work: Condvar,
-}
-
-impl Shared {
-    /// Lets go of the board, wakes a worker if there is work, and sends what the engines have asked for.
-    fn release(&self, mut board: MutexGuard<'_, Board>) {
-        let (outgoing, has_work) = (board.take_outgoing(), board.has_work());
-        drop(board);
-        outgoing.into_iter().for_each(|batch| batch.post(&self.endpoint));
-        if has_work {
-            self.work.notify_one();
-        }
-    }
-
-    fn on_parcel(&self, from: u64, head: &[u8], body: &Bytes) {
-        match wire::decode(head, body) {
-            Ok((run, message)) => {
-                let mut board = self.board.lock();
-                board.deliver(run, from, message);
-                self.release(board);
-            }
-            Err(error) => tracing::warn!(from, %error, "dropped a parcel that made no sense"),
-        }
-    }
-
-    fn tick(&self) {
-        let mut board = self.board.lock();
-        let awaited = board.tick();
-        self.release(board);
-        for (run, peer) in awaited {
-            if self.endpoint.silence(&peer) > self.config.link_patience {
-                // If the queue is full, the next tick says it again.
-                _ = self.events.try_send(Event::Unreachable { run, peer });
-            }
-        }
-    }
-}
-
 /// Runs a node's duties until it is dropped.
-pub struct Executor(Arc<Shared>);
+pub struct Executor<P: Program>(Arc<Shared<P>>);
 
-impl Executor {
+impl<P: Program> Executor<P> {
     /// Starts the workers and takes over the endpoint's parcels. Needs a tokio runtime.
-    pub fn start(config: Config, endpoint: Endpoint) -> (Self, mpsc::Receiver<Event>) {
+    pub fn start(config: Config, endpoint: Endpoint) -> (Self, mpsc::Receiver<Event<P>>) {
         let (events, receiver) = mpsc::channel(MOST_EVENTS);
         let shared = Arc::new(Shared {
             config,
             endpoint,
             events,
-            pool: Pool::new(config.memory, config.threads, config.ceiling),
             busy: Arc::new(BusyClock::new(config.threads)),
             board: Mutex::new(Board::new(config.receive_budget)),
             work: Condvar::new(),
@@ -178,7 +87,7 @@ impl Executor {
     }
 
     /// Makes these the node's duties: starts those that are new, applies losses, and drops the rest.
-    pub fn reconcile(&self, duties: Vec<Duty>) {
+    pub fn reconcile(&self, duties: Vec<Duty<P>>) {
         let mut board = self.0.board.lock();
         board.reconcile(duties, self.0.endpoint.me());
         self.0.release(board);
@@ -189,9 +98,9 @@ impl Executor {
         self.0.config.threads
     }
 
-    /// What this node knows of a run's factor. Nothing is recorded for this: it reads the engine's catalog.
-    pub fn tile_map(&self, run: u64) -> Option<TileMap> {
-        self.0.board.lock().run(run).map(|run| run.tile_map())
+    /// Looks at a run that has started. The node waits meanwhile, so `look` must be quick.
+    pub fn inspect<T>(&self, run: u64, look: impl FnOnce(&P, &Engine<P::Kernel>) -> T) -> Option<T> {
+        self.0.board.lock().run(run).map(|run| look(&run.program, &run.engine))
     }
 
     /// What the node is doing.
@@ -200,14 +109,14 @@ impl Executor {
     }
 }
 
-impl Drop for Executor {
+impl<P: Program> Drop for Executor<P> {
     fn drop(&mut self) {
         self.0.board.lock().closed = true;
         self.0.work.notify_all();
     }
 }
 
-async fn keep_ticking(shared: Weak<Shared>) {
+async fn keep_ticking<P: Program>(shared: Weak<Shared<P>>) {
     loop {
         tokio::time::sleep(TICK).await;
         let Some(shared) = shared.upgrade() else { return };

@@ -3,12 +3,16 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Instant;
 
-use likelihood::{Kernels, Refusal, Verdict};
 use ptg::{Kernel, Stint};
 
-use crate::board::Job;
-use crate::run::{Run, Tools};
-use crate::{Duty, Event, Shared};
+use crate::board::Work;
+use crate::duty::{Duty, Event};
+use crate::program::{Observation, Place, Program};
+use crate::run::Run;
+use crate::shared::Shared;
+
+/// The output of a run that has just ended, early or not.
+type Ended<P> = Result<Option<<P as Program>::Output>, <P as Program>::Output>;
 
 /// The board may be half changed after a panic. A dead node is repaired; a wedged one would hang its gangs.
 pub(crate) fn or_die(task: impl FnOnce()) {
@@ -17,38 +21,45 @@ pub(crate) fn or_die(task: impl FnOnce()) {
     }
 }
 
-pub(crate) fn serve(shared: &Shared, number: usize) {
-    while let Some(job) = next_job(shared) {
-        let (run, verdict) = match job {
-            Job::Prepare(run, me, duty) => (run, prepare(shared, run, me, &duty)),
-            Job::Compute(run, tools, stint) => (run, compute(shared, number, run, &tools, stint)),
-            Job::Discard(run) => {
+pub(crate) fn serve<P: Program>(shared: &Shared<P>, number: usize) {
+    while let Some(work) = next_work(shared) {
+        let (run, ended) = match work {
+            Work::Prepare(run, me, duty) => (run, prepare(shared, run, me, &duty)),
+            Work::Compute(run, program, stint) => (run, compute(shared, number, run, &*program, stint)),
+            Work::Discard(run) => {
                 drop(run);
                 continue;
             }
         };
-        if let Some(verdict) = verdict.unwrap_or_else(|refusal| Some(Verdict::Refused(refusal))) {
+        if let Some(output) = ended.unwrap_or_else(Some) {
             // Nobody is listening only if the node is stopping.
-            _ = shared.events.blocking_send(Event::Ended { run, verdict: Box::new(verdict) });
+            _ = shared.events.blocking_send(Event::Ended { run, output });
         }
     }
 }
 
-fn next_job(shared: &Shared) -> Option<Job> {
+fn next_work<P: Program>(shared: &Shared<P>) -> Option<Work<P>> {
     let mut board = shared.board.lock();
     while !board.closed {
-        if let Some(job) = board.take_job() {
+        if let Some(work) = board.take_work() {
             shared.release(board);
-            return Some(job);
+            return Some(work);
         }
         shared.work.wait(&mut board);
     }
     None
 }
 
-fn prepare(shared: &Shared, id: u64, me: usize, duty: &Duty) -> Result<Option<Verdict>, Refusal> {
+fn prepare<P: Program>(shared: &Shared<P>, id: u64, me: usize, duty: &Duty<P>) -> Ended<P> {
     let started = Instant::now();
-    let run = contain(|| Run::prepare(shared, duty, me))??;
+    let place = Place {
+        me,
+        nodes: duty.gang.len(),
+        receive_budget: shared.config.receive_budget,
+        busy: shared.busy.clone(),
+    };
+    let start = |program| Run::new(program, &duty.gang, me, shared.config.threads);
+    let run = contain(|| (duty.prepare)(place).map(start)).map_err(P::panicked)??;
     shared.busy.add(started.elapsed());
     let mut board = shared.board.lock();
     board.start(id, Box::new(run));
@@ -56,30 +67,30 @@ fn prepare(shared: &Shared, id: u64, me: usize, duty: &Duty) -> Result<Option<Ve
     Ok(None)
 }
 
-fn compute(
-    shared: &Shared,
+fn compute<P: Program>(
+    shared: &Shared<P>,
     worker: usize,
     id: u64,
-    tools: &Tools,
-    stint: Stint<Kernels>,
-) -> Result<Option<Verdict>, Refusal> {
-    let (tile, count, started) = (stint.tile, stint.steps.len(), Instant::now());
-    let outcome = contain(|| tools.kernels.run(stint))?;
+    program: &P,
+    stint: Stint<P::Kernel>,
+) -> Ended<P> {
+    let (tile, tasks, started) = (stint.tile, stint.steps.len(), Instant::now());
+    let outcome = contain(|| program.kernel().run(stint)).map_err(P::panicked)?;
     let took = started.elapsed();
     shared.busy.add(took);
-    tools.meter.ran(worker, tile, count, started, took);
+    program.observe(Observation::Ran { worker, tile, tasks, started, took });
     let mut board = shared.board.lock();
     board.charge(id, took.as_secs_f64());
-    let verdict = board.run(id).and_then(|run| run.complete(tile, outcome));
+    let output = board.run(id).and_then(|run| run.complete(tile, outcome));
     shared.release(board);
-    Ok(verdict)
+    Ok(output)
 }
 
-/// Turns a panic in the numerics into a refusal of that one evaluation.
-fn contain<T>(task: impl FnOnce() -> T) -> Result<T, Refusal> {
+/// Turns a panic in the numerics into its message, so that it ends only that one run.
+fn contain<T>(task: impl FnOnce() -> T) -> Result<T, String> {
     catch_unwind(AssertUnwindSafe(task)).map_err(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Refusal::Bug(text.unwrap_or("a kernel panicked").to_owned())
+        text.unwrap_or("a kernel panicked").to_owned()
     })
 }

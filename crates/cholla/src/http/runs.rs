@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use executor::Cell;
 use ledger::FitId;
 use tile::Precision;
 
@@ -12,6 +11,7 @@ use super::app::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Path};
 use crate::api::{Run, Runs, TileMap};
+use crate::node::evaluating::Cell;
 use crate::node::records;
 
 /// List your evaluations that have a gang, or all of them for an operator.

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use executor::{Duty, Event};
 use ledger::{Assignments, Dataset, Digest, FitId, Run, RunId};
-use likelihood::Problem;
+use likelihood::{Allowance, Problem, Verdict};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::evaluating::Evaluating;
 use super::{Node, driver, records};
 use crate::api;
 
@@ -20,7 +21,7 @@ const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 
 /// Follows the ledger's assignments for as long as the node runs.
-pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event>) {
+pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
     let mut assignments = node.ledger.assignments();
     let (loaded, mut problems) = mpsc::channel(16);
     let mut duties = Duties {
@@ -43,7 +44,7 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event>) {
                     break;
                 }
                 event = events.recv() => match event {
-                    Some(Event::Ended { run, verdict }) => drop(reports.spawn(report(node.clone(), run, *verdict))),
+                    Some(Event::Ended { run, output }) => drop(reports.spawn(report(node.clone(), run, *output))),
                     Some(Event::Unreachable { run, peer }) => node.ledger.complain(run, peer),
                     None => return,
                 },
@@ -105,7 +106,7 @@ impl<K: Eq + Hash> Tasks<K> {
     }
 }
 
-fn duty(node: &Node, run: &Run, problem: Arc<Problem>) -> Option<Duty> {
+fn duty(node: &Node, run: &Run, problem: Arc<Problem>) -> Option<Duty<Evaluating>> {
     let Some(attempt) = records::attempt(&run.attempt) else {
         match records::start_afresh(run, node.machine) {
             Ok(again) => hand_in(node, run.run, again),
@@ -114,7 +115,13 @@ fn duty(node: &Node, run: &Run, problem: Arc<Problem>) -> Option<Duty> {
         return None;
     };
     let &Run { run: id, owner, fit, lost, memory, bf16, .. } = run;
-    Some(Duty { run: id, owner, fit, gang: run.gang.to_vec(), lost, memory, attempt, bf16, problem })
+    let pool = node.pool.clone();
+    let prepare = move |place| {
+        let program =
+            Evaluating::new(&problem, attempt.clone(), bf16, Allowance::new(pool.clone(), memory), place);
+        program.map_err(|why| Box::new(Verdict::Refused(why)))
+    };
+    Some(Duty { run: id, owner, job: fit, gang: run.gang.to_vec(), lost, prepare: Arc::new(prepare) })
 }
 
 /// Fetches and parses a dataset, and refuses the runs that have waited too long for it.
@@ -181,11 +188,11 @@ fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
     tokio::spawn(async move { ledger.report(run, verdict).await });
 }
 
-async fn report(node: Arc<Node>, run: RunId, mut verdict: likelihood::Verdict) {
+async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     let n =
         node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).map(|run| run.dataset.n);
     let Some(n) = n else { return };
-    if let likelihood::Verdict::Again(next) = &verdict
+    if let Verdict::Again(next) = &verdict
         && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
     {
         node.retries.get_or_create(&[("reason", reason.code())]).inc();
@@ -195,7 +202,7 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: likelihood::Verdict) {
         }
     }
     let mut location = None;
-    if let likelihood::Verdict::Answer(answer) = &mut verdict
+    if let Verdict::Answer(answer) = &mut verdict
         && let Some(timeline) = answer.trace.take()
     {
         location = Some(node.traces.keep(run, timeline).await);

@@ -32,7 +32,7 @@ pub fn ceiling(capacity: u64) -> Ceiling {
     let bytes = memory() / 8 * 7;
     Ceiling {
         bytes,
-        resident: executor::resident_bytes,
+        resident: super::evaluating::resident_bytes,
         release: || release(true),
         // When the node is full, one of its runs has at least this share.
         least_blamed: capacity.min(bytes) / ledger::MOST_RUNS_PER_NODE as u64,

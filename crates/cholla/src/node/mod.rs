@@ -6,6 +6,7 @@ pub(crate) mod datasets;
 mod driver;
 mod duties;
 mod error;
+pub(crate) mod evaluating;
 mod host;
 pub(crate) mod inquiries;
 mod options;

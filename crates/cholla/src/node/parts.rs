@@ -23,7 +23,9 @@ pub(crate) struct Node {
     /// Attempts that ended here without an answer, by their reason.
     pub retries: Family<[(&'static str, &'static str); 1], Counter>,
     pub(super) endpoint: Endpoint,
-    pub(super) executor: Executor,
+    pub(super) executor: Executor<super::evaluating::Evaluating>,
+    /// The memory for the factors of all its evaluations.
+    pub(super) pool: std::sync::Arc<likelihood::Pool>,
     /// How long a run waits for a holder of its dataset to come back.
     pub(super) dataset_patience: Duration,
     /// Turns at searching for a fit's starting point.

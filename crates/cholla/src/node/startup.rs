@@ -36,7 +36,7 @@ const MOST_SEARCH_THREADS: usize = 8;
 pub async fn start(
     options: &Options,
     threads: usize,
-) -> Result<(Arc<Node>, mpsc::Receiver<Event>, TcpListener), Error> {
+) -> Result<(Arc<Node>, mpsc::Receiver<Event<super::evaluating::Evaluating>>, TcpListener), Error> {
     let (secrets, secret) = Secrets::read(options)?;
     let listen = resolve(&options.listen).await?;
     let advertise = match &options.advertise {
@@ -88,8 +88,7 @@ pub async fn start(
         Datasets::open(options.data.join(super::datasets::FOLDER), ledger.clone(), endpoint.clone());
     // The leader notices a dead peer long before this. It is for a living one that no relay can reach.
     let link_patience = 4 * failure_timeout;
-    let config =
-        executor::Config { threads, receive_budget, memory, ceiling: host::ceiling(capacity), link_patience };
+    let config = executor::Config { threads, receive_budget, link_patience };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
     let dataset_patience = 8 * failure_timeout;
@@ -103,6 +102,7 @@ pub async fn start(
         secrets,
         endpoint,
         executor,
+        pool: likelihood::Pool::new(memory, threads, host::ceiling(capacity)),
         dataset_patience,
         searches: Shares::new(SEARCHES + threads.min(MOST_SEARCH_THREADS) as u64 / 2),
         retries: Default::default(),
@@ -112,7 +112,10 @@ pub async fn start(
 }
 
 /// Sets a node to work. The task that is returned ends only if the node breaks down.
-pub(crate) fn work(node: &Arc<Node>, events: mpsc::Receiver<Event>) -> JoinHandle<()> {
+pub(crate) fn work(
+    node: &Arc<Node>,
+    events: mpsc::Receiver<Event<super::evaluating::Evaluating>>,
+) -> JoinHandle<()> {
     inquiries::answer(node);
     tile_maps::answer(node);
     tokio::spawn(node.datasets.clone().keep_sweeping());

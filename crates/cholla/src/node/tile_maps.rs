@@ -4,13 +4,13 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use executor::TileMap;
 use futures_util::future::join_all;
 use ledger::{Member, RunId};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
 use super::calls::{self, Question, Service};
+use super::evaluating::{Evaluating, TileMap};
 
 const TIMEOUT: Duration = Duration::from_millis(500);
 /// A node hears of all the tiles that it reads, which are whole rows, so this many cover a wide gang.
@@ -26,7 +26,9 @@ impl Question for WhichTiles {
 
 pub(super) fn answer(node: &Arc<Node>) {
     let this = node.clone();
-    calls::answer(&node.endpoint, move |WhichTiles(run)| ready(this.executor.tile_map(run)));
+    calls::answer(&node.endpoint, move |WhichTiles(run)| {
+        ready(this.executor.inspect(run, Evaluating::tile_map))
+    });
 }
 
 impl Node {

@@ -58,7 +58,7 @@ impl Traces {
     }
 
     pub async fn keep(&self, run: RunId, timeline: Vec<Interval>) -> Location {
-        let json = blocking(move || executor::chrome_trace(&timeline)).await.into();
+        let json = blocking(move || super::evaluating::chrome_trace(&timeline)).await.into();
         let mut kept = self.kept.lock();
         let mut bytes = 0;
         kept.retain(|(_, json)| {

@@ -1,9 +1,9 @@
 //! Counts what a run costs this node.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use executor::BusyClock;
 use likelihood::graph::Tile;
 use likelihood::{Interval, Tally};
 use parking_lot::Mutex;
@@ -17,33 +17,13 @@ pub fn resident_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64)
 }
 
-/// The time that a node's workers have spent in tasks of any run.
-pub(crate) struct BusyClock {
-    workers: usize,
-    nanoseconds: AtomicU64,
-}
-
-impl BusyClock {
-    pub fn new(workers: usize) -> Self {
-        Self { workers, nanoseconds: AtomicU64::new(0) }
-    }
-
-    pub fn add(&self, time: Duration) {
-        self.nanoseconds.fetch_add(time.as_nanos() as u64, Relaxed);
-    }
-
-    pub fn seconds(&self) -> f64 {
-        self.nanoseconds.load(Relaxed) as f64 * 1e-9
-    }
-}
-
 struct Counts {
     tally: Tally,
     since: Instant,
     busy_before: f64,
 }
 
-pub(crate) struct Meter {
+pub(super) struct Meter {
     clock: Arc<BusyClock>,
     node: u32,
     /// When the timeline starts, if there is one.
@@ -98,7 +78,7 @@ impl Meter {
             Counts { tally: Tally::default(), since: Instant::now(), busy_before: self.clock.seconds() };
         let (now, busy) = (fresh.since, fresh.busy_before);
         let Counts { tally, since, busy_before } = std::mem::replace(&mut *self.counts.lock(), fresh);
-        let worker_seconds = (now - since).as_secs_f64() * self.clock.workers as f64;
+        let worker_seconds = (now - since).as_secs_f64() * self.clock.workers() as f64;
         Tally { worker_seconds, busy_seconds: busy - busy_before, ..tally }
     }
 }

@@ -1,0 +1,112 @@
+//! An attempt at a log-likelihood, as a program for the executor.
+
+mod meter;
+mod tile_map;
+mod trace;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use executor::{Malformed, Observation, Place, Program};
+use likelihood::graph::{LikelihoodGraph, Summary, Tile};
+use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Problem, Refusal, Verdict};
+use ptg::{Engine, Form};
+use tile::{Cast, Original, Precision};
+
+use self::meter::Meter;
+pub use self::meter::resident_bytes;
+pub use self::tile_map::{Cell, TileMap};
+pub use self::trace::chrome_trace;
+
+pub struct Evaluating {
+    evaluation: Evaluation,
+    graph: Arc<LikelihoodGraph>,
+    kernels: Kernels,
+    meter: Arc<Meter>,
+}
+
+impl Evaluating {
+    /// Builds the graph. `fast_bf16` says whether all of the gang have fast bfloat16.
+    pub fn new(
+        problem: &Problem,
+        attempt: Attempt,
+        fast_bf16: bool,
+        memory: Allowance,
+        place: Place,
+    ) -> Result<Self, Refusal> {
+        let meter = Arc::new(Meter::new(place.busy, place.me, attempt.request().trace));
+        let evaluation = Evaluation::new(problem, attempt, Gang { nodes: place.nodes, fast_bf16 })?;
+        let (needed, budget) = (evaluation.least_receive_bytes(), place.receive_budget);
+        if place.nodes > 1 && budget < needed {
+            return Err(Refusal::ReceiveBudget { tile: evaluation.tiling().tile, needed, budget });
+        }
+        let (graph, counters) = (evaluation.graph(), meter.clone());
+        let kernels = Kernels::new(graph.clone(), memory, move || counters.take());
+        Ok(Self { evaluation, graph, kernels, meter })
+    }
+
+    /// What this node knows of the factor. Nothing is recorded for this: it reads the engine's catalog.
+    pub fn tile_map(&self, engine: &Engine<Kernels>) -> TileMap {
+        TileMap::take(self.evaluation.tiling().tiles(), |tile| engine.summary(tile))
+    }
+}
+
+impl Program for Evaluating {
+    type Kernel = Kernels;
+    type Output = Box<Verdict>;
+
+    fn graph(&self) -> Arc<LikelihoodGraph> {
+        self.graph.clone()
+    }
+
+    fn kernel(&self) -> &Kernels {
+        &self.kernels
+    }
+
+    fn output(&self, _: Tile, summary: &Summary) -> Option<Box<Verdict>> {
+        let Summary::Ending(ending) = summary else { return None };
+        Some(Box::new(self.evaluation.verdict(ending)))
+    }
+
+    fn panicked(message: String) -> Box<Verdict> {
+        Box::new(Verdict::Refused(Refusal::Bug(message)))
+    }
+
+    fn encode(&self, tile: Tile, form: Form<Precision>, held: &Held) -> Option<Bytes> {
+        let copy = held.in_form(form)?;
+        let bytes = match &copy {
+            Held::Whole(original) => original.to_wire(),
+            Held::Narrowed(cast) => cast.to_wire(),
+        };
+        self.meter.sent_copy(tile, copy.numbers().precision(), bytes.len());
+        Some(bytes)
+    }
+
+    fn decode(form: Form<Precision>, bytes: &[u8]) -> Result<Held, Malformed> {
+        let Form::Narrowed(precision) = form else {
+            return Ok(Held::Whole(Arc::new(Original::from_wire(bytes)?)));
+        };
+        // The numbers say what they are, so a copy cannot pass for a wider one.
+        let cast = Some(Cast::from_wire(bytes)?).filter(|cast| cast.precision() == precision);
+        Ok(Held::Narrowed(cast.ok_or("a copy is not in the precision that it claims")?))
+    }
+
+    fn open_tiles(&self, workers: usize) -> usize {
+        self.evaluation.open_tiles(workers)
+    }
+
+    fn progress(&self, frontier: Tile) -> f64 {
+        self.graph.progress(frontier)
+    }
+
+    fn observe(&self, observation: Observation<Tile>) {
+        match observation {
+            Observation::Ran { worker, tile, tasks, started, took } => {
+                self.meter.ran(worker, tile, tasks, started, took)
+            }
+            Observation::SentNotes(bytes) => self.meter.sent_notes(bytes),
+            Observation::Holds(bytes) => self.meter.holds(bytes),
+            Observation::Tick => self.meter.sample_memory(),
+        }
+    }
+}

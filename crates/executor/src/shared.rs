@@ -1,0 +1,58 @@
+//! What a node's workers, sockets and clock have in common.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::sync::mpsc;
+use transport::Endpoint;
+
+use crate::board::Board;
+use crate::busy::BusyClock;
+use crate::duty::{Config, Event};
+use crate::program::Program;
+use crate::wire;
+
+pub(crate) struct Shared<P: Program> {
+    pub config: Config,
+    pub endpoint: Endpoint,
+    pub events: mpsc::Sender<Event<P>>,
+    pub busy: Arc<BusyClock>,
+    pub board: Mutex<Board<P>>,
+    pub work: Condvar,
+}
+
+impl<P: Program> Shared<P> {
+    /// Lets go of the board, wakes a worker if there is work, and sends what the engines have asked for.
+    pub fn release(&self, mut board: MutexGuard<'_, Board<P>>) {
+        let (outgoing, has_work) = (board.take_outgoing(), board.has_work());
+        drop(board);
+        outgoing.into_iter().for_each(|batch| batch.post(&self.endpoint));
+        if has_work {
+            self.work.notify_one();
+        }
+    }
+
+    pub fn on_parcel(&self, from: u64, head: &[u8], body: &Bytes) {
+        match wire::decode(head, body) {
+            Ok((run, message)) => {
+                let mut board = self.board.lock();
+                board.deliver(run, from, message);
+                self.release(board);
+            }
+            Err(error) => tracing::warn!(from, %error, "dropped a parcel that made no sense"),
+        }
+    }
+
+    pub fn tick(&self) {
+        let mut board = self.board.lock();
+        let awaited = board.tick();
+        self.release(board);
+        for (run, peer) in awaited {
+            if self.endpoint.silence(&peer) > self.config.link_patience {
+                // If the queue is full, the next tick says it again.
+                _ = self.events.try_send(Event::Unreachable { run, peer });
+            }
+        }
+    }
+}
