@@ -85,10 +85,8 @@ def test_cases_that_were_once_answered_wrongly(cluster, make, parameters, method
     case = make(*parameters)
     assert abs(case.exact.loglik - closed_form) < 1e-6
     evaluation = evaluate(cluster, case, method=method)
-    if evaluation["state"] == "saved":
-        assert case.exact.error(evaluation) <= evaluation["error_bound"] <= 1e-8
-    else:
-        assert evaluation["error"]["code"] == "inaccurate"
+    assert evaluation["state"] == "saved", evaluation
+    assert case.exact.error(evaluation) <= evaluation["error_bound"] <= 1e-8
 
 
 def test_a_short_search_finds_no_answer_over_its_bound(cluster):

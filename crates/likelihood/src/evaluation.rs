@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::check::{Checked, Setting, Sums};
+use crate::check::{Checked, Parts, Setting, Sums};
 use crate::graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use crate::methods::Factor;
+use crate::methods::extended::Extended;
 use crate::methods::multiscale::Multiscale;
 use crate::methods::whole::Whole;
 use crate::policy::retry::Failed;
@@ -30,6 +31,9 @@ pub struct Evaluation {
     setup: Arc<Setup>,
     budget: f64,
     factor: Box<dyn Factor>,
+    setting: Setting,
+    targets: Option<Arc<Targets>>,
+    /// Unless the factor kriges by itself.
     kriging: Option<Kriging>,
 }
 
@@ -43,6 +47,7 @@ impl Evaluation {
         let targets =
             attempt.request.predict.as_ref().map(|new| Targets::new(problem.dataset(), &setup.design, new));
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
+        let targets = targets.map(Arc::new);
         let layout = attempt.layout(problem.dataset().len(), gang.nodes);
         let budget = budget::choose(problem, &mut setup, &attempt, &layout)?;
         let setup = Arc::new(setup);
@@ -57,14 +62,16 @@ impl Evaluation {
                 Box::new(if attempt.overrides.is_unscouted { whole.without_scouts() } else { whole })
             }
             Layout::Multiscale(shape) => Box::new(Multiscale::new(problem, setup.clone(), shape, budget)),
+            Layout::Extended(tiling) => {
+                let new_sites = targets.as_ref().map(|targets| targets.sites.clone());
+                Box::new(Extended::new(problem, setup.clone(), tiling, new_sites))
+            }
         };
-        let kriging = targets.map(|targets| Kriging {
-            setup: setup.clone(),
-            order: factor.order().clone(),
-            tiling: factor.tiling(),
-            targets: Arc::new(targets),
+        let kriging = targets.clone().filter(|_| !matches!(layout, Layout::Extended(_))).map(|targets| {
+            Kriging { setup: setup.clone(), order: factor.order().clone(), tiling: factor.tiling(), targets }
         });
-        Ok(Self { attempt, setup, budget, factor, kriging })
+        let setting = setting(&attempt, &setup, &*factor, budget);
+        Ok(Self { attempt, setup, budget, factor, setting, targets, kriging })
     }
 
     /// Builds the graph for one node, whose caches it holds.
@@ -73,7 +80,9 @@ impl Evaluation {
         let mut graph = LikelihoodGraph::new(nodes);
         let mut measured = self.factor.add_to(&mut graph);
         measured.extend(self.kriging.iter().flat_map(|kriging| kriging.add_to(&mut graph)));
-        ending::add_to(&mut graph, nodes, measured);
+        let (setting, remeasured) = (self.setting, self.factor.add_remeasuring(&mut graph));
+        let decide = Box::new(move |sums: &Sums| Checked::worth_remeasuring(sums, &setting));
+        ending::add_to(&mut graph, nodes, measured, decide, remeasured);
         Arc::new(graph)
     }
 
@@ -104,25 +113,19 @@ impl Evaluation {
     }
 
     fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
-        let (request, setup, sites) = (&self.attempt.request, &self.setup, self.factor.order().rows.len());
-        let setting = Setting {
-            sites,
-            entry_error: setup.covariance.entry_error(&self.factor.order().sites),
-            log_scale: setup.log_scale(),
-            log_volume: setup.design.log_volume(),
-            restricted: request.restricted,
-        };
-        let checked = Checked::new(sums, &setting);
+        let (request, setup, sites) = (&self.attempt.request, &self.setup, self.setting.sites);
+        let checked = Checked::new(sums, &self.setting);
         if !checked.passes() {
-            return self.failed(spent).inaccurate(&checked);
+            return self.failed(spent).inaccurate(&checked.outlook(sums, &self.setting));
+        } else if !checked.agrees_with_the_first(sums, &self.setting) {
+            return self.failed(spent).stopped(Failure::Damaged);
         }
-        let prediction =
-            match self.kriging.as_ref().map(|kriging| kriging.targets.predict(setup, &checked, sums)) {
-                Some((_, excess)) if excess > 1.0 => {
-                    return self.failed(spent).unpredictable(&checked, excess);
-                }
-                predicted => predicted.map(|(prediction, _)| prediction),
-            };
+        let prediction = match self.targets.as_ref().map(|targets| targets.predict(setup, &checked, sums)) {
+            Some((_, excess)) if excess > 1.0 => {
+                return self.failed(spent).unpredictable(&checked, excess);
+            }
+            predicted => predicted.map(|(prediction, _)| prediction),
+        };
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
             return Verdict::Refused(Refusal::Input(
@@ -132,7 +135,7 @@ impl Evaluation {
         Verdict::Answer(Answer {
             loglik: checked.loglik,
             logdet: checked.logdet,
-            quadratic: checked.residual.quadratic,
+            quadratic: checked.residual.quadratic.hi,
             error_bound: checked.error() / checked.loglik.abs(),
             coefficients,
             prediction,
@@ -151,5 +154,28 @@ impl Evaluation {
             order: self.factor.order(),
             spent,
         }
+    }
+}
+
+fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, budget: f64) -> Setting {
+    let (model, order) = (setup.covariance.model(), factor.order());
+    let setting = factor.complete(Setting {
+        sites: order.rows.len(),
+        padded: order.sites.len(),
+        diagonal: model.variance() + model.nugget(),
+        nugget: model.nugget(),
+        entry_error: setup.covariance.entry_error(&order.sites),
+        longest_sum: order.sites.len(),
+        doublings: setup.doublings(),
+        log_volume: setup.design.log_volume(),
+        restricted: attempt.request.restricted,
+        predicts: attempt.request.predict.is_some(),
+        can_tighten: budget > 0.0,
+        measurable: Parts::NONE,
+    });
+    if model.family().expansions().is_some() {
+        setting
+    } else {
+        Setting { measurable: Parts::NONE, ..setting }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::methods::multiscale::{self, Difficulty, Multiscale};
-use crate::methods::whole;
+use crate::methods::{extended, whole};
 use crate::policy::{Attempt, Layout, Refusal, budget};
 use crate::problem::Problem;
 use crate::request::Method;
@@ -90,6 +90,7 @@ impl<'a> Forecast<'a> {
             Layout::Whole(tiling) => {
                 whole::forecast::cost(&tiling, self.machine, vectors, request.new_sites(), denser)
             }
+            Layout::Extended(tiling) => extended::cost(&tiling, self.machine, vectors, request.new_sites()),
             Layout::Multiscale(shape) => {
                 multiscale::forecast::cost(&shape, self.machine, vectors, denser, self.difficulty)
             }

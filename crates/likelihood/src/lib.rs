@@ -12,7 +12,8 @@
 //! | `problem`    | a dataset and what is cached with it; `request` and `setup` add a model |
 //! | `tiled`      | the tile Cholesky and its triangular solves, for any matrix             |
 //! | `operator`   | the covariance matrix times vectors                                     |
-//! | `methods`    | the two ways to a checked factor: `whole` and `multiscale`              |
+//! | `remeasure`  | measuring with precise entries, where rounding cannot be bounded        |
+//! | `methods`    | the ways to a checked factor: `whole`, `multiscale` and `extended`      |
 //! | `queries`    | what is read off a checked factor besides the log-likelihood            |
 //! | `policy`     | which method to try, with what budget, and what to do if it fails       |
 //! | `evaluation` | one attempt from end to end; `forecast` says what it will cost          |
@@ -30,6 +31,7 @@ mod operator;
 mod policy;
 mod problem;
 mod queries;
+mod remeasure;
 mod report;
 mod request;
 mod setup;

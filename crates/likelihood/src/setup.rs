@@ -2,9 +2,9 @@
 
 use std::f64::consts::LN_2;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use covariance::{Covariance, Design, Model};
+use covariance::{Covariance, Design, Model, Precise};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
@@ -18,6 +18,7 @@ pub(crate) struct Setup {
     /// Scaled, see `exponent`.
     pub covariance: Arc<Covariance>,
     pub design: Arc<Design>,
+    precise: OnceLock<Option<Arc<Precise>>>,
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
@@ -34,7 +35,17 @@ impl Setup {
         let covariance = Arc::new(Covariance::new(&model.scaled(scale * scale)));
         let seed = model.seed().map(|word| word.wrapping_add(nth.into()).to_le_bytes());
         let seed = seed.as_flattened().try_into().expect("four words");
-        Self { covariance, design, exponent, probes: Probes::FEWEST, seed, method }
+        Self { covariance, design, precise: OnceLock::new(), exponent, probes: Probes::FEWEST, seed, method }
+    }
+
+    /// The same covariance in double-double, if its family has that.
+    pub fn precise(&self) -> Option<&Arc<Precise>> {
+        self.precise.get_or_init(|| Precise::new(self.covariance.model()).map(Arc::new)).as_ref()
+    }
+
+    /// The matrix was divided by two to this power.
+    pub fn doublings(&self) -> i32 {
+        2 * self.exponent
     }
 
     /// What a scaled value of 1 is in the data's units.
@@ -44,7 +55,7 @@ impl Setup {
 
     /// The logarithm of what the matrix was divided by.
     pub fn log_scale(&self) -> f64 {
-        2.0 * f64::from(self.exponent) * LN_2
+        f64::from(self.doublings()) * LN_2
     }
 
     /// The values, and one more for each term of the mean.

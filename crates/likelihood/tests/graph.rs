@@ -97,13 +97,14 @@ fn the_ceiling_stops_a_large_attempt_unless_the_allocator_can_release_enough() {
 /// The roundings of the matrix's entries recur on a lattice, and stripes line them up. In extended precision
 /// this log-likelihood differs from the all-double one by 3.6e-8.
 #[test]
-fn stripes_on_an_ill_conditioned_lattice_are_refused() {
+fn stripes_on_an_ill_conditioned_lattice_are_answered_within_the_bound() {
     let row = |site: i32| {
         format!("{},{},{}\n", f64::from(site / 72) / 64.0, f64::from(site % 72) / 64.0, site % 2 * 2 - 1)
     };
     let csv = format!("x,y,value\n{}", (0..72 * 72).map(row).collect::<String>());
     let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
     let model = Model::matern(1.0, 0.5, 2.5, 2.5e-7);
-    let verdict = Trial::on(1).settle(&problem, attempt(model, Mode::Double, 256));
-    assert!(matches!(verdict, Verdict::Refused(Refusal::IllConditioned { .. })), "{verdict:?}");
+    let answer = Trial::on(1).answer(&problem, attempt(model, Mode::Double, 256));
+    // From the 30-digit reference in `tests/exact`.
+    assert!((answer.loglik / -10_141_099_691.532_845 - 1.0).abs() <= answer.error_bound, "{answer:?}");
 }

@@ -104,7 +104,8 @@ impl Kernel for StandIn {
         if stint.tile.class == Class::Factor {
             self.tasks.set(self.tasks.get() + stint.steps.len() as u64);
         }
-        if next == self.graph.steps(stint.tile) {
+        let is_concluded = stint.steps.last().is_some_and(|step| matches!(step.task, Task::Announce(_)));
+        if is_concluded || next == self.graph.steps(stint.tile) {
             Outcome::Finished(Self::summary(stint.tile), Some(()))
         } else {
             Outcome::Open(next)

@@ -8,7 +8,7 @@ mod tests;
 use tile::Twofold;
 
 use crate::Parameter;
-use crate::generator::{Expansions, Octave, Profile, ROUNDOFF, interpolate};
+use crate::generator::{Expand, Octave, Profile, ROUNDOFF, interpolate};
 
 /// Declares each module, and lists the unit struct in it. So a new family is one line.
 macro_rules! families {
@@ -95,9 +95,9 @@ pub trait Family: Sync {
         self.accuracy() + interpolate::tolerance(self.accuracy()) + STEEPEST * distance_roundings * ROUNDOFF
     }
 
-    /// The correlation in double-double over one octave from `t = start`, if the family can give that. Without it
+    /// A way to the correlation in double-double over one octave, if the family has one. Without it
     /// rounding is always bounded at its worst, so ill-conditioned matrices are refused sooner.
-    fn expansions(&self, _shape: &[f64], _start: Twofold) -> Option<Box<Expansions>> {
+    fn expansions(&self) -> Option<Expand> {
         None
     }
 }

@@ -13,8 +13,8 @@ use geometry::{PARTS, Sites};
 use kernel::{Kernel, Table};
 use octave::OCTAVE_SHIFT;
 pub(crate) use octave::Octave;
-pub(crate) use precise::Expansions;
 pub use precise::Precise;
+pub(crate) use precise::{Expand, Expansions};
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
 use tile::{Dense, PANEL};
 

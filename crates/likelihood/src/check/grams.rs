@@ -3,7 +3,7 @@
 //! Every sweep is linear, so these also give what it would have measured of any combination of them.
 
 use serde::{Deserialize, Serialize};
-use tile::{Dense, Original, Precision, dot};
+use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
 
 use super::{NORM_MARGIN, PROBES, accumulate};
 
@@ -12,7 +12,7 @@ use super::{NORM_MARGIN, PROBES, accumulate};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Grams {
     /// `v'x - w'z`: the quadratic form, but for `z' inv(I + F) z`.
-    pub quadratic: Vec<f64>,
+    pub quadratic: Vec<Twofold>,
     /// `z'z`.
     pub residual: Vec<f64>,
     /// `x'x`.
@@ -30,7 +30,7 @@ pub(crate) struct Grams {
 pub(crate) struct Direction {
     pub weights: Vec<f64>,
     /// `v'x - w'z`.
-    pub quadratic: f64,
+    pub quadratic: Twofold,
     /// `|z|`.
     pub residual: f64,
     /// A bound on the error in `z`.
@@ -53,14 +53,15 @@ pub(crate) struct Reach {
 impl Grams {
     pub fn zeros(vectors: usize) -> Self {
         let square = vec![0.0; vectors * vectors];
-        let [quadratic, residual, solution, data] = std::array::from_fn(|_| square.clone());
+        let [residual, solution, data] = std::array::from_fn(|_| square.clone());
+        let quadratic = vec![Twofold::ZERO; square.len()];
         let (absolute, asymmetry) = (vec![0.0; vectors], vec![0.0; vectors * PROBES]);
         Self { quadratic, residual, solution, absolute, data, asymmetry }
     }
 
     pub fn add(&mut self, other: &Self) {
+        accumulate(&mut self.quadratic, &other.quadratic);
         let pairs = [
-            (&mut self.quadratic, &other.quadratic),
             (&mut self.absolute, &other.absolute),
             (&mut self.residual, &other.residual),
             (&mut self.solution, &other.solution),
@@ -72,6 +73,13 @@ impl Grams {
         }
     }
 
+    /// Takes `2 v'x - x' Sigma x` in place of `v'x - w'z`, which it equals but for rounding.
+    pub(super) fn replace_quadratic(&mut self, forms: &[Twofold], counts_residual: bool) {
+        let counted =
+            |(&form, &residual): (&Twofold, &f64)| if counts_residual { form + residual } else { form };
+        self.quadratic = forms.iter().zip(&self.residual).map(counted).collect();
+    }
+
     /// Generalized least squares. Returns the residual of the first vector on the others, and a basis of
     /// those others that is orthonormal under `inv(Sigma)`. Nothing if they seem to have none.
     pub fn regress(&self) -> Option<(Direction, Vec<Direction>)> {
@@ -80,8 +88,8 @@ impl Grams {
         let mut basis = Vec::new();
         if vectors > 1 {
             let terms = vectors - 1;
-            let mut factor =
-                Dense::from_fn(terms, terms, |r, c| form(&self.quadratic, &unit(r + 1), &unit(c + 1)));
+            let entry = |r: usize, c: usize| self.quadratic[(r + 1) * vectors + c + 1].hi;
+            let mut factor = Dense::from_fn(terms, terms, |r, c| entry(r, c).midpoint(entry(c, r)));
             factor.cholesky().ok()?;
             let mut inverse = Dense::from_fn(terms, terms, |r, c| f64::from(r == c));
             inverse.solve_transposed(Original::new(factor, Precision::F64).whole());
@@ -90,7 +98,7 @@ impl Grams {
         }
         let mut weights = unit(0);
         for direction in &basis {
-            let overlap = form(&self.quadratic, &weights, &direction.weights);
+            let overlap = form(&self.quadratic, &weights, &direction.weights).hi;
             weights.iter_mut().zip(&direction.weights).for_each(|(weight, its)| *weight -= overlap * its);
         }
         Some((self.direction(weights), basis))
@@ -102,7 +110,10 @@ impl Grams {
     }
 
     fn direction(&self, weights: Vec<f64>) -> Direction {
-        let length = |gram| form(gram, &weights, &weights).abs().sqrt();
+        let length = |gram: &[f64]| {
+            let rows = gram.chunks(weights.len()).zip(&weights);
+            rows.map(|(row, weight)| weight * dot(&weights, row)).sum::<f64>().abs().sqrt()
+        };
         let reach = |gram: &[f64]| {
             let diagonal = gram.iter().step_by(weights.len() + 1);
             weights.iter().zip(diagonal).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
@@ -114,7 +125,7 @@ impl Grams {
             z_error: NORM_MARGIN * ((0..PROBES).map(asymmetry).sum::<f64>() / PROBES as f64).sqrt(),
             solution: length(&self.solution),
             reach: Reach {
-                whitened: reach(&self.quadratic),
+                whitened: reach(&self.quadratic.iter().map(|entry| entry.hi).collect::<Vec<_>>()),
                 solution: weights.iter().zip(&self.absolute).map(|(weight, norm)| weight.abs() * norm).sum(),
                 data: if weights.len() > 1 { reach(&self.data) } else { 0.0 },
             },
@@ -124,7 +135,17 @@ impl Grams {
 }
 
 /// `a' M b`, with the symmetric part of `M`.
-pub(super) fn form(matrix: &[f64], a: &[f64], b: &[f64]) -> f64 {
-    let one_way = |a: &[f64], b| matrix.chunks(a.len()).zip(a).map(|(row, a)| a * dot(b, row)).sum::<f64>();
-    one_way(a, b) / 2.0 + one_way(b, a) / 2.0
+fn form(matrix: &[Twofold], a: &[f64], b: &[f64]) -> Twofold {
+    vectorized(
+        #[inline(always)]
+        || {
+            let mut sum = Twofold::ZERO;
+            for (r, row) in matrix.chunks(a.len()).enumerate() {
+                for (c, &entry) in row.iter().enumerate() {
+                    sum += (Twofold::product_of(a[r], b[c]) + Twofold::product_of(a[c], b[r])) * entry;
+                }
+            }
+            sum * 0.5
+        },
+    )
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tile::dot;
 
 use super::grams::Direction;
-use super::{Checked, Defects, ROUNDOFF};
+use super::{Checked, Defects, NORM_MARGIN, PROBES, ROUNDOFF};
 
 /// The error allowed in a prediction's variance, as a share of the variance before any data.
 pub(crate) const VARIANCE_TOLERANCE: f64 = 1e-4;
@@ -20,6 +20,14 @@ pub(crate) struct Kriged {
     pub slip: f64,
 }
 
+impl Kriged {
+    /// With the slip that is shown by the `gaps` between `c' inv(L)' g` and `W'g`.
+    pub fn new(vectors: Vec<f64>, explained: f64, gaps: impl Iterator<Item = f64>) -> Self {
+        let slip = NORM_MARGIN * (gaps.map(|gap| gap * gap).sum::<f64>() / PROBES as f64).sqrt();
+        Self { vectors, explained, slip }
+    }
+}
+
 /// A prediction, in the units of the scaled matrix.
 pub(crate) struct Predicted {
     pub mean: f64,
@@ -33,17 +41,20 @@ pub(crate) struct Predicted {
 impl Checked {
     /// At a site where the field has variance `sill`, and the data's vectors would be `trend` for a value of 0.
     pub fn predict(&self, site: &Kriged, trend: &[f64], sill: f64) -> Predicted {
-        let Defects { norm, precision, entry_error, sites, .. } = self.defects;
-        let length = site.explained.sqrt() + site.slip;
-        // The kriging weights have at most this 1-norm; they magnify the roundings of the matrix's entries.
-        let weights = 1.0 + length * (sites * precision).sqrt();
+        let Defects { norm, unseen, entry_error, sum_error, .. } = self.defects;
+        // The site's own covariances are rounded too.
+        let slip = site.slip + unseen.whitened;
+        let length = site.explained.sqrt() + slip;
         let gap = |along: &Direction| dot(&along.weights, &site.vectors) - dot(&along.weights, trend);
         let gap_error = |along: &Direction| {
-            let size: f64 = along.weights.iter().zip(trend).map(|(weight, term)| (weight * term).abs()).sum();
-            (site.slip + length * norm / (1.0 - norm)) * along.residual
-                + length * along.z_error
-                + entry_error * weights * self.defects.absolute(along)
-                + 4.0 * ROUNDOFF * size
+            let terms = itertools::izip!(&along.weights, trend, &site.vectors);
+            let size: f64 =
+                terms.map(|(weight, term, kriged)| weight.abs() * (term.abs() + kriged.abs())).sum();
+            let slack = self.defects.slack(along);
+            (slip + length * norm / (1.0 - norm) + sum_error * length) * (along.residual + slack)
+                + length * slack
+                + (entry_error + sum_error * sill) * self.defects.absolute(along)
+                + (trend.len() + 3) as f64 * ROUNDOFF * size
         };
         // What not knowing the coefficients adds to the variance.
         let doubt: f64 = self.basis.iter().map(|along| gap(along).powi(2)).sum();
@@ -51,7 +62,7 @@ impl Checked {
         let most_doubt = (doubt.sqrt() + doubt_error).powi(2);
         let variance_error = (length * length / (1.0 - norm) - site.explained)
             + (most_doubt / (1.0 - self.basis_error) - doubt)
-            + entry_error * weights * weights;
+            + (sum_error + 4.0 * ROUNDOFF) * (sill + doubt);
         Predicted {
             mean: gap(&self.residual),
             variance: (sill - site.explained).max(0.0) + doubt,

@@ -1,6 +1,6 @@
 //! Taking the check's sums from blocks of vectors, which have a vector to a row: the data first, then the probes.
 
-use tile::{Cast, Dense};
+use tile::{Cast, Dense, Twofold, vectorized};
 
 use super::{Grams, PROBES, Sensitivity, Sums};
 
@@ -8,13 +8,22 @@ impl Grams {
     /// The sums over some sites that take only `X` and the `value` of each of the `data` vectors in each column.
     pub fn of_solution(data: usize, x: &Cast, value: impl Fn(usize, usize) -> f64) -> Self {
         let mut grams = Self::zeros(data);
+        let (mut values, mut solution) = (vec![0.0; data], vec![0.0; data]);
         for c in 0..x.cols() {
-            for (at, (a, b)) in itertools::iproduct!(0..data, 0..data).enumerate() {
-                grams.quadratic[at] += value(a, c) * x.get(b, c);
-                grams.solution[at] += x.get(a, c) * x.get(b, c);
-                grams.data[at] += value(a, c) * value(b, c);
-            }
-            (0..data).for_each(|a| grams.absolute[a] += x.get(a, c).abs());
+            (0..data).for_each(|a| (values[a], solution[a]) = (value(a, c), x.get(a, c)));
+            vectorized(
+                #[inline(always)]
+                || {
+                    for a in 0..data {
+                        for b in 0..data {
+                            grams.quadratic[a * data + b] += Twofold::product_of(values[a], solution[b]);
+                            grams.solution[a * data + b] += solution[a] * solution[b];
+                            grams.data[a * data + b] += values[a] * values[b];
+                        }
+                        grams.absolute[a] += solution[a].abs();
+                    }
+                },
+            );
         }
         grams
     }
@@ -24,7 +33,7 @@ impl Grams {
         let data = g.rows() - PROBES;
         for c in 0..z.cols() {
             for (at, (a, b)) in itertools::iproduct!(0..data, 0..data).enumerate() {
-                self.quadratic[at] -= g.get(a, c) * z.get(b, c);
+                self.quadratic[at] += -g.get(a, c) * z.get(b, c);
                 self.residual[at] += z.get(a, c) * z.get(b, c);
             }
         }
@@ -36,11 +45,17 @@ impl Sums {
     /// to `grams`, which may be empty.
     pub(crate) fn of_probes(grams: Grams, g: &Dense, x: &Cast, z: &Dense) -> Self {
         let data = g.rows() - PROBES;
+        Self::of_defects(grams, g, x, |r, c| if r < data { z.get(r, c) } else { z.get(r, c) - g.get(r, c) })
+    }
+
+    /// The same from the entries of `Z - [0 G]`.
+    pub(crate) fn of_defects(grams: Grams, g: &Dense, x: &Cast, entry: impl Fn(usize, usize) -> f64) -> Self {
+        let data = g.rows() - PROBES;
         let mut sums = Self { grams, sensitivity: Sensitivity::of_probes(x), ..Self::default() };
-        for (c, (probe, r)) in itertools::iproduct!(0..z.cols(), (data..g.rows()).enumerate()) {
-            let defect = z.get(r, c) - g.get(r, c);
+        for (c, (probe, r)) in itertools::iproduct!(0..g.cols(), (data..g.rows()).enumerate()) {
+            let defect = entry(r, c);
             for (a, asymmetry) in sums.grams.asymmetry.chunks_mut(PROBES).enumerate() {
-                asymmetry[probe] += g.get(r, c) * z.get(a, c) - g.get(a, c) * defect;
+                asymmetry[probe] += g.get(r, c) * entry(a, c) - g.get(a, c) * defect;
             }
             sums.trace += g.get(r, c) * defect;
             sums.defect += defect * defect;

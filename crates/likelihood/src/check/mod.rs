@@ -9,19 +9,23 @@ mod kriging;
 mod measure;
 mod moments;
 mod probes;
+mod remeasured;
 mod rounding;
 
-use std::f64::consts::TAU;
+use std::ops::AddAssign;
 
+use covariance::Precise;
 use serde::{Deserialize, Serialize};
-use tile::Fingerprint;
+use tile::{Fingerprint, Twofold};
 
 use self::grams::Direction;
 pub(crate) use self::grams::Grams;
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 pub(crate) use self::moments::Moments;
 pub(crate) use self::probes::Probes;
+pub(crate) use self::remeasured::{Parts, Remeasured};
 pub(crate) use self::rounding::Sensitivity;
+use self::rounding::Unseen;
 
 /// The probes that the check of first order takes. Where there are more, for that of second order, it leaves them out.
 pub(crate) const PROBES: usize = 30;
@@ -41,7 +45,7 @@ const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sums {
     /// `2 sum log L_ii`.
-    pub(crate) log_pivots: f64,
+    pub(crate) log_pivots: Twofold,
     /// The regressions' share of the log-determinant, with their part of `tr F`: from their weights and the matrix.
     pub(crate) by_weights: f64,
     /// The same from their pivots. No one fault spoils both, so the difference counts as an error.
@@ -61,6 +65,9 @@ pub struct Sums {
     /// `|Fg|^2`, over all probes.
     pub(crate) defect: f64,
     pub(crate) sensitivity: Sensitivity,
+    pub(crate) remeasured: Remeasured,
+    /// How many other sums have been added into these. Each addition rounds.
+    pub(crate) additions: u32,
     /// Of the factor's tiles.
     pub(crate) checksum: u64,
     /// One for each new site.
@@ -80,31 +87,56 @@ impl Sums {
         self.trace += other.trace;
         self.defect += other.defect;
         self.sensitivity.add(&other.sensitivity);
+        self.remeasured.add(&other.remeasured);
+        self.additions += 1 + other.additions;
         self.checksum = self.checksum.wrapping_add(other.checksum);
         self.kriged.extend_from_slice(&other.kriged);
     }
 }
 
 /// Adds entry by entry. Either list may be empty, for sums that a tile does not take.
-fn accumulate(sums: &mut Vec<f64>, more: &[f64]) {
-    sums.resize(sums.len().max(more.len()), 0.0);
-    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+fn accumulate<T: AddAssign + Copy + Default>(sums: &mut Vec<T>, more: &[T]) {
+    sums.resize(sums.len().max(more.len()), T::default());
+    sums.iter_mut().zip(more).for_each(|(sum, &more)| *sum += more);
 }
 
-/// What the check needs to know besides its sums.
+/// What the check needs to know besides its sums. The matrix is the scaled one.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Setting {
     pub sites: usize,
-    /// That of the [generator](covariance::Covariance::entry_error).
+    /// With the padding.
+    pub padded: usize,
+    pub diagonal: f64,
+    pub nugget: f64,
+    /// The most by which an entry that the sweeps used is off.
     pub entry_error: f64,
-    /// The diagonal was brought near 1 by a factor `exp(-log_scale)`.
-    pub log_scale: f64,
+    /// The most terms that one task adds up in double. Zero if all sums are in double-double.
+    pub longest_sum: usize,
+    /// The diagonal was brought near 1 by dividing the matrix by two to this power.
+    pub doublings: i32,
     /// That of the [design](covariance::Design::log_volume).
     pub log_volume: f64,
     pub restricted: bool,
+    pub predicts: bool,
+    /// Whether another attempt could have a more accurate factor in double.
+    pub can_tighten: bool,
+    /// What the graph can measure again.
+    pub measurable: Parts,
+}
+
+impl Setting {
+    /// The most by which an entry is off when something is measured again.
+    fn precise_error(&self) -> f64 {
+        self.entry_error.min(Precise::ACCURACY * self.diagonal)
+    }
+
+    fn log_scale(&self) -> Twofold {
+        Twofold::LN_2 * f64::from(self.doublings)
+    }
 }
 
 struct LogDeterminant {
-    value: f64,
+    value: Twofold,
     factor_error: f64,
     rounding_error: f64,
 }
@@ -116,39 +148,55 @@ struct Defects {
     norm: f64,
     /// The share of `z'z` that the quadratic form may be off by.
     remainder: f64,
-    /// A bound on the largest eigenvalue of `inv(Sigma)`, if the whole matrix was factored.
-    precision: f64,
+    unseen: Unseen,
     /// The most by which an entry of `Sigma` is off, which no factor can mend or see.
     entry_error: f64,
+    /// That of the entries behind the quadratic forms, if these were measured again.
+    precise_error: Option<f64>,
+    /// What the rounding of a sum over the sites can be, as a share of the sizes of its terms.
+    sum_error: f64,
     sites: f64,
 }
 
 impl Defects {
-    /// Completes `grams` if the check is of second order.
+    /// Completes `grams` if the check is of second order, or its forms were measured again.
     fn measure(sums: &Sums, grams: &mut Grams, setting: &Setting) -> (Self, LogDeterminant) {
-        let (probes, log_pivots) = (PROBES as f64, sums.log_pivots + sums.by_weights);
+        let (probes, sites, log_pivots) =
+            (PROBES as f64, setting.sites as f64, sums.log_pivots + sums.by_weights);
         let (defect, second_order) = ((sums.defect / probes).sqrt(), sums.moments.judge(grams));
-        let norm = second_order.as_ref().map_or(NORM_MARGIN * defect, |f| f.largest);
-        let (sites, entry_error) = (setting.sites as f64, setting.entry_error);
-        let unseen = entry_error * sums.sensitivity.total(sites);
+        if !sums.remeasured.forms.is_empty() {
+            grams.replace_quadratic(&sums.remeasured.forms, second_order.is_some());
+        }
+        let seen = second_order.as_ref().map_or(NORM_MARGIN * defect, |f| f.largest);
+        let unseen = Unseen::new(sums, setting, seen);
         let (remainder, second_term, error, size) = match &second_order {
-            None => (1.0, 0.0, TRACE_MARGIN * defect + norm * norm / 2.0 / (1.0 - norm), norm),
+            None => (1.0, 0.0, TRACE_MARGIN * defect + seen * seen / 2.0 / (1.0 - seen), seen),
             Some(f) => {
                 let size = (f.squared_norm + 2.0 * f.error).sqrt();
-                (norm + unseen, -f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, size)
+                (seen + unseen.norm, -f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, size)
             }
         };
-        let (norm, rescaling) = (norm + unseen, sites * setting.log_scale);
-        let terms = sites * TAU.ln() + rescaling.abs() + log_pivots.abs();
-        let precision = sums.sensitivity.inverse_norm();
-        // A smaller budget makes the expansions more accurate too.
-        let expanded = sums.expanded + precision * sums.expanded_coarse.sqrt();
-        let logdet = LogDeterminant {
-            value: log_pivots + sums.trace / probes + second_term + rescaling,
-            factor_error: error + expanded + (sums.by_weights - sums.by_pivots).abs(),
-            rounding_error: unseen * (1.0 + 2.0 * (size + unseen)) + 4.0 * ROUNDOFF * terms,
+        let norm = seen + unseen.norm;
+        let sum_error = match setting.longest_sum {
+            0 => 0.0,
+            longest => (longest as f64 + f64::from(sums.additions) + 4.0) * ROUNDOFF,
         };
-        (Self { norm, remainder: remainder / (1.0 - norm), precision, entry_error, sites }, logdet)
+        // The pivots' squares add up to at most the trace, which limits how much of their logarithms can cancel.
+        let terms = 4.0 * sites + log_pivots.hi.abs();
+        // A smaller budget makes the expansions more accurate too.
+        let expanded = sums.expanded + unseen.inverse_norm * sums.expanded_coarse.sqrt();
+        let logdet = LogDeterminant {
+            value: log_pivots
+                + (sums.trace / probes + second_term + unseen.shift)
+                + setting.log_scale() * sites,
+            factor_error: error + expanded + (sums.by_weights - sums.by_pivots).abs(),
+            rounding_error: unseen.trace
+                + unseen.norm * (size + unseen.norm) / (1.0 - norm)
+                + sum_error * terms,
+        };
+        let precise_error = sums.remeasured.parts.has(Parts::FORMS).then(|| setting.precise_error());
+        let (remainder, entry_error) = (remainder / (1.0 - norm), setting.entry_error);
+        (Self { norm, remainder, unseen, entry_error, precise_error, sum_error, sites }, logdet)
     }
 
     /// A bound on the 1-norm of a direction's `x`.
@@ -156,21 +204,42 @@ impl Defects {
         along.reach.solution.min(self.sites.sqrt() * along.solution)
     }
 
+    /// A bound on how far a direction's `z` is from what exact entries and exact arithmetic would give.
+    fn slack(&self, along: &Direction) -> f64 {
+        along.z_error + self.unseen.whitened * self.absolute(along)
+    }
+
     /// Bounds the error in `a' inv(Sigma) b`: what a better factor would remove, and what rounding adds.
     fn error(&self, a: &Direction, b: &Direction) -> (f64, f64) {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
-        // The error in `z` is measured, and is taken to line up with the data.
-        let arithmetic = both_ways(|a, b| a.z_error * b.quadratic.abs().sqrt());
-        let entries = self.entry_error * self.absolute(a) * self.absolute(b) / (1.0 - self.norm);
-        let sums =
-            2.0 * both_ways(|a, b| a.solution * b.reach.data) + 4.0 * a.reach.whitened * b.reach.whitened;
-        (a.residual * b.residual * self.remainder + arithmetic, entries + ROUNDOFF * sums)
+        let norms = self.absolute(a) * self.absolute(b);
+        let first_order = match self.precise_error {
+            Some(error) => error * norms,
+            // The error in `z` is measured, and is taken to line up with the data.
+            None => {
+                let length = both_ways(|a, b| a.z_error * b.quadratic.hi.abs().sqrt());
+                self.entry_error * norms
+                    + length
+                    + self.sum_error * both_ways(|a, b| a.reach.whitened * b.residual)
+            }
+        };
+        let (slack_a, slack_b) = (self.slack(a), self.slack(b));
+        let second_order =
+            (slack_a * b.residual + slack_b * a.residual + slack_a * slack_b) / (1.0 - self.norm);
+        // With a mean, the data's vectors are themselves rounded.
+        let vectors = 2.0 * ROUNDOFF * both_ways(|a, b| a.solution * b.reach.data);
+        (a.residual * b.residual * self.remainder, first_order + second_order + vectors)
     }
 
-    /// The Frobenius norm of those bounds between some directions and others.
+    /// The Frobenius norm of those bounds between some directions and others, which should be orthogonal to them.
     fn block_error(&self, some: &[Direction], others: &[Direction]) -> f64 {
-        let errors = some.iter().flat_map(|a| others.iter().map(move |b| self.error(a, b)));
-        errors.map(|(factor, rounding)| (factor + rounding).powi(2)).sum::<f64>().sqrt()
+        let square = |(a, b): (&Direction, &Direction)| {
+            let (factor, rounding) = self.error(a, b);
+            // The directions were made orthogonal in double.
+            let skew = 4.0 * (a.weights.len() as f64) * ROUNDOFF * a.reach.whitened * b.reach.whitened;
+            (factor + rounding + skew).powi(2)
+        };
+        itertools::iproduct!(some, others).map(square).sum::<f64>().sqrt()
     }
 }
 
@@ -186,7 +255,7 @@ pub(crate) struct Checked {
     pub basis: Vec<Direction>,
     /// The error that a better factor would remove. Infinite if the factor is no good at all.
     pub factor_error: f64,
-    /// The error that comes of the matrix and the check being in double themselves.
+    /// The error that comes of the matrix and the check being in double themselves. Likewise.
     pub rounding_error: f64,
     /// In standard errors.
     pub coefficient_error: f64,
@@ -197,15 +266,17 @@ pub(crate) struct Checked {
 
 impl Checked {
     pub fn new(sums: &Sums, setting: &Setting) -> Self {
-        let (mut grams, &Setting { log_scale, log_volume, restricted, .. }) = (sums.grams.clone(), setting);
+        let (mut grams, &Setting { log_volume, restricted, .. }) = (sums.grams.clone(), setting);
+        let log_scale = setting.log_scale().hi;
         let (defects, logdet) = Defects::measure(sums, &mut grams, setting);
         let regression = grams.regress();
         let is_usable = regression.is_some() && defects.norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
         let basis_error = defects.block_error(&basis, &basis);
+        let is_usable = is_usable && basis_error < 0.5;
         let coupling = defects.block_error(std::slice::from_ref(&residual), &basis);
 
-        let mut deviance = defects.sites * TAU.ln() + logdet.value + residual.quadratic;
+        let mut deviance = Twofold::LN_TAU * defects.sites + logdet.value + residual.quadratic;
         let (mut factor, mut rounding) = defects.error(&residual, &residual);
         factor += logdet.factor_error;
         factor += coupling * coupling / (1.0 - basis_error);
@@ -213,22 +284,30 @@ impl Checked {
 
         // The basis is triangular in the terms.
         let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
-        let logdet_information = pivots.sum::<f64>() - log_volume;
+        let logdet_information = pivots.clone().sum::<Twofold>().hi - log_volume;
         if restricted {
-            deviance += logdet_information - basis.len() as f64 * TAU.ln();
+            deviance += -Twofold::LN_TAU * basis.len() as f64 + logdet_information;
+            // The logarithms were taken in double, and the basis was scaled in double.
+            let sizes: f64 = pivots.map(|pivot| pivot.abs() + log_scale.abs()).sum();
+            let scaled: f64 = basis.iter().map(|along| (along.quadratic - 1.0).hi.abs()).sum();
+            rounding += 4.0 * ROUNDOFF * sizes + scaled;
             factor += basis_error * basis_error / 2.0 / (1.0 - basis_error);
             for (by_factor, by_rounding) in basis.iter().map(|along| defects.error(along, along)) {
                 (factor, rounding) = (factor + by_factor, rounding + by_rounding);
             }
         }
         Self {
-            loglik: -0.5 * deviance,
-            logdet: logdet.value,
+            loglik: -0.5 * deviance.hi,
+            logdet: logdet.value.hi,
             logdet_information,
             residual,
             basis,
-            factor_error: if is_usable && basis_error < 0.5 { factor / 2.0 } else { f64::INFINITY },
-            rounding_error: rounding / 2.0,
+            factor_error: if is_usable { factor / 2.0 } else { f64::INFINITY },
+            rounding_error: if is_usable {
+                (rounding + ROUNDOFF * deviance.hi.abs()) / 2.0
+            } else {
+                f64::INFINITY
+            },
             coefficient_error: coupling / (1.0 - basis_error),
             basis_error,
             defects,
@@ -256,16 +335,27 @@ pub(crate) mod tests {
 
     /// The sums of a perfect factor.
     pub fn passing() -> Sums {
-        Sums { grams: Grams { quadratic: vec![100.0], ..Grams::zeros(1) }, ..Sums::default() }
+        Sums { grams: Grams { quadratic: twofold(&[100.0]), ..Grams::zeros(1) }, ..Sums::default() }
     }
 
     pub const PLAIN: Setting = Setting {
         sites: 100,
+        padded: 100,
+        diagonal: 1.0,
+        nugget: 0.0,
         entry_error: 4.0 * ROUNDOFF,
-        log_scale: 0.0,
+        longest_sum: 100,
+        doublings: 0,
         log_volume: 0.0,
         restricted: false,
+        predicts: false,
+        can_tighten: false,
+        measurable: Parts::NONE,
     };
+
+    fn twofold(numbers: &[f64]) -> Vec<Twofold> {
+        numbers.iter().map(|&number| number.into()).collect()
+    }
 
     #[test]
     fn the_margins_have_the_stated_confidence() {
@@ -288,7 +378,7 @@ pub(crate) mod tests {
     fn measured_damage_is_charged_in_full() {
         let passes = |z_error: f64| {
             let asymmetry = vec![z_error; PROBES];
-            let grams = Grams { quadratic: vec![100.0], asymmetry, ..Grams::zeros(1) };
+            let grams = Grams { quadratic: twofold(&[100.0]), asymmetry, ..Grams::zeros(1) };
             Checked::new(&Sums { grams, ..Sums::default() }, &PLAIN).passes()
         };
         assert!(passes(1e-9));
@@ -299,14 +389,17 @@ pub(crate) mod tests {
     fn what_is_not_a_number_never_passes() {
         let passes = |sums: &Sums| Checked::new(sums, &PLAIN).passes();
         for quadratic in [vec![100.0], vec![100.0, 1.0, 1.0, 2.0]] {
-            let grams = Grams { quadratic: quadratic.clone(), ..Grams::zeros(quadratic.len().isqrt()) };
+            let grams = Grams { quadratic: twofold(&quadratic), ..Grams::zeros(quadratic.len().isqrt()) };
             let good = Sums { grams: grams.clone(), ..Sums::default() };
             assert!(passes(&good));
             for bad in [f64::NAN, f64::INFINITY] {
                 let last = |numbers: &[f64]| [&numbers[..numbers.len() - 1], &[bad]].concat();
                 let spoilt = [
-                    Sums { log_pivots: bad, ..good.clone() },
-                    Sums { grams: Grams { quadratic: last(&quadratic), ..grams.clone() }, ..good.clone() },
+                    Sums { log_pivots: bad.into(), ..good.clone() },
+                    Sums {
+                        grams: Grams { quadratic: twofold(&last(&quadratic)), ..grams.clone() },
+                        ..good.clone()
+                    },
                     Sums {
                         grams: Grams { residual: last(&grams.residual), ..grams.clone() },
                         ..good.clone()

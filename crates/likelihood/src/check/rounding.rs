@@ -1,8 +1,7 @@
-//! What the rounding of the matrix's entries can do to the log-determinant, however the roundings line up.
+//! What rounding can do to the log-likelihood where the probes cannot see it, however the roundings line up.
 //!
 //! Let `E` be the errors of the entries, none larger than `e`, and `U` the inverse factor. The check sees
-//! `F + U'EU` where it should see `F`. Both the trace and the Frobenius norm of `U'EU` are at most `e` times the
-//! *sensitivity* that is measured here.
+//! `F + U'EU` where it should see `F`. `journal/rounding.md` derives the bounds below.
 
 use std::array::from_fn;
 
@@ -11,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, PANEL, QUAD, QUADS_IN_PANEL, Square};
 
 use super::probes::Probes;
-use super::{PROBES, accumulate};
+use super::{PROBES, Parts, ROUNDOFF, Setting, Sums, accumulate};
 
 /// Multiplying by an orthogonal matrix of order `k` adds at most `k^1.5` roundoffs to the error of a square, as a
 /// share of its Frobenius norm. This is for both sides, and a cell's rotation.
@@ -24,8 +23,10 @@ const MIXING_ROUNDINGS: f64 = 2.0 * 182.0;
 pub(crate) struct Sensitivity {
     /// `Ug . Uh` for each pair of different probes, where `U` is the inverse of the Cholesky factor.
     overlaps: Vec<f64>,
-    /// Over the regressions: what each makes of the errors of its covariances, in units of the error of an entry.
-    regressions: f64,
+    /// For each level, over its regressions: what each makes of errors of 1 in the entries between sites.
+    regressions: Vec<f64>,
+    /// The same, times the roundoffs that the level's rotations add to such an error.
+    rotations: Vec<f64>,
 }
 
 impl Sensitivity {
@@ -39,7 +40,7 @@ impl Sensitivity {
                 sums.zip(&probes[..a]).for_each(|(sum, other)| *sum += probes[a] * other);
             }
         }
-        Self { overlaps, regressions: 0.0 }
+        Self { overlaps, ..Self::default() }
     }
 
     /// Counts a block of regressions at the last of these `levels`, given its quads and the panels of its weights.
@@ -54,6 +55,8 @@ impl Sensitivity {
         members.sort_unstable_by_key(|&(_, quad)| quad);
         let mixed = levels.iter().filter(|level| level.grains.start.is_finite()).count();
         let roundings = levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS;
+        self.regressions.resize(self.regressions.len().max(levels.len()), 0.0);
+        self.rotations.resize(self.regressions.len(), 0.0);
         for panel in weights.as_flattened().chunks(quads.len() * QUAD) {
             let mut norms = [0.0; PANEL];
             for group in members.chunk_by(|a, b| support(a) == support(b)) {
@@ -62,23 +65,71 @@ impl Sensitivity {
                 let sites = (support(&group[0]).len() * Hierarchy::sites_in_cell(level)) as f64;
                 norms = from_fn(|k| norms[k] + (sites * squares[k]).sqrt());
             }
-            self.regressions += (1.0 + roundings / 2.5) * tile::dot(&norms, &norms);
+            self.regressions[level] += tile::dot(&norms, &norms);
+            self.rotations[level] += roundings * tile::dot(&norms, &norms);
         }
     }
 
     pub fn add(&mut self, other: &Self) {
         accumulate(&mut self.overlaps, &other.overlaps);
-        self.regressions += other.regressions;
+        accumulate(&mut self.regressions, &other.regressions);
+        accumulate(&mut self.rotations, &other.rotations);
     }
 
     /// A bound on the Frobenius norm of the inverse of the matrix that has a Cholesky factor.
-    pub(super) fn inverse_norm(&self) -> f64 {
+    fn inverse_norm(&self) -> f64 {
         let squares: f64 = self.overlaps.iter().map(|overlap| overlap * overlap).sum();
         Probes::FEWEST.overlap_margin * (squares / self.overlaps.len().max(1) as f64).sqrt()
     }
+}
 
-    /// A matrix's entries add up, in size, to at most its order times its Frobenius norm.
-    pub(super) fn total(&self, sites: f64) -> f64 {
-        sites * self.inverse_norm() + self.regressions
+/// Bounds on what the errors `E` of the entries do.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Unseen {
+    /// What they were measured to have taken from the log-determinant.
+    pub shift: f64,
+    /// On what else they did to its first order, `tr U'EU`.
+    pub trace: f64,
+    /// On `|U'EU|`.
+    pub norm: f64,
+    /// On `|U'd|`, for any vector `d` whose entries are no larger than the error of an entry.
+    pub whitened: f64,
+    /// On the Frobenius norm of the inverse of the matrix that has a Cholesky factor.
+    pub inverse_norm: f64,
+}
+
+impl Unseen {
+    /// Where the eigenvalues of the `F` that the check saw are at most `seen`.
+    pub fn new(sums: &Sums, setting: &Setting, seen: f64) -> Self {
+        let (Sensitivity { regressions, rotations, .. }, remeasured) = (&sums.sensitivity, &sums.remeasured);
+        let (sites, error) = (setting.padded as f64, setting.entry_error);
+        // No eigenvalue of the matrix is below the nugget, or the padding's 1. So none of `UU'` is above this.
+        let largest = (1.0 + seen) / (setting.nugget.min(1.0) - sites * error).max(0.0);
+        let order = sites / (Hierarchy::sites_in_cell(regressions.len()) / PANEL) as f64;
+        let inverse_norm = sums.sensitivity.inverse_norm().min(order.sqrt() * largest);
+        let rotated = |level: usize| {
+            error + rotations[level] / regressions[level] * ROUNDOFF * setting.diagonal.max(1.0)
+        };
+
+        let levels = (0..regressions.len()).filter(|&level| regressions[level] != 0.0);
+        let of_level = |level| match remeasured.parts.has(Parts::level(level)) {
+            true => setting.precise_error() * regressions[level],
+            false => rotated(level) * regressions[level],
+        };
+        let in_regressions: f64 = levels.clone().map(of_level).sum();
+        // This bounds `|U'd|^2` for entries of `d` up to 1, and `|U'EU|` for entries of `E` up to 1.
+        let gain = (sites * largest).min(sites * inverse_norm + regressions.iter().sum::<f64>());
+        let (mut norm, whitened) = (error * gain, error * gain.sqrt());
+        let (shift, in_factor) = match remeasured.of_factor() {
+            None => (0.0, levels.map(rotated).fold(error, f64::max) * sites * inverse_norm),
+            Some(measured) => {
+                let rest = setting.precise_error() * sites * inverse_norm;
+                if regressions.is_empty() {
+                    norm = norm.min(measured.norm + rest);
+                }
+                (measured.trace, measured.trace_error + rest)
+            }
+        };
+        Self { shift, trace: in_regressions + in_factor, norm, whitened, inverse_norm }
     }
 }

@@ -14,28 +14,42 @@ use super::order::Stage;
 use super::summary::{Ending, Summary};
 use super::tally::Tally;
 use super::tile::{Class, Tile};
-use crate::check::Sums;
+use crate::check::{Parts, Sums};
 
 /// Where the total and the result live.
 const FIRST_NODE: Home = Home { node: 0, strand: 0 };
 
-/// Ends a graph whose `measured` tiles announce parts of the check's sums.
-pub(crate) fn add_to(graph: &mut LikelihoodGraph, nodes: usize, measured: Vec<Tile>) {
-    graph.add(Total { measured });
+/// Says from the check's sums which parts are to be measured again.
+pub(crate) type Decide = Box<dyn Fn(&Sums) -> Parts + Send + Sync>;
+
+/// Ends a graph whose `measured` tiles announce parts of the check's sums, and whose `remeasured` ones may add more.
+pub(crate) fn add_to(
+    graph: &mut LikelihoodGraph,
+    nodes: usize,
+    measured: Vec<Tile>,
+    decide: Decide,
+    mut remeasured: Vec<Tile>,
+) {
+    remeasured.insert(0, Class::Total.at([]));
+    graph.add(Total::<false> { measured, decide: Some(decide) });
+    graph.add(Total::<true> { measured: remeasured, decide: None });
     graph.add(Counters { nodes });
     graph.add(Outcome { nodes });
 }
 
 /// The check's sums over all sites. Step `k` adds those of the `k`th measured tile.
-struct Total {
+///
+/// The `SECOND` total starts from the first, and ends there unless something is measured again.
+struct Total<const SECOND: bool> {
     measured: Vec<Tile>,
+    decide: Option<Decide>,
 }
 
-impl TaskClass<0> for Total {
+impl<const SECOND: bool> TaskClass<0> for Total<SECOND> {
     type Task = Option<Arc<Sums>>;
     type State = Sums;
 
-    const CLASS: Class = Class::Total;
+    const CLASS: Class = if SECOND { Class::Remeasured } else { Class::Total };
     const CAN_FAIL: bool = false;
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
@@ -47,7 +61,7 @@ impl TaskClass<0> for Total {
     }
 
     fn rank(&self, []: [usize; 0]) -> u64 {
-        Stage::End.start()
+        if SECOND { Stage::Verdict.start() } else { Stage::End.start() }
     }
 
     fn steps(&self, []: [usize; 0]) -> usize {
@@ -58,8 +72,11 @@ impl TaskClass<0> for Total {
         inputs([self.measured[step]])
     }
 
-    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+    fn plan(&self, []: [usize; 0], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
         match inputs[0] {
+            Summary::Sums(first) if SECOND && step == 0 && first.remeasured.parts == Parts::NONE => {
+                Plan::Conclude(inputs[0].clone())
+            }
             &Summary::Failed(failure) => Plan::Conclude(Summary::Failed(failure)),
             summary => Plan::RunOn(summary.sums().cloned(), Reads::new()),
         }
@@ -73,6 +90,9 @@ impl TaskClass<0> for Total {
         for step in steps {
             step.task.iter().for_each(|sums| total.add(sums));
             if step.index + 1 == self.measured.len() {
+                if let Some(decide) = &self.decide {
+                    total.remeasured.parts = decide(total);
+                }
                 return announce(Summary::of_sums(std::mem::take(total)));
             }
         }
@@ -101,7 +121,7 @@ impl TaskClass<1> for Counters {
     }
 
     fn rank(&self, [node]: [usize; 1]) -> u64 {
-        Stage::End.rank(1, 0, node)
+        Stage::Verdict.rank(1, 0, node)
     }
 
     fn priority(&self, at: [usize; 1], _: usize) -> u64 {
@@ -113,7 +133,7 @@ impl TaskClass<1> for Counters {
     }
 
     fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
-        inputs([Class::Total.at([])])
+        inputs([Class::Remeasured.at([])])
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
@@ -150,7 +170,7 @@ impl TaskClass<0> for Outcome {
     }
 
     fn rank(&self, []: [usize; 0]) -> u64 {
-        Stage::End.rank(2, 0, 0)
+        Stage::Verdict.rank(2, 0, 0)
     }
 
     fn priority(&self, []: [usize; 0], _: usize) -> u64 {
@@ -162,7 +182,7 @@ impl TaskClass<0> for Outcome {
     }
 
     fn inputs(&self, []: [usize; 0], step: usize) -> Inputs {
-        inputs([step.checked_sub(1).map_or(Class::Total.at([]), |node| Class::Tally.at([node]))])
+        inputs([step.checked_sub(1).map_or(Class::Remeasured.at([]), |node| Class::Tally.at([node]))])
     }
 
     fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Summary> {

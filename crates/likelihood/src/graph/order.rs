@@ -18,6 +18,8 @@ pub(crate) enum Stage {
     PatchCheck,
     Defect,
     End,
+    Remeasure,
+    Verdict,
 }
 
 /// The bits of a rank below its stage.

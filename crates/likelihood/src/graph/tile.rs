@@ -69,7 +69,16 @@ classes! {
     Krige [t, batch] "krige" "block {t} of kriging sweep {batch}";
     Kriged [batch] "krige" "batch {batch} of the predictions";
 
+    ExtendedFactor [i] "panel" "block {i} of the factor in double-double";
+    ExtendedSolution [] "back" "the solution in double-double";
+    ExtendedProduct [t] "check" "block {t} of the product in double-double";
+    ExtendedCheck [] "check" "the check in double-double";
+    ExtendedKriged [batch] "krige" "batch {batch} of the predictions in double-double";
+
     Total [] "ending" "the check's sums";
+    Form [i] "check" "the precise quadratic forms of block {i}";
+    EntryErrors [i] "check" "the errors of the entries in tile row {i}";
+    Remeasured [] "ending" "the check's sums, with what was measured again";
     Tally [node] "ending" "the counters of node {node}";
     Ending [] "ending" "the result";
 }

@@ -1,10 +1,12 @@
-//! The two ways to a checked factor. They are peers: neither knows the other, and the policy chooses between them.
+//! The ways to a checked factor. They are peers: none knows another, and the policy chooses between them.
 
+pub(crate) mod extended;
 pub(crate) mod multiscale;
 pub(crate) mod whole;
 
 use std::sync::Arc;
 
+use crate::check::Setting;
 use crate::graph::{LikelihoodGraph, Tile};
 use crate::problem::Ordered;
 use crate::tiled::Tiling;
@@ -14,6 +16,14 @@ pub(crate) trait Factor: Send + Sync {
     /// Adds the task classes that factor the matrix, solve with the data and check the result, with caches for one
     /// node. Returns the tiles that have a part of the check's sums.
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile>;
+
+    /// Adds the classes that can measure parts of those sums again with precise entries, and returns their tiles.
+    fn add_remeasuring(&self, _graph: &mut LikelihoodGraph) -> Vec<Tile> {
+        Vec::new()
+    }
+
+    /// Fills in what the check must know of this method: how its sums round, and what it can measure again.
+    fn complete(&self, setting: Setting) -> Setting;
 
     /// The order in which it takes the sites.
     fn order(&self) -> &Arc<Ordered>;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::check::Probes;
 use crate::graph::Tally;
 use crate::methods::multiscale::Shape;
-use crate::methods::whole;
+use crate::methods::{extended, whole};
 use crate::problem::Problem;
 use crate::report::Retry;
 use crate::request::{Method, Mode, Request};
@@ -27,6 +27,8 @@ pub(crate) enum Budget {
     Given(f64),
     /// There is none: all is in double.
     AllDouble,
+    /// Even that would not do: all is in double-double.
+    Extended,
 }
 
 /// One try at a request. Every node of a gang builds the same graph from it.
@@ -56,6 +58,7 @@ pub(crate) struct Overrides {
 pub(crate) enum Layout {
     Whole(Tiling),
     Multiscale(Shape),
+    Extended(Tiling),
 }
 
 impl Attempt {
@@ -86,6 +89,12 @@ impl Attempt {
     #[cfg(feature = "testing")]
     pub fn with_levels(self, levels: usize) -> Self {
         Self { overrides: Overrides { levels: Some(levels), ..self.overrides }, ..self }
+    }
+
+    /// The last attempt, in double-double, without those that come before it.
+    #[cfg(feature = "testing")]
+    pub fn extended(self) -> Self {
+        Self { method: Method::Cholesky, budget: Budget::Extended, ..self }
     }
 
     /// The worst case of the whole factor, in its usual order: no tile is scouted, narrowed or skipped.
@@ -120,6 +129,7 @@ impl Attempt {
         let arithmetic =
             if self.budget == Budget::AllDouble { Arithmetic::Double } else { Arithmetic::Mixed };
         match self.method {
+            _ if self.budget == Budget::Extended => Layout::Extended(extended::tiling(n, nodes)),
             Method::Cholesky => Layout::Whole(whole::tiling(n, nodes, self.request.tile, arithmetic)),
             Method::Multiscale => {
                 Layout::Multiscale(Shape::choose(n, nodes, self.overrides.levels, self.request.tile))

@@ -39,7 +39,7 @@ pub(crate) fn choose(
         Budget::Predicted => None,
         Budget::Informed(size) => Some(Guess { size: size / n, misfit: 1.0 }),
         Budget::Given(budget) => return Ok(budget),
-        Budget::AllDouble => return Ok(0.0),
+        Budget::AllDouble | Budget::Extended => return Ok(0.0),
     };
     let pilot = Pilot::new(problem, setup);
     let guess = known.map_or_else(|| pilot.guess(), Ok);
@@ -54,6 +54,7 @@ pub(crate) fn choose(
             let misfit = misfit.max(1.0) * (MOST_SIZE / size).min(1.0);
             Ok(setup.probes.tolerated(allowed, n / SITES_A_RANK, misfit))
         }
+        Layout::Extended(_) => Ok(0.0),
         Layout::Whole(tiling) => {
             let predicts = attempt.request.predict.is_some();
             let budget = |Guess { size, .. }| {

@@ -6,6 +6,7 @@ use super::attempt::{Attempt, Budget};
 use super::verdict::{Refusal, Verdict};
 use crate::check::{Checked, Probes, TOLERANCE};
 use crate::graph::{Failure, Tally};
+use crate::methods::extended;
 use crate::problem::Ordered;
 use crate::report::{Reason, Retry};
 use crate::request::Method;
@@ -48,7 +49,8 @@ impl Failed<'_> {
             Failure::Memory => self.with_more_memory(2.0, Reason::Memory),
             Failure::Squeezed => self.with_more_memory(SQUEEZED_GROWTH, Reason::Squeezed),
             Failure::Pivot { site } if self.is_double() => {
-                Verdict::Refused(Refusal::NotPositiveDefinite { row: self.order.rows[site] as usize + 1 })
+                let row = self.order.rows[site] as usize + 1;
+                self.last_resort(Reason::Pivot, Refusal::NotPositiveDefinite { row })
             }
             Failure::Pivot { .. } => self.give_way(Reason::Pivot, None),
             Failure::Crowded => self.give_way(Reason::Crowded, None),
@@ -57,18 +59,19 @@ impl Failed<'_> {
 
     /// The bound on its log-likelihood was too wide.
     pub fn inaccurate(self, checked: &Checked) -> Verdict {
+        let reason = Reason::Inaccurate { bound: checked.error() / checked.loglik.abs() };
         if self.is_double() {
-            return Verdict::Refused(refusal(checked, self.order.rows.len()));
+            let refusal = refusal(checked, self.order.rows.len());
+            return self.last_resort(reason, refusal);
         }
         let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
-        let reason = Reason::Inaccurate { bound: checked.error() / checked.loglik.abs() };
         self.tightened(AIM * allowed / checked.factor_error, reason, checked)
     }
 
     /// The bound on a prediction's variance was `excess` times too wide.
     pub fn unpredictable(self, checked: &Checked, excess: f64) -> Verdict {
         if self.is_double() {
-            return Verdict::Refused(Refusal::Unpredictable);
+            return self.last_resort(Reason::Unpredictable, Refusal::Unpredictable);
         }
         self.tightened(AIM / excess, Reason::Unpredictable, checked)
     }
@@ -111,6 +114,17 @@ impl Failed<'_> {
             Method::Cholesky => Budget::AllDouble,
         };
         Verdict::Again(Attempt { method: Method::Cholesky, budget, memory_factor: 1.0, ..self.next(reason) })
+    }
+
+    /// All double gives way to double-double, if the family has that and the matrix is small enough.
+    fn last_resort(self, reason: Reason, otherwise: Refusal) -> Verdict {
+        let Attempt { request, budget, .. } = self.attempt;
+        let is_possible =
+            request.model.family().expansions().is_some() && self.order.rows.len() <= extended::MOST_SITES;
+        if !is_possible || *budget == Budget::Extended || otherwise == Refusal::Overflow {
+            return Verdict::Refused(otherwise);
+        }
+        Verdict::Again(Attempt { budget: Budget::Extended, memory_factor: 1.0, ..self.next(reason) })
     }
 
     fn damaged(self) -> Verdict {

@@ -15,7 +15,7 @@ use ptg::{Form, Home};
 use tile::{Cast, Dense, Original, Precision};
 
 use super::prediction::Targets;
-use crate::check::{Kriged, NORM_MARGIN, PROBES, Sums};
+use crate::check::{Kriged, PROBES, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
 use crate::graph::{Class, Failure, Held, LikelihoodGraph, Stage, Summary, Tile};
 use crate::problem::Ordered;
@@ -200,11 +200,8 @@ impl Products {
     fn finish(&self, vectors: usize) -> Sums {
         let site = |(r, &explained)| {
             let gaps = (vectors..vectors + PROBES).map(|c| self.direct.get(r, c) - self.whitened.get(r, c));
-            Kriged {
-                vectors: (0..vectors).map(|c| self.direct.get(r, c) - self.corrections.get(r, c)).collect(),
-                explained,
-                slip: NORM_MARGIN * (gaps.map(|gap| gap * gap).sum::<f64>() / PROBES as f64).sqrt(),
-            }
+            let kriged = (0..vectors).map(|c| self.direct.get(r, c) - self.corrections.get(r, c));
+            Kriged::new(kriged.collect(), explained, gaps)
         };
         Sums { kriged: self.explained.iter().enumerate().map(site).collect(), ..Sums::default() }
     }

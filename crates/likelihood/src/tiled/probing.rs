@@ -187,8 +187,11 @@ impl<S: System> Sweep for Check<S> {
 
     fn measure(&self, t: usize, Block { vectors, checksum, log_pivots }: Block, operands: &[Held]) -> Ran {
         let g = with_probes(&self.setup, t, operands[0].numbers());
-        let sums =
-            Sums { checksum, log_pivots, ..self.system.measure(t, &g, operands[1].numbers(), &vectors) };
+        let sums = Sums {
+            checksum,
+            log_pivots: log_pivots.into(),
+            ..self.system.measure(t, &g, operands[1].numbers(), &vectors)
+        };
         let z = Original::new(vectors, Precision::F64);
         finish(Summary::Checksummed { checksum: z.checksum(), sums: Arc::new(sums) }, z)
     }

@@ -11,7 +11,7 @@ use mixture::Mixture;
 use tile::Twofold;
 
 use super::Family;
-use crate::generator::{Expansions, Octave, Profile, ROUNDOFF};
+use crate::generator::{Expand, Octave, Profile, ROUNDOFF};
 use crate::{Domain, Parameter, Role, Search, Transform};
 
 pub(crate) struct Matern;
@@ -81,8 +81,8 @@ impl Family for Matern {
         (2.5 + (distance_roundings - 2.0) * first + 14.0 * fifth) * ROUNDOFF
     }
 
-    fn expansions(&self, shape: &[f64], start: Twofold) -> Option<Box<Expansions>> {
-        Some(descent::Descent::to(order(shape), start).expansions())
+    fn expansions(&self) -> Option<Expand> {
+        Some(|shape, start| descent::Descent::to(order(shape), start).expansions())
     }
 }
 

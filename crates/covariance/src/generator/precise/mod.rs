@@ -26,6 +26,9 @@ const BLOCK_COLUMNS: usize = 64;
 /// Taylor series of a correlation in the mantissa of the squared distance, about [each middle](expansion_middle).
 pub(crate) type Expansions = [[Twofold; TERMS]; EXPANSIONS];
 
+/// Gives them for a shape, over the octave from some `t`.
+pub(crate) type Expand = fn(&[f64], Twofold) -> Box<Expansions>;
+
 /// The mantissa at the middle of a part of an octave.
 pub(crate) fn expansion_middle(index: usize) -> f64 {
     1.0 + (index as f64 + 0.5) / EXPANSIONS as f64
@@ -39,6 +42,7 @@ type Points<'a> = (&'a Sites, Range<usize>);
 /// An entry has the same bits on every CPU, and whichever of its two sites is the row.
 pub struct Precise {
     profile: Profile,
+    expand: Expand,
     octaves: Box<[OnceLock<Box<Tables>>; OCTAVES]>,
 }
 
@@ -52,15 +56,16 @@ impl Precise {
     /// A bound on the error of an entry of a [panel](Self::panel), as a share of the variance. It leaves room for
     /// the rounding of sums of up to 2^24 such entries in double-double.
     pub const ACCURACY: f64 = 1.0 / (1_u128 << 68) as f64;
-    /// The same for a [full panel](Self::full_panel), and sums of up to 2^13.
+    /// The same for a [full panel](Self::full_panel), and sums of up to 2^14.
     pub const FULL_ACCURACY: f64 = 1.0 / (1_u128 << 85) as f64;
 
     /// Nothing if the model's family has no [expansions](crate::Family::expansions).
     pub fn new(model: &Model) -> Option<Self> {
-        model.family().expansions(model.shape(), 1.0.into())?;
-        Some(Self {
+        let octaves = || Box::new([const { OnceLock::new() }; OCTAVES]);
+        model.family().expansions().map(|expand| Self {
             profile: Profile::covariance(*model),
-            octaves: Box::new([const { OnceLock::new() }; OCTAVES]),
+            expand,
+            octaves: octaves(),
         })
     }
 
@@ -149,7 +154,7 @@ impl Precise {
         if exponent == 0 {
             expansions.iter_mut().for_each(|series| series[0] = model.variance().into());
         } else if let Some(start) = self.profile.start_of_octave(exponent) {
-            let given = model.family().expansions(model.shape(), start).expect("the family has expansions");
+            let given = (self.expand)(model.shape(), start);
             expansions = given.map(|series| series.map(|term| term * model.variance()));
         }
         let pieces = std::array::from_fn(|piece| {

@@ -25,10 +25,12 @@ use self::context::Context;
 pub use self::difficulty::Difficulty;
 pub(crate) use self::shape::Shape;
 use super::Factor;
+use crate::check::{Parts, Setting};
 use crate::graph::class::doubles;
-use crate::graph::{LikelihoodGraph, Stage, Tile};
+use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::operator::{EveryEntry, Products};
 use crate::problem::{Ordered, Problem};
+use crate::remeasure::Forms;
 use crate::setup::Setup;
 use crate::tiled::Tiling;
 
@@ -71,6 +73,20 @@ impl Factor for Multiscale {
             (Stage::PatchCheck, 0.05),
         ]);
         classes::add_to(graph, &context, &operator)
+    }
+
+    fn add_remeasuring(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
+        let (setup, order, spans) = (self.setup.clone(), self.order().clone(), self.shape.spans);
+        Forms { setup, order, solution: Class::Probes, block: spans.size, nodes: spans.nodes }.add_to(graph)
+    }
+
+    /// No task has more variables than a span or a patch has sites.
+    fn complete(&self, setting: Setting) -> Setting {
+        Setting {
+            longest_sum: self.shape.most_read().min(setting.padded),
+            measurable: Parts::FORMS,
+            ..setting
+        }
     }
 
     fn order(&self) -> &Arc<Ordered> {

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use tile::{Cast, Dense};
+use tile::{Cast, Dense, PANEL, TwofoldColumn};
 
 use super::sample::Sample;
 use super::scouting::Scouting;
 use crate::check::Sums;
 use crate::graph::{Failure, Summary, Tile};
 use crate::problem::{Ordered, Problem};
+use crate::remeasure::Exactly;
 use crate::setup::Setup;
 use crate::tiled::probing::System;
 use crate::tiled::{Source, Tiling};
@@ -73,5 +74,21 @@ impl System for Generated {
         let mut grams = self.setup.measure(&self.sites.order, self.tiling.rows(t), x);
         grams.add_residuals(g, z);
         Sums::of_probes(grams, g, x, z)
+    }
+}
+
+impl Exactly for Generated {
+    fn exact(&self, [i, k]: [usize; 2]) -> Vec<TwofoldColumn> {
+        let (precise, sites) =
+            (self.setup.precise().expect("the matrix is measurable"), &self.sites.order.sites);
+        let (rows, cols) = (self.tiling.rows(i), self.tiling.rows(k));
+        let mut tile = vec![TwofoldColumn::default(); rows.len().div_ceil(PANEL) * cols.len()];
+        for (first, panel) in rows.clone().step_by(PANEL).zip(tile.chunks_mut(cols.len())) {
+            precise.panel((sites, first..rows.end.min(first + PANEL)), (sites, cols.clone()), panel);
+        }
+        for d in (0..cols.len()).filter(|_| i == k) {
+            tile[d / PANEL * cols.len() + d].set(d % PANEL, precise.diagonal());
+        }
+        tile
     }
 }

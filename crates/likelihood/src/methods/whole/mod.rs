@@ -13,8 +13,10 @@ use std::sync::Arc;
 use self::matrix::{Generated, TileOrder};
 use self::scouting::Scouting;
 use super::Factor;
-use crate::graph::{LikelihoodGraph, Stage, Tile};
+use crate::check::{Parts, Setting};
+use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::problem::{Ordered, Problem};
+use crate::remeasure::{EntryErrors, Forms};
 use crate::setup::Setup;
 use crate::tiled::{Arithmetic, Rule, Tiling, grid, probing};
 
@@ -60,6 +62,18 @@ impl Factor for Whole {
         }
         graph.expect([(Stage::Factor, 0.8), (Stage::Back, 0.05), (Stage::Check, 0.15)]);
         probing::measured(tiling).collect()
+    }
+
+    fn add_remeasuring(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
+        let (setup, order, tiling) = (self.matrix.setup.clone(), self.order().clone(), self.tiling());
+        let forms = Forms { setup, order, solution: Class::Back, block: tiling.tile, nodes: tiling.nodes };
+        [forms.add_to(graph), EntryErrors { tiling, system: self.matrix.clone() }.add_to(graph)].concat()
+    }
+
+    /// Kriging adds up a tile row at a time.
+    fn complete(&self, setting: Setting) -> Setting {
+        let longest_sum = self.tiling().tile + self.tiling().tiles();
+        Setting { longest_sum, measurable: Parts::FORMS.with(Parts::FACTOR), ..setting }
     }
 
     fn order(&self) -> &Arc<Ordered> {

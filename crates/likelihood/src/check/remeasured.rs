@@ -1,0 +1,131 @@
+//! What was measured again with [precise](covariance::Precise) entries, where the worst case of rounding will not do.
+
+use serde::{Deserialize, Serialize};
+use tile::Twofold;
+
+use super::{Checked, PROBES, Probes, Setting, Sums, TOLERANCE, VARIANCE_TOLERANCE, accumulate};
+
+/// The mean of `g'Ag` is within this many times `|A|` of the trace of any symmetric `A`, but for `exp(-t)` each way.
+/// It is `2 sqrt(t / 30) + 2 t / 30` at `t = 28.3` (Laurent and Massart, 2000).
+const INDEFINITE_MARGIN: f64 = 3.83;
+
+/// A set of the parts of the log-likelihood that can be measured again. The dearer parts have the higher bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Parts(u8);
+
+impl Parts {
+    pub const NONE: Self = Self(0);
+    /// The quadratic forms of the data's vectors.
+    pub const FORMS: Self = Self(1 << 1);
+    /// The trace that goes with the Cholesky factor, whole or coarse.
+    pub const FACTOR: Self = Self(1 << 7);
+
+    /// The trace that goes with the regressions of one level.
+    pub fn level(level: usize) -> Self {
+        Self(if level == 0 { 1 } else { 2 << level })
+    }
+
+    pub fn with(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn has(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+}
+
+/// Sums over the matrix, where `E` is the precise entries less those that were used.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Remeasured {
+    /// Which parts were measured. One that has no sums here counts as having come out exactly as before.
+    pub parts: Parts,
+    /// `2 v'x - x' Sigma x`, for the data's vectors two at a time. Only its symmetric part counts.
+    pub forms: Vec<Twofold>,
+    /// `(Ug)' E (Uh)` for the Cholesky factor and each two probes. Likewise.
+    pub probed: Vec<f64>,
+}
+
+/// What the probes say of `U'EU`.
+pub(super) struct OfFactor {
+    pub trace: f64,
+    pub trace_error: f64,
+    /// A bound on its Frobenius norm.
+    pub norm: f64,
+}
+
+impl Remeasured {
+    pub(super) fn add(&mut self, other: &Self) {
+        self.parts = self.parts.with(other.parts);
+        accumulate(&mut self.forms, &other.forms);
+        accumulate(&mut self.probed, &other.probed);
+    }
+
+    pub(super) fn of_factor(&self) -> Option<OfFactor> {
+        let entry = |a: usize, b: usize| self.probed.get(a * PROBES + b).copied().unwrap_or(0.0);
+        let pairs =
+            (0..PROBES).flat_map(|a| (0..a).map(move |b| ((entry(a, b) + entry(b, a)) / 2.0).powi(2)));
+        self.parts.has(Parts::FACTOR).then(|| {
+            let norm = Probes::FEWEST.overlap_margin
+                * (pairs.sum::<f64>() / (PROBES * (PROBES - 1) / 2) as f64).sqrt();
+            let trace = (0..PROBES).map(|probe| entry(probe, probe)).sum::<f64>() / PROBES as f64;
+            OfFactor { trace, trace_error: INDEFINITE_MARGIN * norm, norm }
+        })
+    }
+}
+
+impl Checked {
+    /// The check as it would be if measuring these parts again were to change nothing.
+    fn hoping(sums: &Sums, setting: &Setting, parts: Parts) -> Self {
+        Self::new(
+            &Sums { remeasured: Remeasured { parts, ..Remeasured::default() }, ..sums.clone() },
+            setting,
+        )
+    }
+
+    /// The fewest parts that are worth measuring again. None if the check passes, or would fail all the same.
+    pub fn worth_remeasuring(sums: &Sums, setting: &Setting) -> Parts {
+        let plain = Self::new(sums, setting);
+        if (plain.passes() && plain.suits_kriging(setting)) || plain.prefers_a_tighter_factor(setting) {
+            return Parts::NONE;
+        }
+        let best = Self::hoping(sums, setting, setting.measurable);
+        if !best.passes() {
+            return Parts::NONE;
+        }
+        // Half of the room is kept for what the measuring will find.
+        let allowed = best.error().midpoint(TOLERANCE * best.loglik.abs());
+        (0..u8::BITS).rev().fold(setting.measurable, |parts, bit| {
+            let fewer = Parts(parts.0 & !(1 << bit));
+            let will_do = |hoped: Self| hoped.error() <= allowed && hoped.suits_kriging(setting);
+            if fewer != parts && will_do(Self::hoping(sums, setting, fewer)) { fewer } else { parts }
+        })
+    }
+
+    /// What the next attempt should be planned from: this check, but with the rounding that it could expect.
+    pub fn outlook(self, sums: &Sums, setting: &Setting) -> Self {
+        if sums.remeasured.parts != Parts::NONE || self.prefers_a_tighter_factor(setting) {
+            self
+        } else {
+            Self::hoping(sums, setting, setting.measurable)
+        }
+    }
+
+    /// Whether the log-likelihood is within the bound that it had before anything was measured again.
+    pub fn agrees_with_the_first(&self, sums: &Sums, setting: &Setting) -> bool {
+        sums.remeasured.parts == Parts::NONE || {
+            let first = Self::hoping(sums, setting, Parts::NONE);
+            !first.error().is_finite() || (self.loglik - first.loglik).abs() <= self.error() + first.error()
+        }
+    }
+
+    /// Another attempt is cheaper than measuring, if the worst case leaves it half of the tolerance.
+    fn prefers_a_tighter_factor(&self, setting: &Setting) -> bool {
+        setting.can_tighten
+            && self.rounding_error <= TOLERANCE * self.loglik.abs() / 2.0
+            && self.suits_kriging(setting)
+    }
+
+    fn suits_kriging(&self, setting: &Setting) -> bool {
+        !setting.predicts || self.defects.unseen.norm <= VARIANCE_TOLERANCE / 4.0
+    }
+}

@@ -1,0 +1,188 @@
+//! Matrices whose rounding cannot be bounded at its worst: what is measured again, and the attempt in double-double.
+
+mod common;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::f64::consts::TAU;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use common::{Spy, Trial, assert_well_formed, drawn, evaluation, multiscale, problem};
+use covariance::simulate::Case;
+use covariance::{Mean, Model};
+use geometry::{Columns, Dataset};
+use likelihood::graph::{Class, Summary, Tile};
+use likelihood::{Answer, Attempt, Held, Kernels, Mode, Problem, Refusal, Request, Verdict};
+use ptg::sim::Faults;
+use ptg::{Node, Outcome};
+use tile::Original;
+
+/// The classes that have announced sums.
+#[derive(Clone, Default)]
+struct Reporters(Rc<RefCell<BTreeSet<Class>>>);
+
+impl Spy for Reporters {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if matches!(outcome, Outcome::Finished(Summary::Sums(_), _)) {
+            self.0.borrow_mut().insert(tile.class);
+        }
+    }
+}
+
+/// The answer of one attempt, and the classes that announced sums for it.
+fn at_once(problem: &Problem, attempt: Attempt, nodes: usize) -> (Answer, BTreeSet<Class>) {
+    assert_well_formed(problem, &attempt, nodes);
+    let reporters = Reporters::default();
+    match Trial::on(nodes).run(problem, attempt, reporters.clone()).unwrap().0 {
+        Verdict::Answer(answer) => (answer, reporters.0.take()),
+        other => panic!("no answer: {other:?}"),
+    }
+}
+
+fn in_double(request: Request) -> Attempt {
+    Attempt::first(Request { precision: Mode::Double, tile: Some(48), ..request }, 0)
+}
+
+fn assert_agree(answer: &Answer, exact: &Answer) {
+    let error = (answer.loglik / exact.loglik - 1.0).abs();
+    assert!(error <= answer.error_bound + exact.error_bound, "off by {error:e}: {answer:?}");
+}
+
+/// Two stations a unit apart, with `count` values of 1 at one and of -1 at the other; and the exact log-likelihood
+/// for a smoothness of one half.
+fn two_stations(count: usize, model: Model) -> (Problem, f64) {
+    let csv = format!("x,y,value\n{}{}", "0,0,1\n".repeat(count), "1,0,-1\n".repeat(count));
+    let (m, nugget) = (count as f64, model.nugget());
+    let apart = -model.variance() * (-1.0 / model.range()).exp_m1();
+    let [across, along] = [apart, 2.0 * model.variance() - apart].map(|each| m * each + nugget);
+    let logdet = across.ln() + along.ln() + (2.0 * m - 2.0) * nugget.ln();
+    let exact = -(2.0 * m * TAU.ln() + logdet + 2.0 * m / across) / 2.0;
+    (Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap()), exact)
+}
+
+#[test]
+fn nothing_is_measured_again_where_the_worst_case_will_do() {
+    let (problem, request) = (problem(Case::Medium, 500), Request::at(Case::Medium.model()));
+    for attempt in [
+        in_double(request.clone()),
+        Trial::on(1).last_multiscale_attempt(&problem, multiscale(request, 1, 32)),
+    ] {
+        let (_, reporters) = at_once(&problem, attempt, 3);
+        assert!(!reporters.contains(&Class::Form) && !reporters.contains(&Class::EntryErrors));
+    }
+}
+
+#[test]
+fn roundings_that_line_up_with_the_data_are_measured_in_the_same_attempt() {
+    let model = Model::matern(1.0, 1e7, 0.5, 3e-6);
+    for (count, nodes) in [(128, 1), (131, 4), (170, 3)] {
+        let (problem, exact) = two_stations(count, model);
+        for attempt in [in_double(Request::at(model)), multiscale(Request::at(model), 1, 32)] {
+            let (answer, reporters) = at_once(&problem, attempt, nodes);
+            assert!(reporters.contains(&Class::Form));
+            assert!((answer.loglik / exact - 1.0).abs() <= answer.error_bound + 1e-15, "{answer:?}");
+        }
+    }
+}
+
+fn with_everything(model: Model) -> Request {
+    let column = |step: f64| (0..70).map(|site| (f64::from(site) * step).fract()).collect();
+    let new_sites = Columns([("x".into(), column(0.618)), ("y".into(), column(0.0071))].into());
+    let mean = Mean { intercept: true, covariates: vec!["x".into(), "y".into()] };
+    Request { mean, restricted: true, predict: Some(Arc::new(new_sites)), ..Request::at(model) }
+}
+
+#[test]
+fn what_was_measured_again_agrees_with_double_double() {
+    let model = Model::matern(1.0, 0.5, 2.5, 2e-7);
+    let (problem, request) = (drawn(Case::Medium, model, 430), with_everything(model));
+    let (answer, reporters) = at_once(&problem, in_double(request.clone()), 4);
+    assert!(reporters.contains(&Class::Form) && reporters.contains(&Class::EntryErrors));
+    let (exact, _) = at_once(&problem, in_double(request).extended(), 3);
+    assert!(exact.error_bound < 1e-11);
+    assert_agree(&answer, &exact);
+    let [ours, theirs] = [&answer, &exact].map(|it| it.prediction.as_ref().unwrap());
+    for site in 0..ours.mean.len() {
+        assert!((ours.mean[site] - theirs.mean[site]).abs() <= ours.mean_error_bound);
+        assert!((ours.variance[site] - theirs.variance[site]).abs() <= ours.variance_error_bound);
+    }
+}
+
+#[test]
+fn double_double_answers_what_double_cannot_and_refuses_the_rest() {
+    let settle = |model| {
+        let (problem, exact) = two_stations(50, model);
+        (Trial::on(2).settle(&problem, Attempt::first(Request::at(model), 100)), exact)
+    };
+    for nugget in [1e-9, 1e-12, 1e-14] {
+        let (Verdict::Answer(answer), exact) = settle(Model::matern(1.3, 1e15, 0.5, nugget)) else {
+            panic!("{nugget}")
+        };
+        assert!((answer.loglik / exact - 1.0).abs() <= answer.error_bound + 1e-15, "{answer:?}");
+    }
+    assert!(matches!(
+        settle(Model::matern(1.3, 1.0, 0.5, 1e-20)).0,
+        Verdict::Refused(Refusal::IllConditioned { .. })
+    ));
+    assert!(matches!(
+        settle(Model::matern(1.3, 1.0, 0.5, 1e-30)).0,
+        Verdict::Refused(Refusal::NotPositiveDefinite { row: 2 })
+    ));
+}
+
+#[test]
+fn neither_changes_a_bit_under_faults_or_the_least_receive_budget() {
+    let model = Model::matern(1.0, 0.5, 2.5, 2e-7);
+    let (problem, attempt) = (drawn(Case::Medium, model, 300), in_double(with_everything(model)));
+    for (attempt, seed) in itertools::iproduct!([attempt.clone(), attempt.extended()], 0..6) {
+        let mut trial = Trial::on(2 + seed as usize);
+        trial.cluster.limits.receive_bytes =
+            evaluation(&problem, &attempt, trial.gang.nodes).least_receive_bytes();
+        let (Verdict::Answer(calm), measures) = trial.run(&problem, attempt.clone(), ()).unwrap() else {
+            panic!()
+        };
+        trial.faults = Faults::draw(seed, trial.gang.nodes, measures.elapsed);
+        let answer = trial.answer(&problem, attempt);
+        assert_eq!((answer.loglik, answer.error_bound), (calm.loglik, calm.error_bound), "seed {seed}");
+    }
+}
+
+/// Flips a bit of one number in every tile of a class.
+#[derive(Clone, Copy, Debug)]
+struct Flip {
+    class: Class,
+    column: usize,
+    bit: u32,
+}
+
+impl Spy for Flip {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if let (Outcome::Finished(_, Some(held)), true) = (outcome, tile.class == self.class) {
+            let mut numbers = held.numbers().to_dense();
+            numbers.set(
+                1,
+                self.column,
+                f64::from_bits(numbers.get(1, self.column).to_bits() ^ 1 << self.bit),
+            );
+            *held = Held::Whole(Arc::new(Original::new(numbers, held.numbers().precision())));
+        }
+    }
+}
+
+#[test]
+fn damage_in_double_double_is_stopped_or_within_the_bound() {
+    let model = Model::matern(1.0, 0.5, 2.5, 1e-10);
+    let (problem, attempt) = (drawn(Case::Medium, model, 150), in_double(Request::at(model)).extended());
+    let (exact, _) = at_once(&problem, attempt.clone(), 1);
+    for class in [Class::ExtendedFactor, Class::ExtendedSolution, Class::ExtendedProduct] {
+        let mut stopped = 0;
+        for (column, bit) in itertools::iproduct!([0, 1, 2], [0, 10, 20, 30, 40, 52, 62, 63]) {
+            match Trial::on(2).run(&problem, attempt.clone(), Flip { class, column, bit }).unwrap().0 {
+                Verdict::Answer(answer) => assert_agree(&answer, &exact),
+                _ => stopped += 1,
+            }
+        }
+        assert!(stopped > 0, "{class:?}");
+    }
+}
