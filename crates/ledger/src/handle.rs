@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::DropGuard;
 use transport::{Endpoint, Peer};
 
@@ -406,15 +406,19 @@ impl Ledger {
     }
 
     /// Waits in short slices, so that a dead leader is noticed as soon as with any other call.
+    ///
+    /// If the wait ends during an election, the last slice's answer is given. It was true during this call, and a
+    /// client that had to wait for the election as well would take this node for dead.
     async fn poll(&self, query: Query, wait: Duration) -> Outcome {
-        let began = Instant::now();
-        loop {
-            let hold = wait.saturating_sub(began.elapsed()).min(self.context.config.beat());
-            let outcome = self.router.ask(Request::Read { query: query.clone(), hold }).await;
-            if query.awaits(&outcome).is_none() || began.elapsed() >= wait {
-                return outcome;
-            }
+        let (config, began) = (&self.context.config, Instant::now());
+        let left = || wait.saturating_sub(began.elapsed());
+        let slice =
+            || self.router.ask(Request::Read { query: query.clone(), hold: left().min(config.beat()) });
+        let mut outcome = slice().await;
+        while query.awaits(&outcome).is_some() && !left().is_zero() {
+            outcome = timeout(left().saturating_add(config.tick()), slice()).await.unwrap_or(outcome);
         }
+        outcome
     }
 
     async fn list<T>(
