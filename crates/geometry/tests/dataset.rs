@@ -80,7 +80,7 @@ fn sizes_are_bounded() {
     assert_eq!(bomb("x,y,value\n1,2,3", ",", 10_000), DataError::LongRow { row: 1 });
     assert_eq!(bomb("x,y,value\n1,2,3", "\n", 10_000), DataError::LongRow { row: 2 });
     assert_eq!(bomb("x,y,value\n", "1,2,3\n", MAX_ROWS / 1000 + 1), DataError::TooManyRows);
-    assert_eq!(bomb("x,y,value,note\n", &format!("1,2,3,{}\n", "a".repeat(4000)), 140), DataError::TooLarge);
+    assert_eq!(bomb("x,y,value,note\n", &format!("1,2,3,{}\n", "a".repeat(4000)), 1100), DataError::TooLarge);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::session::{Interrupts, Server};
 use super::{admin, cannot, invalid, local};
 use crate::api::{Code, Error};
 use crate::client::Client;
-use crate::node::datasets::{Disk, FOLDER, digest};
+use crate::node::datasets::{Disk, FOLDER, Verified};
 
 #[derive(clap::Args)]
 pub struct BackupOptions {
@@ -72,11 +72,11 @@ async fn download(client: &mut Client, draft: &Path) -> Result<Inventory, Error>
             }
             code => Error::new(code, format!("dataset {id}: {}", error.message)),
         })?;
-        let file = super::read(&arriving)?;
-        if digest(&file) != *hash {
-            return Err(Error::new(Code::Unavailable, format!("dataset {id} arrived damaged; try again")));
-        }
-        let saved = fs::remove_file(&arriving).and_then(|()| disk.save(hash, &file));
+        let file =
+            fs::File::open(&arriving).and_then(|file| Verified::open(file, *hash)).map_err(|error| {
+                Error::new(Code::Unavailable, format!("dataset {id} arrived damaged ({error}); try again"))
+            })?;
+        let saved = fs::remove_file(&arriving).and_then(|()| disk.save(&file));
         saved.map_err(cannot(format!("write dataset {id}")))?;
     }
     Ok(inventory)
@@ -116,7 +116,7 @@ fn unpack(backup: &Path, data: &Path, address: SocketAddr) -> io::Result<Invento
     for (hash, id) in &inventory.files {
         let file =
             from.read(hash).ok_or_else(|| io::Error::other(format!("dataset {id} is missing or damaged")))?;
-        to.save(hash, &file)?;
+        to.save(&file)?;
     }
     ledger::restore_backup(draft.path(), address)?;
     fs::rename(draft.path().join(LEDGER_FILE), data.join(LEDGER_FILE))?;

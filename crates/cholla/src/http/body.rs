@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout_at};
 
@@ -16,11 +15,69 @@ const SLACK: Duration = Duration::from_secs(20);
 /// The rate in bytes a second that it must keep up, in each `WINDOW`, while another analyst waits for its room.
 const SLOWEST_IN_A_CROWD: f64 = 4e6;
 const WINDOW: Duration = Duration::from_secs(2);
+/// A part of a body ends once it has this many bytes. A body that sends one in each window is fast enough for a crowd.
+const PART: usize = 8_000_000;
 
-/// The most bytes that the body can turn out to have, if it does not exceed `limit` already.
-pub fn longest(body: &Body, limit: usize) -> Result<u64, Error> {
-    let length = body.size_hint().exact().unwrap_or(limit as u64);
-    if length <= limit as u64 { Ok(length) } else { Err(too_long(limit)) }
+/// A body that is read in parts.
+pub struct Arriving {
+    body: Body,
+    limit: u64,
+    received: u64,
+}
+
+impl Arriving {
+    /// Refuses a body that declares more than `limit` bytes.
+    pub fn new(body: Body, limit: u64) -> Result<Self, Error> {
+        let arriving = Self { body, limit, received: 0 };
+        if arriving.longest() <= limit { Ok(arriving) } else { Err(too_long(limit)) }
+    }
+
+    /// The most bytes that it can turn out to have. Ask before reading.
+    pub fn longest(&self) -> u64 {
+        self.body.size_hint().exact().unwrap_or(self.limit)
+    }
+
+    /// The next few megabytes, or `None` at the end. `room` is what was claimed for the body, unless it is too
+    /// small to count.
+    pub async fn next_part(&mut self, room: Option<&Claim>) -> Result<Option<Vec<u8>>, Error> {
+        let mut part = Vec::new();
+        let mut deadline = Instant::now() + SLACK;
+        let (mut window_ends, mut before_window) = (Instant::now() + WINDOW, 0);
+        while part.len() < PART {
+            if let Ok(frame) = timeout_at(window_ends, self.body.frame()).await {
+                let Some(frame) = frame else { break };
+                let frame = frame.map_err(|error| invalid(format!("the body is cut short: {error}")))?;
+                let data = frame.into_data().unwrap_or_default();
+                self.received += data.len() as u64;
+                if self.received > self.limit {
+                    return Err(too_long(self.limit));
+                }
+                part.extend_from_slice(&data);
+                let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST);
+                deadline = (deadline + earned).min(Instant::now() + SLACK);
+            }
+            let now = Instant::now();
+            if now >= window_ends {
+                let rate = (part.len() - before_window) as f64 / WINDOW.as_secs_f64();
+                if now > deadline {
+                    return Err(too_slow(SLOWEST, ""));
+                }
+                if rate < SLOWEST_IN_A_CROWD && room.is_some_and(Claim::is_in_the_way) {
+                    return Err(too_slow(SLOWEST_IN_A_CROWD, " while another analyst waited for its room"));
+                }
+                (window_ends, before_window) = (now + WINDOW, part.len());
+            }
+        }
+        Ok(Some(part).filter(|part| !part.is_empty()))
+    }
+
+    pub async fn read_whole(mut self, room: Option<&Claim>) -> Result<Vec<u8>, Error> {
+        let mut whole = Vec::new();
+        while let Some(part) = self.next_part(room).await? {
+            whole.extend(part);
+        }
+        Ok(whole)
+    }
 }
 
 /// Rounds up.
@@ -28,40 +85,7 @@ pub fn mebibytes(bytes: u64) -> u64 {
     bytes.div_ceil(1 << 20)
 }
 
-/// A whole body of at most `limit` bytes. `room` is what was claimed for it, unless it is too small to count.
-pub async fn read(mut body: Body, limit: usize, room: Option<&Claim>) -> Result<Bytes, Error> {
-    let mut bytes = Vec::new();
-    let mut deadline = Instant::now() + SLACK;
-    let (mut window_ends, mut before_window) = (Instant::now() + WINDOW, 0);
-    loop {
-        if let Ok(frame) = timeout_at(window_ends, body.frame()).await {
-            let Some(frame) = frame else { break };
-            let frame = frame.map_err(|error| invalid(format!("the body is cut short: {error}")))?;
-            let data = frame.into_data().unwrap_or_default();
-            if bytes.len() + data.len() > limit {
-                return Err(too_long(limit));
-            }
-            bytes.extend_from_slice(&data);
-            let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST);
-            deadline = (deadline + earned).min(Instant::now() + SLACK);
-        }
-        let now = Instant::now();
-        if now >= window_ends {
-            let rate = (bytes.len() - before_window) as f64 / WINDOW.as_secs_f64();
-            if now > deadline {
-                return Err(too_slow(SLOWEST, ""));
-            }
-            if rate < SLOWEST_IN_A_CROWD && room.is_some_and(Claim::is_in_the_way) {
-                return Err(too_slow(SLOWEST_IN_A_CROWD, " while another analyst waited for its room"));
-            }
-            (window_ends, before_window) = (now + WINDOW, bytes.len());
-        }
-    }
-    bytes.shrink_to_fit();
-    Ok(bytes.into())
-}
-
-fn too_long(limit: usize) -> Error {
+fn too_long(limit: u64) -> Error {
     let message = format!("the body is longer than the limit of {limit} bytes; send less, or gzip a dataset");
     Error::new(Code::TooLarge, message)
 }

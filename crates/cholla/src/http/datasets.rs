@@ -6,11 +6,12 @@ use axum::extract::State;
 use ledger::DatasetId;
 
 use super::app::App;
-use super::body;
+use super::body::{Arriving, mebibytes};
 use super::errors::Reply;
 use super::extract::{Bearer, Key, Path};
-use crate::api::{Dataset, Datasets, StoredDataset};
-use crate::node::datasets::LARGEST_FILE;
+use crate::api::{Code, Dataset, Datasets, Error, StoredDataset};
+use crate::node::blocking;
+use crate::node::datasets::{LARGEST_FILE, MOST_WITHOUT_A_DISK};
 
 /// What the smallest upload counts as, in MiB. However small it is, it takes threads and syncs of three disks.
 const LEAST_CHARGE: u64 = 16;
@@ -24,9 +25,19 @@ pub async fn upload(
     Key(key): Key,
     body: Body,
 ) -> Reply<Dataset> {
-    let charge = body::mebibytes(body::longest(&body, LARGEST_FILE)?).max(LEAST_CHARGE);
-    let room = app.uploads.take(&caller, charge).await?;
-    let csv = body::read(body, LARGEST_FILE, Some(&room)).await?;
+    let mut body = Arriving::new(body, LARGEST_FILE)?;
+    let in_memory = body.longest().min(MOST_WITHOUT_A_DISK as u64);
+    let room = app.uploads.take(&caller, mebibytes(in_memory).max(LEAST_CHARGE)).await?;
+    let mut draft = app.node.datasets.draft();
+    while let Some(part) = body.next_part(Some(&room)).await? {
+        draft = blocking(move || draft.append(&part).map(|()| draft)).await.map_err(|error| {
+            Error::new(
+                Code::Unavailable,
+                format!("this node has no room for the file ({error}); try another"),
+            )
+        })?;
+    }
+    let csv = blocking(move || draft.finish()).await;
     let dataset = app.node.datasets.upload(&caller, key, csv).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }

@@ -7,7 +7,7 @@ use ledger::{Caller, Role};
 use serde::de::DeserializeOwned;
 
 use super::app::App;
-use super::body;
+use super::body::{Arriving, mebibytes};
 use super::errors::not_found;
 use super::room::Pass;
 use crate::api::{Code, Error, invalid};
@@ -101,12 +101,13 @@ impl<T: DeserializeOwned, const LIMIT: usize> FromRequest<App> for Document<T, L
 
     async fn from_request(request: Request, app: &App) -> Result<Self, Error> {
         let (parts, body) = request.into_parts();
-        let length = body::longest(&body, LIMIT)?;
+        let body = Arriving::new(body, LIMIT as u64)?;
+        let length = body.longest();
         let room = match parts.extensions.get::<Caller>().filter(|_| length > LONGEST_JSON as u64) {
-            Some(caller) => Some(app.documents.take(caller, body::mebibytes(length)).await?),
+            Some(caller) => Some(app.documents.take(caller, mebibytes(length)).await?),
             None => None,
         };
-        let bytes = body::read(body, LIMIT, room.as_ref()).await?;
+        let bytes = body.read_whole(room.as_ref()).await?;
         let mut json = serde_json::Deserializer::from_slice(&bytes);
         let document = serde_path_to_error::deserialize(&mut json)
             .map_err(|error| invalid(format!("in the body: {error}")))?;

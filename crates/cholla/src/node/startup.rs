@@ -85,7 +85,7 @@ pub async fn start(
     let ledger = once_free(|| Ledger::start(config.clone(), endpoint.clone())).await;
     let ledger = ledger.map_err(Error::doing(format!("use {}", options.data.display())))?;
     let datasets =
-        Datasets::open(options.data.join(super::datasets::FOLDER), ledger.clone(), endpoint.clone());
+        Datasets::open(options.data.join(super::datasets::FOLDER), ledger.clone(), endpoint.clone(), memory);
     // The leader notices a dead peer long before this. It is for a living one that no relay can reach.
     let link_patience = 4 * failure_timeout;
     let config = executor::Config { threads, receive_budget, link_patience };

@@ -1,6 +1,7 @@
 //! New sites: coordinates and covariates by name, with no values.
 
 use std::collections::BTreeMap;
+use std::io::BufRead;
 
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +45,7 @@ impl Columns {
     }
 }
 
-pub(super) fn read(bytes: &[u8], names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
+pub(super) fn read(bytes: impl BufRead, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
     let mut table = Table::open(bytes)?;
     let places = names.iter().map(|name| table.find(name)).collect::<Result<Vec<_>, _>>()?;
     let mut columns = vec![Vec::new(); names.len()];

@@ -45,10 +45,10 @@ pub enum DataError {
     TooManyColumns,
     #[error("the file has more than {MAX_ROWS} rows; split the region or thin the data")]
     TooManyRows,
-    #[error("the file holds more than {} MiB of text; drop the columns that the model does not use", MAX_BYTES >> 20)]
+    #[error("the file holds more than {} GiB of text; drop the columns that the model does not use", MAX_BYTES >> 30)]
     TooLarge,
     #[error(
-        "the gzip stream is damaged or cut short at row {row} ({cause}); compress or copy the file again"
+        "the file or its gzip stream is damaged or cut short at row {row} ({cause}); compress or copy the file again"
     )]
     Damaged { row: usize, cause: String },
 }

@@ -4,6 +4,8 @@ mod columns;
 mod error;
 mod table;
 
+use std::fmt::Debug;
+use std::io::BufRead;
 use std::sync::Arc;
 
 pub use columns::Columns;
@@ -12,38 +14,48 @@ pub use table::{MAX_ROWS, Table};
 
 use crate::sites::Sites;
 
+/// A plain or gzipped CSV file that can be read any number of times.
+pub trait Source: Debug + Send + Sync {
+    /// The file from its start.
+    fn open(&self) -> Box<dyn BufRead + '_>;
+}
+
+impl Source for Vec<u8> {
+    fn open(&self) -> Box<dyn BufRead + '_> {
+        Box::new(self.as_slice())
+    }
+}
+
 /// Sites and the value measured at each, in the order of the file. Never empty.
 #[derive(Clone, Debug)]
 pub struct Dataset {
     sites: Sites,
     values: Vec<f64>,
-    axes: &'static [(&'static str, Domain)],
+    axes: Axes,
     /// Other columns are parsed only when asked for, so a bad cell in an unused one does no harm.
-    source: Arc<[u8]>,
+    source: Arc<dyn Source>,
 }
 
 impl Dataset {
     /// Reads plain or gzipped CSV with columns `x,y,value`, `x,y,z,value` or `lon,lat,value`.
     pub fn from_csv(bytes: &[u8]) -> Result<Self, DataError> {
-        let mut table = Table::open(bytes)?;
-        let axes = axes_among(table.header())?;
-        let geographic = axes[0].0 == "lon";
-        let columns = axes.iter().map(|(name, _)| table.find(name)).collect::<Result<Vec<_>, _>>()?;
-        let value_column = table.find("value")?;
+        Self::read(Arc::new(bytes.to_vec()))
+    }
 
+    /// The same, from a file that need not be in memory.
+    pub fn read(source: Arc<dyn Source>) -> Result<Self, DataError> {
         let (mut points, mut values) = (Vec::new(), Vec::new());
-        while table.advance()? {
-            let mut point = [0.0; 3];
-            for (axis, (&column, &(_, domain))) in columns.iter().zip(axes).enumerate() {
-                point[axis] = table.number(column, domain)?;
-            }
+        let axes = each_row(&*source, |point, value| {
             points.push(point);
-            values.push(table.number(value_column, measurement)?);
-        }
-        if values.is_empty() {
-            return Err(DataError::NoRows);
-        }
-        Ok(Self { sites: sites(geographic, points), values, axes, source: bytes.into() })
+            values.push(value);
+        })?;
+        Ok(Self { sites: sites(axes[0].0 == "lon", points), values, axes, source })
+    }
+
+    /// Checks a file as [`read`](Self::read) does, but keeps nothing of it. Returns its number of rows.
+    pub fn check(source: &dyn Source) -> Result<usize, DataError> {
+        let mut rows = 0;
+        each_row(source, |_, _| rows += 1).map(|_| rows)
     }
 
     /// The columns that would be the coordinates of a file with this header.
@@ -89,11 +101,29 @@ impl Dataset {
 
     /// Parses any columns of the file, such as covariates, in one pass.
     pub fn columns(&self, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
-        columns::read(&self.source, names)
+        columns::read(self.source.open(), names)
     }
 }
 
-fn axes_among(header: &[String]) -> Result<&'static [(&'static str, Domain)], DataError> {
+/// Gives `visit` the coordinates and the value of every row.
+fn each_row(source: &dyn Source, mut visit: impl FnMut([f64; 3], f64)) -> Result<Axes, DataError> {
+    let mut table = Table::open(source.open())?;
+    let axes = axes_among(table.header())?;
+    let columns = axes.iter().map(|(name, _)| table.find(name)).collect::<Result<Vec<_>, _>>()?;
+    let value_column = table.find("value")?;
+    let mut outcome = Err(DataError::NoRows);
+    while table.advance()? {
+        let mut point = [0.0; 3];
+        for (axis, (&column, &(_, domain))) in columns.iter().zip(axes).enumerate() {
+            point[axis] = table.number(column, domain)?;
+        }
+        visit(point, table.number(value_column, measurement)?);
+        outcome = Ok(axes);
+    }
+    outcome
+}
+
+fn axes_among(header: &[String]) -> Result<Axes, DataError> {
     let has = |name| header.iter().any(|column| column == name);
     let planar = has("x") && has("y");
     if planar && has("lon") && has("lat") {
@@ -114,6 +144,9 @@ fn sites(geographic: bool, points: Vec<[f64; 3]>) -> Sites {
         Sites::from_points(points)
     }
 }
+
+/// The columns that hold the coordinates.
+type Axes = &'static [(&'static str, Domain)];
 
 /// Says what is wrong with a finite number in some column, if anything.
 type Domain = fn(f64) -> Option<CellProblem>;

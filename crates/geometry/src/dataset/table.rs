@@ -1,7 +1,7 @@
 //! Rows of untrusted CSV, read in bounded memory.
 
 use std::borrow::Cow;
-use std::io::{self, Read, Take};
+use std::io::{self, BufRead, Read, Take};
 
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use flate2::bufread::MultiGzDecoder;
@@ -9,9 +9,9 @@ use flate2::bufread::MultiGzDecoder;
 use super::{CellProblem, DataError, Domain};
 
 /// The most rows that a dataset may have.
-pub const MAX_ROWS: usize = 4_000_000;
+pub const MAX_ROWS: usize = 25_000_000;
 /// The most text that a dataset may hold, after decompression.
-pub(super) const MAX_BYTES: u64 = 512 << 20;
+pub(super) const MAX_BYTES: u64 = 4 << 30;
 pub(super) const MAX_COLUMNS: usize = 1024;
 pub(super) const MAX_FIELD_BYTES: usize = 4096;
 const MAX_ROW_BYTES: u64 = 1 << 20;
@@ -28,8 +28,9 @@ pub struct Table<'a> {
 
 impl<'a> Table<'a> {
     /// Reads the header.
-    pub fn open(bytes: &'a [u8]) -> Result<Self, DataError> {
-        let text: Box<dyn Read> = if bytes.starts_with(&GZIP_MAGIC) {
+    pub fn open(mut bytes: impl BufRead + 'a) -> Result<Self, DataError> {
+        // An error will come again when the header is read.
+        let text: Box<dyn Read> = if bytes.fill_buf().is_ok_and(|start| start.starts_with(&GZIP_MAGIC)) {
             Box::new(MultiGzDecoder::new(bytes))
         } else {
             Box::new(bytes)

@@ -205,7 +205,7 @@ impl File {
             let parquet = Parquet::open(bytes).map_err(unreadable)?;
             return Ok(Self { header: parquet.header(), contents: Contents::Parquet(parquet) });
         }
-        let header = Table::open(&bytes).map_err(invalid)?.header().to_vec();
+        let header = Table::open(&*bytes).map_err(invalid)?.header().to_vec();
         Ok(Self { header, contents: Contents::Csv(bytes) })
     }
 

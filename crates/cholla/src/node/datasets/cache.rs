@@ -27,31 +27,36 @@ struct Entry {
 
 impl Entry {
     fn bytes(&self) -> usize {
-        self.file.bytes.len() + BYTES_PER_SITE * self.problem.dataset().len().max(1024)
+        self.file.verified.content.bytes_in_memory() + BYTES_PER_SITE * self.problem.dataset().len().max(1024)
     }
 }
 
 impl Cache {
     pub fn get(&mut self, hash: &Digest) -> Option<Arc<Problem>> {
-        let place = self.0.iter().position(|entry| entry.file.hash == *hash)?;
+        let place = self.0.iter().position(|entry| entry.file.verified.hash == *hash)?;
         self.0.make_contiguous()[..=place].rotate_right(1);
         Some(self.0[0].problem.clone())
     }
 
     pub fn insert(&mut self, owner: &str, file: File, problem: Arc<Problem>) {
-        self.forget(&[file.hash]);
-        while self.0.iter().map(Entry::bytes).sum::<usize>() > CACHE_BYTES {
-            self.evict();
-        }
+        self.forget(&[file.verified.hash]);
+        self.make_room();
         self.0.push_front(Entry { owner: owner.into(), file, problem });
     }
 
+    /// Leaves only what may be kept beside a new entry.
+    pub fn make_room(&mut self) {
+        while self.0.iter().map(Entry::bytes).sum::<usize>() > CACHE_BYTES {
+            self.evict();
+        }
+    }
+
     pub fn hashes(&self) -> impl Iterator<Item = Digest> {
-        self.0.iter().map(|entry| entry.file.hash)
+        self.0.iter().map(|entry| entry.file.verified.hash)
     }
 
     pub fn forget(&mut self, hashes: &[Digest]) {
-        self.0.retain(|entry| !hashes.contains(&entry.file.hash));
+        self.0.retain(|entry| !hashes.contains(&entry.file.verified.hash));
     }
 
     /// Drops the least recently used entry of the analyst who has most here, so that one analyst's stream of

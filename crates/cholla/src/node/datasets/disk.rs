@@ -1,21 +1,17 @@
 //! Dataset files on this node's disk, named by their hashes. Every call here blocks.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use ledger::Digest;
 use parking_lot::Mutex;
 
+use super::content::{Draft, Verified};
 use crate::node::calls::CHUNK;
 
 const UNFINISHED: &str = "part";
-
-pub fn digest(file: &[u8]) -> Digest {
-    blake3::hash(file).into()
-}
 
 #[derive(Clone)]
 pub struct Disk {
@@ -39,38 +35,39 @@ impl Disk {
         Self { folder, saves: Arc::default() }
     }
 
+    /// For a file that is about to arrive.
+    pub fn draft(&self) -> Draft {
+        Draft::new(self.folder.clone())
+    }
+
     /// The whole file, if it is there and undamaged.
-    pub fn read(&self, hash: &Digest) -> Option<Bytes> {
+    pub fn read(&self, hash: &Digest) -> Option<Verified> {
         let path = self.path(hash);
-        let file = fs::read(&path).ok()?;
-        if digest(&file) != *hash {
-            tracing::warn!(path = %path.display(), "a dataset is damaged, and will be fetched again");
-            return None;
-        }
-        Some(file.into())
+        let damaged = |error: &io::Error| tracing::warn!(path = %path.display(), %error, "a dataset is damaged, and will be fetched again");
+        Verified::open(File::open(&path).ok()?, *hash).inspect_err(damaged).ok()
     }
 
     /// One piece, unverified: whoever assembles the file checks it.
-    pub fn chunk(&self, hash: &Digest, offset: u64) -> io::Result<Bytes> {
+    pub fn chunk(&self, hash: &Digest, offset: u64) -> io::Result<Vec<u8>> {
         let mut file = File::open(self.path(hash))?;
         file.seek(SeekFrom::Start(offset))?;
         let mut chunk = Vec::new();
         file.take(CHUNK as u64).read_to_end(&mut chunk)?;
-        Ok(chunk.into())
+        Ok(chunk)
     }
 
     /// Returns once the file would survive a loss of power.
-    pub fn save(&self, hash: &Digest, file: &[u8]) -> io::Result<()> {
+    pub fn save(&self, file: &Verified) -> io::Result<()> {
         *self.saves.lock() += 1;
         fs::create_dir_all(&self.folder)?;
-        let path = self.path(hash);
-        if fs::read(&path).is_ok_and(|saved| saved == file) {
+        let path = self.path(&file.hash);
+        if self.read(&file.hash).is_some() {
             // It may have been copied here, or renamed a moment ago, and not be synced yet.
             File::open(&path)?.sync_all()?;
         } else {
             let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
             let written = File::create(&draft).and_then(|mut out| {
-                out.write_all(file)?;
+                io::copy(&mut file.reader(), &mut out)?;
                 out.sync_all()?;
                 fs::rename(&draft, &path)
             });
@@ -119,25 +116,25 @@ mod tests {
     #[test]
     fn a_file_that_was_saved_during_a_sweep_is_spared() {
         let folder = tempfile::tempdir().unwrap();
-        let (disk, hash) = (Disk::open(folder.path().join("datasets")), digest(b"file"));
-        disk.save(&hash, b"file").unwrap();
+        let (disk, file) = (Disk::open(folder.path().join("datasets")), Verified::of(b"file"));
+        disk.save(&file).unwrap();
         let inventory = disk.inventory();
-        disk.save(&hash, b"file").unwrap();
-        assert!(!disk.erase(&inventory.hashes, &inventory) && disk.read(&hash).is_some());
-        assert!(disk.erase(&inventory.hashes, &disk.inventory()) && disk.read(&hash).is_none());
+        disk.save(&file).unwrap();
+        assert!(!disk.erase(&inventory.hashes, &inventory) && disk.read(&file.hash).is_some());
+        assert!(disk.erase(&inventory.hashes, &disk.inventory()) && disk.read(&file.hash).is_none());
     }
 
     #[test]
     fn a_damaged_file_is_not_read_and_is_saved_anew() {
         let folder = tempfile::tempdir().unwrap();
         let disk = Disk::open(folder.path().join("datasets"));
-        let file = b"x,y,value\n0,0,1\n";
-        let hash = digest(file);
-        disk.save(&hash, file).unwrap();
-        fs::write(disk.path(&hash), b"x,y,value\n0,0,7\n").unwrap();
-        assert_eq!(disk.read(&hash), None);
-        disk.save(&hash, file).unwrap();
-        assert_eq!(disk.read(&hash).unwrap(), &file[..]);
-        assert_eq!(disk.chunk(&hash, 10).unwrap(), &file[10..]);
+        let bytes = b"x,y,value\n0,0,1\n";
+        let file @ Verified { hash, .. } = &Verified::of(bytes);
+        disk.save(file).unwrap();
+        fs::write(disk.path(hash), b"x,y,value\n0,0,7\n").unwrap();
+        assert!(disk.read(hash).is_none());
+        disk.save(file).unwrap();
+        assert_eq!(disk.read(hash).unwrap().content.chunk(0).unwrap(), bytes);
+        assert_eq!(disk.chunk(hash, 10).unwrap(), &bytes[10..]);
     }
 }

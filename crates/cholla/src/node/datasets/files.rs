@@ -13,30 +13,40 @@ use ledger::{Digest, DiskId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use transport::Endpoint;
 
-use super::disk::{Disk, digest};
+use super::content::{Content, Verified};
+use super::disk::Disk;
 use super::spread::Sources;
 use crate::node::blocking;
 use crate::node::calls::{self, Question, Service};
 
 /// The most bytes in a dataset's file.
-pub const LARGEST_FILE: usize = 256 << 20;
+pub const LARGEST_FILE: u64 = 4 << 30;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a parent holds a request for a file that it does not have yet.
 const HOLD: Duration = Duration::from_secs(1);
 /// After this long without an answer a second source is asked.
 const SECOND_SOURCE: Duration = Duration::from_millis(1500);
-/// How long a child waits for its parent's own fetch.
+/// How long a child waits for the next chunk of its parent's own fetch.
 const PARENT_PATIENCE: Duration = Duration::from_secs(20);
 
-/// A file whose hash was checked. Other nodes can fetch it from memory for as long as a clone lives.
+/// A file whose hash was checked. Other nodes can fetch it from here for as long as a clone lives.
 #[derive(Clone)]
 pub struct File {
-    pub hash: Digest,
-    pub bytes: Bytes,
-    _served: Arc<OnceCell<Bytes>>,
+    pub verified: Verified,
+    _served: Arc<Slot>,
+}
+
+/// A file that is in use, or being fetched.
+#[derive(Default)]
+struct Slot {
+    /// Callers share one fetch.
+    whole: OnceCell<Verified>,
+    /// What has arrived of it. It is passed on at once, so that a tree of nodes fetches a file in about the time
+    /// that one level of it takes.
+    arriving: Mutex<Option<Content>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,15 +85,14 @@ impl Question for Keep {
 pub struct Files {
     endpoint: Endpoint,
     disk: Disk,
-    /// Files in use, or being fetched while their cells are empty. Callers share one fetch.
-    in_memory: Mutex<HashMap<Digest, Weak<OnceCell<Bytes>>>>,
+    slots: Mutex<HashMap<Digest, Weak<Slot>>>,
     arrivals: watch::Sender<()>,
 }
 
 impl Files {
     pub fn start(endpoint: Endpoint, disk: Disk, disk_id: DiskId) -> Arc<Self> {
         let files =
-            Arc::new(Self { endpoint, disk, in_memory: Mutex::default(), arrivals: watch::Sender::new(()) });
+            Arc::new(Self { endpoint, disk, slots: Mutex::default(), arrivals: watch::Sender::new(()) });
         let this = files.clone();
         calls::answer(&files.endpoint, move |chunk: Chunk| this.clone().piece(chunk));
         let this = files.clone();
@@ -103,44 +112,44 @@ impl Files {
     }
 
     /// Takes in a file that a client sent.
-    pub async fn adopt(&self, bytes: Bytes) -> File {
-        let (hash, bytes) = blocking(move || (digest(&bytes), bytes)).await;
-        let cell = self.cell(hash);
-        let bytes = cell.get_or_init(async || bytes).await.clone();
+    pub async fn adopt(&self, file: Verified) -> File {
+        let slot = self.slot(file.hash);
+        let verified = slot.whole.get_or_init(async || file).await.clone();
         self.arrivals.send_replace(());
-        File { hash, bytes, _served: cell }
+        File { verified, _served: slot }
     }
 
-    /// Finds a file in memory, on disk, or on another node. Each source is tried once.
+    /// Finds a file in use here, on disk, or on another node. Each source is tried once.
     pub async fn obtain(&self, hash: Digest, size: u64, sources: &Sources) -> Option<File> {
-        let cell = self.cell(hash);
-        let found = cell.get_or_try_init(async || self.find(hash, size, sources).await.ok_or(())).await;
-        let bytes = found.ok()?.clone();
+        let slot = self.slot(hash);
+        let found = slot.whole.get_or_try_init(async || self.find(hash, size, sources).await.ok_or(())).await;
+        slot.arriving.lock().take();
+        let verified = found.ok()?.clone();
         self.arrivals.send_replace(());
-        Some(File { hash, bytes, _served: cell })
+        Some(File { verified, _served: slot })
     }
 
     /// Returns once the file is synced to this node's disk.
     pub async fn save(&self, file: File) -> io::Result<()> {
         let disk = self.disk.clone();
-        let saved = blocking(move || disk.save(&file.hash, &file.bytes)).await;
+        let saved = blocking(move || disk.save(&file.verified)).await;
         saved.inspect_err(|error| tracing::warn!(%error, "cannot save a dataset"))
     }
 
-    fn cell(&self, hash: Digest) -> Arc<OnceCell<Bytes>> {
-        let mut in_memory = self.in_memory.lock();
-        in_memory.get(&hash).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let cell = Arc::default();
-            in_memory.retain(|_, cell| cell.strong_count() > 0);
-            in_memory.insert(hash, Arc::downgrade(&cell));
-            cell
+    fn slot(&self, hash: Digest) -> Arc<Slot> {
+        let mut slots = self.slots.lock();
+        slots.get(&hash).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let slot = Arc::default();
+            slots.retain(|_, slot| slot.strong_count() > 0);
+            slots.insert(hash, Arc::downgrade(&slot));
+            slot
         })
     }
 
-    async fn find(&self, hash: Digest, size: u64, sources: &Sources) -> Option<Bytes> {
+    async fn find(&self, hash: Digest, size: u64, sources: &Sources) -> Option<Verified> {
         let disk = self.disk.clone();
-        if let Some(bytes) = blocking(move || disk.read(&hash)).await {
-            return Some(bytes);
+        if let Some(file) = blocking(move || disk.read(&hash)).await {
+            return Some(file);
         }
         let mut untried = sources.elders.iter().chain(&sources.others).copied();
         let answered = Notify::new();
@@ -155,7 +164,7 @@ impl Files {
             }
             let silence = async { while timeout(SECOND_SOURCE, answered.notified()).await.is_ok() {} };
             tokio::select! {
-                ended = downloads.next() => if let Some(bytes) = ended? { return Some(bytes) },
+                ended = downloads.next() => if let Some(file) = ended? { return Some(file) },
                 () = silence => {}
             }
         }
@@ -167,42 +176,45 @@ impl Files {
         mut next: Chunk,
         size: u64,
         answered: &Notify,
-    ) -> Option<Bytes> {
-        let started = Instant::now();
-        let size = size.min(LARGEST_FILE as u64);
-        let mut file = Vec::with_capacity(size as usize);
-        while next.offset < size {
+    ) -> Option<Verified> {
+        let (slot, mut draft, mut progressed) = (self.slot(next.hash), self.disk.draft(), Instant::now());
+        while next.offset < size.min(LARGEST_FILE) {
             match calls::ask(&self.endpoint, source, &next, CHUNK_TIMEOUT).await? {
-                Piece::Here(piece) if !piece.is_empty() => file.extend_from_slice(&piece),
-                Piece::Coming if started.elapsed() < PARENT_PATIENCE => {}
+                Piece::Here(piece) if !piece.is_empty() => {
+                    next.offset += piece.len() as u64;
+                    let appended = blocking(move || draft.append(&piece).map(|()| draft)).await;
+                    draft =
+                        appended.inspect_err(|error| tracing::warn!(%error, "no room for a dataset")).ok()?;
+                    *slot.arriving.lock() = Some(draft.content().clone());
+                    self.arrivals.send_replace(());
+                    progressed = Instant::now();
+                }
+                Piece::Coming if progressed.elapsed() < PARENT_PATIENCE => {}
                 _ => return None,
             }
             answered.notify_one();
-            next.offset = file.len() as u64;
         }
         tracing::info!(size, %source, "fetched a dataset");
-        blocking(move || (digest(&file) == next.hash).then(|| file.into())).await
+        Some(blocking(move || draft.finish()).await).filter(|file| file.hash == next.hash)
     }
 
     async fn piece(self: Arc<Self>, Chunk { hash, offset, expected }: Chunk) -> Piece {
-        let cell = || self.in_memory.lock().get(&hash).and_then(Weak::upgrade);
-        let from_memory = || Some(calls::chunk_of(cell()?.get()?, offset));
-        if let Some(piece) = from_memory() {
-            return Piece::Here(piece);
-        }
-        let disk = self.disk.clone();
-        if let Ok(piece) = blocking(move || disk.chunk(&hash, offset)).await {
-            return Piece::Here(piece);
-        }
-        if !expected {
-            return Piece::Missing;
-        }
-        let mut arrivals = self.arrivals.subscribe();
-        drop(timeout(HOLD, arrivals.wait_for(|()| from_memory().is_some())).await);
-        match from_memory() {
-            Some(piece) => Piece::Here(piece),
-            None if cell().is_some() => Piece::Coming,
-            None => Piece::Missing,
+        let slot = || self.slots.lock().get(&hash).and_then(Weak::upgrade);
+        let (mut arrivals, deadline) = (self.arrivals.subscribe(), Instant::now() + HOLD);
+        loop {
+            let at_hand = slot().and_then(|slot| match slot.whole.get() {
+                Some(file) => Some(file.content.clone()),
+                None => slot.arriving.lock().clone().filter(|_| expected),
+            });
+            let disk = self.disk.clone();
+            let read =
+                move || at_hand.map_or_else(|| disk.chunk(&hash, offset), |content| content.chunk(offset));
+            match blocking(read).await {
+                Ok(piece) if !piece.is_empty() => return Piece::Here(piece.into()),
+                _ if !expected => return Piece::Missing,
+                _ if timeout_at(deadline, arrivals.changed()).await.is_ok() && Instant::now() < deadline => {}
+                _ => return if slot().is_some() { Piece::Coming } else { Piece::Missing },
+            }
         }
     }
 }
@@ -222,18 +234,22 @@ mod tests {
     async fn a_fetch_passes_over_empty_and_damaged_holders() {
         let folder = tempfile::tempdir().unwrap();
         let bytes: Bytes = (0..5 * calls::CHUNK / 2).map(|i| (i % 251) as u8).collect();
-        let (hash, size) = (digest(&bytes), bytes.len() as u64);
+        let (file, size) = (Verified::of(&bytes), bytes.len() as u64);
+        let hash = file.hash;
         let (_empty, empty) = node(&folder, "empty").await;
         let (damaged_files, damaged) = node(&folder, "damaged").await;
-        damaged_files.disk.save(&hash, &vec![0; bytes.len()]).unwrap();
+        damaged_files.disk.save(&file).unwrap();
+        let path = folder.path().join("damaged").join(blake3::Hash::from(hash).to_hex().as_str());
+        std::fs::write(path, vec![0; bytes.len()]).unwrap();
         let (sound_files, sound) = node(&folder, "sound").await;
-        sound_files.disk.save(&hash, &bytes).unwrap();
+        sound_files.disk.save(&file).unwrap();
 
         let (files, _) = node(&folder, "asker").await;
         let mut sources = Sources { elders: Vec::new(), others: vec![empty, damaged] };
         assert!(files.obtain(hash, size, &sources).await.is_none());
         sources.others.push(sound);
-        assert!(files.obtain(hash, size, &sources).await.unwrap().bytes == bytes);
+        let fetched = files.obtain(hash, size, &sources).await.unwrap().verified;
+        assert!(io::Read::bytes(fetched.reader()).map(Result::unwrap).eq(bytes));
     }
 
     #[tokio::test]
@@ -258,6 +274,6 @@ mod tests {
         });
         let (files, _) = node(&folder, "asker").await;
         let sources = Sources { elders: vec![first], others: vec![second] };
-        assert!(files.obtain(digest(&bytes), bytes.len() as u64, &sources).await.is_some());
+        assert!(files.obtain(Verified::of(&bytes).hash, bytes.len() as u64, &sources).await.is_some());
     }
 }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use transport::{Endpoint, Peer};
 
 use super::cache::Cache;
+use super::content::Verified;
 use super::disk::Disk;
 use super::files::{File, Files};
 use super::spread::Sources;
@@ -19,6 +20,10 @@ use crate::node::shares::Shares;
 pub const FOLDER: &str = "datasets";
 /// A parse may inflate its file many times over, so few run at once. One analyst may have two of these.
 const SCANS: u64 = 3;
+/// A parse of more rows than this takes two.
+const ROWS_A_SCAN: usize = 4_000_000;
+/// The most that a row takes while it is parsed.
+const PARSE_BYTES_A_ROW: u64 = 96;
 
 pub struct Datasets {
     pub(super) ledger: Ledger,
@@ -27,12 +32,14 @@ pub struct Datasets {
     pub(super) cache: Mutex<Cache>,
     /// Turns at reading through a whole dataset.
     scans: Shares,
+    /// The node's `--memory`.
+    memory: u64,
 }
 
 impl Datasets {
-    pub fn open(folder: PathBuf, ledger: Ledger, endpoint: Endpoint) -> Self {
+    pub fn open(folder: PathBuf, ledger: Ledger, endpoint: Endpoint, memory: u64) -> Self {
         let files = Files::start(endpoint.clone(), Disk::open(folder), ledger.disk());
-        Self { ledger, endpoint, files, cache: Mutex::default(), scans: Shares::new(SCANS) }
+        Self { ledger, endpoint, files, cache: Mutex::default(), scans: Shares::new(SCANS), memory }
     }
 
     /// The parsed dataset, if it is at hand.
@@ -45,8 +52,9 @@ impl Datasets {
         if let Some(problem) = self.cached(&dataset.hash) {
             return Ok(problem);
         }
+        self.check_memory(dataset)?;
         let file = self.obtain(dataset, gang).await?;
-        let problem = self.parse(&dataset.owner, file.clone()).await?;
+        let problem = self.parse(dataset, file.clone()).await?;
         // This copy only spares a later fetch, so nothing waits for it.
         let files = self.files.clone();
         tokio::spawn(async move { files.save(file).await });
@@ -54,8 +62,8 @@ impl Datasets {
     }
 
     /// The dataset's file, fetched if need be.
-    pub async fn read(&self, dataset: &Dataset) -> Result<bytes::Bytes, api::Error> {
-        Ok(self.obtain(dataset, &[]).await?.bytes)
+    pub async fn read(&self, dataset: &Dataset) -> Result<Verified, api::Error> {
+        Ok(self.obtain(dataset, &[]).await?.verified)
     }
 
     /// Becomes one of the dataset's holders.
@@ -79,15 +87,34 @@ impl Datasets {
         self.scans.take(owner, 1).await.hold_during(work).await
     }
 
-    pub(super) async fn parse(&self, owner: &str, file: File) -> Result<Arc<Problem>, api::Error> {
-        let turn = self.scans.take(owner, 1).await;
-        if let Some(problem) = self.cached(&file.hash) {
+    fn check_memory(&self, dataset: &Dataset) -> Result<(), api::Error> {
+        let needed = PARSE_BYTES_A_ROW * dataset.n as u64;
+        // The node sets enough aside for smaller ones.
+        if dataset.n <= ROWS_A_SCAN || needed <= self.memory {
+            return Ok(());
+        }
+        let (rows, needed, memory) = (dataset.n, needed >> 20, self.memory >> 20);
+        let message = format!(
+            "reading {rows} rows takes {needed} MiB on each node, and one has only {memory} MiB; use larger nodes or fewer sites"
+        );
+        Err(api::Error::new(Code::TooLarge, message))
+    }
+
+    async fn parse(&self, dataset: &Dataset, file: File) -> Result<Arc<Problem>, api::Error> {
+        let scans = if dataset.n > ROWS_A_SCAN { 2 } else { 1 };
+        let turn = self.scans.take(&dataset.owner, scans).await;
+        if let Some(problem) = self.cached(&dataset.hash) {
             return Ok(problem);
         }
-        let bytes = file.bytes.clone();
-        let parsed = turn.hold_during(move || geometry::Dataset::from_csv(&bytes).map(Problem::new));
-        let problem = Arc::new(parsed.await.map_err(api::invalid)?);
-        self.cache.lock().insert(owner, file, problem.clone());
+        self.cache.lock().make_room();
+        let source = Arc::new(file.verified.clone());
+        let parsed = turn.hold_during(move || geometry::Dataset::read(source).map(Problem::new)).await;
+        let problem = Arc::new(parsed.map_err(|error| match error {
+            // It was whole when it was uploaded, so this node's copy is to blame. The next try fetches another.
+            geometry::DataError::Damaged { .. } => api::Error::new(Code::Unavailable, error),
+            _ => api::invalid(error),
+        })?);
+        self.cache.lock().insert(&dataset.owner, file, problem.clone());
         Ok(problem)
     }
 }

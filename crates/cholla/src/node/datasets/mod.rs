@@ -1,6 +1,7 @@
 //! Datasets on a node: uploads, the copies that the ledger asks for, and a cache of parsed ones.
 
 mod cache;
+mod content;
 mod disk;
 mod files;
 mod library;
@@ -8,6 +9,7 @@ mod spread;
 mod sweep;
 mod upload;
 
-pub use disk::{Disk, digest};
+pub use content::{MOST_WITHOUT_A_DISK, Verified};
+pub use disk::Disk;
 pub use files::LARGEST_FILE;
 pub use library::{Datasets, FOLDER};

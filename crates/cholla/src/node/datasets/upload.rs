@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use ledger::{COPIES, Caller, Dataset, DiskId, Upload};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::Datasets;
+use super::content::{Draft, Verified};
 use super::files::{File, Keep};
 use crate::api::{self, Code};
 use crate::node::calls;
@@ -16,26 +16,34 @@ use crate::node::calls;
 const SLOWEST: u64 = 4 << 20;
 
 impl Datasets {
+    /// Where a client's file is put as it arrives.
+    pub fn draft(&self) -> Draft {
+        self.files.disk().draft()
+    }
+
     /// Returns once the dataset would survive the loss of any one node.
     pub async fn upload(
         &self,
         caller: &Caller,
         key: Option<String>,
-        csv: Bytes,
+        csv: Verified,
     ) -> Result<Dataset, api::Error> {
-        let file = self.files.adopt(csv).await;
-        self.ledger.may_upload(caller, file.hash, file.bytes.len() as u64).await?;
-        let n = self.parse(&caller.owner, file.clone()).await?.dataset().len();
-        let era = self.ledger.expect_upload(file.hash).await?;
+        let (hash, size) = (csv.hash, csv.content.size());
+        self.ledger.may_upload(caller, hash, size).await?;
+        let file = self.files.adopt(csv.clone()).await;
+        let n =
+            self.scan(&caller.owner, move || geometry::Dataset::check(&csv)).await.map_err(api::invalid)?;
+        let era = self.ledger.expect_upload(hash).await?;
         let holders = self.replicate(&file).await?;
-        let upload = Upload { hash: file.hash, n, size: file.bytes.len() as u64, holders, era };
+        let upload = Upload { hash, n, size, holders, era };
         Ok(self.ledger.record_dataset(caller, key, upload).await?)
     }
 
     /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle.
     async fn replicate(&self, file: &File) -> Result<Vec<DiskId>, api::Error> {
-        let (targets, required) = self.ledger.upload_targets(file.hash).await?;
-        let (hash, size, from) = (file.hash, file.bytes.len() as u64, self.endpoint.me().address);
+        let (hash, size, from) =
+            (file.verified.hash, file.verified.content.size(), self.endpoint.me().address);
+        let (targets, required) = self.ledger.upload_targets(hash).await?;
         let patience = Duration::from_secs(1 + size / SLOWEST);
         let mut targets = targets.into_iter().map(|member| member.peer.address);
         let mut copies = JoinSet::new();
