@@ -62,3 +62,18 @@ The map puts the peaks on Paris, Antwerp and the Ruhr.
 `Model("data.csv")` read the file with pandas' default parser. In pandas 2.3.3 that changed 91% of 10,000 random numbers below 0.001, by up to
 1e-12 of their size, so the cluster answered for other data than the file held. The test that files and frames give the same bits had missed
 it. pandas 3.1.2 changes none, and warns at the option that mends version 2, so the client passes it by version.
+
+## The user's own files
+
+**The cluster still reads only plain numeric CSV.** Renaming, dropping gaps and expanding factors happen in the clients and the
+command line. The alternative was to send the raw file with a description of its columns. Then a node would parse untrusted
+Parquet, and a dataset's hash would no longer say what is computed on. Neither was timed.
+
+- **Geographic formats are optional in the clients,** because GDAL is far larger than the program.
+- **R reads Parquet through the program,** since Debian has no R package for it, and we could not have tested another.
+- **A column with both text and numbers is a mistake, not a factor,** on the command line. One typo would otherwise give thousands of levels.
+- **A saved Python fit is JSON and Parquet in a zip file,** and holds the data, which kriging needs. A pickle used to hang for 61 s, retrying
+  a cluster that had ended with its session. It now asks each node once, and then uses the default cluster.
+- **Covariates stop at 100, not 24.** Nothing in the check limits them, and 100 agree with the exact values by both methods. But an answer
+  holds their covariance matrix as JSON, which at 200 would come near the ledger's limit of 1 MiB.
+- **A wrong guess:** that formulaic can list a formula's columns without data. It misses those inside `poly()`, so the formula is evaluated once to find them.

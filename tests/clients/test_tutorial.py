@@ -9,13 +9,14 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
+import rasterio
 from cluster import BINARY
 
 ROOT = Path(__file__).parents[2]
 
 
-def code(language):
-    return "\n".join(re.findall(rf"^```{language}\n(.*?)^```", (ROOT / "docs/tutorial.md").read_text(), re.MULTILINE | re.DOTALL))
+def code(language, page="tutorial"):
+    return "\n".join(re.findall(rf"^```{language}\n(.*?)^```", (ROOT / f"docs/{page}.md").read_text(), re.MULTILINE | re.DOTALL))
 
 
 @pytest.fixture
@@ -52,3 +53,23 @@ def test_r(run, r_library, folder):
     printed = run("Rscript", "tutorial.R", cwd=folder, R_LIBS=r_library)
     assert "300 sites" in printed and "; converged" in printed and "log_dist" in printed
     assert (folder / "r.pdf").read_bytes().startswith(b"%PDF")
+
+
+@pytest.mark.parametrize("language", ["sh", "python", "r"])
+def test_from_parquet_with_gaps_to_a_map(run, request, survey, tmp_path, language):
+    """The examples of docs/data.md."""
+    own = pd.DataFrame({"east": 4e5 + 1e5 * survey.x, "north": 56e5 + 1e5 * survey.y})
+    own["zinc"] = np.exp((survey.value - survey.height + 0.5 * survey.slope) / 5).mask(own.index % 50 == 0)
+    own.assign(soil=np.resize(["clay", "sand", "loam", None], len(own))).to_parquet(tmp_path / "survey.parquet")
+    (tmp_path / "example").write_text(code(language, "data"))
+    if language == "sh":
+        run("bash", "-eu", "example", cwd=tmp_path, PATH=f"{Path(BINARY).parent}{os.pathsep}{os.environ['PATH']}")
+        assert list(pd.read_csv(tmp_path / "zinc.csv")) == ["east", "north", "mean", "variance"]
+        return
+    if language == "r":
+        printed = run("Rscript", "example", cwd=tmp_path, R_LIBS=request.getfixturevalue("r_library"))
+    else:
+        printed = run(sys.executable, "example", cwd=tmp_path, PYTHONPATH=ROOT / "clients/python/src")
+    assert "438 sites" in printed and "range in m)" in printed
+    with rasterio.open(tmp_path / "zinc.tif") as raster:
+        assert (raster.crs, raster.shape, raster.descriptions) == ("EPSG:25832", (50, 50), ("mean", "variance"))

@@ -4,7 +4,8 @@ session$clusters <- list()
 #' Choose where to compute
 #'
 #' `cholla_connect()` uses a cluster that is up. `cholla_local()` starts one on this machine, which ends with
-#' `close()` or with R, and leaves no files. It needs the `cholla` program, in `CHOLLA_BIN` or on the `PATH`.
+#' `close()` or with R, and leaves no files. It needs the `cholla` program, in `CHOLLA_BIN`, on the `PATH`, or
+#' where pip or cargo has put it.
 #' Functions that are given no cluster use `CHOLLA_SERVER` if it is set, and otherwise share one local cluster.
 #'
 #' A request that a node does not answer is repeated on the others, and takes effect once. Errors have the classes
@@ -17,7 +18,7 @@ session$clusters <- list()
 #' @param nodes How many node processes to start.
 #' @param threads,memory For each node, as in `4` and `"8GiB"`. By default they share the whole machine.
 #' @param con,x A cluster.
-#' @param ... Ignored.
+#' @param ... Not used; a warning says so.
 #' @return A cluster, for the `cluster` argument of [cholla()] and [cholla_likelihood()].
 #' @examplesIf nzchar(Sys.which(Sys.getenv("CHOLLA_BIN", "cholla")))
 #' cluster <- cholla_local(threads = 2)
@@ -47,10 +48,7 @@ cholla_connect <- function(server = Sys.getenv("CHOLLA_SERVER"), token = Sys.get
 #' @rdname cholla_connect
 #' @export
 cholla_local <- function(nodes = 1, threads = NULL, memory = NULL) {
-  program <- Sys.which(Sys.getenv("CHOLLA_BIN", "cholla"))
-  if (!nzchar(program)) {
-    invalid("the `cholla` program is missing; put it on the PATH, or set CHOLLA_BIN or CHOLLA_SERVER")
-  }
+  program <- find_program()
   flags <- c(nodes = nodes, threads = threads, memory = memory)
   arguments <- c("embed", "--json", paste0("--", names(flags), "=", flags))
   process <- processx::process$new(program, arguments, stdin = "|", stdout = "|")
@@ -71,6 +69,7 @@ cholla_local <- function(nodes = 1, threads = NULL, memory = NULL) {
 #' @rdname cholla_connect
 #' @export
 close.cholla_cluster <- function(con, ...) {
+  chkDots(...)
   if (!is.null(con$process)) con$process$kill()
   con$closed <- TRUE
   invisible(con)
@@ -79,6 +78,7 @@ close.cholla_cluster <- function(con, ...) {
 #' @rdname cholla_connect
 #' @export
 print.cholla_cluster <- function(x, ...) {
+  chkDots(...)
   cat("Cholla cluster at", toString(x$urls), if (has_stopped(x)) "(stopped)", "\n")
   invisible(x)
 }

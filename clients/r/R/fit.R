@@ -7,8 +7,11 @@
 #' The cluster runs the search. An interrupt cancels it.
 #'
 #' @param formula The response and its mean, as for [lm()]. `value ~ 0` has a mean of zero.
-#' @param data A data frame. Rows with missing values are treated as `getOption("na.action")` says.
-#' @param coords A one-sided formula of two or three coordinates. By default `~ lon + lat`, or else `~ x + y`.
+#' @param data A data frame, `sf` points, a terra raster, or a path for [cholla_read()]. Rows with missing values are
+#'   treated as `getOption("na.action")` says, and a message counts them.
+#' @param crs The coordinate system of `coords`, such as `"EPSG:25832"`. Maps are written with it, and new sites in
+#'   another are projected into it. Points and rasters bring their own.
+#' @param coords A one-sided formula of two or three coordinates. By default the geometry, `~ lon + lat`, or else `~ x + y`.
 #' @param geographic Whether the coordinates are longitude and latitude in degrees, in which case distances are chords
 #'   in km. By default, they are if the second is named `lat` or `latitude`.
 #' @param reml Use the restricted likelihood.
@@ -30,8 +33,8 @@
 #' @export
 cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE, fixed = NULL, start = NULL,
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
-                   cluster = NULL, progress = interactive(), method = NULL, covariance = "matern") {
-  model <- new_model(formula, data, coords, geographic, reml)
+                   cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL) {
+  model <- new_model(formula, data, coords, geographic, reml, crs)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   optimize <- list(
@@ -46,6 +49,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   mean <- estimates(fit[["coefficients"]], model$labels)
   structure(class = "cholla", list(
     call = match.call(), terms = model$terms, na.action = model$na.action, spatial = model,
+    domains = stats::setNames(covariance$parameters, covariance$names),
     covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
     loglik = fit$loglik, df = fit$degrees_of_freedom, reml = reml, converged = fit$converged,

@@ -19,10 +19,10 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' @export
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
-                              covariance = "matern") {
+                              covariance = "matern", crs = NULL) {
   method <- as_method(method)
   precision <- match.arg(precision)
-  model <- new_model(formula, data, coords, geographic, reml)
+  model <- new_model(formula, data, coords, geographic, reml, crs)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   series <- open_series(cluster, upload(cluster, model))

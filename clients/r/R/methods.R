@@ -1,15 +1,23 @@
 #' Estimates of a spatial model
 #'
-#' [AIC()], [BIC()], [confint()] and [update()] work through these methods.
+#' [AIC()], [BIC()], [update()], [drop1()] and [step()] work through these methods. See also [fitted()][fitted.cholla],
+#' [anova()][anova.cholla] and [predict()][predict.cholla].
 #'
-#' @param object,x A fit from [cholla()].
+#' `confint()` gives Wald intervals. Those of positive parameters are symmetric in the logarithm, and end at the
+#' parameter's limit. `sigma()` is the root of the nugget, and `deviance()` is minus twice the log-likelihood.
+#'
+#' @param object,x,fit,formula A fit from [cholla()].
 #' @param which `"mean"` for the coefficients, or `"covariance"` for the covariance's parameters.
 #'   `vcov()` leaves out those that are fixed or on a bound.
 #' @param digits How many significant digits to show.
-#' @param ... Ignored.
+#' @param parm Coefficients or parameters of the covariance, by name, or by place among those that `which` selects.
+#' @param level The confidence level.
+#' @param use.fallback,scale,k As for the generics. Only `k` has an effect.
+#' @param ... Not used; a warning says so.
 #' @return What the generic returns. A summary has the tables `coefficients` and `parameters`.
 #' @export
 summary.cholla <- function(object, ...) {
+  chkDots(...)
   errors <- function(which) unname(sqrt(diag(stats::vcov(object, which)))[names(stats::coef(object, which))])
   z <- object$coefficients / errors("mean")
   structure(class = "summary.cholla", list(
@@ -25,6 +33,7 @@ summary.cholla <- function(object, ...) {
 #' @rdname summary.cholla
 #' @export
 print.summary.cholla <- function(x, digits = max(3, getOption("digits") - 3), ...) {
+  chkDots(...)
   parameters <- ifelse(is.na(x$parameters), "-", formatC(x$parameters, digits = digits, format = "g"))
   report(x$fit, noquote(parameters, right = TRUE), function() stats::printCoefmat(x$coefficients, digits), digits)
   invisible(x)
@@ -33,6 +42,7 @@ print.summary.cholla <- function(x, digits = max(3, getOption("digits") - 3), ..
 #' @rdname summary.cholla
 #' @export
 print.cholla <- function(x, digits = max(3, getOption("digits") - 3), ...) {
+  chkDots(...)
   report(x, x$parameters, function() print(x$coefficients, digits = digits), digits)
   invisible(x)
 }
@@ -42,7 +52,7 @@ report <- function(fit, parameters, print_mean, digits) {
   cat(sprintf("%s model of %d sites, fitted by %s\n", name, stats::nobs(fit), if (fit$reml) "REML" else "ML"))
   if (length(fit$na.action)) cat("(", stats::naprint(fit$na.action), ")\n", sep = "")
   cat("\nCall:", deparse(fit$call), sep = "\n")
-  cat("\nCovariance", if (fit$spatial$geographic) " (range in km)", ":\n", sep = "")
+  cat("\nCovariance", " (range in ", distance_unit(fit$spatial), "):\n", sep = "")
   print(parameters, digits = digits)
   if (length(fit$coefficients)) {
     cat("\nMean:\n")
@@ -57,18 +67,23 @@ report <- function(fit, parameters, print_mean, digits) {
 #' @importFrom stats coef
 #' @export
 coef.cholla <- function(object, which = c("mean", "covariance"), ...) {
+  chkDots(...)
   switch(match.arg(which), mean = object$coefficients, covariance = object$parameters)
 }
 
 #' @rdname summary.cholla
 #' @importFrom stats vcov
 #' @export
-vcov.cholla <- function(object, which = c("mean", "covariance"), ...) object$vcov[[match.arg(which)]]
+vcov.cholla <- function(object, which = c("mean", "covariance"), ...) {
+  chkDots(...)
+  object$vcov[[match.arg(which)]]
+}
 
 #' @rdname summary.cholla
 #' @importFrom stats logLik
 #' @export
 logLik.cholla <- function(object, ...) {
+  chkDots(...)
   contrasts <- stats::nobs(object) - object$reml * length(object$coefficients)
   structure(object$loglik, df = object$df, nobs = contrasts, class = "logLik")
 }
@@ -76,4 +91,85 @@ logLik.cholla <- function(object, ...) {
 #' @rdname summary.cholla
 #' @importFrom stats nobs
 #' @export
-nobs.cholla <- function(object, ...) nrow(object$spatial$sites)
+nobs.cholla <- function(object, use.fallback = FALSE, ...) {
+  chkDots(...)
+  nrow(object$spatial$sites)
+}
+
+#' @rdname summary.cholla
+#' @importFrom stats confint
+#' @export
+confint.cholla <- function(object, parm, level = 0.95, which = c("mean", "covariance"), ...) {
+  chkDots(...)
+  which <- match.arg(which)
+  own <- names(stats::coef(object, which))
+  parm <- if (missing(parm)) own else if (is.numeric(parm)) own[parm] else parm
+  known <- c(names(object$coefficients), names(object$parameters))
+  if (!all(parm %in% known)) invalid("`parm` must be among ", toString(known))
+  quantiles <- tail_quantiles(level)
+  interval <- function(name) {
+    # A covariate may be called `range`.
+    kind <- if (name %in% own) which else setdiff(c("mean", "covariance"), which)
+    estimate <- stats::coef(object, kind)[[name]]
+    error <- sqrt(diag(stats::vcov(object, kind)))[name]
+    if (is.na(error)) warning(name, " has no standard error: it is fixed, on a bound, or none was found", call. = FALSE)
+    domain <- if (kind == "covariance") object$domains[[name]]
+    if (!isTRUE(domain$lower$value == 0)) return(estimate + quantiles * error)
+    pmin(estimate * exp(quantiles * error / estimate), c(domain$upper$value, Inf)[1])
+  }
+  `colnames<-`(t(vapply(parm, interval, c(0, 0))), paste(format(100 * stats::pnorm(quantiles), trim = TRUE, digits = 3), "%"))
+}
+
+tail_quantiles <- function(level) {
+  if (!is.numeric(level) || length(level) != 1 || !isTRUE(level > 0 && level < 1)) invalid("`level` must be between 0 and 1")
+  stats::qnorm((1 + c(-level, level)) / 2)
+}
+
+#' @rdname summary.cholla
+#' @importFrom stats sigma
+#' @export
+sigma.cholla <- function(object, ...) {
+  chkDots(...)
+  sqrt(object$parameters[["nugget"]])
+}
+
+#' @rdname summary.cholla
+#' @importFrom stats deviance
+#' @export
+deviance.cholla <- function(object, ...) {
+  chkDots(...)
+  -2 * object$loglik
+}
+
+#' @rdname summary.cholla
+#' @importFrom stats df.residual
+#' @export
+df.residual.cholla <- function(object, ...) {
+  chkDots(...)
+  stats::nobs(object) - length(object$coefficients)
+}
+
+#' @rdname summary.cholla
+#' @importFrom stats extractAIC
+#' @export
+extractAIC.cholla <- function(fit, scale = 0, k = 2, ...) {
+  chkDots(...)
+  if (fit$reml) invalid("REML fits with different means cannot be compared; fit with reml = FALSE")
+  c(fit$df, stats::AIC(fit, k = k))
+}
+
+#' @rdname summary.cholla
+#' @importFrom stats model.frame
+#' @export
+model.frame.cholla <- function(formula, ...) {
+  chkDots(...)
+  formula$spatial$frame
+}
+
+#' @rdname summary.cholla
+#' @importFrom stats model.matrix
+#' @export
+model.matrix.cholla <- function(object, ...) {
+  chkDots(...)
+  stats::model.matrix(object$terms, object$spatial$frame, contrasts.arg = object$spatial$contrasts)
+}

@@ -2,23 +2,20 @@
 RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
-new_model <- function(formula, data, coords, geographic, reml) {
-  data <- as.data.frame(data)
-  if (is.null(coords)) {
-    coords <- if (all(c("lon", "lat") %in% names(data))) ~ lon + lat else ~ x + y
-    if (!all(all.vars(coords) %in% names(data))) invalid("say where the sites are, as in coords = ~ east + north")
-  }
-  sites <- site_matrix(coords, data)
-  geographic <- is_geographic(colnames(sites), geographic)
-  frame <- do.call(stats::model.frame, list(formula, data, sites = sites, drop.unused.levels = TRUE))
+new_model <- function(formula, data, coords, geographic, reml, crs) {
+  located <- locate(as_source(data), coords, geographic, crs)
+  sites <- located$sites
+  frame <- do.call(stats::model.frame, list(formula, located$data, sites = sites, drop.unused.levels = TRUE))
+  count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
+  if (!nrow(frame)) invalid("no row is complete")
   response <- stats::model.response(frame)
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
   terms <- attr(frame, "terms")
   design <- stats::model.matrix(terms, frame)
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
-    coords = coords, geographic = geographic, sites = frame[["(sites)"]], labels = colnames(design),
-    na.action = attr(frame, "na.action")
+    coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added,
+    sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame
   )
   model$columns <- c(cluster_columns(model, model$sites, design), list(value = as.vector(response - offset_of(frame))))
   if (ncol(design)) {
@@ -26,6 +23,45 @@ new_model <- function(formula, data, coords, geographic, reml) {
     model$mean <- list(intercept = attr(terms, "intercept") == 1, covariates = I(covariates), reml = reml)
   }
   model
+}
+
+# Finds the sites and their coordinate system. A geometry's coordinates are `added` to the data, for a trend in them.
+locate <- function(source, coords, geographic, crs) {
+  data <- source$frame
+  is_geometry <- is.null(coords) && !is.null(source[["sites"]])
+  if (is_geometry && !is.null(source[["crs"]])) {
+    if (!is.null(crs)) invalid("the data has a coordinate system already; drop `crs`, or reproject the data")
+    crs <- source$crs
+  }
+  if (!is.null(crs)) {
+    if (isTRUE(geographic != is_in_degrees(crs))) invalid("`geographic` contradicts the coordinate system")
+    geographic <- is_in_degrees(crs)
+    crs <- as_crs(crs)$wkt
+  }
+  if (is.null(coords)) {
+    in_degrees <- if (is_geometry) isTRUE(geographic) else all(c("lon", "lat") %in% names(data))
+    coords <- stats::reformulate(if (in_degrees) c("lon", "lat") else c("x", "y"), env = baseenv())
+    if (!is_geometry && !all(all.vars(coords) %in% names(data))) {
+      invalid("say which of ", toString(names(data)), " hold the sites, as in coords = ~ east + north")
+    }
+  }
+  sites <- if (is_geometry) `colnames<-`(source$sites, all.vars(coords)) else site_matrix(coords, data)
+  added <- if (is_geometry) setdiff(colnames(sites), names(data)) else character()
+  for (name in added) data[[name]] <- sites[, name]
+  geographic <- is_geographic(colnames(sites), geographic)
+  if (geographic && is.null(crs)) crs <- "EPSG:4326"
+  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added)
+}
+
+count_gaps <- function(gaps, rows, fate) {
+  if (gaps) message(sprintf("%d of %d rows are %s, for missing values", gaps, rows, fate))
+}
+
+# Of distances, and so of the range.
+distance_unit <- function(model) {
+  if (model$geographic) return("km")
+  if (is.null(model[["crs"]]) || !requireNamespace("sf", quietly = TRUE)) return(paste("units of", toString(colnames(model$sites))))
+  sub("^metre$", "m", as_crs(model$crs)$units_gdal)
 }
 
 site_matrix <- function(coords, data) {
@@ -60,9 +96,10 @@ cluster_columns <- function(model, sites, design) {
   stats::setNames(lapply(seq_along(labels), function(column) unname(columns[, column])), make.unique(labels))
 }
 
-upload <- function(cluster, model) {
+as_csv <- function(model) {
   header <- paste0('"', gsub('"', '""', names(model$columns), fixed = TRUE), '"', collapse = ",")
   rows <- do.call(paste, c(lapply(unname(model$columns), exact), sep = ","))
-  csv <- enc2utf8(paste0(c(header, rows), "\n", collapse = ""))
-  request(cluster, "POST", "/v1/datasets", charToRaw(csv))$id
+  charToRaw(enc2utf8(paste0(c(header, rows), "\n", collapse = "")))
 }
+
+upload <- function(cluster, model) request(cluster, "POST", "/v1/datasets", as_csv(model))$id

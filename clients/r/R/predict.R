@@ -1,5 +1,6 @@
 PREDICTIONS_IN_FLIGHT <- 8
 SITES_A_PREDICTION <- 4096
+NUMBERS_A_PREDICTION <- 27 * 4096
 
 #' Kriging and maps
 #'
@@ -7,7 +8,12 @@ SITES_A_PREDICTION <- 4096
 #' maps a prediction: as an image for a grid, and otherwise as points.
 #'
 #' @param object,fit A fit from [cholla()].
-#' @param newdata A data frame with the coordinates and the covariates. A row with a missing value is predicted as `NA`.
+#' @param newdata The coordinates and the covariates: a data frame, `sf` points, a terra raster, or a path for
+#'   [cholla_read()]. A row with a missing value is predicted as `NA`. By default, the rows that were fitted.
+#' @param interval Adds the columns `lwr` and `upr`: for the field (`"confidence"`), or for a new measurement, which has the
+#'   nugget too (`"prediction"`). The covariance's parameters are taken as known.
+#' @param level The interval's probability.
+#' @param se.fit Adds the column `se.fit`, the root of `variance`.
 #' @param precision `"double"` has far smaller numerical errors, and takes longer.
 #' @param cluster By default the fit's own, if this session still has it.
 #' @param progress Show a progress bar.
@@ -16,41 +22,77 @@ SITES_A_PREDICTION <- 4096
 #' @param x A prediction.
 #' @param what The mean or its standard deviation.
 #' @param col The colours, from low to high.
-#' @param ... For `plot()`, passed to [image()] or [plot()].
+#' @param ... For `plot()`, passed to [image()] or [plot()]. Otherwise not used, and a warning says so.
 #' @return `predict()` returns a data frame of the coordinates, `mean` and `variance`, whose attribute `error_bound`
 #'   bounds their absolute numerical errors. The variance includes the coefficients' uncertainty; add the nugget for
-#'   that of a new measurement.
+#'   that of a new measurement. For points it returns points, and for a raster a raster. [cholla_write()] writes GeoTIFF and NetCDF.
 #' @importFrom stats predict
 #' @importFrom grDevices hcl.colors
 #' @export
-predict.cholla <- function(object, newdata, precision = c("mixed", "double"), cluster = NULL,
+predict.cholla <- function(object, newdata, interval = c("none", "confidence", "prediction"), level = 0.95,
+                           se.fit = FALSE, precision = c("mixed", "double"), cluster = NULL,
                            progress = interactive(), ...) {
-  if (missing(newdata)) invalid("give the sites in `newdata`; cholla_grid() makes a grid")
-  precision <- match.arg(precision)
+  chkDots(...)
+  interval <- match.arg(interval)
+  if (interval == "none" && !missing(level)) warning("`level` has no effect without `interval`", call. = FALSE)
+  quantiles <- tail_quantiles(level)
   model <- object$spatial
+  source <- if (!missing(newdata)) as_source(newdata)
+  new <- if (is.null(source)) fitted_sites(model) else new_sites(model, source)
+  found <- krige(object, new$columns, match.arg(precision), cluster, progress)
+  columns <- data.frame(mean = found$mean + new$offset, variance = found$variance)
+  if (se.fit) columns$se.fit <- sqrt(columns$variance)
+  if (interval != "none") {
+    spread <- sqrt(columns$variance + (interval == "prediction") * object$parameters[["nugget"]])
+    columns[c("lwr", "upr")] <- columns$mean + outer(spread, quantiles)
+  }
+  prediction <- if (is.null(source[["sites"]])) {
+    table <- data.frame(new$sites, columns, check.names = FALSE)
+    structure(table, geographic = model$geographic, crs = model[["crs"]], class = c("cholla_prediction", "data.frame"))
+  } else {
+    like_source(source, columns)
+  }
+  `attr<-`(prediction, "error_bound", found$error_bound)
+}
+
+fitted_sites <- function(model) {
+  list(sites = model$sites, columns = model$columns[names(model$columns) != "value"], offset = offset_of(model$frame))
+}
+
+new_sites <- function(model, source) {
+  data <- source$frame
+  is_geometry <- !is.null(source[["sites"]])
+  if (is_geometry && ncol(model$sites) == 3) invalid("a model in three dimensions needs its new sites in a data frame")
+  sites <- if (is_geometry) project(source, model) else site_matrix(model$coords, data)
+  # A trend in the coordinates is a trend in the model's own coordinates.
+  if (is_geometry) for (name in union(model$added, setdiff(colnames(sites), names(data)))) data[[name]] <- sites[, name]
   terms <- stats::delete.response(model$terms)
-  frame <- stats::model.frame(terms, as.data.frame(newdata), na.action = stats::na.pass, xlev = model$xlevels)
+  frame <- stats::model.frame(terms, data, na.action = stats::na.pass, xlev = model$xlevels)
   stats::.checkMFClasses(attr(terms, "dataClasses"), frame)
-  sites <- site_matrix(model$coords, as.data.frame(newdata))
-  columns <- cluster_columns(model, sites, stats::model.matrix(terms, frame, contrasts.arg = model$contrasts))
+  design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
+  list(sites = sites, columns = cluster_columns(model, sites, design), offset = offset_of(frame))
+}
+
+krige <- function(fit, columns, precision, cluster, progress) {
+  model <- fit$spatial
+  rows <- length(columns[[1]])
   complete <- which(Reduce(`&`, lapply(columns, is.finite)))
   if (!length(complete)) invalid("`newdata` has no complete row")
-  requests <- lapply(unname(split(complete, (seq_along(complete) - 1) %/% SITES_A_PREDICTION)), function(rows) {
+  count_gaps(rows - length(complete), rows, "predicted as NA")
+  at_once <- min(SITES_A_PREDICTION, NUMBERS_A_PREDICTION %/% length(columns))
+  requests <- lapply(unname(split(complete, (seq_along(complete) - 1) %/% at_once)), function(rows) {
     list(
-      covariance = object[["covariance"]], parameters = as.list(object$parameters), mean = model[["mean"]],
+      covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = model[["mean"]],
       precision = precision, predict = lapply(columns, function(column) I(column[rows]))
     )
   })
-  if (is.null(cluster)) cluster <- recall(object$cluster)
+  if (is.null(cluster)) cluster <- recall(fit$cluster)
   series <- open_series(cluster, upload(cluster, model))
   evaluations <- lapply(run_series(cluster, series, requests, PREDICTIONS_IN_FLIGHT, progress), stop_if_failed)
   gather <- function(name) unlist(lapply(evaluations, function(evaluation) evaluation$prediction[[name]]))
-  by_row <- function(name) replace(rep(NA_real_, nrow(sites)), complete, gather(name))
-  structure(
-    data.frame(sites, mean = by_row("mean") + offset_of(frame), variance = by_row("variance"), check.names = FALSE),
-    error_bound = c(mean = max(gather("mean_error_bound")), variance = max(gather("variance_error_bound"))),
-    geographic = model$geographic, class = c("cholla_prediction", "data.frame")
-  )
+  by_row <- function(name) replace(rep(NA_real_, rows), complete, gather(name))
+  bounds <- c(mean = max(gather("mean_error_bound")), variance = max(gather("variance_error_bound")))
+  list(mean = by_row("mean"), variance = by_row("variance"), error_bound = bounds)
 }
 
 #' @rdname predict.cholla
@@ -68,21 +110,25 @@ cholla_grid <- function(fit, size = 100, bounds = NULL) {
 plot.cholla_prediction <- function(x, what = c("mean", "sd"), col = hcl.colors(64), ...) {
   what <- match.arg(what)
   values <- if (what == "mean") x$mean else sqrt(x$variance)
-  east <- sort(unique(x[[1]]))
-  north <- sort(unique(x[[2]]))
-  aspect <- if (isTRUE(attr(x, "geographic"))) 1 / max(cospi(mean(range(north)) / 180), 0.1) else 1
-  style <- utils::modifyList(list(xlab = names(x)[1], ylab = names(x)[2], asp = aspect), list(...))
+  draw_map(as.matrix(as.data.frame(x)[1:2]), values, what, isTRUE(attr(x, "geographic")), col, ...)
+  invisible(x)
+}
+
+draw_map <- function(sites, values, title, geographic, colours, ...) {
+  east <- sort(unique(sites[, 1]))
+  north <- sort(unique(sites[, 2]))
+  aspect <- if (geographic) 1 / max(cospi(mean(range(north)) / 180), 0.1) else 1
+  style <- utils::modifyList(list(xlab = colnames(sites)[1], ylab = colnames(sites)[2], asp = aspect), list(...))
   limits <- range(values, na.rm = TRUE)
-  shade <- function(value) col[findInterval(value, seq(limits[1], limits[2], length.out = length(col) + 1), all.inside = TRUE)]
-  if (min(length(east), length(north)) > 1 && as.double(length(east)) * length(north) == nrow(x)) {
+  shade <- function(value) colours[findInterval(value, seq(limits[1], limits[2], length.out = length(colours) + 1), all.inside = TRUE)]
+  if (min(length(east), length(north)) > 1 && as.double(length(east)) * length(north) == nrow(sites)) {
     surface <- matrix(NA_real_, length(east), length(north))
-    surface[cbind(match(x[[1]], east), match(x[[2]], north))] <- values
-    do.call(graphics::image, c(list(east, north, surface, col = col), style))
+    surface[cbind(match(sites[, 1], east), match(sites[, 2], north))] <- values
+    do.call(graphics::image, c(list(east, north, surface, col = colours), style))
   } else {
-    do.call(plot, c(list(x[[1]], x[[2]], col = shade(values), pch = 16), style))
+    do.call(plot, c(list(sites[, 1], sites[, 2]), utils::modifyList(list(col = shade(values), pch = 16), style)))
   }
   levels <- rev(pretty(limits))
   levels <- levels[levels >= limits[1] & levels <= limits[2]]
-  if (length(levels)) graphics::legend("topright", format(levels), fill = shade(levels), title = what, bg = "white")
-  invisible(x)
+  if (length(levels)) graphics::legend("topright", format(levels), fill = shade(levels), title = title, bg = "white")
 }

@@ -18,15 +18,17 @@ cholla(
   cluster = NULL,
   progress = interactive(),
   method = NULL,
-  covariance = "matern"
+  covariance = "matern",
+  crs = NULL
 )
 }
 \arguments{
 \item{formula}{The response and its mean, as for \code{\link[=lm]{lm()}}. \code{value ~ 0} has a mean of zero.}
 
-\item{data}{A data frame. Rows with missing values are treated as \code{getOption("na.action")} says.}
+\item{data}{A data frame, \code{sf} points, a terra raster, or a path for \code{\link[=cholla_read]{cholla_read()}}. Rows with missing values are
+treated as \code{getOption("na.action")} says, and a message counts them.}
 
-\item{coords}{A one-sided formula of two or three coordinates. By default \code{~ lon + lat}, or else \code{~ x + y}.}
+\item{coords}{A one-sided formula of two or three coordinates. By default the geometry, \code{~ lon + lat}, or else \code{~ x + y}.}
 
 \item{geographic}{Whether the coordinates are longitude and latitude in degrees, in which case distances are chords
 in km. By default, they are if the second is named \code{lat} or \code{latitude}.}
@@ -49,6 +51,9 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always use the whole Cholesky factor.}
 
 \item{covariance}{The field's covariance, by a name that \verb{cholla covariances} lists at the shell.}
+
+\item{crs}{The coordinate system of \code{coords}, such as \code{"EPSG:25832"}. Maps are written with it, and new sites in
+another are projected into it. Points and rasters bring their own.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It

@@ -35,14 +35,15 @@ cholla_local(nodes = 1, threads = NULL, memory = NULL)
 
 \item{con, x}{A cluster.}
 
-\item{...}{Ignored.}
+\item{...}{Not used; a warning says so.}
 }
 \value{
 A cluster, for the \code{cluster} argument of \code{\link[=cholla]{cholla()}} and \code{\link[=cholla_likelihood]{cholla_likelihood()}}.
 }
 \description{
 \code{cholla_connect()} uses a cluster that is up. \code{cholla_local()} starts one on this machine, which ends with
-\code{close()} or with R, and leaves no files. It needs the \code{cholla} program, in \code{CHOLLA_BIN} or on the \code{PATH}.
+\code{close()} or with R, and leaves no files. It needs the \code{cholla} program, in \code{CHOLLA_BIN}, on the \code{PATH}, or
+where pip or cargo has put it.
 Functions that are given no cluster use \code{CHOLLA_SERVER} if it is set, and otherwise share one local cluster.
 }
 \details{

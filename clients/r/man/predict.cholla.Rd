@@ -9,6 +9,9 @@
 \method{predict}{cholla}(
   object,
   newdata,
+  interval = c("none", "confidence", "prediction"),
+  level = 0.95,
+  se.fit = FALSE,
   precision = c("mixed", "double"),
   cluster = NULL,
   progress = interactive(),
@@ -22,7 +25,15 @@ cholla_grid(fit, size = 100, bounds = NULL)
 \arguments{
 \item{object, fit}{A fit from \code{\link[=cholla]{cholla()}}.}
 
-\item{newdata}{A data frame with the coordinates and the covariates. A row with a missing value is predicted as \code{NA}.}
+\item{newdata}{The coordinates and the covariates: a data frame, \code{sf} points, a terra raster, or a path for
+\code{\link[=cholla_read]{cholla_read()}}. A row with a missing value is predicted as \code{NA}. By default, the rows that were fitted.}
+
+\item{interval}{Adds the columns \code{lwr} and \code{upr}: for the field (\code{"confidence"}), or for a new measurement, which has the
+nugget too (\code{"prediction"}). The covariance's parameters are taken as known.}
+
+\item{level}{The interval's probability.}
+
+\item{se.fit}{Adds the column \code{se.fit}, the root of \code{variance}.}
 
 \item{precision}{\code{"double"} has far smaller numerical errors, and takes longer.}
 
@@ -30,7 +41,7 @@ cholla_grid(fit, size = 100, bounds = NULL)
 
 \item{progress}{Show a progress bar.}
 
-\item{...}{For \code{plot()}, passed to \code{\link[=image]{image()}} or \code{\link[=plot]{plot()}}.}
+\item{...}{For \code{plot()}, passed to \code{\link[=image]{image()}} or \code{\link[=plot]{plot()}}. Otherwise not used, and a warning says so.}
 
 \item{size}{The number of grid lines, or one number for each of the first two coordinates.}
 
@@ -45,7 +56,7 @@ cholla_grid(fit, size = 100, bounds = NULL)
 \value{
 \code{predict()} returns a data frame of the coordinates, \code{mean} and \code{variance}, whose attribute \code{error_bound}
 bounds their absolute numerical errors. The variance includes the coefficients' uncertainty; add the nugget for
-that of a new measurement.
+that of a new measurement. For points it returns points, and for a raster a raster. \code{\link[=cholla_write]{cholla_write()}} writes GeoTIFF and NetCDF.
 }
 \description{
 \code{predict()} gives the mean and variance of the field at new sites, \code{cholla_grid()} makes such sites, and \code{plot()}

@@ -8,6 +8,13 @@
 \alias{vcov.cholla}
 \alias{logLik.cholla}
 \alias{nobs.cholla}
+\alias{confint.cholla}
+\alias{sigma.cholla}
+\alias{deviance.cholla}
+\alias{df.residual.cholla}
+\alias{extractAIC.cholla}
+\alias{model.frame.cholla}
+\alias{model.matrix.cholla}
 \title{Estimates of a spatial model}
 \usage{
 \method{summary}{cholla}(object, ...)
@@ -22,21 +29,46 @@
 
 \method{logLik}{cholla}(object, ...)
 
-\method{nobs}{cholla}(object, ...)
+\method{nobs}{cholla}(object, use.fallback = FALSE, ...)
+
+\method{confint}{cholla}(object, parm, level = 0.95, which = c("mean", "covariance"), ...)
+
+\method{sigma}{cholla}(object, ...)
+
+\method{deviance}{cholla}(object, ...)
+
+\method{df.residual}{cholla}(object, ...)
+
+\method{extractAIC}{cholla}(fit, scale = 0, k = 2, ...)
+
+\method{model.frame}{cholla}(formula, ...)
+
+\method{model.matrix}{cholla}(object, ...)
 }
 \arguments{
-\item{object, x}{A fit from \code{\link[=cholla]{cholla()}}.}
+\item{object, x, fit, formula}{A fit from \code{\link[=cholla]{cholla()}}.}
 
-\item{...}{Ignored.}
+\item{...}{Not used; a warning says so.}
 
 \item{digits}{How many significant digits to show.}
 
 \item{which}{\code{"mean"} for the coefficients, or \code{"covariance"} for the covariance's parameters.
 \code{vcov()} leaves out those that are fixed or on a bound.}
+
+\item{use.fallback, scale, k}{As for the generics. Only \code{k} has an effect.}
+
+\item{parm}{Coefficients or parameters of the covariance, by name, or by place among those that \code{which} selects.}
+
+\item{level}{The confidence level.}
 }
 \value{
 What the generic returns. A summary has the tables \code{coefficients} and \code{parameters}.
 }
 \description{
-\code{\link[=AIC]{AIC()}}, \code{\link[=BIC]{BIC()}}, \code{\link[=confint]{confint()}} and \code{\link[=update]{update()}} work through these methods.
+\code{\link[=AIC]{AIC()}}, \code{\link[=BIC]{BIC()}}, \code{\link[=update]{update()}}, \code{\link[=drop1]{drop1()}} and \code{\link[=step]{step()}} work through these methods. See also \link[=fitted.cholla]{fitted()},
+\link[=anova.cholla]{anova()} and \link[=predict.cholla]{predict()}.
+}
+\details{
+\code{confint()} gives Wald intervals. Those of positive parameters are symmetric in the logarithm, and end at the
+parameter's limit. \code{sigma()} is the root of the nugget, and \code{deviance()} is minus twice the log-likelihood.
 }

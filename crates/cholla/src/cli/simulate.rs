@@ -3,9 +3,10 @@
 use std::fs::File;
 use std::path::PathBuf;
 
-use covariance::simulate::{Case, Layout, Simulation};
+use covariance::simulate::{Case, Layout, Simulation, draws_at};
 use serde_json::json;
 
+use super::data::{ColumnOptions, Data, Terms};
 use super::model::ParameterOptions;
 use super::output::{Output, count};
 use super::progress;
@@ -20,8 +21,17 @@ pub struct Options {
     case: Case,
 
     /// How many sites
-    #[arg(long, value_name = "N")]
-    sites: usize,
+    #[arg(long, value_name = "N", required_unless_present = "like")]
+    sites: Option<usize>,
+
+    /// Instead: print draws at the sites of this dataset, row for row, as columns draw1, draw2, ...
+    #[arg(long, value_name = "DATA", conflicts_with_all = ["sites", "layout", "output"])]
+    like: Option<PathBuf>,
+
+    /// How many such draws
+    #[arg(long, value_name = "K", default_value_t = 1, conflicts_with = "sites")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    draws: u16,
 
     /// The same seed gives the same file [default: a random one]
     #[arg(long)]
@@ -45,8 +55,15 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     }
     let model = options.parameters.or(options.case.model())?;
     let layout = options.layout.unwrap_or(options.case.layout());
-    let (sites, seed) = (options.sites, options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+    let (sites, seed) =
+        (options.sites.unwrap_or(0), options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let spinner = progress::spinner("drawing the field");
+    if let Some(path) = &options.like {
+        let data = Data::read(path, &ColumnOptions::default(), &Terms::default())?;
+        let draws = Vec::from_iter(draws_at(data.dataset.sites(), model, seed).take(options.draws.into()));
+        drop(spinner);
+        return print_columns(&draws).map_err(cannot("write the draws"));
+    }
     let sample = Simulation { layout, model, sites, seed }.draw().map_err(invalid)?;
     drop(spinner);
 
@@ -64,4 +81,13 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         format!("Wrote {} to {file}: {layout}, {model}, seed {seed}", count(sites as u64, "site"))
     });
     Ok(())
+}
+
+fn print_columns(draws: &[Vec<f64>]) -> std::io::Result<()> {
+    let mut csv = csv::Writer::from_writer(std::io::stdout().lock());
+    csv.write_record((1..=draws.len()).map(|draw| format!("draw{draw}")))?;
+    for row in 0..draws[0].len() {
+        csv.write_record(draws.iter().map(|draw| format!("{:?}", draw[row])))?;
+    }
+    csv.flush()
 }

@@ -8,6 +8,7 @@ use std::io::{self, BufWriter, Write};
 use geometry::{MAX_ROWS, Sites};
 pub use layout::{Case, Layout, UnknownName};
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{Model, ModelError};
@@ -49,6 +50,20 @@ impl Simulation {
         sample.values = field::draw(&sample.sites(), &self.model, &mut random);
         Ok(sample)
     }
+}
+
+/// Endless draws of a valid model's field plus noise, at sites in any order.
+pub fn draws_at(sites: &Sites, model: Model, seed: u64) -> impl Iterator<Item = Vec<f64>> {
+    let (mut random, mut order) = (ChaCha8Rng::seed_from_u64(seed), Vec::from_iter(0..sites.len() as u32));
+    order.shuffle(&mut random);
+    let shuffled = sites.select(&order);
+    std::iter::repeat_with(move || {
+        let mut values = vec![0.0; order.len()];
+        for (&site, value) in order.iter().zip(field::draw(&shuffled, &model, &mut random)) {
+            values[site as usize] = value;
+        }
+        values
+    })
 }
 
 /// Simulated measurements, in no spatial order.

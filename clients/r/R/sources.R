@@ -1,0 +1,140 @@
+#' Read data, and write maps
+#'
+#' `cholla_read()` reads a file of the kind that its ending names. [cholla()] and [predict()][predict.cholla] call it
+#' when they are given a path. `cholla_raster()` turns a prediction on a regular grid into a raster, and
+#' `cholla_write()` writes one to a file.
+#'
+#' Parquet is read by the `cholla` program, whose columns of text become numbers if they all look like numbers. Points and
+#' coordinate systems need the package sf, rasters terra, and writing NetCDF ncdf4.
+#'
+#' @param path To read: `.csv`, `.csv.gz` or `.parquet`; points in `.gpkg`, `.shp`, `.geojson` or `.fgb`; a raster in `.tif`
+#'   or `.nc`. To write: `.tif` (GeoTIFF) or `.nc` (NetCDF).
+#' @param prediction What [predict()][predict.cholla] returned for a grid or a raster.
+#' @return `cholla_read()` returns a data frame, an `sf` object or a `SpatRaster`, and `cholla_raster()` a `SpatRaster`.
+#'   `cholla_write()` returns that raster, invisibly.
+#' @export
+cholla_read <- function(path) {
+  if (!file.exists(path)) invalid("there is no file ", path)
+  switch(ending(path),
+    parquet = , pq = table_from_program(c("csv", normalizePath(path))),
+    gpkg = , shp = , geojson = , fgb = {
+      need("sf")
+      sf::st_read(path, quiet = TRUE)
+    },
+    tif = , tiff = , nc = {
+      need("terra")
+      terra::rast(path)
+    },
+    read_csv(path)
+  )
+}
+
+#' @rdname cholla_read
+#' @export
+cholla_raster <- function(prediction) {
+  need("terra")
+  if (inherits(prediction, "SpatRaster")) return(prediction)
+  if (!inherits(prediction, "cholla_prediction")) invalid("give what predict() returned for a grid or a raster")
+  layers <- names(prediction)[match("mean", names(prediction)):ncol(prediction)]
+  sites <- as.matrix(as.data.frame(prediction)[1:2])
+  x <- grid_lines(sites[, 1])
+  y <- grid_lines(sites[, 2])
+  if (anyDuplicated(sites)) invalid("a raster has one site in each cell; predict at one level, without repeats")
+  raster <- terra::rast(
+    terra::ext(c(x$edges, y$edges)), ncols = x$count, nrows = y$count, nlyrs = length(layers),
+    crs = c(attr(prediction, "crs"), "")[1]
+  )
+  values <- matrix(NA_real_, terra::ncell(raster), length(layers))
+  values[terra::cellFromXY(raster, sites), ] <- as.matrix(as.data.frame(prediction)[layers])
+  stats::setNames(terra::setValues(raster, values), layers)
+}
+
+#' @rdname cholla_read
+#' @export
+cholla_write <- function(prediction, path) {
+  raster <- cholla_raster(prediction)
+  switch(ending(path),
+    tif = , tiff = terra::writeRaster(raster, path, datatype = "FLT8S", overwrite = TRUE),
+    nc = {
+      need("ncdf4")
+      layers <- terra::sds(lapply(names(raster), function(name) raster[[name]]))
+      names(layers) <- names(raster)
+      terra::writeCDF(layers, path, prec = "double", overwrite = TRUE)
+    },
+    invalid(path, " must end in .tif or .nc")
+  )
+  invisible(raster)
+}
+
+ending <- function(path) tolower(tools::file_ext(path))
+
+need <- function(package) {
+  if (!requireNamespace(package, quietly = TRUE)) invalid("this needs a package: install.packages(\"", package, "\")")
+}
+
+# Evenly spaced lines through all the coordinates, of which some may be empty.
+grid_lines <- function(coordinates) {
+  gaps <- diff(sort(unique(coordinates)))
+  steps <- if (length(gaps)) sum(round(gaps / min(gaps))) else 0
+  place <- (coordinates - min(coordinates)) / sum(gaps) * steps
+  if (!steps || steps > 1000 * length(gaps) || !isTRUE(max(abs(place - round(place))) < 1e-3)) {
+    invalid("the sites are not on a regular grid; predict on cholla_grid() or on a raster")
+  }
+  list(count = steps + 1, edges = range(coordinates) + c(-0.5, 0.5) * sum(gaps) / steps)
+}
+
+# A data frame, and what its container said of where the rows are: their `sites`, and a `crs` as text.
+as_source <- function(data) {
+  if (is.character(data) && length(data) == 1) data <- cholla_read(data)
+  if (inherits(data, "sfc")) data <- sf::st_sf(geometry = data)
+  source <- if (inherits(data, "SpatRaster")) {
+    sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
+    frame <- if (terra::hasValues(data)) terra::values(data, dataframe = TRUE) else as.data.frame(sites)[0]
+    list(frame = frame, sites = sites, crs = if (nzchar(terra::crs(data))) terra::crs(data))
+  } else if (inherits(data, c("sf", "SpatVector"))) {
+    need("sf")
+    points <- sf::st_as_sf(data)
+    if (!all(sf::st_is(points, "POINT"))) invalid("the geometry must be points; take st_centroid() if those will do")
+    crs <- if (!is.na(sf::st_crs(points))) sf::st_crs(points)$wkt
+    sites <- sf::st_coordinates(points)[, 1:2, drop = FALSE]
+    list(frame = as.data.frame(sf::st_drop_geometry(points)), sites = sites, crs = crs)
+  } else {
+    list(frame = as.data.frame(data))
+  }
+  c(source, list(given = data))
+}
+
+as_crs <- function(crs) {
+  need("sf")
+  system <- tryCatch(suppressWarnings(sf::st_crs(crs)), error = function(error) NA)
+  if (is.na(system)) invalid(format(crs), " is not a coordinate system; name one as in crs = \"EPSG:25832\"")
+  system
+}
+
+is_in_degrees <- function(crs) isTRUE(as_crs(crs)$IsGeographic)
+
+# The sites of points or cells, in the model's coordinate system.
+project <- function(source, model) {
+  sites <- `colnames<-`(source[["sites"]], colnames(model$sites))
+  if (is.null(source[["crs"]])) return(sites)
+  if (is.null(model[["crs"]])) {
+    if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")
+    return(sites)
+  }
+  known <- stats::complete.cases(sites)
+  if (as_crs(source$crs) != as_crs(model$crs)) {
+    sites[known, ] <- sf::sf_project(as_crs(source$crs), as_crs(model$crs), sites[known, , drop = FALSE], keep = TRUE)
+  }
+  sites
+}
+
+# Predictions in the kind of container that the new sites came in.
+like_source <- function(source, columns) {
+  given <- source$given
+  if (inherits(given, "SpatRaster")) {
+    raster <- terra::setValues(terra::rast(given, nlyrs = ncol(columns)), as.matrix(columns))
+    return(stats::setNames(raster, names(columns)))
+  }
+  points <- sf::st_sf(columns, geometry = sf::st_geometry(sf::st_as_sf(given)))
+  if (inherits(given, "SpatVector")) terra::vect(points) else points
+}

@@ -1,0 +1,75 @@
+skip_if_not(has_program, "the cholla program is missing")
+
+few <- survey[1:200, ]
+exponential <- c(smoothness = 0.5)
+fit <- cholla(value ~ height + soil, few, fixed = exponential, cluster = cluster)
+smaller <- update(fit, . ~ height)
+
+test_that("fitted values, residuals, intervals and tests agree with nlme", {
+  skip_if_not_installed("nlme")
+  correlation <- nlme::corExp(c(0.2, 0.1), ~ x + y, nugget = TRUE)
+  theirs <- nlme::gls(value ~ height + soil, few, correlation, method = "ML")
+  their_smaller <- nlme::gls(value ~ height, few, correlation, method = "ML")
+  expect_equal(fitted(fit), c(fitted(theirs)), tolerance = 5e-3)
+  expect_equal(residuals(fit), c(residuals(theirs)), tolerance = 2e-2)
+  their_range <- unlist(nlme::intervals(theirs)$corStruct["range", c(1, 3)])
+  expect_equal(c(confint(fit, "range")), unname(their_range), tolerance = 0.25)
+  expect_lt(abs(anova(smaller, fit)$Chisq[2] - anova(their_smaller, theirs)$L.Ratio[2]), 0.05)
+  wald <- anova(theirs, type = "marginal")[-1, ]
+  expect_equal(anova(fit)$Chisq, wald$numDF * wald[["F-value"]], tolerance = 0.05)
+  expect_equal(drop1(fit, "soil", test = "Chisq")$LRT[2], anova(fit, smaller)$Chisq[2], tolerance = 1e-3)
+})
+
+test_that("what cannot be compared or estimated says so", {
+  expect_error(anova(fit, update(smaller, data = few[-1, ])), "different data")
+  expect_error(anova(update(fit, reml = TRUE), update(smaller, reml = TRUE)), "REML")
+  expect_warning(confint(fit, "smoothness"), "fixed")
+  expect_error(confint(fit, "rnage"), "range")
+  expect_equal(rownames(confint(fit, c("height", "range"), level = 0.5)), c("height", "range"))
+})
+
+test_that("intervals have the widths that they should", {
+  field <- predict(fit, survey[201:600, ], interval = "confidence", level = 0.8, se.fit = TRUE)
+  expect_equal(field$upr - field$mean, qnorm(0.9) * field$se.fit)
+  new <- predict(fit, survey[201:600, ], interval = "prediction", level = 0.8)
+  expect_equal(((new$mean - new$lwr) / qnorm(0.9))^2, field$variance + sigma(fit)^2)
+  expect_equal(mean(survey$value[201:600] > new$lwr & survey$value[201:600] < new$upr), 0.8, tolerance = 0.1)
+  expect_equal(unname(fitted(fit, "kriged")), predict(fit, few)$mean)
+})
+
+test_that("dropped rows are counted, and keep their places under na.exclude", {
+  before <- options(na.action = "na.exclude")
+  on.exit(options(before))
+  gappy <- transform(few, height = replace(height, c(2, 7), NA))
+  expect_message(padded <- cholla(value ~ height, gappy, fixed = coef(fit, "covariance"), cluster = cluster), "2 of 200")
+  expect_equal(unname(which(is.na(residuals(padded)))), c(2, 7))
+  expect_message(predict(padded, gappy), "2 of 200 rows are predicted as NA")
+})
+
+test_that("simulations have the model's mean and covariance, and follow the seed", {
+  state <- .Random.seed
+  draws <- simulate(fit, 500, seed = 1)
+  expect_identical(.Random.seed, state)
+  expect_equal(simulate(fit, 2, seed = 1)[[2]], draws[[2]])
+  parameters <- as.list(coef(fit, "covariance"))
+  sigma <- with(parameters, variance * exp(-as.matrix(dist(few[1:2])) / range) + diag(nugget, 200))
+  white <- backsolve(chol(sigma), as.matrix(draws) - fitted(fit), transpose = TRUE)
+  expect_equal(mean(white^2), 1, tolerance = 0.03)
+  expect_lt(max(abs(rowMeans(white))), 6 / sqrt(500))
+})
+
+test_that("no argument is ignored in silence", {
+  for (method in c(coef, vcov, logLik, nobs, summary, confint, fitted, residuals, simulate, sigma, model.matrix)) {
+    expect_warning(method(fit, unheard_of = 1), "unheard_of")
+  }
+  expect_warning(predict(fit, few[1, ], type = "link"), "type")
+  expect_warning(predict(fit, few[1, ], level = 0.9), "interval")
+  expect_error(anova(fit, unheard_of = 1), class = "cholla_invalid_input")
+})
+
+test_that("a fit is drawn", {
+  grDevices::pdf(NULL)
+  on.exit(grDevices::dev.off())
+  expect_no_warning(plot(fit, pch = 1))
+  expect_no_warning(plot(cholla(depth ~ 0, quakes[1:50, ], ~ long + lat, cluster = cluster, fixed = c(smoothness = 1, nugget = 1)), 3))
+})
