@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import reference
-from cluster import cholla, printed
+from cluster import Cluster, cholla, history, printed
 from scipy.linalg import solve_triangular
 from scipy.optimize import minimize
 from scipy.spatial.distance import pdist, squareform
@@ -80,7 +80,7 @@ def simulate(path, sites, *flags):
 
 def check(name, result, points, values, maximum):
     print(f"{name}: SciPy {maximum:.5f}, Cholla {result['loglik']:.5f} in {result['evaluations']} evaluations")
-    assert result["converged"] and result["evaluations"] <= 150
+    assert result["converged"] and result["evaluations"] <= 15
     assert result["loglik"] == pytest.approx(dense(points, values, result["parameters"]), rel=1e-8)
     assert result["loglik"] > maximum - 0.01
 
@@ -131,15 +131,20 @@ def test_a_maximum_near_zero_is_reached(tmp_path):
     assert result["converged"] and abs(result["loglik"]) < 0.01
 
 
-def test_a_fit_takes_the_same_path_on_any_cpu(tmp_path):
-    simulate(tmp_path / "data.csv", 1000)
-
-    def first_point(kernels):
-        flags = "--max-evaluations", 2, "--fix", "variance=1", "--json"
-        done = cholla("fit", tmp_path / "data.csv", *flags, env={"CHOLLA_KERNELS": kernels} if kernels else {})
-        return json.loads(done.stdout)["parameters"]
-
-    assert first_point("portable") == first_point(None)
+def test_a_takeover_on_another_cpu_repeats_no_evaluation(tmp_path):
+    """The warm start rounds differently there, so the new driver must take the first model from the ledger."""
+    simulate(tmp_path / "data.csv", 1500)
+    with Cluster(1, tmp_path / "cluster") as cluster:
+        search = {"tile": 32, "intervals": ["variance", "range", "smoothness"], "level": 0.9999}
+        fit = cluster.new_fit(cluster.upload((tmp_path / "data.csv").read_text()), optimize=search)
+        assert cluster.request("GET", f"/v1/fits/{fit}?wait=60&ended=0")["state"] == "running"
+        cluster.kill(0)
+        cluster.nodes[0]["command"][:0] = ["env", "CHOLLA_KERNELS=portable"]
+        cluster.start(0)
+        cluster.await_ready(0)
+        assert cluster.request("GET", f"/v1/fits/{fit}?wait=80")["converged"]
+        points = np.log([list(evaluation["parameters"].values()) for evaluation in history(cluster, fit)])
+        assert pdist(points).min() > 1e-5
 
 
 def test_a_large_fit_is_multiscale_and_its_prediction_is_not(cluster, tmp_path):

@@ -138,7 +138,7 @@ def observed_covariance(table, parameters, mean, names, step=2e-3):
 def test_a_fit_has_standard_errors(tmp_path, flags, mean, names):
     table = draw(400)
     table.to_csv(tmp_path / "data.csv", index=False)
-    fit = command("fit", tmp_path / "data.csv", *flags)
+    fit = command("fit", tmp_path / "data.csv", *flags, "--information", "observed")
     assert fit["converged"] and "warnings" not in fit and fit["uncertainty"]["names"] == names
     dense = Dense(table, fit["parameters"], mean)
     agree(fit | {"state": "saved", "error_bound": 1e-8}, dense)

@@ -218,13 +218,19 @@ def test_a_dataset_with_no_copy_left_fails_retryably_until_it_is_uploaded_again(
         assert cluster.evaluate(fit, POINT)["state"] == "saved"
 
 
-def test_an_optimizer_outlives_the_node_that_runs_it(tmp_path):
+@pytest.mark.parametrize("submitted", [1, 8])
+def test_an_optimizer_outlives_the_node_that_runs_it(tmp_path, submitted):
+    """It is killed during its first evaluation, or among those for the intervals."""
     with Cluster(3, tmp_path) as cluster:
-        dataset = cluster.upload(sites(500))
-        search = {"fixed": {"smoothness": 1.5}, "tile": 32}
+        dataset = cluster.upload(sites(1500))
+        search = {"fixed": {"smoothness": 1.5}, "tile": 32, "intervals": ["variance", "range", "nugget"], "level": 0.9999}
         fit = cluster.new_fit(dataset, optimize=search)
-        assert cluster.request("GET", f"/v1/fits/{fit}?wait=60&ended=2")["ended"] > 2
-        (driver,) = [node for node in range(3) if "driving a fit" in Path(cluster.nodes[node]["log"]).read_text()]
+        wait_until(lambda: cluster.request("GET", f"/v1/fits/{fit}")["evaluations"] >= submitted, "its evaluations")
+
+        def drivers():
+            return [node for node in range(3) if "driving a fit" in Path(cluster.nodes[node]["log"]).read_text()]
+
+        (driver,) = drivers()
         cluster.kill(driver)
 
         node = (driver + 1) % 3
@@ -235,9 +241,13 @@ def test_an_optimizer_outlives_the_node_that_runs_it(tmp_path):
                 return seen["state"] != "running" and seen
 
         survivor = wait_until(lambda: finished(fit), "the fit", 180)
+        assert len(drivers()) > 1
         twin = cluster.new_fit(dataset, node, optimize=search)
+        twin = wait_until(lambda: finished(twin), "its twin", 180)
         assert survivor["converged"] and survivor["parameters"]["smoothness"] == 1.5
-        assert survivor["loglik"] == pytest.approx(wait_until(lambda: finished(twin), "its twin", 180)["loglik"], abs=0.01)
+        assert survivor["loglik"] == pytest.approx(twin["loglik"], abs=0.01)
+        for ours, its in zip(survivor["intervals"], twin["intervals"], strict=True):
+            assert (ours["lower"], ours["upper"]) == pytest.approx((its["lower"], its["upper"]), rel=1e-3)
         points = [json.dumps(evaluation["parameters"]) for evaluation in history(cluster, fit, node)]
         assert len(set(points)) == len(points)
 

@@ -120,13 +120,13 @@ def test_errors_are_typed(survey, model, fit, cluster, connection):
 
 def test_an_interrupt_cancels_the_fit(connection):
     rng = np.random.default_rng(2)
-    slow = cholla.Model.from_arrays(rng.random((8000, 2)), rng.normal(size=8000), cluster=connection)
+    slow = cholla.Model.from_arrays(rng.random((8000, 2)), rng.normal(size=8000), precision="double", cluster=connection)
 
     def fits():
         return [fit for fit in connection.request("GET", "/v1/fits")["fits"] if fit["dataset"] == slow.dataset]
 
     def interrupt():
-        wait_until(lambda: any(fit["ended"] for fit in fits()), "the first evaluation")
+        wait_until(lambda: any(fit["evaluations"] for fit in fits()), "the first evaluation")
         signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
 
     previous = signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -128,6 +128,15 @@ impl Model {
         self.values[2 + self.family.shape().len()]
     }
 
+    /// A change in the parameter at `index` that moves the covariance by about the variance.
+    pub fn unit(&self, index: usize) -> f64 {
+        match self.parameters().nth(index).expect("such a parameter").role {
+            Role::Variance | Role::Nugget => self.variance(),
+            Role::Range => self.range(),
+            Role::Shape(_) => 1.0,
+        }
+    }
+
     /// The place of a parameter in the order.
     pub fn index(&self, name: &str) -> Result<usize, ModelError> {
         let unknown = || ModelError::UnknownParameter { name: name.into(), model: Box::new(*self) };

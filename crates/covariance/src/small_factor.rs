@@ -36,6 +36,29 @@ impl SmallFactor {
         Self { order, entries }
     }
 
+    /// `inv(L) b`.
+    pub fn forward(&self, mut b: Vec<f64>) -> Vec<f64> {
+        for r in 0..self.order {
+            b[r] = (b[r] - dot_by_fours(&b[..r], self.row(r))) / self.row(r)[r];
+        }
+        b
+    }
+
+    /// `inv(L)' b`.
+    pub fn backward(&self, mut b: Vec<f64>) -> Vec<f64> {
+        for r in (0..self.order).rev() {
+            let solved = b[r] / self.row(r)[r];
+            b[..r].iter_mut().zip(self.row(r)).for_each(|(entry, factor)| *entry -= factor * solved);
+            b[r] = solved;
+        }
+        b
+    }
+
+    /// `inv(L L') b`.
+    pub fn solve(&self, b: Vec<f64>) -> Vec<f64> {
+        self.backward(self.forward(b))
+    }
+
     /// Up to the diagonal, if it has one.
     pub fn row(&self, r: usize) -> &[f64] {
         &self.entries[r * self.order..][..self.order.min(r + 1)]

@@ -11,7 +11,7 @@ use crate::methods::whole::Whole;
 use crate::policy::retry::Failed;
 use crate::policy::{Answer, Attempt, Layout, Refusal, Verdict, budget};
 use crate::problem::Problem;
-use crate::queries::{Coefficients, Kriging, Targets};
+use crate::queries::{Coefficients, Gradient, Kriging, Targets};
 use crate::report::{Reason, Report};
 use crate::setup::Setup;
 use crate::tiled::{Rule, Tiling};
@@ -132,12 +132,18 @@ impl Evaluation {
                 "a coefficient overflows; rescale the covariates".into(),
             ));
         }
+        let gradient =
+            Gradient::new(setup, self.factor.order(), &checked, &sums.derivatives, request.restricted);
+        if !gradient.is_finite() {
+            return Verdict::Refused(Refusal::Input("the gradient overflows; rescale the data".into()));
+        }
         Verdict::Answer(Answer {
             loglik: checked.loglik,
             logdet: checked.logdet,
             quadratic: checked.residual.quadratic.hi,
             error_bound: checked.error() / checked.loglik.abs(),
             coefficients,
+            gradient,
             prediction,
             checksum: sums.checksum,
             retries: self.attempt.retries.clone(),

@@ -86,13 +86,22 @@ impl<'a> Forecast<'a> {
     fn cost(&self, nodes: usize) -> Cost {
         let (request, denser) = (&self.attempt.request, self.attempt.memory_factor);
         let vectors = 1 + request.mean.terms() + self.attempt.probes().count;
-        match self.attempt.layout(self.n, nodes) {
+        let layout = self.attempt.layout(self.n, nodes);
+        let cost = match layout {
             Layout::Whole(tiling) => {
                 whole::forecast::cost(&tiling, self.machine, vectors, request.new_sites(), denser)
             }
             Layout::Extended(tiling) => extended::cost(&tiling, self.machine, vectors, request.new_sites()),
             Layout::Multiscale(shape) => {
                 multiscale::forecast::cost(&shape, self.machine, vectors, denser, self.difficulty)
+            }
+        };
+        match layout {
+            _ if request.gradient.is_empty() => cost,
+            Layout::Extended(_) => cost,
+            Layout::Whole(tiling) => whole::forecast::with_gradient(cost, &tiling, denser),
+            Layout::Multiscale(shape) => {
+                multiscale::forecast::with_gradient(cost, &shape, request.generated().count())
             }
         }
     }

@@ -26,6 +26,7 @@ pub mod faults;
 mod faults;
 mod forecast;
 pub mod graph;
+mod landmarks;
 mod methods;
 mod operator;
 mod policy;
@@ -43,7 +44,7 @@ pub use graph::{Allowance, Bytes, Ceiling, Held, Interval, Kernels, Pool, Tally,
 pub use methods::multiscale::Difficulty;
 pub use policy::{Answer, Attempt, Refusal, Verdict};
 pub use problem::Problem;
-pub use queries::{Coefficients, MAX_NEW_SITES, Prediction};
+pub use queries::{Coefficients, Gradient, MAX_NEW_SITES, Prediction};
 pub use report::{Reason, Report, Retry, Updates};
 pub use request::{Method, Mode, Request};
 pub use tiled::{Machine, Tiling};

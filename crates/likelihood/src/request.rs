@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use covariance::{Mean, Model};
+use covariance::{Mean, Model, Role};
 use geometry::Columns;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ pub struct Request {
     pub restricted: bool,
     /// New sites to predict at: up to [`MAX_NEW_SITES`](crate::MAX_NEW_SITES).
     pub predict: Option<Arc<Columns>>,
+    /// The parameters to differentiate by, as places in the model.
+    pub gradient: Vec<usize>,
 }
 
 impl Request {
@@ -59,7 +61,18 @@ impl Request {
             mean,
             restricted: false,
             predict: None,
+            gradient: Vec::new(),
         }
+    }
+
+    /// The parameters of the gradient whose derivatives must be generated. Those by the variance and the nugget follow
+    /// from the matrix itself.
+    pub(crate) fn generated(&self) -> impl Iterator<Item = usize> {
+        let roles: Vec<_> = self.model.parameters().map(|parameter| parameter.role).collect();
+        self.gradient
+            .iter()
+            .copied()
+            .filter(move |&index| matches!(roles[index], Role::Range | Role::Shape(_)))
     }
 
     pub(crate) fn new_sites(&self) -> usize {

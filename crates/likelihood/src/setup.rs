@@ -10,15 +10,27 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use tile::{Cast, Dense, PANEL};
 
-use crate::check::{Grams, Probes};
-use crate::problem::Ordered;
-use crate::request::Method;
+use crate::check::{DerivativeSums, Grams, Probes, Term};
+use crate::landmarks::Landmarks;
+use crate::problem::{Ordered, Problem};
+use crate::request::{Method, Request};
+
+/// The entries of a derivative may be approximated this many times as roughly as those of the covariance.
+pub(crate) const DERIVATIVE_SLACK: f64 = 100.0;
+/// With so many probes a standard error is good to about 2.5%.
+const FEWEST_FORM_PROBES: usize = 40;
 
 pub(crate) struct Setup {
     /// Scaled, see `exponent`.
     pub covariance: Arc<Covariance>,
     pub design: Arc<Design>,
     precise: OnceLock<Option<Arc<Precise>>>,
+    /// The parameters that the gradient is by, as places in the model.
+    pub gradient: Vec<usize>,
+    /// By every parameter, each with tables that fill as they are used. None unless there is a gradient.
+    by_parameter: Vec<Arc<Covariance>>,
+    generated: Vec<usize>,
+    landmarks: Arc<Landmarks>,
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
@@ -35,7 +47,20 @@ impl Setup {
         let covariance = Arc::new(Covariance::new(&model.scaled(scale * scale)));
         let seed = model.seed().map(|word| word.wrapping_add(nth.into()).to_le_bytes());
         let seed = seed.as_flattened().try_into().expect("four words");
-        Self { covariance, design, precise: OnceLock::new(), exponent, probes: Probes::FEWEST, seed, method }
+        let (gradient, by_parameter, generated, landmarks) = Default::default();
+        Self {
+            covariance,
+            design,
+            gradient,
+            by_parameter,
+            generated,
+            landmarks,
+            precise: OnceLock::new(),
+            exponent,
+            probes: Probes::FEWEST,
+            seed,
+            method,
+        }
     }
 
     /// The same covariance in double-double, if its family has that.
@@ -46,6 +71,42 @@ impl Setup {
     /// The matrix was divided by two to this power.
     pub fn doublings(&self) -> i32 {
         2 * self.exponent
+    }
+
+    /// Asks for the gradient too, if the request does.
+    pub fn with_gradient(self, problem: &Problem, request: &Request) -> Self {
+        let Some(&last) = request.gradient.iter().max() else { return self };
+        let by_parameter =
+            (0..=last).map(|index| Arc::new(self.covariance.relative_derivative(index))).collect();
+        Self {
+            gradient: request.gradient.clone(),
+            generated: request.generated().collect(),
+            by_parameter,
+            landmarks: Landmarks::of(problem),
+            ..self
+        }
+    }
+
+    /// The gradient's sums that take only `X` and `Y = Sigma X`, over the sites from `first` on.
+    pub fn measure_drawn(&self, order: &Ordered, first: usize, x: &Cast, y: &Cast) -> DerivativeSums {
+        let rows = order.rows.get(first..).unwrap_or_default();
+        DerivativeSums::of_drawn(first, rows.len(), x, y, |c| self.landmarks.contains(rows[c]))
+    }
+
+    /// How many of the vectors the generated derivatives are multiplied by. More probes would cost more than the
+    /// information gains from them.
+    pub fn vectors_in_forms(&self) -> usize {
+        (self.data_vectors() + FEWEST_FORM_PROBES).next_multiple_of(PANEL).min(self.vectors())
+    }
+
+    /// The [relative derivative](Covariance::relative_derivative) of the matrix by one of those.
+    pub fn derivative(&self, index: usize) -> &Covariance {
+        &self.by_parameter[index]
+    }
+
+    /// The derivatives whose entries must be [generated](Request::generated).
+    pub fn derivatives(&self) -> impl Iterator<Item = (Term, &Arc<Covariance>)> {
+        self.generated.iter().map(|&index| (Term::By(index), &self.by_parameter[index]))
     }
 
     /// What a scaled value of 1 is in the data's units.

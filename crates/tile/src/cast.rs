@@ -108,6 +108,14 @@ impl Cast {
         self.buffer.entries()
     }
 
+    /// The sum of the products of like entries of two double tiles of one shape.
+    pub fn inner_product(&self, other: &Self) -> f64 {
+        assert_eq!(self.header.shape, other.header.shape);
+        let columns = self.all_squares().as_flattened().iter().zip(other.all_squares().as_flattened());
+        let lanes = columns.fold([0.0; PANEL], |sums, (a, b)| std::array::from_fn(|r| sums[r] + a[r] * b[r]));
+        lanes.iter().sum()
+    }
+
     /// A new work tile with exactly these values.
     pub fn to_dense(&self) -> Dense {
         Dense { shape: self.header.shape, buffer: convert::widened(self) }

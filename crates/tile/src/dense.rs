@@ -59,6 +59,13 @@ impl Dense {
         Self { shape, buffer }
     }
 
+    /// `A B'`, with operands as in [`Self::add_product_transposed`].
+    pub fn product_transposed(a: &Cast, b: &Cast) -> Self {
+        let mut product = Self::zeros(a.rows(), b.rows());
+        product.add_product_transposed(1.0, a, b);
+        product
+    }
+
     /// The number of rows, without padding.
     pub fn rows(&self) -> usize {
         self.shape.rows

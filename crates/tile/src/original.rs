@@ -30,6 +30,13 @@ pub struct Original {
     narrowed: [OnceLock<Cast>; 3],
 }
 
+impl From<Dense> for Original {
+    /// Finishes a tile in double.
+    fn from(tile: Dense) -> Self {
+        Self::new(tile, Precision::F64)
+    }
+}
+
 impl Original {
     /// Finishes a tile with one correct rounding of each entry. A double tile stays where it lies.
     pub fn new(tile: Dense, precision: Precision) -> Self {

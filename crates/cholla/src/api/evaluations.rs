@@ -4,7 +4,9 @@ use covariance::Model;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Error, Estimates, Mean, NewSites, Parameters, Prediction, Report, covariance_of};
+use super::{
+    Derivatives, Error, Estimates, GradientBy, Mean, NewSites, Parameters, Prediction, Report, covariance_of,
+};
 
 /// The arithmetic that an evaluation may use. Both keep the 1e-8 promise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
@@ -60,6 +62,9 @@ pub struct NewEvaluation {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<std::collections::BTreeMap<String, Vec<f64>>>)]
     pub predict: Option<NewSites>,
+    /// Also find the gradient and Fisher's information.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gradient: Option<GradientBy>,
 }
 
 impl NewEvaluation {
@@ -75,6 +80,7 @@ impl NewEvaluation {
             trace: false,
             mean,
             predict: None,
+            gradient: None,
         }
     }
 
@@ -138,6 +144,9 @@ pub struct Evaluation {
     /// Of the mean, by generalized least squares.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub coefficients: Option<Estimates>,
+    /// If they were asked for.
+    #[serde(flatten)]
+    pub derivatives: Derivatives,
     /// At the new sites. Not in lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub prediction: Option<Prediction>,

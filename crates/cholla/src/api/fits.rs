@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Error, Inference, Mean, Method, Parameters, Precision};
+use super::{Error, Inference, Information, Mean, Method, Parameters, Precision};
 
 /// A request to open a fit.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -27,7 +27,7 @@ pub struct Optimize {
     pub start: Parameters,
     /// Parameters to hold at these values.
     pub fixed: Parameters,
-    /// Give up after this many evaluations.
+    /// Give up the search for the maximum after this many evaluations.
     pub max_evaluations: Option<u32>,
     /// For every evaluation.
     pub precision: Precision,
@@ -39,8 +39,20 @@ pub struct Optimize {
     /// Zero unless given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mean: Option<Mean>,
-    /// Spend up to 12 more evaluations on standard errors of the covariance parameters.
+    /// Report standard errors of the covariance parameters.
     pub standard_errors: bool,
+    /// Which information they are from; the expected one unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub information: Option<Information>,
+    /// Parameters to find profile likelihood intervals for, with about six more evaluations for each.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub intervals: Vec<String>,
+    /// The confidence level of those; 0.95 unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub level: Option<f64>,
+    /// Test by the likelihood ratio whether these parameters have these values. That takes a second search.
+    #[serde(skip_serializing_if = "Parameters::is_empty")]
+    pub test: Parameters,
 }
 
 /// Where a fit stands.
@@ -94,6 +106,9 @@ pub struct Fit {
     /// What to know before trusting the estimate.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+    /// While it is running: what it is doing, if that is not to evaluate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waiting_for: Option<String>,
     /// Why it failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<Error>,

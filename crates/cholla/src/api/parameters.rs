@@ -22,6 +22,11 @@ impl Parameters {
         self.0.iter().map(|(name, value)| (name.as_str(), *value))
     }
 
+    /// Whether none was given.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The value of one parameter, if it was given.
     pub fn get(&self, name: &str) -> Option<f64> {
         self.iter().find(|pair| pair.0 == name).map(|pair| pair.1)

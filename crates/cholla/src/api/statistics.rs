@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::{Interval, RatioTest};
+
 /// A mean that is linear in columns of the data. Its coefficients are profiled out of the likelihood.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -53,6 +55,17 @@ impl Estimates {
     }
 }
 
+/// The curvature of the log-likelihood that standard errors are taken from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Information {
+    /// Fisher's, which the search has anyway.
+    #[default]
+    Expected,
+    /// That of these data, from two more evaluations for each parameter.
+    Observed,
+}
+
 /// What a finished fit says about its model, besides the parameters.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Inference {
@@ -62,15 +75,27 @@ pub struct Inference {
     /// The mean's coefficients, with standard errors that take the covariance parameters as known.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub coefficients: Option<Estimates>,
-    /// The covariance parameters that are free and not on a bound, from the observed information.
+    /// The covariance parameters that are free and not on a bound, with their standard errors.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uncertainty: Option<Estimates>,
+    /// Which information those are from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub information: Option<Information>,
     /// The number of free covariance parameters and coefficients.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub degrees_of_freedom: Option<u64>,
     /// Akaike's criterion. With REML, it only compares fits that have the same mean.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub aic: Option<f64>,
+    /// On the error of the fit's `loglik`, relative to its size. A warning says if that is above 1e-8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error_bound: Option<f64>,
+    /// The profile likelihood intervals that were asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub intervals: Vec<Interval>,
+    /// The likelihood-ratio test, if one was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub test: Option<RatioTest>,
 }
 
 /// Up to 4,096 new sites: a column for each coordinate and each covariate, named as in the dataset.

@@ -39,9 +39,25 @@ pub struct Options {
     #[command(flatten)]
     how: MethodOptions,
 
-    /// Skip the dozen evaluations that give standard errors of the covariance parameters
+    /// Leave out the standard errors of the covariance parameters
     #[arg(long)]
     no_standard_errors: bool,
+
+    /// What those standard errors are from [default: expected]
+    #[arg(long, value_enum, conflicts_with = "no_standard_errors")]
+    information: Option<api::Information>,
+
+    /// Find profile likelihood intervals for these parameters, as in range,smoothness
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    intervals: Vec<String>,
+
+    /// Their confidence level [default: 0.95]
+    #[arg(long, requires = "intervals")]
+    level: Option<f64>,
+
+    /// Test a hypothesis by the likelihood ratio, as in smoothness=0.5
+    #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
+    test: Vec<String>,
 
     /// Print the fit's id and leave it running on the server
     #[arg(long, conflicts_with = "nodes")]
@@ -70,9 +86,13 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         tile: options.how.tile,
         mean: options.mean.mean(&data),
         standard_errors: !options.no_standard_errors,
+        information: options.information,
+        intervals: options.intervals,
+        level: options.level,
+        test: settings(&options.test)?,
     };
     // A mistyped name should not wait for a cluster to start.
-    let named = optimize.start.iter().chain(optimize.fixed.iter());
+    let named = optimize.start.iter().chain(optimize.fixed.iter()).chain(optimize.test.iter());
     api::model_named(optimize.covariance.as_deref())?.with_some(named).map_err(invalid)?;
     // The fit would say this too, but only at its end.
     if let Some(warning) = crate::optimizer::unbounded(&data.dataset, &optimize) {
@@ -184,10 +204,37 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
             .as_ref()
             .map(|unit| format!("\n\nThe range is in {unit}."))
             .unwrap_or_default();
-        format!("{verdict} {}:\n\n{estimates}{unit}", count(fit.evaluations, "evaluation"))
+        format!(
+            "{verdict} {}:\n\n{estimates}{unit}{}",
+            count(fit.evaluations, "evaluation"),
+            remarks(&fit.inference)
+        )
     });
     for warning in &fit.warnings {
         output::note(format_args!("warning: {warning}"));
     }
     Ok(())
+}
+
+/// The paragraphs under the estimates.
+fn remarks(inference: &api::Inference) -> String {
+    let mut text = String::new();
+    if let Some(information) = inference.information {
+        let which = if information == api::Information::Observed { "observed" } else { "expected (Fisher)" };
+        text += &format!("\n\nThe covariance's standard errors are from the {which} information.");
+    }
+    if let Some(first) = inference.intervals.first() {
+        let end = |end: Option<f64>| end.map_or("-".into(), output::figure);
+        let rows =
+            inference.intervals.iter().map(|it| [format!("  {}", it.name), end(it.lower), end(it.upper)]);
+        let percent = (1e4 * first.level).round() / 1e2;
+        text += &format!("\n\n{percent}% profile likelihood intervals:\n\n{}", output::table(rows));
+    }
+    if let Some(api::RatioTest { hypothesis, statistic, degrees_of_freedom, p_value, .. }) = &inference.test {
+        let (hypothesis, degrees) = (output::point(hypothesis), count(*degrees_of_freedom, "degree"));
+        text += &format!(
+            "\n\nLikelihood-ratio test of {hypothesis}: statistic {statistic:.2} on {degrees} of freedom, p = {p_value:.2e}"
+        );
+    }
+    text
 }

@@ -21,6 +21,10 @@ pub struct Options {
     #[command(flatten, next_help_heading = "How to compute")]
     how: MethodOptions,
 
+    /// Also find the gradient and Fisher's information
+    #[arg(long)]
+    gradient: bool,
+
     /// How many nodes share the evaluation [default: all of --nodes, or the cluster's choice]
     #[arg(long, value_name = "N")]
     gang: Option<usize>,
@@ -42,6 +46,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         tile,
         nodes: options.gang.or(options.cluster.nodes.map(usize::from)),
         trace: options.trace.is_some(),
+        gradient: options.gradient.then_some(api::GradientBy::All(true)),
         ..api::NewEvaluation::new(&model, mean, precision)
     };
     let mut interrupts = Interrupts::catch()?;
@@ -107,6 +112,12 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
     let mut text = output::table(rows.map(|(name, value)| [name.into(), value]));
     if let Some(coefficients) = &evaluation.coefficients {
         text += &format!("\n\nThe mean's coefficients:\n\n{}", output::table(model::rows(coefficients)));
+    }
+    if let api::Derivatives { gradient: Some(gradient), gradient_error_bound, .. } = &evaluation.derivatives {
+        let bound =
+            gradient_error_bound.map(|bound| format!(", to {bound:.1e} standard errors")).unwrap_or_default();
+        let rows = gradient.iter().map(|(name, value)| model::row(name, value, None));
+        text += &format!("\n\nThe gradient{bound}:\n\n{}", output::table(rows));
     }
     text
 }

@@ -154,6 +154,7 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
         error_bound: None,
         logdet_information: None,
         coefficients: None,
+        derivatives: Default::default(),
         prediction: None,
         report: None,
         error: None,
@@ -186,6 +187,10 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
                 error_bound: Some(saved.error_bound),
                 logdet_information: saved.logdet_information,
                 coefficients: saved.coefficients,
+                derivatives: saved
+                    .gradient
+                    .map(|it| api::Derivatives::new(&it, &queued.parameters))
+                    .unwrap_or_default(),
                 prediction: saved.prediction,
                 report: Some(report),
                 ..queued

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
+use covariance::Model;
 use ledger::{Caller, DatasetId, FitId};
 use serde::Deserialize;
 
@@ -11,7 +12,7 @@ use super::evaluations;
 use super::extract::{Bearer, Document, Key, Path, Query};
 use crate::api::{self, DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
 use crate::node::records;
-use crate::optimizer::{Estimate, Peak, Search, Value};
+use crate::optimizer::{Estimate, Scale, Search};
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
 #[utoipa::path(post, path = "/v1/fits", tag = "fits", request_body = NewFit, responses((status = OK, body = Fit)))]
@@ -89,8 +90,8 @@ pub async fn follow_fit(
         let best = evaluations
             .iter()
             .filter_map(|it| peak(spec.as_ref(), fit.n, it))
-            .max_by(|a, b| a.loglik.total_cmp(&b.loglik));
-        if let Some(Peak { model, loglik }) = best {
+            .max_by(|a, b| a.1.total_cmp(&b.1));
+        if let Some((model, loglik)) = best {
             shown.covariance = api::covariance_of(&model);
             (shown.parameters, shown.loglik) = (Some((&model).into()), Some(loglik));
         }
@@ -98,15 +99,14 @@ pub async fn follow_fit(
     Ok(Json(shown))
 }
 
-/// The optimizer evaluates at any variance that suits it; what it has found is the profile.
-pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Peak> {
-    let logdet = it.logdet? + it.logdet_information.unwrap_or(0.0);
-    let value = Value { loglik: it.loglik?, logdet, quadratic: it.quadratic?, coefficients: None };
-    let model = it.parameters.model(it.covariance.as_deref()).ok()?;
-    Some(match spec {
-        Some(spec) => Peak::of(spec, n as f64, model, &value),
-        None => Peak { model, loglik: value.loglik },
-    })
+/// A saved evaluation's model and log-likelihood. The optimizer evaluates any multiple of the matrix that suits it, so
+/// for its evaluations these are of the best multiple.
+pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<(Model, f64)> {
+    let (model, loglik) = (it.parameters.model(it.covariance.as_deref()).ok()?, it.loglik?);
+    match spec {
+        Some(spec) => Some(Scale::new(spec, n).best(model, loglik, it.quadratic?)),
+        None => Some((model, loglik)),
+    }
 }
 
 /// Cancel a fit and its unfinished evaluations. What is saved stays.
@@ -145,11 +145,16 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         converged: None,
         inference: Default::default(),
         warnings: Vec::new(),
+        waiting_for: None,
         error: None,
     };
     Ok(match &fit.state {
         ledger::FitState::Open if fit.spec.is_none() => open,
-        ledger::FitState::Open => Fit { state: FitState::Running, ..open },
+        ledger::FitState::Open => {
+            let waiting_for =
+                (fit.submitted == 0).then(|| "a starting point, from a quick approximation".into());
+            Fit { state: FitState::Running, waiting_for, ..open }
+        }
         ledger::FitState::Cancelled => Fit { state: FitState::Cancelled, ..open },
         ledger::FitState::Finished(result) => match records::decode(result)? {
             Ok(Estimate { covariance, parameters, loglik, converged, warnings, inference }) => Fit {

@@ -35,7 +35,7 @@ pub async fn history(
     let default = api::model_named(spec.as_ref().and_then(|spec| spec.covariance.as_deref()))?;
     let names = parameter_names(&evaluations, &default);
     let rows = evaluations.iter().filter(|evaluation| evaluation.state.is_final()).map(|evaluation| {
-        row(evaluation, &names, fits::peak(spec.as_ref(), fit.n, evaluation).map(|peak| peak.loglik))
+        row(evaluation, &names, fits::peak(spec.as_ref(), fit.n, evaluation).map(|peak| peak.1))
     });
     let csv = table(&names, rows).map_err(|error| Error::new(Code::Internal, error))?;
     Ok(([(header::CONTENT_TYPE, "text/csv")], csv))

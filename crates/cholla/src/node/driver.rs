@@ -1,8 +1,8 @@
 //! Runs a fit's optimizer.
 //!
-//! It keeps no state of its own. The search is deterministic and each evaluation is submitted to a stated
-//! place in the fit, so a node that takes over just starts from the beginning: the ledger hands back what
-//! is already there.
+//! It keeps no state of its own. The search is deterministic from its first model on, and each evaluation is
+//! submitted to a stated place in the fit. So a node that takes over reads that model from the ledger and starts from
+//! the beginning: the ledger hands back what is already there.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{Node, records};
-use crate::api::{self, Code, NewEvaluation, Optimize};
+use crate::api::{self, Code, GradientBy, NewEvaluation, Optimize};
 use crate::optimizer::{Estimate, Search, Step, Value};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -71,15 +71,25 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
         drop(turn);
         sleep(PAUSE).await;
     };
-    let mut driver = Driver { node, drive, spec: spec.clone(), next_seq: 0 };
-    let threads = node.machine.threads;
+    let earlier = match persist(|| node.ledger.evaluation(&drive.caller, drive.fit, 0, Duration::ZERO)).await
+    {
+        Err(ledger::Error::NotFound(_)) => None,
+        first => Some(model_of(&first?)?),
+    };
+    let (threads, options) = (node.machine.threads, spec.clone());
     // A cancellation drops this future, which cannot stop another thread. The guard tells that thread to stop.
     let stop = CancellationToken::new();
     let _stop_when_dropped = stop.clone().drop_guard();
     let begin = move || {
-        Search::new(problem.dataset(), &spec).map(|new| new.rehearse(problem.dataset(), threads, &stop))
+        let search = Search::new(problem.dataset(), &options)?;
+        let first = earlier.unwrap_or_else(|| search.warm_start(problem.dataset(), threads, &stop));
+        Ok::<_, api::Error>((search, first))
     };
-    let mut search = turn.hold_during(begin).await?;
+    let (search, first) = turn.hold_during(begin).await?;
+    let mut driver = Driver { node, drive, spec, free: search.free(), next_seq: 0 };
+    // An earlier driver may have submitted its own start meanwhile, and whoever comes next will begin from that.
+    let mut search = search.starting_at(model_of(&driver.submit(first).await?)?);
+    driver.next_seq = 0;
     loop {
         match search.ask() {
             Step::Evaluate(points) => {
@@ -95,6 +105,8 @@ struct Driver<'a> {
     node: &'a Node,
     drive: &'a Drive,
     spec: Optimize,
+    /// The parameters that it needs the gradient by.
+    free: Vec<String>,
     next_seq: u64,
 }
 
@@ -111,8 +123,9 @@ impl Driver<'_> {
             for (point, evaluation) in submitted {
                 let (model, outcome) = self.outcome(evaluation).await?;
                 match outcome {
-                    // An earlier driver's machine rounded differently. Its value is not ours to use.
+                    // The optimizer of an earlier release asked for it.
                     _ if model != points[point] => {}
+                    Ok(value) if value.gradient.parameters.len() < self.free.len() => {}
                     Err(error) if error.retryable && refusals[point] == RESUBMISSIONS => {
                         return Err(error.into());
                     }
@@ -126,7 +139,8 @@ impl Driver<'_> {
 
     async fn submit(&mut self, model: Model) -> Result<ledger::Evaluation, Halt> {
         let Optimize { precision, method, tile, mean, .. } = self.spec.clone();
-        let request = NewEvaluation { method, tile, ..NewEvaluation::new(&model, mean, precision) };
+        let gradient = Some(GradientBy::Some(self.free.clone()));
+        let request = NewEvaluation { method, tile, gradient, ..NewEvaluation::new(&model, mean, precision) };
         let mut submission = records::submission(&request, self.drive.dataset.n, self.node.machine)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;
@@ -138,15 +152,14 @@ impl Driver<'_> {
         &self,
         mut evaluation: ledger::Evaluation,
     ) -> Result<(Model, Result<Value, api::Error>), Halt> {
-        let request: NewEvaluation = records::decode(&evaluation.request)?;
-        let (fit, seq) = (evaluation.fit, evaluation.seq);
+        let (model, fit, seq) = (model_of(&evaluation)?, evaluation.fit, evaluation.seq);
         let outcome = loop {
             match &evaluation.state {
                 EvaluationState::Saved(answer) => {
-                    let saved: records::Saved = records::decode(answer)?;
-                    let logdet = saved.logdet + saved.logdet_information.unwrap_or(0.0);
-                    let records::Saved { loglik, quadratic, coefficients, .. } = saved;
-                    break Ok(Value { loglik, logdet, quadratic, coefficients });
+                    let records::Saved { loglik, quadratic, error_bound, gradient, coefficients, .. } =
+                        records::decode(answer)?;
+                    let (error, gradient) = (error_bound * loglik.abs(), gradient.unwrap_or_default());
+                    break Ok(Value { model, loglik, quadratic, error, gradient, coefficients });
                 }
                 EvaluationState::Failed(failure) => break Err(failure.into()),
                 _ => {
@@ -155,8 +168,12 @@ impl Driver<'_> {
                 }
             }
         };
-        Ok((request.model()?, outcome))
+        Ok((model, outcome))
     }
+}
+
+fn model_of(evaluation: &ledger::Evaluation) -> Result<Model, api::Error> {
+    records::decode::<NewEvaluation>(&evaluation.request)?.model()
 }
 
 /// Waits out a full queue or a missing quorum.

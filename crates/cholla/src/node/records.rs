@@ -46,6 +46,8 @@ pub struct Saved {
     pub coefficients: Option<Estimates>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub prediction: Option<api::Prediction>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gradient: Option<likelihood::Gradient>,
     /// Without the figures that the ledger counts itself.
     pub report: api::Report,
     pub trace: Option<Location>,
@@ -140,8 +142,11 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
     mean.validate(n).map_err(api::invalid)?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
     let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
-    let first =
-        Attempt::first(Request { model, precision, method, tile, trace, mean, restricted, predict }, n);
+    let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
+    let first = Attempt::first(
+        Request { model, precision, method, tile, trace, mean, restricted, predict, gradient },
+        n,
+    );
     let (attempt, demand) = price(&first, n, machine);
     // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
     let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
@@ -198,7 +203,9 @@ pub fn refusal(error: &api::Error) -> ledger::Verdict {
 
 fn saved(answer: likelihood::Answer, trace: Option<Location>) -> Saved {
     let report = report(&answer);
-    let likelihood::Answer { loglik, logdet, quadratic, error_bound, coefficients, prediction, .. } = answer;
+    let likelihood::Answer {
+        loglik, logdet, quadratic, error_bound, coefficients, prediction, gradient, ..
+    } = answer;
     let logdet_information = coefficients.as_ref().and_then(|it| it.logdet_information);
     let coefficients = coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance));
     let prediction = prediction.map(|it| {
@@ -213,6 +220,7 @@ fn saved(answer: likelihood::Answer, trace: Option<Location>) -> Saved {
         logdet_information,
         coefficients,
         prediction,
+        gradient: Some(gradient).filter(|it| !it.parameters.is_empty()),
         report,
         trace,
     }

@@ -1,97 +1,226 @@
-//! The end of a search: confirming the estimates, and saying how far to trust them.
+//! What follows the climb: standard errors, intervals and a likelihood-ratio test, side by side, and then the result.
 
-use super::curvature::{self, STEP};
-use super::{Estimate, Peak, Purpose, Query, Search, Step, Trial, ends_the_search, observations};
-use crate::api::{Estimates, Inference, Mean, covariance_of, invalid};
+use std::ops::Bound;
 
-/// A refused point this close to the estimate, along every axis, may have stopped the search.
-const BESIDE: f64 = 0.05;
+use covariance::Model;
 
-impl Search {
-    /// The end of the search, or nothing if it has asked for its last evaluations.
-    pub(super) fn conclude(&mut self, converged: bool) -> Option<Step> {
-        let Some((best, peak)) = self.best().map(|(trial, peak)| (trial.clone(), peak)) else {
-            return Some(Step::Failed(invalid("the search could not start")));
-        };
-        // BOBYQA also shrinks to a point against a wall of refusals, which is no maximum.
-        let beside = |trial: &&Trial| trial.x.iter().zip(&best.x).all(|(a, b)| (a - b).abs() < BESIDE);
-        let wall = self.trials.iter().filter(beside).find_map(|trial| trial.outcome.clone().err());
-        let is_peak = converged && wall.is_none();
-        let wants_errors = is_peak && self.options.standard_errors;
-        self.ask_for_the_last(&best.x, peak, wants_errors);
-        if !self.asked.is_empty() {
-            return None;
-        }
+use super::intervals::{End, State};
+use super::scales::Scales;
+use super::scoring::{Climb, Next};
+use super::space::{Point, Space};
+use super::uncertainty::Directions;
+use super::value::Value;
+use super::{Estimate, TOLERANCE, chi_squared};
+use crate::api::{
+    Error, Estimates, Inference, Information, Interval, Mean, Optimize, Parameters, RatioTest, covariance_of,
+    invalid,
+};
 
-        let mut warnings = self.space.bounds_met(&best.x);
-        let (mut loglik, mut coefficients) = (peak.loglik, best.coefficients);
-        match &self.confirmation {
-            None => {}
-            Some(Ok(value)) => (loglik, coefficients) = (value.loglik, value.coefficients.clone()),
-            Some(Err(error)) if ends_the_search(error) => return Some(Step::Failed(error.clone())),
-            Some(Err(error)) => warnings.push(format!(
-                "the log-likelihood is rescaled from an evaluation at another variance, and is not vouched \
-                 for to 1e-8, because the one at the estimates was refused: {error}"
-            )),
-        }
-        if !converged {
-            warnings.push("the search had not converged; start another from these estimates".into());
-        }
-        warnings.extend(
-            wall.map(|error| format!("the peak may lie beyond a refused point beside this one: {error}")),
-        );
-        warnings.extend(self.scales.warning().into_iter().chain(self.unbounded.clone()));
-        let uncertainty =
-            wants_errors.then(|| self.uncertainty(&best.x, peak).map_err(|why| warnings.push(why)));
-        let freedom = self.space.free() + Mean::model(self.options.mean.as_ref()).terms();
-        let inference = Inference {
-            mean: self.options.mean.clone(),
-            coefficients,
-            uncertainty: uncertainty.and_then(Result::ok).filter(|some| !some.names.is_empty()),
-            degrees_of_freedom: Some(freedom as u64),
-            aic: Some(2.0 * (freedom as f64 - loglik)),
-        };
-        let (covariance, parameters) = (covariance_of(&peak.model), (&peak.model).into());
-        Some(Step::Done(Box::new(Estimate {
-            covariance,
-            parameters,
-            loglik,
-            converged: is_peak,
-            warnings,
-            inference,
-        })))
-    }
+const DEFAULT_LEVEL: f64 = 0.95;
+/// What is promised of every evaluation, relative to its log-likelihood.
+const PROMISED: f64 = 1e-8;
+/// The most evaluations of the climb under a test's hypothesis.
+const MOST_FOR_A_TEST: usize = 50;
 
-    /// The stencil and the estimates themselves, as one batch, unless they are known.
-    fn ask_for_the_last(&mut self, x: &[f64], peak: Peak, wants_errors: bool) {
-        if wants_errors && self.stencil.is_empty() {
-            for point in curvature::stencil(x, &self.space.interior(x, STEP).0) {
-                let model = self.trial(&point);
-                self.asked.push_back(Query { purpose: Purpose::Curvature, model });
-            }
-        }
-        if self.confirmation.is_none() && self.space.profiles() {
-            self.asked.push_back(Query { purpose: Purpose::Confirmation, model: peak.model });
-        }
-    }
-
-    fn uncertainty(&self, x: &[f64], peak: Peak) -> Result<Estimates, String> {
-        let none = "the covariance parameters have no standard errors";
-        let stencil: Result<Vec<_>, _> = self.stencil.iter().cloned().collect();
-        let stencil =
-            stencil.map_err(|error| format!("{none}, as a point beside them was refused: {error}"))?;
-        let profiled = self.space.profiles().then(|| observations(&self.options, self.scales.sites));
-        curvature::uncertainty(peak, &stencil, profiled, &self.space.interior(x, STEP).1)
-            .filter(|found| found.covariance.iter().flatten().all(|entry| entry.is_finite()))
-            .ok_or_else(|| format!("{none}, as the likelihood is flat in some direction; fix one of them"))
-    }
+/// What an evaluation after the climb is for.
+#[derive(Clone, Copy, Debug)]
+pub enum Errand {
+    /// This point of the observed information's stencil.
+    Stencil(usize),
+    /// This end of an interval.
+    End(usize),
+    /// The maximum under the test's hypothesis.
+    Test,
 }
 
-/// The coefficients that a covariance matrix `scale` times as large would have given.
-pub(super) fn rescaled(
-    Estimates { names, estimates, mut covariance, .. }: Estimates,
-    scale: f64,
-) -> Estimates {
-    covariance.iter_mut().flatten().for_each(|entry| *entry *= scale);
-    Estimates::new(names, estimates, covariance)
+/// The work after a climb. There is none unless the climb found a peak.
+#[derive(Clone, Debug)]
+pub struct Ending {
+    space: Space,
+    best: Point,
+    converged: bool,
+    warnings: Vec<String>,
+    directions: Option<Directions>,
+    /// Each model, and its outcome once that is known.
+    stencil: Vec<(Model, Option<Result<Point, Error>>)>,
+    /// The lower and the upper end of each interval in turn.
+    ends: Vec<End>,
+    /// With the evaluations that it has had.
+    test: Option<(Climb, usize)>,
+}
+
+/// Refuses intervals and tests that could not be carried out.
+pub fn check(options: &Optimize, scales: &Scales, space: &Space) -> Result<(), Error> {
+    if options.level.is_some_and(|level| !(0.5..=0.9999).contains(&level)) {
+        return Err(invalid("level must be from 0.5 to 0.9999"));
+    } else if options.intervals.len() > space.parameters().len() {
+        return Err(invalid("there are more intervals than free parameters; name each once"));
+    }
+    for name in options.intervals.iter().map(String::as_str).chain(options.test.iter().map(|pair| pair.0)) {
+        space.guess.index(name).map_err(invalid)?;
+        if options.fixed.get(name).is_some() {
+            return Err(invalid(format!("`{name}` is fixed, so it has no interval or test; free it")));
+        }
+    }
+    hypothesis(options, scales).map(drop)
+}
+
+/// The space in which the tested parameters are fixed too.
+fn hypothesis(options: &Optimize, scales: &Scales) -> Result<Space, Error> {
+    let fixed = options.fixed.iter().chain(options.test.iter()).collect();
+    Space::new(scales, &Optimize { fixed, ..options.clone() })
+}
+
+impl Ending {
+    /// After a climb that has a best point.
+    pub fn new(options: &Optimize, scales: &Scales, climb: &Climb) -> Self {
+        let (space, best) = (climb.space.clone(), climb.best().expect("the climb has a point").clone());
+        let (directions, stencil, ends, test) = Default::default();
+        let warnings = space.bounds_met(&best.x);
+        let mut ending = Self { space, best, converged: false, warnings, directions, stencil, ends, test };
+        match (climb.next(), climb.refusals().last()) {
+            (Next::Peak(limit), _) => ending.plan(options, scales, limit),
+            (Next::Stuck, Some(error)) => {
+                ending
+                    .warnings
+                    .push(format!("the peak may lie beyond a refused point beside this one: {error}"));
+            }
+            _ => ending
+                .warnings
+                .push("the search had not converged; start another from these estimates".into()),
+        }
+        ending
+    }
+
+    fn plan(&mut self, options: &Optimize, scales: &Scales, limit: &[f64]) {
+        let (space, best) = (&self.space, &self.best);
+        (self.converged, self.warnings) = (true, space.bounds_met(limit));
+        self.directions = Directions::new(space, best, limit).filter(|_| options.standard_errors);
+        if let (Some(directions), Some(Information::Observed)) = (&self.directions, options.information) {
+            self.stencil = directions.stencil(space, best).into_iter().map(|model| (model, None)).collect();
+        }
+        let drop = chi_squared::quantile(options.level.unwrap_or(DEFAULT_LEVEL)) / 2.0;
+        let axis =
+            |name: &String| space.parameters().iter().position(|&it| space.guess.index(name) == Ok(it));
+        let both_ends = |axis| [-1.0, 1.0].map(|side| End::new(space, best, axis, side, drop));
+        self.ends = options.intervals.iter().filter_map(axis).flat_map(both_ends).collect();
+        self.test = hypothesis(options, scales).ok().filter(|_| !options.test.is_empty()).map(|space| {
+            let start = space.nearest(&best.value.model);
+            (Climb::new(space, start, TOLERANCE), 0)
+        });
+    }
+
+    /// The evaluations that it needs next. None when it is over.
+    pub fn wanted(&self) -> Vec<(Errand, Model)> {
+        let stencil = self.stencil.iter().enumerate().filter(|(_, (_, outcome))| outcome.is_none());
+        let ends = self.ends.iter().enumerate().filter_map(|(nth, end)| match end.state {
+            State::Try(model) => Some((Errand::End(nth), model)),
+            _ => None,
+        });
+        let test = self.test.iter().filter_map(|(climb, told)| match climb.next() {
+            &Next::Try(model) if *told < MOST_FOR_A_TEST => Some((Errand::Test, model)),
+            _ => None,
+        });
+        stencil.map(|(nth, &(model, _))| (Errand::Stencil(nth), model)).chain(ends).chain(test).collect()
+    }
+
+    /// Takes the outcome of one of those.
+    pub fn tell(&mut self, errand: Errand, outcome: Result<Value, Error>) {
+        let point = |outcome: Result<Value, Error>| outcome.map(|value| self.space.point(value));
+        match (errand, &mut self.test) {
+            (Errand::Stencil(nth), _) => self.stencil[nth].1 = Some(point(outcome)),
+            (Errand::End(nth), _) => self.ends[nth].tell(&self.space, point(outcome)),
+            (Errand::Test, Some((climb, told))) => {
+                climb.tell(outcome);
+                *told += 1;
+            }
+            (Errand::Test, None) => unreachable!("only a test has such errands"),
+        }
+    }
+
+    /// The result, once nothing more is wanted.
+    pub fn estimate(&self, options: &Optimize) -> Estimate {
+        let (Value { model, loglik, error, coefficients, .. }, mut warnings) =
+            (self.best.value.clone(), self.warnings.clone());
+        if error > PROMISED * loglik.abs() {
+            warnings.push(format!(
+                "the log-likelihood is rescaled from an evaluation at another variance, and is vouched for to \
+                 {error:.0e}, which is more than 1e-8 of it; the estimates are not affected"
+            ));
+        }
+        let wants_errors = self.converged && options.standard_errors;
+        let uncertainty = wants_errors.then(|| self.uncertainty().map_err(|why| warnings.push(why)));
+        let uncertainty = uncertainty.and_then(Result::ok).filter(|some| !some.names.is_empty());
+        let freedom = self.space.parameters().len() + Mean::model(options.mean.as_ref()).terms();
+        let inference = Inference {
+            mean: options.mean.clone(),
+            coefficients,
+            information: uncertainty.as_ref().map(|_| options.information.unwrap_or_default()),
+            uncertainty,
+            degrees_of_freedom: Some(freedom as u64),
+            aic: Some(2.0 * (freedom as f64 - loglik)),
+            error_bound: Some(error / loglik.abs()).filter(|bound| bound.is_finite()),
+            intervals: self.intervals(options, &mut warnings),
+            test: self.test(&options.test, &mut warnings),
+        };
+        let (covariance, parameters) = (covariance_of(&model), (&model).into());
+        Estimate { covariance, parameters, loglik, converged: self.converged, warnings, inference }
+    }
+
+    fn uncertainty(&self) -> Result<Estimates, String> {
+        let none = "the covariance parameters have no standard errors";
+        let stencil: Vec<_> = self.stencil.iter().filter_map(|(_, outcome)| outcome.clone()).collect();
+        if let Some(error) = stencil.iter().find_map(|outcome| outcome.as_ref().err()) {
+            return Err(format!("{none}, as a point beside them was refused: {error}"));
+        }
+        let directions = match self.directions.clone() {
+            Some(expected) if !stencil.is_empty() => expected.observed(&self.space, &self.best, &stencil),
+            expected => expected,
+        };
+        let estimates = directions.and_then(|directions| directions.estimates(&self.space, &self.best));
+        estimates
+            .ok_or_else(|| format!("{none}, as the likelihood is flat in some direction; fix one of them"))
+    }
+
+    fn intervals(&self, options: &Optimize, warnings: &mut Vec<String>) -> Vec<Interval> {
+        let interval = |(name, ends): (&String, &[End])| {
+            let [lower, upper] = [(&ends[0], "lower"), (&ends[1], "upper")].map(|(end, side)| {
+                let why = match end.state {
+                    State::Found(value) => return Some(value),
+                    State::Open => "lies beyond the bound of the search",
+                    State::Try(_) | State::Lost => "was not found; the likelihood may be too flat there",
+                };
+                warnings.push(format!("the {side} end of the interval for the {name} {why}"));
+                None
+            });
+            Interval { name: name.clone(), level: options.level.unwrap_or(DEFAULT_LEVEL), lower, upper }
+        };
+        options.intervals.iter().zip(self.ends.chunks(2)).map(interval).collect()
+    }
+
+    fn test(&self, tested: &Parameters, warnings: &mut Vec<String>) -> Option<RatioTest> {
+        let (climb, _) = self.test.as_ref()?;
+        let (Next::Peak(_), Some(Point { value, .. })) = (climb.next(), climb.best()) else {
+            let why = climb.refusals().last().map(|error| format!(": {error}")).unwrap_or_default();
+            warnings
+                .push(format!("there is no test, as the maximum under its hypothesis was not found{why}"));
+            return None;
+        };
+        let (statistic, degrees) =
+            ((2.0 * (self.best.value.loglik - value.loglik)).max(0.0), tested.iter().count());
+        let is_on_edge = value.model.parameters().any(|parameter| {
+            let ends = [parameter.domain.lower, parameter.domain.upper];
+            tested.get(parameter.name).is_some_and(|value| ends.contains(&Bound::Included(value)))
+        });
+        // On the edge of a domain, half of all estimates fall on it (Self and Liang, 1987).
+        let tails = [degrees, degrees - usize::from(is_on_edge)].map(|it| chi_squared::tail(statistic, it));
+        Some(RatioTest {
+            hypothesis: tested.clone(),
+            parameters: (&value.model).into(),
+            loglik: value.loglik,
+            statistic,
+            degrees_of_freedom: degrees as u64,
+            p_value: (tails[0] + tails[1]) / 2.0,
+        })
+    }
 }

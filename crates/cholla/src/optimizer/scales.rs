@@ -12,7 +12,7 @@ const SAMPLED: usize = 101;
 
 #[derive(Clone, Debug)]
 pub struct Scales {
-    pub sites: f64,
+    pub sites: usize,
     /// Zero if all rows are at one site.
     pub diameter: f64,
     /// The median distance to the nearest other site.
@@ -26,7 +26,7 @@ impl Scales {
     pub fn of(dataset: &Dataset, design: &Design) -> Self {
         let (values, sites) = (&design.vectors()[0], dataset.len() as f64);
         Self {
-            sites,
+            sites: dataset.len(),
             diameter: dataset.sites().diameter(),
             spacing: spacing(dataset.sites()).unwrap_or(1.0),
             mean: values.iter().sum::<f64>() / sites,

@@ -1,16 +1,19 @@
 //! The coordinates that the optimizer moves in, chosen to make the likelihood nearly quadratic.
 //!
-//! They are the logarithm of the range, each shape parameter on its own scale, and the logarithm of the *noise*: the
-//! nugget over the field's spectral density at the scale of the sites' spacing. The data pin that ratio down almost
-//! regardless of the others, whereas the nugget over the variance bends along a narrow ridge with them.
+//! The data pin down the field's spectral density at the scale of the sites' spacing, almost regardless of the other
+//! parameters, whereas the variance bends along a narrow ridge with them. So the coordinates are the logarithm of that
+//! density (the *amplitude*), that of the range, each shape parameter on its own scale, and the logarithm of the
+//! nugget over the density (the *noise*).
 //!
 //! `libm` gives the same bits on every machine, which the platform's functions do not.
 
 use covariance::{Model, Role, Search, Transform};
 use libm::{exp, log, pow};
 
+use super::quadratic::{Quadratic, Room};
 use super::scales::Scales;
-use crate::api::{Error, Optimize, Parameters, invalid, model_named};
+use super::value::{Scale, Value};
+use crate::api::{Error, Optimize, invalid, model_named};
 
 /// In diameters. Values that were not centred have their maximum far out, or at no finite range.
 const LONGEST_RANGE: f64 = 1e6;
@@ -20,38 +23,43 @@ const LOG_SHAPE_WEIGHT: f64 = 2.0;
 const PLAIN_SHAPE_LENGTH: f64 = 4.0;
 /// Added under the noise's logarithm, so that no noise is a few steps away and not at infinity.
 const NOISE_OFFSET: f64 = 0.1;
-const MOST_LOG_NOISE: f64 = 20.0;
+const FIRST_NOISE: f64 = 0.5;
+const MOST_LOG_NOISE: f64 = 30.0;
 /// The least nugget over variance that is tried, which keeps the matrix positive definite.
 const LEAST_RATIO: f64 = 1e-8;
+/// Within the domain of a variance, with room for an evaluation at another scale.
+const VARIANCES: (f64, f64) = (1e-98, 1e98);
+/// The step of the differences that take a gradient from parameters to coordinates.
+const DIFFERENCE: f64 = 1e-4;
 
+/// The models that one search may try.
 #[derive(Clone, Debug)]
 pub struct Space {
-    /// The start, which also holds the values that are fixed.
-    first: Model,
-    fixed: Parameters,
+    /// The user's start, completed by a guess. It holds the values that are fixed.
+    pub guess: Model,
+    pub scale: Scale,
     axes: Vec<Axis>,
     spacing: f64,
 }
 
+/// The coordinate that stands for one free parameter.
 #[derive(Clone, Copy, Debug)]
 struct Axis {
-    quantity: Quantity,
-    start: f64,
+    /// The parameter's place in the model.
+    parameter: usize,
+    /// A shape's interval is stretched to hold the start.
+    role: Role,
     lower: f64,
     upper: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Quantity {
-    Range,
-    /// With the interval that is searched, stretched to hold the start.
-    Shape(&'static str, Search),
-    Noise,
-}
-
-/// Whether the whole matrix may be rescaled, so that the best variance has a closed form.
-pub fn profiles(fixed: &Parameters) -> bool {
-    fixed.get("variance").is_none() && fixed.get("nugget").is_none_or(|nugget| nugget == 0.0)
+/// An evaluated model, in the coordinates of a space.
+#[derive(Clone, Debug)]
+pub struct Point {
+    pub x: Vec<f64>,
+    pub value: Value,
+    /// With Fisher's information as its curvature.
+    pub local: Quadratic,
 }
 
 /// What a transformed shape is multiplied by, to give its coordinate.
@@ -65,151 +73,174 @@ fn weight(search: Search) -> f64 {
 impl Space {
     pub fn new(scales: &Scales, options: &Optimize) -> Result<Self, Error> {
         let (fixed, start) = (&options.fixed, &options.start);
-        let is_free = |name| fixed.get(name).is_none();
         if scales.mean_square == 0.0 {
             let why =
                 if options.mean.is_some() { "the mean explains every value" } else { "every value is zero" };
             return Err(invalid(format!("{why}, so there is nothing to fit")));
         }
-        if scales.diameter == 0.0 && is_free("range") {
+        if scales.diameter == 0.0 && fixed.get("range").is_none() {
             return Err(invalid(
                 "all rows are at one site, which shows no range; fix the range, or add sites",
             ));
         }
         let guess = model_named(options.covariance.as_deref())?;
         let guess = guess.with("variance", scales.mean_square).with("range", scales.diameter / 15.0);
-        let first = guess.with_some(start.iter().chain(fixed.iter())).map_err(invalid)?;
-        first.validate().map_err(invalid)?;
+        let guess = guess.with_some(start.iter().chain(fixed.iter())).map_err(invalid)?;
+        guess.validate().map_err(invalid)?;
 
-        let mut space = Self { first, fixed: fixed.clone(), axes: Vec::new(), spacing: scales.spacing };
-        if is_free("range") {
-            let ends = [first.range(), scales.spacing / 10.0, scales.diameter * LONGEST_RANGE];
-            space.add(Quantity::Range, ends.map(log));
+        let scale = Scale::new(options, scales.sites);
+        let mut space = Self { guess, scale, axes: Vec::new(), spacing: scales.spacing };
+        if fixed.get("nugget").or(start.get("nugget")).is_none() {
+            space.guess = guess.with("nugget", FIRST_NOISE * guess.variance() * space.noise_unit(&guess));
         }
-        for (parameter, &value) in first.parameters().zip(first.values()) {
-            if let (Role::Shape(search), true) = (parameter.role, is_free(parameter.name)) {
-                let search =
-                    Search { least: search.least.min(value), most: search.most.max(value), ..search };
-                let coordinate = |end| weight(search) * search.transform.forward(end);
-                let ends = [value, search.least, search.most].map(coordinate);
-                space.add(Quantity::Shape(parameter.name, search), ends);
-            }
-        }
-        if is_free("nugget") || (is_free("variance") && !space.profiles()) {
-            let nugget = fixed.get("nugget").or(start.get("nugget"));
-            let noise = nugget.map_or(0.5, |nugget| nugget / first.variance() / space.density(&first));
-            let offset = space.noise_offset();
-            space.add(Quantity::Noise, [log(noise + offset), log(offset), MOST_LOG_NOISE]);
+        let all = guess.parameters().zip(guess.values()).enumerate();
+        for (parameter, (its, &value)) in all.filter(|(_, (its, _))| fixed.get(its.name).is_none()) {
+            let (role, [lower, upper]) = match its.role {
+                Role::Variance => (its.role, [f64::NEG_INFINITY, f64::INFINITY]),
+                Role::Range => {
+                    let ends = [value.min(scales.spacing / 10.0), value.max(scales.diameter * LONGEST_RANGE)];
+                    (its.role, ends.map(log))
+                }
+                Role::Shape(it) => {
+                    let it = Search { least: it.least.min(value), most: it.most.max(value), ..it };
+                    (Role::Shape(it), [it.least, it.most].map(|end| weight(it) * it.transform.forward(end)))
+                }
+                Role::Nugget => (its.role, [log(NOISE_OFFSET), MOST_LOG_NOISE]),
+            };
+            space.axes.push(Axis { parameter, role, lower, upper });
         }
         Ok(space)
     }
 
-    /// The bounds stretch to hold a start that the user chose.
-    fn add(&mut self, quantity: Quantity, [start, lower, upper]: [f64; 3]) {
-        self.axes.push(Axis { quantity, start, lower: lower.min(start), upper: upper.max(start) });
+    /// The place in the model of each axis's parameter. These are all that are not fixed.
+    pub fn parameters(&self) -> Vec<usize> {
+        self.axes.iter().map(|axis| axis.parameter).collect()
     }
 
-    pub fn profiles(&self) -> bool {
-        profiles(&self.fixed)
-    }
-
-    pub fn first_variance(&self) -> f64 {
-        self.first.variance()
-    }
-
-    /// The start, the lower bounds and the upper bounds.
-    pub fn limits(&self) -> (Vec<f64>, Vec<f64>, Vec<f64>) {
-        self.axes.iter().map(|axis| (axis.start, axis.lower, axis.upper)).collect()
-    }
-
-    /// The model at `x`. `variance` counts only if it is profiled.
-    pub fn model(&self, x: &[f64], variance: f64) -> Model {
-        let (mut model, mut log_noise) = (self.first, 0.0);
-        for (axis, &x) in self.axes.iter().zip(x) {
-            match axis.quantity {
-                Quantity::Range => model = model.with("range", exp(x)),
-                Quantity::Shape(name, search) => {
-                    let value = search.transform.inverse(x / weight(search));
-                    model = model.with(name, value.clamp(search.least, search.most));
+    /// The model at `x`.
+    pub fn model(&self, x: &[f64]) -> Model {
+        let mut values = self.guess.values().to_vec();
+        // The density depends on the range and the shape, and the nugget on the variance.
+        let is_scale = |(axis, _): &(&Axis, _)| matches!(axis.role, Role::Variance | Role::Nugget);
+        let pairs = self.axes.iter().zip(x);
+        for (axis, &x) in pairs.clone().filter(|pair| !is_scale(pair)).chain(pairs.filter(is_scale)) {
+            let model = self.guess.with_values(&values);
+            values[axis.parameter] = match axis.role {
+                Role::Variance => (exp(x) / self.density(&model)).clamp(VARIANCES.0, VARIANCES.1),
+                Role::Range => exp(x),
+                Role::Shape(it) => it.transform.inverse(x / weight(it)).clamp(it.least, it.most),
+                Role::Nugget => {
+                    let noise = NOISE_OFFSET * libm::expm1(x - axis.lower).max(0.0);
+                    (model.variance() * (LEAST_RATIO + noise * self.noise_unit(&model))).min(VARIANCES.1)
                 }
-                Quantity::Noise => log_noise = x,
-            }
+            };
         }
-        let ratio = LEAST_RATIO + (exp(log_noise) - self.noise_offset()).max(0.0) * self.density(&model);
-        let nugget = self.fixed.get("nugget");
-        let variance = match (self.fixed.get("variance"), nugget) {
-            (Some(variance), _) => variance,
-            (None, Some(nugget)) if nugget > 0.0 => nugget / ratio,
-            (None, _) => variance,
+        self.guess.with_values(&values)
+    }
+
+    /// The coordinates of a model, brought within the bounds.
+    pub fn coordinates(&self, model: &Model) -> Vec<f64> {
+        let coordinate = |axis: &Axis| {
+            let value = model.values()[axis.parameter];
+            let x = match axis.role {
+                Role::Variance => log(value * self.density(model)),
+                Role::Range => log(value),
+                Role::Shape(it) => weight(it) * it.transform.forward(value),
+                Role::Nugget => {
+                    log(NOISE_OFFSET + (value / model.variance() - LEAST_RATIO) / self.noise_unit(model))
+                }
+            };
+            x.max(axis.lower).min(axis.upper)
         };
-        model.with("variance", variance).with("nugget", nugget.unwrap_or(variance * ratio))
+        self.axes.iter().map(coordinate).collect()
     }
 
-    /// The variance at `x` that leaves neighbouring sites about as far apart in value as they are under `like`.
-    /// The best variance swings along the ridge, and one far below it makes an evaluation dear.
-    pub fn variance_like(&self, x: &[f64], like: Model) -> f64 {
-        let roughness = |at: Model| {
-            at.nugget() + at.variance() * self.density(&at.with("range", at.range().max(2.0 * self.spacing)))
+    /// The model here that is most like `other`, which may have other values where this space's are fixed.
+    pub fn nearest(&self, other: &Model) -> Model {
+        self.model(&self.coordinates(other))
+    }
+
+    /// How far a step from `x` may go, within the bounds and within `radius` along every axis.
+    pub fn room(&self, x: &[f64], radius: f64) -> Room {
+        let room =
+            |(axis, x): (&Axis, _)| (f64::max(axis.lower - x, -radius), f64::min(axis.upper - x, radius));
+        self.axes.iter().zip(x).map(room).collect()
+    }
+
+    /// For each axis, the derivative of every parameter along it.
+    pub fn jacobian(&self, x: &[f64]) -> Vec<Vec<f64>> {
+        let along = |(axis, (down, up)): (usize, (f64, f64))| {
+            let [below, above] = [down, up].map(|by| {
+                let mut x = x.to_vec();
+                x[axis] += by;
+                self.model(&x)
+            });
+            above
+                .values()
+                .iter()
+                .zip(below.values())
+                .map(|(above, below)| (above - below) / (up - down))
+                .collect()
         };
-        roughness(like) / roughness(self.model(x, 1.0))
+        self.room(x, DIFFERENCE).into_iter().enumerate().map(along).collect()
     }
 
-    /// Under a fixed nugget the noise sets the variance, and no noise is nowhere worth reaching.
-    fn noise_offset(&self) -> f64 {
-        if self.fixed.get("nugget").is_some() { 1e-9 } else { NOISE_OFFSET }
+    /// Takes a value's gradient and information into these coordinates.
+    pub fn point(&self, value: Value) -> Point {
+        let (x, known) = (self.coordinates(&value.model), &value.gradient);
+        let among_known = |row: Vec<f64>| known.parameters.iter().map(|&parameter| row[parameter]).collect();
+        let jacobian: Vec<Vec<f64>> = self.jacobian(&x).into_iter().map(among_known).collect();
+        let form =
+            |a: &[f64], b| a.iter().zip(&known.information).map(|(a, row)| a * tile::dot(row, b)).sum();
+        let of_loglik = known.of_loglik();
+        let local = Quadratic {
+            gradient: jacobian.iter().map(|row| tile::dot(row, &of_loglik)).collect(),
+            curvature: jacobian.iter().map(|a| jacobian.iter().map(|b| form(a, b)).collect()).collect(),
+        };
+        Point { x, value, local }
     }
 
-    /// The spectral density in the plane of the Matérn that is most like the model, up to a constant, at the
-    /// frequency of two spacings.
+    /// The spectral density in the plane of the Matérn that is most like the model, over its variance and up to a
+    /// constant, at the frequency of two spacings.
     fn density(&self, model: &Model) -> f64 {
         let smoothness = model.family().smoothness(model.shape());
         let frequency = model.range() / (2.0 * self.spacing);
         let square = frequency * frequency;
-        smoothness * square * pow(1.0 + square, -(smoothness + 1.0))
+        (smoothness * square * pow(1.0 + square, -(smoothness + 1.0))).max(1e-200)
     }
 
-    /// The axes on which `x` is more than `margin` from both bounds, and which of the model's parameters
-    /// are then left to vary.
-    pub fn interior(&self, x: &[f64], margin: f64) -> (Vec<usize>, Vec<bool>) {
-        let is_inside =
-            |&i: &usize| (self.axes[i].lower + margin..self.axes[i].upper - margin).contains(&x[i]);
-        let axes: Vec<_> = (0..x.len()).filter(is_inside).collect();
-        let has = |quantity| axes.iter().any(|&i| self.axes[i].quantity == quantity);
-        let by_noise = |name| self.fixed.get(name).is_none() && has(Quantity::Noise);
-        let is_axis_of =
-            |name, i: usize| matches!(self.axes[i].quantity, Quantity::Shape(its, _) if its == name);
-        let varying = self.first.parameters().map(|parameter| match parameter.role {
-            Role::Variance => self.profiles() || by_noise(parameter.name),
-            Role::Range => has(Quantity::Range),
-            Role::Shape(_) => axes.iter().any(|&i| is_axis_of(parameter.name, i)),
-            Role::Nugget => by_noise(parameter.name),
-        });
-        let varying = varying.collect();
-        (axes, varying)
+    /// The nugget over the variance that a noise of one adds.
+    fn noise_unit(&self, model: &Model) -> f64 {
+        self.density(model) + LEAST_RATIO / NOISE_OFFSET
     }
 
-    /// How many parameters are not fixed.
-    pub fn free(&self) -> usize {
-        self.axes.len() + usize::from(self.profiles())
+    /// Which bound of an axis `x` is on: -1 for the lower, 1 for the upper, or neither.
+    pub fn bound(&self, x: &[f64], axis: usize) -> Option<f64> {
+        const ROUNDING: f64 = 1e-12;
+        let (down, up) = self.room(x, 1.0)[axis];
+        (-down < ROUNDING).then_some(-1.0).or((up < ROUNDING).then_some(1.0))
     }
 
     /// A warning for each bound that `x` is on.
     pub fn bounds_met(&self, x: &[f64]) -> Vec<String> {
-        let warning = |(axis, &x): (&Axis, &f64)| {
-            let (low, high) = (x - axis.lower < 0.01, axis.upper - x < 0.01);
-            let warning = match axis.quantity {
-                _ if !low && !high => return None,
-                Quantity::Range if low => "the range is at its lower bound: the sites look uncorrelated",
-                Quantity::Range => "the range is at its upper bound: the data may have a trend or an offset",
-                Quantity::Shape(name, _) if low => &format!("the {name} is at its lower bound"),
-                Quantity::Shape(name, _) => &format!("the {name} is at its upper bound"),
-                Quantity::Noise if low => {
-                    "the nugget is at its lower bound: the data show no measurement error, or repeat rows"
-                }
-                Quantity::Noise => "the nugget is at its upper bound: the data look like pure noise",
+        let warning = |(nth, axis): (usize, &Axis)| {
+            let is_low = self.bound(x, nth)? < 0.0;
+            let meaning = match axis.role {
+                Role::Range if is_low => ": the sites look uncorrelated",
+                Role::Range => ": the data may have a trend or an offset",
+                Role::Nugget if is_low => ": the data show no measurement error, or repeat rows",
+                Role::Nugget => ": the data look like pure noise",
+                Role::Variance | Role::Shape(_) => "",
             };
-            Some(warning.to_string())
+            let (name, end) =
+                (self.guess.names().nth(axis.parameter)?, if is_low { "lower" } else { "upper" });
+            Some(format!("the {name} is at its {end} bound{meaning}"))
         };
-        self.axes.iter().zip(x).filter_map(warning).collect()
+        self.axes.iter().enumerate().filter_map(warning).collect()
     }
+}
+
+/// `x + share * step`.
+pub fn moved(x: &[f64], step: &[f64], share: f64) -> Vec<f64> {
+    x.iter().zip(step).map(|(x, step)| x + share * step).collect()
 }

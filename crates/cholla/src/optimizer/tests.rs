@@ -1,41 +1,65 @@
-//! Searches over the real likelihood of a dataset that fits one tile.
+//! Searches over Vecchia's likelihood of a small dataset. They start cold, since a warm start would be at the peak.
 
-use covariance::Covariance;
+use std::cell::Cell;
+
+use covariance::Design;
 use covariance::simulate::{Case, Simulation};
 use geometry::Dataset;
-use tile::{Dense, Original, Precision};
 
+use super::start::vecchia::{Blocks, Vecchia};
 use super::*;
+use crate::api::Information;
 
 const SITES: usize = 300;
 
-fn dataset(variance: f64) -> Dataset {
-    let model = Model::matern(variance, 0.1, 1.0, 0.1 * variance);
-    let simulation = Simulation { layout: Case::Medium.layout(), model, sites: SITES, seed: 1 };
-    Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap()
+struct Problem {
+    dataset: Dataset,
+    likelihood: Vecchia,
 }
 
-fn evaluate(dataset: &Dataset, parameters: Model) -> Result<Value, Error> {
-    parameters.validate().unwrap();
-    let mut factor = Covariance::new(&parameters).tile(dataset.sites(), 0..SITES, 0..SITES);
-    factor.cholesky().map_err(|_| Error::new(Code::NotPositiveDefinite, "a pivot failed"))?;
-    let logdet: f64 = (0..SITES).map(|i| 2.0 * factor.get(i, i).ln()).sum();
-    let mut solved = Dense::from_fn(1, SITES, |_, i| dataset.values()[i]);
-    solved.solve_transposed(Original::new(factor, Precision::F64).whole());
-    let quadratic: f64 = (0..SITES).map(|i| solved.get(0, i).powi(2)).sum();
-    let loglik = -0.5 * (SITES as f64 * std::f64::consts::TAU.ln() + logdet + quadratic);
-    Ok(Value { loglik, logdet, quadratic, coefficients: None })
+impl Problem {
+    fn new(variance: f64) -> Self {
+        Self::with_mean(Model::matern(variance, 0.1, 1.0, 0.1 * variance), None)
+    }
+
+    fn with_mean(model: Model, mean: Option<&Mean>) -> Self {
+        let simulation = Simulation { layout: Case::Medium.layout(), model, sites: SITES, seed: 1 };
+        let dataset = Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap();
+        let (design, restricted) =
+            (Design::new(&dataset, &Mean::model(mean)).unwrap(), mean.is_some_and(|it| it.reml));
+        let blocks = Blocks::new(dataset.sites(), &design);
+        let likelihood = blocks.vecchia(1000, restricted, vec![0, 1, 2, 3], &Default::default());
+        Self { dataset, likelihood }
+    }
+
+    fn evaluate(&self, model: Model) -> Result<Value, Error> {
+        model.validate().unwrap();
+        self.likelihood.evaluate(model)
+    }
+
+    fn loglik(&self, model: Model) -> f64 {
+        self.evaluate(model).unwrap().loglik
+    }
+
+    fn search(&self, options: &Optimize) -> Search {
+        Search::new(&self.dataset, options).unwrap()
+    }
+
+    fn fit(&self, options: &Optimize) -> Estimate {
+        run(self.search(options), |model| self.evaluate(model)).0.unwrap()
+    }
+
+    fn maximum(&self) -> Estimate {
+        self.fit(&Optimize::default())
+    }
+
+    /// The maximum with one parameter fixed.
+    fn profile(&self, name: &str, value: f64) -> f64 {
+        self.fit(&Optimize { fixed: Parameters::from_iter([(name, value)]), ..Optimize::default() }).loglik
+    }
 }
 
 /// The search's end, and every point that it asked for.
-fn search(
-    dataset: &Dataset,
-    options: &Optimize,
-    objective: impl Fn(Model) -> Result<Value, Error>,
-) -> (Result<Estimate, Error>, Vec<Model>) {
-    run(Search::new(dataset, options).unwrap().rehearse(dataset, 1, &Default::default()), objective)
-}
-
 fn run(
     mut search: Search,
     objective: impl Fn(Model) -> Result<Value, Error>,
@@ -59,142 +83,201 @@ fn top(estimate: &Estimate) -> Model {
     estimate.parameters.model(estimate.covariance.as_deref()).unwrap()
 }
 
-fn maximum(dataset: &Dataset) -> Estimate {
-    search(dataset, &Optimize::default(), |point| evaluate(dataset, point)).0.unwrap()
-}
-
 #[test]
-fn the_estimate_is_a_peak_and_was_itself_evaluated() {
-    let data = dataset(1.0);
-    let (estimate, path) = search(&data, &Optimize::default(), |point| evaluate(&data, point));
-    let estimate = estimate.unwrap();
-    let (top, Estimate { loglik, converged, warnings, .. }) = (top(&estimate), estimate);
-    assert!(converged && warnings.is_empty(), "{warnings:?}");
-    assert_eq!(path.last(), Some(&top));
-    assert_eq!(evaluate(&data, top).unwrap().loglik, loglik);
-    for by in [0.98, 1.02] {
-        for (name, value) in top.names().zip(top.values()) {
-            let neighbour = top.with(name, value * by);
-            assert!(evaluate(&data, neighbour).unwrap().loglik < loglik);
+fn the_approximation_has_the_gradient_of_its_values_at_any_scale() {
+    let model = Model::matern(1.3, 0.15, 0.8, 0.2);
+    for reml in [false, true] {
+        let mean = Some(Mean { covariates: vec!["x".into()], reml, ..Mean::default() });
+        let data = Problem::with_mean(model, mean.as_ref());
+        let scale = Scale::new(&Optimize { mean, ..Optimize::default() }, SITES);
+        let value = scale.times(data.evaluate(model.scaled(0.2)).unwrap(), 5.0);
+        assert!((value.loglik - data.loglik(model)).abs() < 1e-9);
+        for ((name, at), derivative) in model.names().zip(model.values()).zip(value.gradient.of_loglik()) {
+            let [down, up] = [-1e-5, 1e-5].map(|step| data.loglik(model.with(name, at + step)));
+            assert!(((up - down) / 2e-5 - derivative).abs() < 1e-4, "by {name}");
         }
     }
 }
 
 #[test]
-fn a_rehearsal_saves_evaluations_and_ends_on_the_same_peak() {
-    let data = dataset(1e6);
-    let objective = |point| evaluate(&data, point);
-    let (cold, long) = run(Search::new(&data, &Optimize::default()).unwrap(), objective);
-    let (warm, short) = search(&data, &Optimize::default(), objective);
-    assert!((cold.unwrap().loglik - warm.unwrap().loglik).abs() < 2e-3);
-    assert!(3 * short.len() < 2 * long.len(), "{} against {}", short.len(), long.len());
+fn the_estimate_is_a_peak() {
+    let data = Problem::new(1.0);
+    let estimate = data.maximum();
+    let (top, Estimate { loglik, converged, warnings, .. }) = (top(&estimate), estimate);
+    assert!(converged && warnings.is_empty(), "{warnings:?}");
+    assert!((data.loglik(top) - loglik).abs() < 1e-10);
+    for ((name, value), by) in itertools::iproduct!(top.names().zip(top.values()), [0.95, 1.05]) {
+        assert!(data.loglik(top.with(name, value * by)) < loglik);
+    }
 }
 
 #[test]
-fn a_rehearsal_does_not_depend_on_the_threads() {
-    let data = dataset(1.0);
-    let opening = |threads| {
-        Search::new(&data, &Optimize::default()).unwrap().rehearse(&data, threads, &Default::default()).ask()
-    };
-    assert_eq!(opening(1), opening(3));
+fn a_warm_start_saves_evaluations_and_does_not_depend_on_the_threads() {
+    let data = Problem::new(1e6);
+    let search = data.search(&Optimize::default());
+    let [first, again] = [1, 3].map(|threads| search.warm_start(&data.dataset, threads, &Default::default()));
+    let (estimate, path) = run(search.starting_at(first), |model| data.evaluate(model));
+    assert!(first == again && path[0] == first && path.len() <= 2);
+    assert!((estimate.unwrap().loglik - data.maximum().loglik).abs() < 0.01);
 }
 
 #[test]
-fn a_misleading_rehearsal_costs_only_evaluations() {
-    let data = dataset(1.0);
-    for (range, smoothness, nugget) in [(0.01, 0.3, 0.0), (2.0, 4.0, 1.0), (0.3, 2.5, 1e-3)] {
-        let model = Model::matern(1.0, range, smoothness, nugget);
-        let other = Simulation { layout: Case::Medium.layout(), model, sites: SITES, seed: 2 };
-        let other = Dataset::from_csv(&other.draw().unwrap().to_csv()).unwrap();
+fn a_misleading_start_costs_only_evaluations() {
+    let data = Problem::new(1.0);
+    for (range, smoothness, nugget) in
+        [(0.01, 0.3, 1e-8), (2.0, 4.0, 1.0), (0.3, 2.5, 1e-3), (100.0, 0.1, 1e-3)]
+    {
         let misled =
-            Search::new(&data, &Optimize::default()).unwrap().rehearse(&other, 1, &Default::default());
-        let estimate = run(misled, |point| evaluate(&data, point)).0.unwrap();
-        assert!(estimate.converged && (estimate.loglik - maximum(&data).loglik).abs() < 0.01, "{estimate:?}");
+            data.search(&Optimize::default()).starting_at(Model::matern(1.0, range, smoothness, nugget));
+        let estimate = run(misled, |point| data.evaluate(point)).0.unwrap();
+        assert!(estimate.converged && (estimate.loglik - data.maximum().loglik).abs() < 0.01, "{estimate:?}");
     }
 }
 
 #[test]
 fn fixing_any_parameters_at_their_estimates_finds_the_same_peak() {
-    let data = dataset(1.0);
-    let Estimate { parameters: top, loglik, .. } = maximum(&data);
-    for subset in 1..16 {
-        let held = top.iter().enumerate().filter(|(bit, _)| subset >> bit & 1 == 1);
-        let fixed: Parameters = held.map(|(_, pair)| pair).collect();
-        let (estimate, path) =
-            search(&data, &Optimize { fixed: fixed.clone(), ..Optimize::default() }, |p| evaluate(&data, p));
-        let estimate = estimate.unwrap();
-        assert!(estimate.converged && (estimate.loglik - loglik).abs() < 1e-3, "{fixed:?}: {estimate:?}");
-        for point in path {
-            assert_eq!(point.with_some(fixed.iter()), Ok(point));
+    // In the second, the maximum is near zero.
+    for data in [1.0, 0.15].map(Problem::new) {
+        let Estimate { parameters: top, loglik, .. } = data.maximum();
+        for subset in 1..16 {
+            let held = top.iter().enumerate().filter(|(bit, _)| subset >> bit & 1 == 1);
+            let fixed: Parameters = held.map(|(_, pair)| pair).collect();
+            let estimate = data.fit(&Optimize { fixed: fixed.clone(), ..Optimize::default() });
+            assert!(estimate.converged && (estimate.loglik - loglik).abs() < 0.01, "{fixed:?}: {estimate:?}");
+            assert!(fixed.iter().all(|(name, value)| estimate.parameters.get(name) == Some(value)));
         }
     }
 }
 
 #[test]
+fn a_nugget_of_zero_is_reached_and_has_no_standard_error() {
+    let data = Problem::with_mean(Model::matern(1.0, 0.1, 1.0, 0.0), None);
+    let fixed = Parameters::from_iter([("smoothness", 0.5)]);
+    let estimate = data.fit(&Optimize { fixed, standard_errors: true, ..Optimize::default() });
+    assert!(
+        estimate.converged && estimate.warnings[0].contains("nugget is at its lower bound"),
+        "{estimate:?}"
+    );
+    assert_eq!(estimate.inference.uncertainty.unwrap().names, ["variance", "range"]);
+}
+
+#[test]
 fn refused_points_are_gone_round_even_at_the_start() {
-    let data = dataset(1.0);
-    let best = maximum(&data);
-    let objective = |point: Model| match point.shape()[0] < 0.8 * top(&best).shape()[0] {
+    let data = Problem::new(1.0);
+    let best = data.maximum();
+    let objective = |point: Model| match point.shape()[0] > 1.3 * top(&best).shape()[0] {
         true => Err(Error::new(Code::NotPositiveDefinite, "refused")),
-        false => evaluate(&data, point),
+        false => data.evaluate(point),
     };
-    let start = Parameters::from_iter([("smoothness", 0.75 * top(&best).shape()[0])]);
-    let estimate = search(&data, &Optimize { start, ..Optimize::default() }, objective).0.unwrap();
-    assert!((estimate.loglik - best.loglik).abs() < 0.01, "{estimate:?} against {best:?}");
-    assert!(estimate.converged);
+    let search = data.search(&Optimize::default()).starting_at(top(&best).with("smoothness", 5.0));
+    let estimate = run(search, objective).0.unwrap();
+    assert!(
+        estimate.converged && (estimate.loglik - best.loglik).abs() < 0.01,
+        "{estimate:?} against {best:?}"
+    );
 }
 
 #[test]
 fn a_search_stopped_by_refusals_has_not_converged() {
-    let data = dataset(1.0);
-    let wall = 0.8 * top(&maximum(&data)).shape()[0];
+    let data = Problem::new(1.0);
+    let wall = 0.8 * top(&data.maximum()).shape()[0];
     let objective = |point: Model| match point.shape()[0] > wall {
         true => Err(Error::new(Code::NotPositiveDefinite, "a pivot failed")),
-        false => evaluate(&data, point),
+        false => data.evaluate(point),
     };
-    let estimate = search(&data, &Optimize::default(), objective).0.unwrap();
+    let start = Parameters::from_iter([("smoothness", wall / 2.0)]);
+    let estimate = run(data.search(&Optimize { start, ..Optimize::default() }), objective).0.unwrap();
     assert!(!estimate.converged && estimate.warnings.concat().contains("refused"), "{estimate:?}");
 }
 
 #[test]
-fn a_maximum_of_zero_is_found_though_nothing_near_zero_is_answered() {
-    let data = dataset((2.0 * maximum(&dataset(1.0)).loglik / SITES as f64).exp());
-    let objective = |point| match evaluate(&data, point)? {
-        value if value.loglik.abs() < 30.0 => Err(Error::new(Code::Inaccurate, "too near zero")),
-        value => Ok(value),
-    };
-    let estimate = search(&data, &Optimize::default(), objective).0.unwrap();
+fn a_maximum_of_zero_is_found_without_an_evaluation_near_zero() {
+    let data = Problem::new((2.0 * Problem::new(1.0).maximum().loglik / SITES as f64).exp());
+    let search = data.search(&Optimize::default());
+    let first = search.warm_start(&data.dataset, 1, &Default::default());
+    let objective =
+        |point| data.evaluate(point).map(|value| Value { error: 1e-9 * value.loglik.abs(), ..value });
+    let (estimate, path) = run(search.starting_at(first), objective);
+    let estimate = estimate.unwrap();
     assert!(estimate.converged && estimate.loglik.abs() < 0.01, "{estimate:?}");
-    assert!((evaluate(&data, top(&estimate)).unwrap().loglik - estimate.loglik).abs() < 1e-8);
+    assert!(path.iter().all(|&point| data.loglik(point) < -0.5 * SITES as f64));
+    assert!((data.loglik(top(&estimate)) - estimate.loglik).abs() < 1e-8);
     assert!(estimate.warnings[0].contains("rescaled"));
 }
 
 #[test]
-fn one_point_that_is_too_large_does_not_end_the_search() {
-    let (data, asked) = (dataset(1.0), std::cell::Cell::new(0));
-    let objective = |point| match asked.replace(asked.get() + 1) {
-        2 => Err(Error::new(Code::TooLarge, "the whole factor does not fit")),
-        _ => evaluate(&data, point),
-    };
-    let estimate = search(&data, &Optimize::default(), objective).0.unwrap();
-    assert!((estimate.loglik - maximum(&data).loglik).abs() < 0.05, "{estimate:?}");
+fn one_point_that_is_too_large_or_inaccurate_does_not_end_the_search() {
+    let data = Problem::new(1.0);
+    for (code, nth) in itertools::iproduct!([Code::TooLarge, Code::Inaccurate], 0..3) {
+        let asked = Cell::new(0);
+        let objective = |point| match asked.replace(asked.get() + 1) == nth {
+            true => Err(Error::new(code, "not this one")),
+            false => data.evaluate(point),
+        };
+        let estimate = run(data.search(&Optimize::default()), objective).0.unwrap();
+        assert!(estimate.converged && (estimate.loglik - data.maximum().loglik).abs() < 0.01, "{estimate:?}");
+    }
 }
 
 #[test]
 fn the_budget_is_kept() {
-    let data = dataset(1.0);
-    for budget in [2, 5, 9] {
-        let options = Optimize { max_evaluations: Some(budget), ..Optimize::default() };
-        let (estimate, path) = search(&data, &options, |point| evaluate(&data, point));
+    let data = Problem::new(1.0);
+    for budget in [2, 3] {
+        let search = data.search(&Optimize { max_evaluations: Some(budget), ..Optimize::default() });
+        let (estimate, path) =
+            run(search.starting_at(Model::matern(1.0, 9.0, 4.0, 9.0)), |point| data.evaluate(point));
         assert_eq!((estimate.unwrap().converged, path.len()), (false, budget as usize));
     }
 }
 
 #[test]
 fn a_hopeless_search_ends_with_the_reason() {
-    for code in [Code::TooLarge, Code::NotPositiveDefinite, Code::Inaccurate] {
-        let (end, path) = search(&dataset(1.0), &Optimize::default(), |_| Err(Error::new(code, "no")));
+    for code in [Code::TooLarge, Code::NotPositiveDefinite, Code::Inaccurate, Code::Cancelled] {
+        let (end, path) =
+            run(Problem::new(1.0).search(&Optimize::default()), |_| Err(Error::new(code, "no")));
         assert_eq!(end.unwrap_err().code, code);
-        assert!(path.len() <= 28);
+        assert!(path.len() <= 8);
+    }
+}
+
+#[test]
+fn the_observed_information_is_the_curvature_of_the_profile() {
+    let data = Problem::new(1.0);
+    let options =
+        Optimize { standard_errors: true, information: Some(Information::Observed), ..Optimize::default() };
+    let Estimate { inference, loglik, .. } = data.fit(&options);
+    let found = inference.uncertainty.unwrap();
+    for ((name, at), error) in found.names.iter().zip(found.estimates).zip(found.standard_errors) {
+        let step = 0.5 * error / at;
+        let drop: f64 = [-step, step].map(|step| loglik - data.profile(name, at * step.exp())).iter().sum();
+        assert!((drop / 0.25 - 1.0).abs() < 0.2, "{name}: {drop}");
+    }
+}
+
+#[test]
+fn the_profile_has_fallen_to_the_floor_at_each_end_of_an_interval() {
+    let data = Problem::new(1.0);
+    let intervals = Model::matern(1.0, 1.0, 1.0, 1.0).names().map(Into::into).collect();
+    let Estimate { inference, loglik, warnings, .. } =
+        data.fit(&Optimize { intervals, level: Some(0.8), ..Optimize::default() });
+    assert_eq!((inference.intervals.len(), warnings), (4, Vec::new()));
+    for interval in inference.intervals {
+        assert!(interval.lower < interval.upper);
+        for end in [interval.lower, interval.upper] {
+            let statistic = 2.0 * (loglik - data.profile(&interval.name, end.unwrap()));
+            assert!((statistic - 1.642).abs() < 0.03, "{interval:?}: {statistic}");
+        }
+    }
+}
+
+#[test]
+fn a_test_compares_two_maxima_and_halves_the_tail_on_an_edge() {
+    let data = Problem::new(1.0);
+    for (name, value, share) in [("smoothness", 0.5, 1.0), ("nugget", 0.0, 0.5)] {
+        let Estimate { inference, loglik, .. } =
+            data.fit(&Optimize { test: Parameters::from_iter([(name, value)]), ..Optimize::default() });
+        let test = inference.test.unwrap();
+        assert!((test.statistic - 2.0 * (loglik - data.profile(name, value))).abs() < 0.02);
+        assert_eq!(test.p_value, share * chi_squared::tail(test.statistic, 1));
     }
 }

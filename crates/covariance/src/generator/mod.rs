@@ -52,6 +52,19 @@ impl Covariance {
         Self::of(Profile::derivative(self.profile.model, index))
     }
 
+    /// As [`Self::derivative`], but times the parameter's [unit](Model::unit). So entries are about as large as those of
+    /// the covariance, and one tolerance suits both.
+    pub fn relative_derivative(&self, index: usize) -> Self {
+        let (profile, unit) =
+            (Profile::derivative(self.profile.model, index), self.profile.model.unit(index));
+        Self::of(Profile { factor: profile.factor * unit, diagonal: profile.diagonal * unit, ..profile })
+    }
+
+    /// Whether it was made by [`Self::derivative`].
+    pub fn is_derivative(&self) -> bool {
+        self.profile.is_derivative
+    }
+
     /// The model that it was prepared for.
     pub fn model(&self) -> &Model {
         &self.profile.model

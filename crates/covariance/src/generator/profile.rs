@@ -26,12 +26,13 @@ pub struct Profile {
     pub(crate) curve: Curve,
     pub(crate) factor: f64,
     pub(crate) diagonal: f64,
+    pub(crate) is_derivative: bool,
 }
 
 impl Profile {
     pub(crate) fn covariance(model: Model) -> Self {
         let (factor, diagonal) = (model.variance(), model.variance() + model.nugget());
-        Self { model, curve: Curve::Correlation, factor, diagonal }
+        Self { model, curve: Curve::Correlation, factor, diagonal, is_derivative: false }
     }
 
     /// The derivative of the covariance by the model's parameter at `index`.
@@ -44,7 +45,7 @@ impl Profile {
             Role::Shape(_) => (Curve::ByShape(shapes_before), model.variance(), 0.0),
             Role::Nugget => (Curve::Correlation, 0.0, 1.0),
         };
-        Self { model, curve, factor, diagonal }
+        Self { model, curve, factor, diagonal, is_derivative: true }
     }
 
     /// The value between two measurements at one site.

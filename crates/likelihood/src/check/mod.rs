@@ -4,6 +4,7 @@
 //! the whitened data, with `Sigma` generated afresh in double. `journal/check.md` derives the bound,
 //! and `journal/mean-model.md` what a mean adds to it.
 
+mod derivatives;
 mod grams;
 mod kriging;
 mod measure;
@@ -18,8 +19,8 @@ use covariance::Precise;
 use serde::{Deserialize, Serialize};
 use tile::{Fingerprint, Twofold};
 
-use self::grams::Direction;
-pub(crate) use self::grams::Grams;
+pub(crate) use self::derivatives::{DerivativeSums, Term, form};
+pub(crate) use self::grams::{Direction, Grams};
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 pub(crate) use self::moments::Moments;
 pub(crate) use self::probes::Probes;
@@ -72,6 +73,8 @@ pub struct Sums {
     pub(crate) checksum: u64,
     /// One for each new site.
     pub(crate) kriged: Vec<Kriged>,
+    /// Empty unless the gradient is asked for.
+    pub(crate) derivatives: DerivativeSums,
 }
 
 impl Sums {
@@ -90,6 +93,7 @@ impl Sums {
         self.remeasured.add(&other.remeasured);
         self.additions += 1 + other.additions;
         self.checksum = self.checksum.wrapping_add(other.checksum);
+        self.derivatives.add(&other.derivatives);
         self.kriged.extend_from_slice(&other.kriged);
     }
 }
@@ -146,6 +150,8 @@ struct LogDeterminant {
 struct Defects {
     /// A bound on `|F|`, or at least on its eigenvalues.
     norm: f64,
+    /// A bound on `|F|` itself.
+    size: f64,
     /// The share of `z'z` that the quadratic form may be off by.
     remainder: f64,
     unseen: Unseen,
@@ -196,7 +202,19 @@ impl Defects {
         };
         let precise_error = sums.remeasured.parts.has(Parts::FORMS).then(|| setting.precise_error());
         let (remainder, entry_error) = (remainder / (1.0 - norm), setting.entry_error);
-        (Self { norm, remainder, unseen, entry_error, precise_error, sum_error, sites }, logdet)
+        (
+            Self {
+                norm,
+                size: size + unseen.norm,
+                remainder,
+                unseen,
+                entry_error,
+                precise_error,
+                sum_error,
+                sites,
+            },
+            logdet,
+        )
     }
 
     /// A bound on the 1-norm of a direction's `x`.

@@ -75,6 +75,12 @@ classes! {
     ExtendedCheck [] "check" "the check in double-double";
     ExtendedKriged [batch] "krige" "batch {batch} of the predictions in double-double";
 
+    Inverse [i, j] "gradient" "tile ({i}, {j}) of the inverse factor";
+    Drawn [t] "gradient" "block {t} of the drawn fields";
+    InverseTrace [row, column] "gradient" "the traces over group ({row}, {column}) of the inverse";
+    PatchTrace [patch] "gradient" "the traces of patch {patch}";
+    DerivativeForm [row, column] "gradient" "form ({row}, {column}) of the derivatives";
+
     Total [] "ending" "the check's sums";
     Form [i] "check" "the precise quadratic forms of block {i}";
     EntryErrors [i] "check" "the errors of the entries in tile row {i}";

@@ -7,7 +7,8 @@ use tile::{PANEL, Square};
 
 use crate::problem::Ordered;
 
-/// The matrix of some ordered sites. A site of the padding has variance 1, and is independent of all.
+/// The matrix of some ordered sites. A site of the padding has variance 1, and is independent of all,
+/// whatever the parameters.
 #[derive(Clone)]
 pub(crate) struct Entries {
     pub order: Arc<Ordered>,
@@ -23,7 +24,7 @@ impl Entries {
         if rows.end.max(columns.end) > n {
             for (j, entries) in columns.zip(panel) {
                 let padding = rows.clone().zip(entries).filter(|&(i, _)| i.max(j) >= n);
-                padding.for_each(|(i, entry)| *entry = f64::from(i == j));
+                padding.for_each(|(i, entry)| *entry = f64::from(i == j && !self.covariance.is_derivative()));
             }
         }
     }

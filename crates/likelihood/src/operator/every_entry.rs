@@ -14,6 +14,7 @@ use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision};
 
 use super::Operator;
 use super::entries::Entries;
+use super::forms::Forms;
 use super::spans::{Spans, add_squares};
 use crate::check::Sums;
 use crate::faults::{self, Place};
@@ -23,7 +24,7 @@ use crate::setup::Setup;
 use crate::tiled::grid;
 
 /// The cells along a side of what is generated at once. It stays in the second-level cache.
-const SIDE: usize = 2 * SIBLINGS;
+pub(super) const SIDE: usize = 2 * SIBLINGS;
 /// A product generates at most about this many entries, which takes a second or two.
 const PRODUCT_ENTRIES: f64 = 6e8;
 /// With fewer products than this, a node with many workers could not keep them busy.
@@ -32,7 +33,7 @@ const FEWEST_PRODUCTS: usize = 64;
 /// How the pairs of spans are cut into products and dealt over a gang.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Products {
-    spans: Spans,
+    pub(super) spans: Spans,
     pub grid: Grid,
     /// A node's pairs are cut into this many parts each way.
     parts: usize,
@@ -57,20 +58,30 @@ impl Products {
         (spans.div_ceil(rows) + spans.div_ceil(columns)).min(spans) * self.spans.size
     }
 
-    fn all(&self) -> impl Iterator<Item = [usize; 2]> + Send + use<> {
+    pub(super) fn all(&self) -> impl Iterator<Item = [usize; 2]> + Send + use<> {
         let [rows, columns] = self.counts();
         iproduct!(0..rows, 0..columns).map(Into::into)
     }
 
     /// The pairs of spans of a product. Of `(i, j)` and `(j, i)` just one is in any: each span takes the half
     /// that follow it round a ring, so that every product has about as many.
-    fn pairs(&self, [row, column]: [usize; 2]) -> impl Iterator<Item = [usize; 2]> + use<> {
+    pub(super) fn pairs(&self, [row, column]: [usize; 2]) -> impl Iterator<Item = [usize; 2]> + use<> {
         let (spans, [rows, columns]) = (self.spans.count(), self.counts());
         let all = iproduct!((row..spans).step_by(rows), (column..spans).step_by(columns));
         all.map(Into::into).filter(move |&[i, j]: &[usize; 2]| {
             let twice_ahead = 2 * ((j + spans - i) % spans);
             twice_ahead < spans || (twice_ahead == spans && i < j)
         })
+    }
+
+    pub(super) fn home(&self, [row, column]: [usize; 2]) -> Home {
+        let home = self.grid.home(row, column);
+        Home { strand: home.strand * self.parts + column / self.grid.cols, ..home }
+    }
+
+    /// The vectors on the spans of a product's pair, if it has so many.
+    pub(super) fn inputs(&self, at: [usize; 2], nth: usize) -> Inputs {
+        inputs(self.pairs(at).nth(nth).into_iter().flatten().map(|span| Class::Probes.at([span])))
     }
 
     /// Whether a node's products can give anything to a span: it is in the span's row or column of the grid.
@@ -103,6 +114,15 @@ impl Operator for EveryEntry {
         self.products.all().map(|at| Class::Product.at(at)).collect()
     }
 
+    fn add_forms(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
+        graph.add(Forms {
+            products: self.products,
+            setup: self.setup.clone(),
+            order: self.entries.order.clone(),
+        });
+        self.products.all().map(|at| Class::DerivativeForm.at(at)).collect()
+    }
+
     fn terms(&self, span: usize) -> Vec<Tile> {
         let shares = (0..self.products.grid.nodes()).map(|node| [span, node]);
         shares.filter(|&at| self.products.has_share(at)).map(|at| Class::Share.at(at)).collect()
@@ -132,10 +152,8 @@ impl TaskClass<2> for EveryEntry {
         self.products.all()
     }
 
-    fn home(&self, [row, column]: [usize; 2]) -> Home {
-        let Products { grid, parts, .. } = self.products;
-        let home = grid.home(row, column);
-        Home { strand: home.strand * parts + column / grid.cols, ..home }
+    fn home(&self, at: [usize; 2]) -> Home {
+        self.products.home(at)
     }
 
     fn rank(&self, [row, column]: [usize; 2]) -> u64 {
@@ -151,7 +169,7 @@ impl TaskClass<2> for EveryEntry {
     }
 
     fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
-        inputs(self.products.pairs(at).nth(step).into_iter().flatten().map(|span| Class::Probes.at([span])))
+        self.products.inputs(at, step)
     }
 
     fn plan(&self, at: [usize; 2], step: usize, _: &[&Summary]) -> Plan<Self::Task> {

@@ -5,6 +5,7 @@
 
 mod entries;
 mod every_entry;
+mod forms;
 mod spans;
 
 pub(crate) use self::entries::Entries;
@@ -16,6 +17,9 @@ use crate::graph::{LikelihoodGraph, Tile};
 pub(crate) trait Operator: Send + Sync {
     /// Adds its task classes. Returns the tiles that have a part of the check's sums.
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile>;
+
+    /// Adds the classes that take `X' D X` for each of the setup's derivatives `D`. Returns the tiles with those sums.
+    fn add_forms(&self, graph: &mut LikelihoodGraph) -> Vec<Tile>;
 
     /// The tiles that add up to `Sigma X` on a span. Some may come to nothing.
     fn terms(&self, span: usize) -> Vec<Tile>;

@@ -111,7 +111,8 @@ impl Attempt {
             problem.design(&self.request.mean)?,
             self.method,
             self.retries.len() as u32,
-        ))
+        )
+        .with_gradient(problem, &self.request))
     }
 
     /// The probes that it takes, unless its pilot asks for more. A second try takes the most: they cost less than

@@ -22,6 +22,10 @@ const SHARE: f64 = 0.7;
 const SMALL: f64 = 0.1;
 /// Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
 const MOST_SIZE: f64 = 30.0;
+/// A gradient is off by about an eigenvalue of `F` times the misfit, in standard errors. That is to stay below this.
+const GRADIENT_AIM: f64 = 0.01;
+/// But far from any maximum, the budget is tightened for it by no more than this.
+const MOST_FOR_GRADIENT: f64 = 100.0;
 
 /// Also sets how many probes the check takes. A budget of zero stands for all double. Fails if the matrix is plainly singular.
 pub(crate) fn choose(
@@ -51,8 +55,14 @@ pub(crate) fn choose(
                 setup.probes = Probes::MOST;
             }
             let allowed = SHARE * 2.0 * TOLERANCE * n * size.min(MOST_SIZE);
+            let for_gradient = (GRADIENT_AIM / misfit.max(1.0)).powi(2) * n / SITES_A_RANK;
             let misfit = misfit.max(1.0) * (MOST_SIZE / size).min(1.0);
-            Ok(setup.probes.tolerated(allowed, n / SITES_A_RANK, misfit))
+            let budget = setup.probes.tolerated(allowed, n / SITES_A_RANK, misfit);
+            Ok(if setup.gradient.is_empty() {
+                budget
+            } else {
+                for_gradient.clamp(budget / MOST_FOR_GRADIENT, budget)
+            })
         }
         Layout::Extended(_) => Ok(0.0),
         Layout::Whole(tiling) => {

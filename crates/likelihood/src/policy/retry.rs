@@ -121,7 +121,12 @@ impl Failed<'_> {
         let Attempt { request, budget, .. } = self.attempt;
         let is_possible =
             request.model.family().expansions().is_some() && self.order.rows.len() <= extended::MOST_SITES;
-        if !is_possible || *budget == Budget::Extended || otherwise == Refusal::Overflow {
+        // There is no gradient in double-double.
+        if !is_possible
+            || !request.gradient.is_empty()
+            || *budget == Budget::Extended
+            || otherwise == Refusal::Overflow
+        {
             return Verdict::Refused(otherwise);
         }
         Verdict::Again(Attempt { budget: Budget::Extended, memory_factor: 1.0, ..self.next(reason) })

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
 use crate::graph::Interval;
-use crate::queries::{Coefficients, Prediction};
+use crate::queries::{Coefficients, Gradient, Prediction};
 use crate::report::{Report, Retry};
 
 /// What an attempt comes to.
@@ -32,6 +32,8 @@ pub struct Answer {
     pub error_bound: f64,
     /// Unless the mean is zero.
     pub coefficients: Option<Coefficients>,
+    /// By the parameters that were asked for, which may be none.
+    pub gradient: Gradient,
     /// If new sites were given.
     pub prediction: Option<Prediction>,
     /// Of every bit of the factor.

@@ -1,10 +1,13 @@
 //! What is read off a checked factor besides the log-likelihood, in the units of the data.
 
 mod coefficients;
+mod gradient;
+mod information;
 mod kriging;
 mod prediction;
 
 pub use self::coefficients::Coefficients;
+pub use self::gradient::Gradient;
 pub(crate) use self::kriging::Kriging;
 pub(crate) use self::prediction::Targets;
 pub use self::prediction::{MAX_NEW_SITES, Prediction};

@@ -40,10 +40,12 @@ impl Update {
     /// What to subtract, given the copies that were planned.
     pub(crate) fn terms<'a>(&'a self, operands: &'a [Held]) -> impl Iterator<Item = Term<'a>> {
         let (row, column) = operands.split_at(self.row_reads);
-        self.parts.iter().map(move |part| Term {
+        // The last column of tiles may be narrower than the rule's.
+        let strips = row[0].numbers().cols().div_ceil(tile::STRIP);
+        self.parts.iter().filter(move |part| part.strips.start < strips).map(move |part| Term {
             a: operand(row, part.precision),
             b: operand(column, part.precision),
-            strips: part.strips.clone(),
+            strips: part.strips.start..part.strips.end.min(strips),
         })
     }
 

@@ -3,6 +3,7 @@
 
 pub(crate) mod cholesky;
 pub(crate) mod forecast;
+pub(crate) mod inverse;
 pub(crate) mod kernels;
 pub(crate) mod probing;
 mod rule;

@@ -7,9 +7,10 @@ use super::basis::Basis;
 use super::matrix::Matrix;
 use super::shape::Shape;
 use super::wavelets;
+use crate::check::Term;
 use crate::graph::Failure;
 use crate::operator::Entries;
-use crate::setup::Setup;
+use crate::setup::{DERIVATIVE_SLACK, Setup};
 
 pub(super) struct Context {
     pub setup: Arc<Setup>,
@@ -18,6 +19,9 @@ pub(super) struct Context {
     /// What the regressions aim to keep `|F|^2` below.
     pub budget: f64,
     pub matrix: Matrix,
+    /// Those of the setup's derivatives that are generated.
+    pub derivatives: Vec<(Term, Matrix)>,
+    identity: OnceLock<Matrix>,
     data: OnceLock<Vec<Vec<Vec<f64>>>>,
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
@@ -25,10 +29,34 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64) -> Self {
-        let entries = Entries { order: basis.order.clone(), covariance: setup.covariance.clone() };
-        let matrix = Matrix::new(basis.clone(), entries, &shape, budget);
-        let (data, has_given_up) = Default::default();
-        Self { setup, basis, shape, budget, matrix, data, has_given_up }
+        let matrix_of = |covariance: &Arc<covariance::Covariance>, budget| {
+            let entries = Entries { order: basis.order.clone(), covariance: covariance.clone() };
+            Matrix::new(basis.clone(), entries, &shape, budget)
+        };
+        let matrix = matrix_of(&setup.covariance, budget);
+        let derivatives =
+            setup.derivatives().map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * budget))).collect();
+        let (identity, data, has_given_up) = Default::default();
+        Self { setup, basis, shape, budget, matrix, derivatives, identity, data, has_given_up }
+    }
+
+    /// The matrix, and then its derivatives.
+    pub fn matrices(&self) -> impl Iterator<Item = &Matrix> {
+        [&self.matrix].into_iter().chain(self.derivatives.iter().map(|(_, matrix)| matrix))
+    }
+
+    /// The derivative by the nugget: the identity, but for the padding.
+    pub fn identity(&self) -> &Matrix {
+        self.identity.get_or_init(|| {
+            let (Self { setup, basis, shape, budget, .. }, model) = (self, self.setup.covariance.model());
+            let by_nugget = setup.covariance.derivative(model.index("nugget").expect("every model has one"));
+            Matrix::new(
+                basis.clone(),
+                Entries { order: basis.order.clone(), covariance: by_nugget.into() },
+                shape,
+                *budget,
+            )
+        })
     }
 
     /// The data in the wavelet basis: by vector, then by level, with the coarse variables last.

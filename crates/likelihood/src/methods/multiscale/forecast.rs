@@ -56,6 +56,17 @@ pub(crate) fn cost(
     }
 }
 
+/// With this many derivatives to generate. Each takes about half as long as the likelihood, and has a matrix of its own.
+pub(crate) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost {
+    let generated = generated as f64;
+    Cost {
+        seconds: cost.seconds * (1.0 + generated / 2.0),
+        bytes_moved: cost.bytes_moved + 2.0 * shape.tiling.bytes_moved(),
+        bytes: cost.bytes + 8.0 * shape.tiling.entries(),
+        bytes_per_node: cost.bytes_per_node + generated * Matrix::bytes(shape) as f64,
+    }
+}
+
 /// What a node has resident, if it has `set_aside` this much for `n` sites.
 pub(crate) fn resident_bytes(set_aside: f64, n: usize) -> f64 {
     set_aside + UNCOUNTED_BYTES * n as f64

@@ -108,6 +108,6 @@ impl Factor for Multiscale {
             .tiling
             .least_receive_bytes(vectors)
             .max(doubles(vectors, sites))
-            .max(classes::band::most_bytes(shape))
+            .max(classes::band::most_bytes(shape) * (1 + self.setup.derivatives().count() as u64))
     }
 }

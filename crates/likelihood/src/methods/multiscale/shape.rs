@@ -63,6 +63,11 @@ impl Shape {
         self.spans.sites
     }
 
+    /// Whether any site under a cell of a level is padding.
+    pub fn has_padding(&self, level: usize, cell: usize) -> bool {
+        (cell + 1) * Hierarchy::sites_in_cell(level) > self.n
+    }
+
     /// The cells above the top level that are in a tile row of the coarse matrix.
     pub fn coarse_cells(&self, t: usize) -> Range<usize> {
         let rows = self.tiling.rows(t);

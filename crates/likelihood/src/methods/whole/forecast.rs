@@ -27,3 +27,9 @@ pub(crate) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites:
 pub(crate) fn resident_bytes(set_aside: f64, received: f64) -> f64 {
     (set_aside + (received / 4.0).min(USUAL_RECEIVE_BUDGET)) * (1.0 + ALLOCATOR_WASTE)
 }
+
+/// The inverse factor is about as dense as the factor. It and the inverse each take about as long again.
+pub(crate) fn with_gradient(cost: Cost, tiling: &Tiling, denser: f64) -> Cost {
+    let bytes = cost.bytes + tiling.factor_bytes(denser);
+    Cost { seconds: 3.0 * cost.seconds, bytes_moved: 3.0 * cost.bytes_moved, bytes, ..cost }
+}

@@ -3,6 +3,7 @@
 //! Sites are ordered coarse to fine, so that far tiles of the factor vanish. The check is of first order: its sweeps
 //! generate every tile of the matrix afresh.
 
+mod derivatives;
 pub(crate) mod forecast;
 mod matrix;
 mod sample;
@@ -18,7 +19,7 @@ use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::problem::{Ordered, Problem};
 use crate::remeasure::{EntryErrors, Forms};
 use crate::setup::Setup;
-use crate::tiled::{Arithmetic, Rule, Tiling, grid, probing};
+use crate::tiled::{Arithmetic, Rule, Tiling, grid, inverse, probing};
 
 /// Tile indices are 16 bits wide. No cluster could hold this many tiles anyway.
 const MOST_TILES: usize = 30_000;
@@ -61,7 +62,18 @@ impl Factor for Whole {
             scouting.add_to(graph, &self.rule, &setup.covariance, &sites.samples);
         }
         graph.expect([(Stage::Factor, 0.8), (Stage::Back, 0.05), (Stage::Check, 0.15)]);
-        probing::measured(tiling).collect()
+        let mut measured: Vec<_> = probing::measured(tiling).collect();
+        if !setup.gradient.is_empty() {
+            graph.expect([(Stage::Inverse, 1.0), (Stage::InverseTrace, 1.0)]);
+            measured.extend(inverse::add_to(
+                graph,
+                *tiling,
+                self.rule.clone(),
+                setup.vectors(),
+                self.matrix.clone(),
+            ));
+        }
+        measured
     }
 
     fn add_remeasuring(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {

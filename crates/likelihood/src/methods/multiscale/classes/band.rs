@@ -19,10 +19,10 @@ use crate::methods::multiscale::shape::Shape;
 const FIRST_SHARED: usize = 2;
 /// The predictors of a block are seldom more neighbours away than this.
 const HOPS: usize = 5;
-/// The most pairs that a band's tile carries, which is about twice the usual.
+/// The most pairs that a band's tile carries of one matrix, which is about twice the usual.
 const MOST_SENT: usize = 3_500;
 
-/// The most that a node receives of these tiles in one step.
+/// The most that a node receives of these tiles in one step, for each matrix.
 pub(crate) fn most_bytes(shape: &Shape) -> u64 {
     let cells =
         if shape.nodes > 1 && shape.levels >= FIRST_SHARED { shape.cells_in(FIRST_SHARED) } else { 0 };
@@ -74,7 +74,8 @@ impl TaskClass<1> for Band {
     }
 
     fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        inputs([gathered(self.0.shape.patch(at[0]).0, self.home(at).node).unwrap_or(Class::Patch.at(at))])
+        let last = if self.0.setup.gradient.is_empty() { Class::Patch } else { Class::PatchTrace };
+        inputs([gathered(self.0.shape.patch(at[0]).0, self.home(at).node).unwrap_or(last.at(at))])
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
@@ -90,9 +91,15 @@ impl TaskClass<1> for Band {
         let (Context { shape, matrix, .. }, readers) = (&*self.0, self.readers(patch));
         self.0.is_worth_going_on()?;
         let ((below, rows), mut pairs) = (shape.patch(patch), Vec::new());
-        matrix.make_band(below + 1, rows, |near| pairs.extend((!readers.is_empty()).then_some(*near)));
+        for (nth, matrix) in self.0.matrices().enumerate() {
+            let first = pairs.len();
+            matrix.make_band(below + 1, rows.clone(), |near| {
+                pairs.extend((!readers.is_empty()).then_some(*near))
+            });
+            pairs.truncate(first + MOST_SENT);
+            pairs[first..].iter_mut().for_each(|near| near.matrix = nth as u64);
+        }
         matrix.check_what_was_used()?;
-        pairs.truncate(MOST_SENT);
         if pairs.is_empty() {
             return announce(Summary::Nothing);
         }
@@ -187,7 +194,8 @@ impl TaskClass<2> for Bands {
             for near in
                 bytemuck::cast_slice(step.operand(0).all_squares()).chunks(size_of::<Near>()).take(pairs)
             {
-                self.0.matrix.adopt(level, &bytemuck::pod_read_unaligned(near));
+                let near: Near = bytemuck::pod_read_unaligned(near);
+                self.0.matrices().nth(near.matrix as usize).ok_or(Failure::Damaged)?.adopt(level, &near);
             }
         }
         Ok(None)

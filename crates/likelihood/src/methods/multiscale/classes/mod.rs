@@ -12,6 +12,7 @@
 //! | `CoarseResidual` | span                | its `Residual`                | the coarse variables, for the Defect sweep |
 //! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
 //! | `Audit`          |                     | its `Patch`                   | its sources' fingerprint, and their error  |
+//! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //!
 //! Vectors have a vector to a row, the data first. In the wavelet basis a span has the cells of each level in turn,
 //! and last the coarse ones.
@@ -25,13 +26,14 @@ mod patch;
 mod patch_check;
 mod probes;
 mod residual;
+mod traces;
 
 use std::sync::Arc;
 
 use super::context::Context;
-use crate::graph::{Class, LikelihoodGraph, Tile};
+use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::operator::Operator;
-use crate::tiled::{Rule, probing, sweep};
+use crate::tiled::{Rule, inverse, probing, sweep};
 
 /// Returns the tiles that have a part of the check's sums.
 pub(super) fn add_to(
@@ -46,7 +48,7 @@ pub(super) fn add_to(
     graph.add(band::Band(context.clone()));
     graph.add(band::Bands(context.clone()));
     graph.add(matrix.clone());
-    probing::add_to(graph, tiling, all_double, &context.setup, matrix);
+    probing::add_to(graph, tiling, all_double.clone(), &context.setup, matrix.clone());
     graph.add(probes::OnSpan(context.clone()));
     let products = operator.add_to(graph);
     let terms = (0..shape.spans.count()).map(|span| operator.terms(span)).collect();
@@ -56,6 +58,15 @@ pub(super) fn add_to(
     graph.add(patch_check::PatchChecks(context.clone()));
     graph.add(audit::Audits(context.clone()));
 
+    let mut for_gradient = Vec::new();
+    if !context.setup.gradient.is_empty() {
+        graph.expect([(Stage::InverseTrace, 0.3), (Stage::DerivativeForm, 0.4)]);
+        graph.add(traces::PatchTraces(context.clone()));
+        for_gradient.extend((0..shape.patches()).map(|patch| Class::PatchTrace.at([patch])));
+        for_gradient.extend(inverse::add_to(graph, tiling, all_double, context.setup.vectors(), matrix));
+        for_gradient.extend(operator.add_forms(graph));
+    }
+
     let each = |class: Class, count: usize| (0..count).map(move |nth| class.at([nth]));
     (probing::measured(&tiling).chain(coarse::all(&tiling).map(|at| Class::Coarse.at(at))))
         .chain(products)
@@ -63,5 +74,6 @@ pub(super) fn add_to(
         .chain(each(Class::PatchCheck, shape.patches()))
         .chain(each(Class::Audit, shape.patches()))
         .chain(each(Class::Defect, tiling.tiles()))
+        .chain(for_gradient)
         .collect()
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{Dense, Precision};
+use tile::{Dense, Original, Precision};
 
 use crate::check::Sums;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
@@ -69,7 +69,13 @@ impl TaskClass<1> for Residuals {
                 Task::Add => product.add(step.operand(0)),
                 Task::Analyse => {
                     let grams = setup.measure(&basis.order, shape.spans.range(span), step.operand(0));
-                    let sums = Summary::of_sums(Sums { grams, ..Sums::default() });
+                    let mut sums = Sums { grams, ..Sums::default() };
+                    if !setup.gradient.is_empty() {
+                        let (first, y) = (shape.spans.range(span).start, Original::from(product.clone()));
+                        sums.derivatives =
+                            setup.measure_drawn(&basis.order, first, step.operand(0), y.whole());
+                    }
+                    let sums = Summary::of_sums(sums);
                     return finish(sums, node.keep(self.analyse(span, product))?);
                 }
             }

@@ -21,7 +21,9 @@ pub(crate) struct Near {
     pair: Pair,
     witness: Witness,
     cells: [u64; 2],
-    padding: [u64; 3],
+    /// Its place among [all the matrices](super::super::context::Context::matrices).
+    pub matrix: u64,
+    padding: [u64; 2],
 }
 
 impl Matrix {

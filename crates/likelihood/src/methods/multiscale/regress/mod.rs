@@ -3,7 +3,9 @@
 mod nearby;
 mod regression;
 mod selection;
+mod tracer;
 mod workspace;
 
 pub(super) use self::regression::{HOPELESS, Regression, Regressor};
+pub(super) use self::tracer::Tracer;
 pub(super) use self::workspace::Workspace;

@@ -1,0 +1,63 @@
+//! Gradients, as they are asked for and answered.
+
+use std::collections::BTreeMap;
+
+use covariance::Model;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Error, Parameters, invalid};
+
+/// Which derivatives of the log-likelihood are wanted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "`gradient` must be true, false or a list of parameters' names")]
+pub enum GradientBy {
+    /// By every parameter, or by none.
+    All(bool),
+    /// By these. Leaving out the range or a shape parameter saves work.
+    Some(Vec<String>),
+}
+
+impl GradientBy {
+    /// The places of those parameters in the model, in order.
+    pub fn places(&self, model: &Model) -> Result<Vec<usize>, Error> {
+        let all = 0..model.values().len();
+        match self {
+            Self::All(is_wanted) => Ok(all.filter(|_| *is_wanted).collect()),
+            Self::Some(names) => {
+                let named: Result<Vec<_>, _> = names.iter().map(|name| model.index(name)).collect();
+                named.map(|named| all.filter(|place| named.contains(place)).collect()).map_err(invalid)
+            }
+        }
+    }
+}
+
+/// What an evaluation has if it was asked for its gradient.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Derivatives {
+    /// The derivative of `loglik` by each parameter, in that parameter's units.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gradient: Option<Parameters>,
+    /// Fisher's expected information, by the names of two parameters. It is an estimate, good to about a tenth.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub information: Option<BTreeMap<String, Parameters>>,
+    /// A bound on the gradient's error `e` in standard errors: on `sqrt(e' inv(information) e)`. It is left out if the
+    /// information is singular.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gradient_error_bound: Option<f64>,
+}
+
+impl Derivatives {
+    /// Of an evaluation at these `parameters`, which are in their model's order.
+    pub fn new(gradient: &likelihood::Gradient, parameters: &Parameters) -> Self {
+        let all: Vec<_> = parameters.iter().map(|(name, _)| name).collect();
+        let names = || gradient.parameters.iter().map(|&place| all[place]);
+        let named = |values: &[f64]| names().zip(values.iter().copied()).collect();
+        let rows = names().zip(&gradient.information).map(|(name, row)| (name.into(), named(row)));
+        Self {
+            gradient: Some(named(&gradient.of_loglik())),
+            information: Some(rows.collect()),
+            gradient_error_bound: gradient.error_bound,
+        }
+    }
+}

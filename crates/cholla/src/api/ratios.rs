@@ -1,0 +1,37 @@
+//! What a fit finds by likelihood ratios: intervals and a test.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Parameters;
+
+/// A profile likelihood interval: the values of one parameter that a likelihood-ratio test would not reject.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Interval {
+    /// The parameter's.
+    pub name: String,
+    /// The confidence level, such as 0.95.
+    pub level: f64,
+    /// Null if it lies beyond the bound of the search, or was not found; a warning says which.
+    pub lower: Option<f64>,
+    /// Likewise.
+    pub upper: Option<f64>,
+}
+
+/// A likelihood-ratio test of the hypothesis that some parameters have given values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RatioTest {
+    /// Those values.
+    pub hypothesis: Parameters,
+    /// The estimates under the hypothesis.
+    pub parameters: Parameters,
+    /// The log-likelihood there.
+    pub loglik: f64,
+    /// Twice the amount by which that is below the fit's.
+    pub statistic: f64,
+    /// The number of parameters that are tested.
+    pub degrees_of_freedom: u64,
+    /// From the chi-squared distribution. If a value is at an end of its domain, such as a nugget of zero, from an even
+    /// mixture with one degree of freedom fewer.
+    pub p_value: f64,
+}

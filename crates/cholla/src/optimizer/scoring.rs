@@ -1,0 +1,169 @@
+//! Safeguarded Fisher scoring: the climb to the maximum of one space. See `journal/scoring.md`.
+//!
+//! Each step maximizes a quadratic model within the bounds and a trust region. The model's curvature is Fisher's
+//! information, corrected along the last step by what the gradient did there. The climb ends when the model
+//! predicts too little gain.
+
+use covariance::Model;
+use tile::dot;
+
+use super::quadratic::Quadratic;
+use super::space::{Point, Space, moved};
+use super::value::Value;
+use crate::api::Error;
+
+/// The trust region at first and at most, in the space's coordinates. Gains are predicted within the first.
+const RADIUS: (f64, f64) = (1.5, 6.0);
+/// The curvature seen along a step is believed only within this factor of Fisher's.
+const MOST_CORRECTION: f64 = 8.0;
+/// A step that is shorter, in squared standard errors, shows more of the gradient's errors than of the curvature.
+const SHORTEST_SECANT: f64 = 1e-3;
+/// So many refusals mean a wall, which it is dear to creep up to.
+const MOST_REFUSALS: usize = 6;
+/// So many steps in a row that gain nothing mean that the model is no guide.
+const MOST_SETBACKS: usize = 5;
+/// Where to try when the start is refused: these shares of the way to the plain guess, with this factor on its nugget.
+const RETREATS: [(f64, f64); 3] = [(0.25, 1.0), (1.0, 1.0), (1.0, 1e3)];
+
+/// One climb.
+#[derive(Clone, Debug)]
+pub struct Climb {
+    pub space: Space,
+    start: Model,
+    /// It ends when the predicted gain in log-likelihood is below this.
+    tolerance: f64,
+    best: Option<Point>,
+    radius: f64,
+    /// Steps since the best point was found.
+    setbacks: usize,
+    refusals: Vec<Error>,
+    next: Next,
+}
+
+/// What a climb wants.
+#[derive(Clone, Debug)]
+pub enum Next {
+    /// An evaluation of this model.
+    Try(Model),
+    /// Nothing: the best point is the maximum. One more step would end at these coordinates.
+    Peak(Vec<f64>),
+    /// Nothing: it can get no further, though the model promises more.
+    Stuck,
+}
+
+impl Climb {
+    pub fn new(space: Space, start: Model, tolerance: f64) -> Self {
+        let (best, refusals, next) = (None, Vec::new(), Next::Try(start));
+        Self { space, start, tolerance, best, radius: RADIUS.0, setbacks: 0, refusals, next }
+    }
+
+    pub fn next(&self) -> &Next {
+        &self.next
+    }
+
+    /// At its best scale.
+    pub fn best(&self) -> Option<&Point> {
+        self.best.as_ref()
+    }
+
+    pub fn refusals(&self) -> &[Error] {
+        &self.refusals
+    }
+
+    /// Takes the outcome of what it wanted to try.
+    pub fn tell(&mut self, outcome: Result<Value, Error>) {
+        let Next::Try(tried) = self.next else { return };
+        self.next = match outcome {
+            Ok(value) => {
+                let factor = self.space.scale.best_factor(&value.model, value.quadratic);
+                self.after(self.space.point(self.space.scale.times(value, factor)))
+            }
+            Err(error) => {
+                self.refusals.push(error);
+                self.after_refusal(&tried)
+            }
+        };
+    }
+
+    fn after(&mut self, point: Point) -> Next {
+        let Some(best) = self.best.take() else { return self.step_from(point.local.clone(), point) };
+        let step = moved(&point.x, &best.x, -1.0);
+        let (gained, length) = (point.value.loglik - best.value.loglik, longest(&step));
+        if gained > 0.0 {
+            if gained > 0.5 * best.local.gain(&step) {
+                self.radius = self.radius.max(2.0 * length).min(RADIUS.1);
+            }
+            self.setbacks = 0;
+            return self.step_from(corrected(&point, &best), point);
+        }
+        self.setbacks += 1;
+        // A straight step leaves a curved ridge. The point may then be lower, and yet be one step from a higher one.
+        let model = corrected(&point, &best);
+        let back = model.best_step(&self.space.room(&point.x, length / 2.0));
+        let is_beside_ridge = self.setbacks == 1 && gained + model.gain(&back) > best.local.gain(&step) / 4.0;
+        let slope = dot(&best.local.gradient, &step);
+        // The peak of the parabola through both values.
+        let share = slope / (2.0 * (slope - gained));
+        if slope * share / 2.0 < self.tolerance && length > 0.0 {
+            let model = corrected(&best, &point);
+            if let peak @ Next::Peak(_) = self.step_from(model, best.clone()) {
+                return peak;
+            }
+        }
+        let next = match is_beside_ridge {
+            true => Next::Try(self.space.model(&moved(&point.x, &back, 1.0))),
+            false => self.backtrack(&best, &step, if share > 0.1 { share } else { 0.1 }),
+        };
+        self.best = Some(best);
+        next
+    }
+
+    fn step_from(&mut self, model: Quadratic, point: Point) -> Next {
+        let step = model.best_step(&self.space.room(&point.x, RADIUS.0));
+        let next = if model.gain(&step) < self.tolerance {
+            Next::Peak(moved(&point.x, &step, 1.0))
+        } else {
+            let step = model.best_step(&self.space.room(&point.x, self.radius));
+            self.attempt(&moved(&point.x, &step, 1.0))
+        };
+        self.best = Some(point);
+        next
+    }
+
+    fn backtrack(&mut self, from: &Point, step: &[f64], share: f64) -> Next {
+        self.radius = self.radius.min((share * longest(step)).max(self.radius / 4.0));
+        self.attempt(&moved(&from.x, step, share))
+    }
+
+    fn attempt(&self, x: &[f64]) -> Next {
+        let model = self.space.model(x);
+        let has_hope = self.setbacks < MOST_SETBACKS && self.refusals.len() < MOST_REFUSALS;
+        if has_hope && model.validate().is_ok() { Next::Try(model) } else { Next::Stuck }
+    }
+
+    fn after_refusal(&mut self, tried: &Model) -> Next {
+        if let Some(best) = self.best.clone() {
+            return self.backtrack(&best, &moved(&self.space.coordinates(tried), &best.x, -1.0), 1.0 / 3.0);
+        }
+        let Some(&(share, noise)) = RETREATS.get(self.refusals.len() - 1) else { return Next::Stuck };
+        let guess = self.space.guess.with("nugget", noise * self.space.guess.nugget());
+        let [from, to] = [self.start, guess].map(|model| self.space.coordinates(&model));
+        self.attempt(&moved(&from, &moved(&to, &from, -1.0), share))
+    }
+}
+
+/// The model at `point`, with its curvature towards `other` as their gradients show it. Where the covariance does not
+/// suit the data, or hardly shows in them, Fisher's information can be far from the true curvature.
+pub fn corrected(point: &Point, other: &Point) -> Quadratic {
+    let (step, mut model) = (moved(&point.x, &other.x, -1.0), point.local.clone());
+    let seen = dot(&other.local.gradient, &step) - dot(&point.local.gradient, &step);
+    let expected = (model.squared_length(&step) + other.local.squared_length(&step)) / 2.0;
+    if model.squared_length(&step) > SHORTEST_SECANT {
+        model.stiffen(&step, (seen / expected).clamp(1.0 / MOST_CORRECTION, MOST_CORRECTION));
+    }
+    model
+}
+
+fn longest(step: &[f64]) -> f64 {
+    step.iter().fold(0.0, |most, along| along.abs().max(most))
+}

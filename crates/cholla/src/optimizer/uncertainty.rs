@@ -1,0 +1,87 @@
+//! Standard errors of the covariance parameters.
+//!
+//! The information is inverted in the search's coordinates, and carried over to the parameters by the delta method.
+//! Parameters on a bound are taken as known.
+
+use covariance::{Model, SmallFactor};
+use tile::dot;
+
+use super::space::{Point, Space, moved};
+use crate::api::{Error, Estimates};
+
+/// The steps of the differences that give the observed information: in standard errors, and at most in coordinates.
+const STEP: (f64, f64) = (0.25, 0.1);
+
+/// Directions from a peak that are independent under Fisher's information, each one standard error long.
+#[derive(Clone, Debug)]
+pub struct Directions {
+    /// The axes that are not on a bound.
+    inside: Vec<usize>,
+    steps: Vec<Vec<f64>>,
+}
+
+impl Directions {
+    /// `limit` is where the search would have ended. Nothing if the likelihood is flat in some direction.
+    pub fn new(space: &Space, peak: &Point, limit: &[f64]) -> Option<Self> {
+        let is_inside = |&axis: &usize| space.bound(limit, axis).or(space.bound(&peak.x, axis)).is_none();
+        let inside: Vec<_> = (0..limit.len()).filter(is_inside).collect();
+        let curvature = |r: usize, c: usize| peak.local.curvature[inside[r]][inside[c]];
+        let factor = SmallFactor::new(inside.len(), inside.len(), curvature)?;
+        let step = |nth: usize| {
+            let mut step = vec![0.0; limit.len()];
+            let column = factor.backward((0..inside.len()).map(|row| f64::from(row == nth)).collect());
+            inside.iter().zip(column).for_each(|(&axis, entry)| step[axis] = entry);
+            step
+        };
+        let steps = (0..inside.len()).map(step).collect();
+        Some(Self { inside, steps })
+    }
+
+    /// A short step each way along every direction, whose gradients give the observed information.
+    pub fn stencil(&self, space: &Space, peak: &Point) -> Vec<Model> {
+        let ends = |step: &Vec<f64>| {
+            let share = share(space, peak, step);
+            [share, -share].map(|share| space.model(&moved(&peak.x, step, share)))
+        };
+        self.steps.iter().flat_map(ends).collect()
+    }
+
+    /// The same for the observed information, given the outcomes on the stencil. Nothing unless they show a peak.
+    pub fn observed(self, space: &Space, peak: &Point, stencil: &[Result<Point, Error>]) -> Option<Self> {
+        let stencil: Vec<_> = stencil.iter().map(|point| point.as_ref().ok()).collect::<Option<_>>()?;
+        let bend = |a: usize, b: usize| {
+            let slope = |end: usize| dot(&stencil[2 * a + end].local.gradient, &self.steps[b]);
+            (slope(1) - slope(0)) / (2.0 * share(space, peak, &self.steps[a]))
+        };
+        let count = self.steps.len();
+        let factor = SmallFactor::new(count, count, |a, b| (bend(a, b) + bend(b, a)) / 2.0)?;
+        let along = |axis: usize| factor.forward(self.steps.iter().map(|step| step[axis]).collect());
+        let by_axis: Vec<_> = (0..peak.x.len()).map(along).collect();
+        Some(Self {
+            steps: (0..count).map(|nth| by_axis.iter().map(|row| row[nth]).collect()).collect(),
+            ..self
+        })
+    }
+
+    /// The parameters that are free and not on a bound, with their covariance, unless that overflows.
+    pub fn estimates(&self, space: &Space, peak: &Point) -> Option<Estimates> {
+        let (jacobian, model, free) = (space.jacobian(&peak.x), peak.value.model, space.parameters());
+        let shown: Vec<_> = self.inside.iter().map(|&axis| free[axis]).collect();
+        let errors = |&parameter: &usize| -> Vec<f64> {
+            self.steps.iter().map(|step| dot(step, jacobian.iter().map(|row| &row[parameter]))).collect()
+        };
+        let errors: Vec<_> = shown.iter().map(errors).collect();
+        let estimates = Estimates::new(
+            shown.iter().filter_map(|&parameter| model.names().nth(parameter)).map(Into::into).collect(),
+            shown.iter().map(|&parameter| model.values()[parameter]).collect(),
+            errors.iter().map(|a| errors.iter().map(|b| dot(a, b)).collect()).collect(),
+        );
+        estimates.covariance.iter().flatten().all(|entry| entry.is_finite()).then_some(estimates)
+    }
+}
+
+/// The share of a direction that the stencil goes, which keeps both of its ends within the bounds.
+fn share(space: &Space, peak: &Point, step: &[f64]) -> f64 {
+    let limits = space.room(&peak.x, STEP.1).into_iter().zip(step).filter(|pair| *pair.1 != 0.0);
+    limits.map(|((down, up), along)| up.min(-down) / along.abs()).fold(STEP.0, f64::min)
+}

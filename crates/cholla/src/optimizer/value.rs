@@ -1,0 +1,83 @@
+//! What an evaluation tells a search, and what follows from it for every multiple of the covariance matrix.
+
+use covariance::Model;
+use likelihood::Gradient;
+
+use crate::api::{Estimates, Mean, Optimize};
+
+/// The likelihood at one model.
+#[derive(Clone, Debug)]
+pub struct Value {
+    /// Where it is.
+    pub model: Model,
+    /// The log-likelihood.
+    pub loglik: f64,
+    /// `v' inv(Sigma) v`.
+    pub quadratic: f64,
+    /// A bound on the absolute error of `loglik`.
+    pub error: f64,
+    /// By at least the parameters that are not fixed.
+    pub gradient: Gradient,
+    /// Of the mean, unless it is zero.
+    pub coefficients: Option<Estimates>,
+}
+
+/// Which multiple of an evaluated matrix a fit is after. The likelihood of one multiple gives that of all.
+#[derive(Clone, Copy, Debug)]
+pub struct Scale {
+    /// The sites, less the mean's coefficients under REML.
+    pub observations: f64,
+    variance: Option<f64>,
+    /// Only one above zero fixes the scale.
+    nugget: Option<f64>,
+}
+
+impl Scale {
+    /// For a fit to this many sites.
+    pub fn new(options: &Optimize, sites: usize) -> Self {
+        let terms = Mean::model(options.mean.as_ref().filter(|mean| mean.reml)).terms();
+        let nugget = options.fixed.get("nugget").filter(|&nugget| nugget > 0.0);
+        Self { observations: sites as f64 - terms as f64, variance: options.fixed.get("variance"), nugget }
+    }
+
+    /// The factor that restores a fixed variance or nugget to `model`, if there is one.
+    pub(super) fn fixed(&self, model: &Model) -> Option<f64> {
+        let by_variance = self.variance.map(|variance| variance / model.variance());
+        by_variance.or(self.nugget.map(|nugget| nugget / model.nugget()))
+    }
+
+    /// The best multiple of an evaluated model that the fit allows, and the log-likelihood there.
+    pub fn best(&self, model: Model, loglik: f64, quadratic: f64) -> (Model, f64) {
+        let factor = self.best_factor(&model, quadratic);
+        (model.scaled(factor), loglik + self.change(quadratic, factor))
+    }
+
+    pub(super) fn best_factor(&self, model: &Model, quadratic: f64) -> f64 {
+        self.fixed(model).unwrap_or(quadratic / self.observations)
+    }
+
+    /// A factor `c` adds `n log c` to the log-determinant, and divides the quadratic form by `c`.
+    fn change(&self, quadratic: f64, factor: f64) -> f64 {
+        -0.5 * (self.observations * libm::log(factor) + quadratic * (1.0 - factor) / factor)
+    }
+
+    /// What an evaluation of `factor` times the matrix would have given.
+    pub(super) fn times(&self, value: Value, factor: f64) -> Value {
+        let Value { model, loglik, quadratic, error, mut gradient, coefficients } = value;
+        gradient.of_quadratic.iter_mut().for_each(|derivative| *derivative /= factor);
+        let coefficients = coefficients.map(|Estimates { names, estimates, mut covariance, .. }| {
+            covariance.iter_mut().flatten().for_each(|entry| *entry *= factor);
+            Estimates::new(names, estimates, covariance)
+        });
+        let change = self.change(quadratic, factor);
+        Value {
+            model: model.scaled(factor),
+            loglik: loglik + change,
+            quadratic: quadratic / factor,
+            // The error may be all in the quadratic form. The change has a few roundings of its own.
+            error: error / factor.min(1.0) + 4.0 * f64::EPSILON * (loglik.abs() + quadratic + change.abs()),
+            gradient: gradient.divided(|index| model.scaled(factor).unit(index) / model.unit(index)),
+            coefficients,
+        }
+    }
+}

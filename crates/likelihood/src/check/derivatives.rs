@@ -1,0 +1,134 @@
+//! What the graph measures for the gradient, summed over sites. `queries/gradient.rs` says what becomes of it.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tile::{Cast, Dense, Original};
+
+use super::{Checked, Defects, Direction, Probes, accumulate};
+
+/// A symmetric matrix `D` that sums are taken of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Term {
+    /// The covariance matrix itself. With the identity it gives the derivative by the variance.
+    Covariance,
+    /// The derivative by the nugget.
+    Identity,
+    /// The [relative derivative](covariance::Covariance::relative_derivative) by the parameter at this place.
+    By(usize),
+}
+
+/// With `X = U [w G]`, and `Q` for the approximate inverse `U U'`. Padding takes no part in any `D`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DerivativeSums {
+    /// `tr(Q D)`.
+    traces: BTreeMap<Term, f64>,
+    /// Row by row, a matrix whose symmetric part is `X' D X`.
+    forms: BTreeMap<Term, Vec<f64>>,
+    /// Likewise of `Y' Q Y - X' Y`, where `Y = A X`, for the matrix `A` that is inverted by tiles. It would be zero if
+    /// `Q` were exact.
+    inverse_defect: Vec<f64>,
+    /// Some sites, each with its row of `Sigma X`.
+    pub landmarks: Vec<(u32, Vec<f64>)>,
+}
+
+impl DerivativeSums {
+    pub fn trace(&self, term: Term) -> f64 {
+        self.traces[&term]
+    }
+
+    /// Between the first few [vectors](Self::vectors).
+    pub fn form(&self, term: Term) -> Vec<f64> {
+        let (form, vectors) = (&self.forms[&term], self.vectors());
+        form.chunks(form.len().isqrt()).take(vectors).flat_map(|row| &row[..vectors]).copied().collect()
+    }
+
+    pub fn add_trace(&mut self, term: Term, trace: f64) {
+        *self.traces.entry(term).or_default() += trace;
+    }
+
+    /// Adds `weight x y'` to a form, for two blocks with a vector to a row. `y` may lack the last few.
+    pub fn add_form(&mut self, term: Term, weight: f64, x: &Cast, y: &Cast) {
+        accumulate(self.forms.entry(term).or_default(), &products(weight, x, y));
+    }
+
+    /// All that follows from a block of `X` and of `Y = Sigma X` that starts at site `first`. Columns from `real` on
+    /// are padding.
+    pub fn of_drawn(
+        first: usize,
+        real: usize,
+        x: &Cast,
+        y: &Cast,
+        is_landmark: impl Fn(usize) -> bool,
+    ) -> Self {
+        let x = Original::from(Dense::from_fn(
+            x.rows(),
+            x.cols(),
+            |r, c| if c < real { x.get(r, c) } else { 0.0 },
+        ));
+        let row = |c| ((first + c) as u32, (0..y.rows()).map(|r| y.get(r, c)).collect());
+        let landmarks = (0..real.min(y.cols())).filter(|&c| is_landmark(c)).map(row).collect();
+        let mut sums = Self { landmarks, ..Self::default() };
+        sums.add_form(Term::Covariance, 1.0, x.whole(), y);
+        sums.add_form(Term::Identity, 1.0, x.whole(), x.whole());
+        sums
+    }
+
+    /// How many vectors all the forms have. One that is dear may leave out the last probes.
+    pub fn vectors(&self) -> usize {
+        self.forms.values().map(Vec::len).min().unwrap_or(0).isqrt()
+    }
+
+    /// As [`Self::add_form`].
+    pub fn add_inverse_defect(&mut self, weight: f64, x: &Cast, y: &Cast) {
+        accumulate(&mut self.inverse_defect, &products(weight, x, y));
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        other.traces.iter().for_each(|(&term, &trace)| self.add_trace(term, trace));
+        other.forms.iter().for_each(|(&term, form)| accumulate(self.forms.entry(term).or_default(), form));
+        accumulate(&mut self.inverse_defect, &other.inverse_defect);
+        self.landmarks.extend_from_slice(&other.landmarks);
+    }
+}
+
+impl Checked {
+    /// A bound on `|inv(U) (x - inv(Sigma) v)|`, for a direction of the data.
+    pub fn solution_error(&self, along: &Direction) -> f64 {
+        (along.residual + along.z_error) / (1.0 - self.defects.norm)
+            + self.coefficient_error
+            + self.basis_error
+    }
+
+    /// What errors in the entries of a derivative can do to the gradient, if they are as large as the covariance's.
+    pub fn effect_of_entries(&self) -> f64 {
+        let Defects { unseen, entry_error, .. } = self.defects;
+        let forms =
+            self.basis.iter().chain([&self.residual]).map(|along| self.defects.absolute(along).powi(2));
+        (unseen.norm.max(unseen.trace) + entry_error * forms.sum::<f64>()) / 2.0
+    }
+
+    /// A bound on `|inv(U) (Q - inv(Sigma)) inv(U)'|`, for the `Q` behind the traces.
+    pub fn inverse_error(&self, sums: &DerivativeSums) -> f64 {
+        let vectors = sums.inverse_defect.len().isqrt();
+        let unit = |vector| (0..vectors).map(|other| f64::from(other == vector)).collect::<Vec<_>>();
+        let pairs = (self.residual.weights.len()..vectors).map(unit).tuple_combinations();
+        let squares: Vec<_> = pairs.map(|(g, h)| form(&sums.inverse_defect, &g, &h).powi(2)).collect();
+        let by_tiles =
+            Probes::FEWEST.overlap_margin * (squares.iter().sum::<f64>() / squares.len() as f64).sqrt();
+        (self.defects.size + by_tiles) / (1.0 - self.defects.norm).powi(2)
+    }
+}
+
+/// `a' M b`, with the symmetric part of a matrix that is given row by row.
+pub(crate) fn form(matrix: &[f64], a: &[f64], b: &[f64]) -> f64 {
+    let one_way =
+        |a: &[f64], b| matrix.chunks(a.len()).zip(a).map(|(row, a)| a * tile::dot(b, row)).sum::<f64>();
+    one_way(a, b) / 2.0 + one_way(b, a) / 2.0
+}
+
+fn products(weight: f64, x: &Cast, y: &Cast) -> Vec<f64> {
+    let products = Dense::product_transposed(x, y);
+    itertools::iproduct!(0..y.rows(), 0..y.rows()).map(|(a, b)| weight * products.get(a, b)).collect()
+}

@@ -1,0 +1,142 @@
+//! The gradient's traces `tr(U' D U)`, for the factor `U` as it is: the regressions are not differentiated.
+//!
+//! A patch's share takes the derivative `D` only where its blocks have rows. The coarse variables' share takes the
+//! inverse of the coarse matrix. The padding is independent of all and has variance 1, so it is taken off the trace
+//! against the covariance matrix.
+
+use std::sync::Arc;
+
+use ptg::{Form, Home};
+use tile::{BLANK, Cast, Dense, Original, PANEL, Precision, TARGET_PANELS, dot};
+
+use super::coarse::Coarse;
+use super::columns::{Block, announced, blocks};
+use crate::check::{DerivativeSums, Sums, Term};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
+use crate::graph::{Class, Held, Patch, Stage, Summary};
+use crate::methods::multiscale::context::Context;
+use crate::methods::multiscale::regress::{Tracer, Workspace};
+use crate::tiled::inverse::Differentiable;
+
+pub(super) struct PatchTraces(pub Arc<Context>);
+
+impl TaskClass<1> for PatchTraces {
+    type Task = Arc<Patch>;
+    type State = ();
+
+    const CLASS: Class = Class::PatchTrace;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.0.shape.patches()).map(|patch| [patch])
+    }
+
+    fn home(&self, [patch]: [usize; 1]) -> Home {
+        self.0.shape.home_of_patch(patch)
+    }
+
+    /// It follows its patch, as the bands above wait for both.
+    fn rank(&self, [patch]: [usize; 1]) -> u64 {
+        Stage::Regress.rank(patch, 6, 0)
+    }
+
+    fn progress(&self, [patch]: [usize; 1]) -> f64 {
+        patch as f64 / self.0.shape.patches() as f64
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Patch.at(at)])
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Arc<Patch>> {
+        Plan::Run(announced(inputs[0]))
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, node: &Node, [nth]: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
+        let (context, patch) = (&*self.0, steps[0].task);
+        context.is_worth_going_on()?;
+        let (level, mut sums) = (context.shape.patch(nth).0, DerivativeSums::default());
+        let blocks = || patch.quads.iter().zip(blocks(patch, steps[0].operand(0), context.setup.panels()));
+        // The patch's share of the log-determinant has its trace against the covariance matrix in it.
+        sums.add_trace(Term::Covariance, patch.sums.by_weights);
+        node.memory.workspaces().lend(|workspace: &mut Workspace| {
+            for (quads, Block { weights, .. }) in blocks() {
+                let panels = weights.chunks(weights.len() / TARGET_PANELS).enumerate();
+                let pivots = panels.flat_map(|(t, panel)| (0..PANEL).map(move |d| panel[t][d][d]));
+                let squares =
+                    weights.iter().map(|square| dot(square.as_flattened(), square.as_flattened())).sum();
+                let has_padding = |&quad: &u32| context.shape.has_padding(level + 1, quad as usize / PANEL);
+                let on_sites = match quads.iter().any(has_padding) {
+                    true => Tracer::new(context.identity(), level, workspace).trace(quads, weights),
+                    false => squares,
+                };
+                let from_pivots: f64 = pivots.map(|pivot| 2.0 * pivot.ln() + 1.0).sum();
+                sums.add_trace(Term::Covariance, from_pivots - (squares - on_sites));
+                sums.add_trace(Term::Identity, on_sites);
+            }
+            for (term, matrix) in &context.derivatives {
+                let mut tracer = Tracer::new(matrix, level, workspace);
+                sums.add_trace(
+                    *term,
+                    blocks().map(|(quads, block)| tracer.trace(quads, block.weights)).sum(),
+                );
+            }
+        });
+        announce(Summary::of_sums(Sums { derivatives: sums, ..Sums::default() }))
+    }
+}
+
+impl Differentiable for Coarse {
+    /// Those are measured on all the sites.
+    fn measure_drawn(&self, _: usize, _: &Cast, _: &Cast, _: &mut DerivativeSums) {}
+
+    fn inverse_inputs(&self, at: [usize; 2]) -> Inputs {
+        inputs([Class::Coarse.at(at)])
+    }
+
+    fn measure_inverse(
+        &self,
+        [i, j]: [usize; 2],
+        weight: f64,
+        q: Option<&Cast>,
+        stored: &[Held],
+        sums: &mut DerivativeSums,
+    ) {
+        let (Some(q), Context { shape, derivatives, .. }) = (q, &*self.0) else { return };
+        let [rows, columns] = [i, j].map(|t| shape.coarse_cells(t));
+        sums.add_trace(Term::Covariance, weight * q.inner_product(stored[0].numbers()));
+        for (r, cell) in rows.clone().enumerate().filter(|_| i == j) {
+            let square = &q.squares(r)[r];
+            let whole = (0..PANEL).map(|d| square[d][d]).sum();
+            let mut on_sites = whole;
+            if shape.has_padding(shape.levels, cell) {
+                let mut identity = BLANK;
+                _ = self.0.identity().coarse([cell, cell], &mut identity);
+                on_sites = dot(square.as_flattened(), identity.as_flattened());
+            }
+            sums.add_trace(Term::Covariance, on_sites - whole);
+            sums.add_trace(Term::Identity, on_sites);
+        }
+        for (term, matrix) in derivatives {
+            let mut tile = Dense::zeros(q.rows(), q.cols());
+            for (r, c) in
+                itertools::iproduct!(0..rows.len(), 0..columns.len()).filter(|&(r, c)| i != j || r >= c)
+            {
+                let square = &mut tile.squares_mut(r)[c];
+                _ = matrix.coarse([rows.start + r, columns.start + c], square);
+                // It stands for its mirror image too.
+                if i == j && r > c {
+                    square.as_flattened_mut().iter_mut().for_each(|entry| *entry *= 2.0);
+                }
+            }
+            sums.add_trace(*term, weight * q.inner_product(Original::from(tile).whole()));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The gradient of the log-likelihood, from the factor that its value was checked with. See `journal/gradient.md`.
+//!
+//! With `D` a derivative of `Sigma` and `x = inv(Sigma) v`, it is `(x'Dx - tr(inv(Sigma) D)) / 2`. Both terms take
+//! `U U'` for the inverse. Let `U' Sigma U = I + F` and `B = U'DU`. Then the trace is off by about `tr(FB)`, which is
+//! at most `|F| |B|`, and Fisher's information is `|B|^2 / 2`. So the error is small in standard errors, for every
+//! combination of the parameters at once.
+
+use covariance::{Role, SmallFactor};
+use serde::{Deserialize, Serialize};
+
+use super::information::Probed;
+use crate::check::{Checked, DerivativeSums, Direction, Term, form};
+use crate::problem::Ordered;
+use crate::setup::Setup;
+
+/// The root mean square of a vector's products with the probes is below its length by more than this factor with a
+/// chance under 1e-7.
+const PROBE_MARGIN: f64 = 2.5;
+/// An entry of a derivative is taken to be off by this many times the bound for the covariance. The Matérn's were
+/// measured at 1e-14 of the variance.
+const DERIVATIVE_ROUNDINGS: f64 = 32.0;
+
+/// The derivatives of a log-likelihood by some parameters, in their own units. Saved answers keep these field names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Gradient {
+    /// Their places in the model. The other fields are in this order.
+    pub parameters: Vec<usize>,
+    /// Of the log-determinant, with what REML adds to it.
+    pub of_logdet: Vec<f64>,
+    /// Of the quadratic form.
+    pub of_quadratic: Vec<f64>,
+    /// Fisher's information, row by row. It is an estimate, good to about a tenth along any direction.
+    pub information: Vec<Vec<f64>>,
+    /// A bound on `sqrt(e' inv(information) e)`, for the gradient's error `e`. Nothing if the information is singular.
+    pub error_bound: Option<f64>,
+}
+
+impl Gradient {
+    /// Of the log-likelihood.
+    pub fn of_loglik(&self) -> Vec<f64> {
+        self.of_logdet
+            .iter()
+            .zip(&self.of_quadratic)
+            .map(|(logdet, quadratic)| -0.5 * (logdet + quadratic))
+            .collect()
+    }
+
+    /// By the parameters that the setup asks for.
+    pub(crate) fn new(
+        setup: &Setup,
+        order: &Ordered,
+        checked: &Checked,
+        sums: &DerivativeSums,
+        restricted: bool,
+    ) -> Self {
+        if setup.gradient.is_empty() {
+            return Self::default();
+        }
+        let (model, parameters) = (setup.covariance.model(), setup.gradient.clone());
+        let roles: Vec<_> = model.parameters().map(|parameter| parameter.role).collect();
+        // These are the relative derivatives, whose entries are all about as large as those of the covariance.
+        let terms = |index: usize| match roles[index] {
+            Role::Variance => vec![(Term::Covariance, 1.0), (Term::Identity, -model.nugget())],
+            Role::Nugget => vec![(Term::Identity, model.variance())],
+            Role::Range | Role::Shape(_) => vec![(Term::By(index), 1.0)],
+        };
+        let form_of = |&index: &usize| {
+            let mut sum = vec![0.0; sums.vectors().pow(2)];
+            for (term, weight) in terms(index) {
+                sum.iter_mut().zip(sums.form(term)).for_each(|(sum, entry)| *sum += weight * entry);
+            }
+            sum
+        };
+        let forms: Vec<_> = parameters.iter().map(form_of).collect();
+        let along = |direction: &Direction| -> Vec<f64> {
+            let weights = padded(&direction.weights, sums.vectors());
+            forms.iter().map(|matrix| form(matrix, &weights, &weights)).collect()
+        };
+        let trace =
+            |&index: &usize| terms(index).iter().map(|&(term, weight)| weight * sums.trace(term)).sum();
+        let mut of_logdet: Vec<f64> = parameters.iter().map(trace).collect();
+        let removed = if restricted { &checked.basis[..] } else { &[] };
+        for part in removed.iter().map(along) {
+            of_logdet.iter_mut().zip(part).for_each(|(sum, part)| *sum -= part);
+        }
+        let of_quadratic = along(&checked.residual).iter().map(|form| -form).collect();
+
+        let probed = Probed::new(setup, order, sums, &forms);
+        let information = probed.information(removed);
+        let is_rounded: Vec<_> = parameters.iter().map(|&index| roles[index] != Role::Nugget).collect();
+        let error_bound = error_bound(checked, sums, &probed, removed, &information, &is_rounded);
+        let given = model.scaled(setup.unit() * setup.unit());
+        Self { parameters, of_logdet, of_quadratic, information, error_bound }
+            .divided(|index| given.unit(index))
+    }
+
+    /// Divides each derivative by a number, as if its parameter were multiplied by that.
+    pub fn divided(mut self, by_parameter: impl Fn(usize) -> f64) -> Self {
+        let units: Vec<_> = self.parameters.iter().map(|&index| by_parameter(index)).collect();
+        for (row, unit) in units.iter().enumerate() {
+            self.of_logdet[row] /= unit;
+            self.of_quadratic[row] /= unit;
+            self.information[row]
+                .iter_mut()
+                .zip(&units)
+                .for_each(|(entry, other)| *entry = *entry / unit / other);
+        }
+        self
+    }
+
+    /// False also for anything that is not a number.
+    pub fn is_finite(&self) -> bool {
+        let numbers = self.information.iter().chain([&self.of_logdet, &self.of_quadratic]);
+        numbers.flatten().all(|number| number.is_finite())
+    }
+}
+
+/// Weights of the data's vectors, as weights of all the vectors.
+pub(super) fn padded(weights: &[f64], vectors: usize) -> Vec<f64> {
+    weights.iter().copied().chain(std::iter::repeat(0.0)).take(vectors).collect()
+}
+
+/// Adds up the errors along combinations of the parameters that are each one standard error long. `is_rounded` says
+/// which derivatives have errors in their entries.
+fn error_bound(
+    checked: &Checked,
+    sums: &DerivativeSums,
+    probed: &Probed,
+    removed: &[Direction],
+    information: &[Vec<f64>],
+    is_rounded: &[bool],
+) -> Option<f64> {
+    let count = information.len();
+    let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
+    let unrestricted = if removed.is_empty() { information.to_vec() } else { probed.information(&[]) };
+    let (mut excess, mut squares) = (0.0, 0.0);
+    for nth in 0..count {
+        let combination = factor.backward((0..count).map(|row| f64::from(row == nth)).collect());
+        // `|B|^2 / 2`, which is 1 but for what REML takes off the information.
+        let half_square = form(&unrestricted.concat(), &combination, &combination).max(1.0);
+        excess += half_square - 1.0;
+        // `x` is off by `U inv(I + F) z`, so `x'Dx / 2` is off by `z'Bw` and a square.
+        let of_direction = |along: &Direction| {
+            let z = checked.solution_error(along);
+            z * PROBE_MARGIN * probed.image(&combination, along) + z * z * (half_square / 2.0).sqrt()
+        };
+        let magnified: f64 =
+            combination.iter().zip(is_rounded).map(|(weight, &is)| weight.abs() * f64::from(is)).sum();
+        let rounding = DERIVATIVE_ROUNDINGS * magnified * checked.effect_of_entries();
+        squares +=
+            (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding).powi(2);
+    }
+    let traces = checked.inverse_error(sums) * ((1.0 + excess) / 2.0).sqrt();
+    Some(traces + squares.sqrt()).filter(|bound| bound.is_finite())
+}

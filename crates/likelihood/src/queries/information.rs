@@ -1,0 +1,138 @@
+//! Fisher's information, `tr(B_i B_j) / 2` with `B = U'DU`, from the check's probes.
+//!
+//! For two different probes `g` and `h`, the mean of `(g'B_i h)(g'B_j h)` is that trace. All those products are
+//! entries of `X'DX`, so nothing is solved for. The estimate is poor where `B` has only a few large eigenvalues, as it
+//! has along the ridge of variance and range, or for a nugget near zero. But then a few hundred sites, the *landmarks*,
+//! tell most of what there is to know. So their own information is computed exactly, and the rest is left to the probes.
+
+use itertools::Itertools;
+use tile::{Dense, Original, dot};
+
+use super::gradient::padded;
+use crate::check::{DerivativeSums, Direction, Term, form};
+use crate::problem::Ordered;
+use crate::setup::Setup;
+
+/// What the probes have seen of each derivative.
+pub(super) struct Probed<'a> {
+    /// `X' Sigma X`.
+    gram: Vec<f64>,
+    /// `X'DX`.
+    forms: &'a [Vec<f64>],
+    vectors: usize,
+    data: usize,
+    landmarks: Option<Whitened>,
+}
+
+/// The model at the landmarks alone, whitened by the factor of their own covariance matrix.
+struct Whitened {
+    /// `Sigma X` there, a vector to a row.
+    vectors: Original,
+    /// For each derivative.
+    derivatives: Vec<Original>,
+}
+
+impl<'a> Probed<'a> {
+    pub fn new(setup: &Setup, order: &Ordered, sums: &DerivativeSums, forms: &'a [Vec<f64>]) -> Self {
+        let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors());
+        Self {
+            gram: sums.form(Term::Covariance),
+            forms,
+            vectors: sums.vectors(),
+            data: setup.data_vectors(),
+            landmarks,
+        }
+    }
+
+    /// Of the contrasts that some directions of the mean do not enter.
+    pub fn information(&self, removed: &[Direction]) -> Vec<Vec<f64>> {
+        let contrast = |probe: usize| {
+            let mut weights = padded(&[], self.vectors);
+            weights[probe] = 1.0;
+            for along in removed {
+                let overlap = self.with_probe(&self.gram, along, probe);
+                weights.iter_mut().zip(&along.weights).for_each(|(weight, its)| *weight -= overlap * its);
+            }
+            weights
+        };
+        let probes: Vec<_> = (self.data..self.vectors).map(contrast).collect();
+        let products = |(nth, whole): (usize, &Vec<f64>)| -> Vec<f64> {
+            let explained = self.landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
+            let rest: Vec<_> = whole.iter().zip(explained).map(|(whole, part)| whole - part).collect();
+            probes.iter().tuple_combinations().map(|(g, h)| form(&rest, g, h)).collect()
+        };
+        let products: Vec<_> = self.forms.iter().enumerate().map(products).collect();
+        let exact = self.landmarks.as_ref().map(|it| it.projected(removed));
+        let entry = |a: usize, b: usize| {
+            let known = exact.as_ref().map_or(0.0, |it| {
+                let pairs = itertools::iproduct!(0..it[a].rows(), 0..it[a].cols());
+                pairs.map(|(r, c)| it[a].get(r, c) * it[b].get(c, r)).sum()
+            });
+            (known + dot(&products[a], &products[b]) / products[a].len() as f64) / 2.0
+        };
+        let all = || 0..self.forms.len();
+        all().map(|a| all().map(|b| entry(a.max(b), a.min(b))).collect()).collect()
+    }
+
+    /// An estimate of `|Bw|`, for a combination of the derivatives and a direction of the data.
+    pub fn image(&self, combination: &[f64], along: &Direction) -> f64 {
+        let product = |probe: usize| -> f64 {
+            let each = self.forms.iter().map(|matrix| self.with_probe(matrix, along, probe));
+            each.zip(combination).map(|(product, weight)| product * weight).sum()
+        };
+        let probes = self.data..self.vectors;
+        (probes.clone().map(|probe| product(probe).powi(2)).sum::<f64>() / probes.len() as f64).sqrt()
+    }
+
+    /// A form between a direction of the data and one probe.
+    fn with_probe(&self, form: &[f64], along: &Direction, probe: usize) -> f64 {
+        let entry = |a: usize| (form[a * self.vectors + probe] + form[probe * self.vectors + a]) / 2.0;
+        along.weights.iter().enumerate().map(|(a, weight)| weight * entry(a)).sum()
+    }
+}
+
+impl Whitened {
+    /// Nothing if their matrix cannot be factored.
+    fn new(setup: &Setup, order: &Ordered, rows: &[(u32, Vec<f64>)], vectors: usize) -> Option<Self> {
+        let (sites, count) = (order.sites.select(&rows.iter().map(|row| row.0).collect_vec()), rows.len());
+        let mut factor = setup.covariance.tile(&sites, 0..count, 0..count);
+        factor.cholesky().ok()?;
+        let factor = Original::from(factor);
+        let solved = |mut tile: Dense| {
+            tile.solve_transposed(factor.whole());
+            tile
+        };
+        let whitened = |&index: &usize| {
+            let half = solved(setup.derivative(index).tile(&sites, 0..count, 0..count));
+            Original::from(solved(Dense::from_fn(count, count, |r, c| half.get(c, r))))
+        };
+        let vectors = Original::from(solved(Dense::from_fn(vectors, count, |vector, c| rows[c].1[vector])));
+        Some(Self { vectors, derivatives: setup.gradient.iter().map(whitened).collect() })
+    }
+
+    /// Their part of `X'DX`.
+    fn form(&self, nth: usize) -> Vec<f64> {
+        let half = Dense::product_transposed(self.vectors.whole(), self.derivatives[nth].whole());
+        let whole = Dense::product_transposed(Original::from(half).whole(), self.vectors.whole());
+        itertools::iproduct!(0..whole.rows(), 0..whole.cols()).map(|(a, b)| whole.get(a, b)).collect()
+    }
+
+    /// Each derivative times `I - HH'`, where `H` is their part of some orthonormal directions.
+    fn projected(&self, removed: &[Direction]) -> Vec<Dense> {
+        let vectors = self.vectors.whole();
+        let entry = |r: usize, c| {
+            removed[r].weights.iter().enumerate().map(|(at, weight)| weight * vectors.get(at, c)).sum()
+        };
+        let parts = (!removed.is_empty())
+            .then(|| Original::from(Dense::from_fn(removed.len(), vectors.cols(), entry)));
+        let project = |derivative: &Original| {
+            let mut tile = derivative.whole().to_dense();
+            if let Some(parts) = &parts {
+                let images = Dense::product_transposed(derivative.whole(), parts.whole());
+                tile.add_product(-1.0, Original::from(images).whole(), parts.whole());
+            }
+            tile
+        };
+        self.derivatives.iter().map(project).collect()
+    }
+}

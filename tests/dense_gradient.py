@@ -1,0 +1,54 @@
+"""The gradient and Fisher's information from the whole inverse, in NumPy and SciPy."""
+
+import numpy as np
+import reference
+from scipy.interpolate import CubicSpline
+from scipy.linalg import qr, solve_triangular
+from scipy.special import gamma, kv
+
+NAMES = ("variance", "range", "smoothness", "nugget")
+KNOTS = 60_000
+
+
+def curves(x, smoothness):
+    """The correlation, and its derivatives by the logarithm of the range and by the smoothness."""
+    with np.errstate(all="ignore"):
+        by_range = 2 ** (1 - smoothness) / gamma(smoothness) * x ** (smoothness + 1) * kv(smoothness - 1, x)
+    step = 0.01 * smoothness
+    gaps = [reference.correlation(x, smoothness + k * step) - reference.correlation(x, smoothness - k * step) for k in (1, 2, 3, 4)]
+    by_smoothness = np.dot([4 / 5, -1 / 5, 4 / 105, -1 / 280], gaps) / step
+    return by_range, by_smoothness
+
+
+def matrices(points, geographic, parameters):
+    """Sigma and its four derivatives. Splines stand in for most Bessel calls of the derivatives."""
+    variance, length, smoothness, nugget = (parameters[name] for name in NAMES)
+    sigma = np.tril(reference.lower_covariance(points, geographic, parameters | {"nugget": 0}))
+    sigma += np.tril(sigma, -1).T
+    x, identity = reference.distances(points, points, geographic) / length, np.eye(len(points))
+    logs = np.log(x, where=x > 0, out=np.zeros_like(x))
+    knots = np.linspace(logs.min() - 0.1, logs.max() + 0.1, KNOTS)
+    by_range, by_smoothness = (variance * CubicSpline(knots, np.nan_to_num(curve))(logs) * (x > 0) for curve in curves(np.exp(knots), smoothness))
+    return sigma + nugget * identity, [sigma / variance, by_range / length, by_smoothness, identity]
+
+
+def score(points, geographic, values, parameters, design=None, reml=False):
+    """The gradient and the information, in the order of NAMES."""
+    sigma, derivatives = matrices(points, geographic, parameters)
+    lower = reference.factor(sigma)
+    whitened = [solve_triangular(lower, solve_triangular(lower, d, lower=True).T, lower=True) for d in derivatives]
+    white = solve_triangular(lower, values, lower=True)
+    if design is not None:
+        basis = qr(solve_triangular(lower, design, lower=True), mode="economic")[0]
+        white -= basis @ (basis.T @ white)
+        for matrix in whitened if reml else ():
+            matrix -= basis @ (basis.T @ matrix)
+            matrix -= (matrix @ basis) @ basis.T
+    gradient = np.array([white @ matrix @ white - np.trace(matrix) for matrix in whitened]) / 2
+    return gradient, np.array([[np.vdot(a, b) for a in whitened] for b in whitened]) / 2
+
+
+def inverse(information):
+    """The parameters' units differ widely, so they are taken out first."""
+    scale = np.outer(*[np.sqrt(information.diagonal())] * 2)
+    return np.linalg.inv(information / scale) / scale
