@@ -330,9 +330,9 @@ class Search:
                 self.outcomes[trial.outcome] += 1
                 if trial.score > 1:
                     self.over[trial.niche] += 1
-                if trial.shares:
-                    if not trial.problem.exact.error(trial.evaluation) <= TOLERANCE + trial.problem.exact.own_error:
-                        self.wrong.append(str(trial))
+                if trial.shares and not trial.problem.exact.error(trial.evaluation) <= TOLERANCE + trial.problem.exact.own_error:
+                    self.wrong.append(str(trial))
+                if trial.score > 1 or trial.shares and self.only.get("method") in (None, trial.niche[1]):
                     self.niches[trial.niche] = sorted([*self.niches[trial.niche], trial], key=lambda t: -t.score)[:KEPT_IN_A_NICHE]
 
     @property
