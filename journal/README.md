@@ -15,6 +15,7 @@ first from 6,000 sites.
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
+| [exact](exact.md) | references to 30 digits and by Fourier transform, and a search for the largest error over bound |
 | [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |
 | [scouting](scouting.md) † | not computing the tiles that will vanish |
 | [ordering](ordering.md) † | coarse to fine |

@@ -7,7 +7,7 @@ that were tuned on it did not carry over: at fd1a3f4, changing only the range fr
 ## Drawing the data
 
 `cholla simulate` has four layouts, and its output may change with the program, while both sides of a comparison need the same data.
-So the benchmark draws its own, by sequential simulation with 40 neighbours, in about 60 µs a site. A sum of random waves would be shorter to write, but a few
+So the benchmark draws its own, by sequential simulation with 40 neighbours. A sum of random waves would be shorter to write, but a few
 thousand waves span only that many dimensions, so the data would have the right covariance and not be Gaussian; I did not try it.
 If the data follows the model, its quadratic form is `n` within `sqrt(2n)`. On twenty drawn cases of 6,500 sites, that ratio was 0.965 to 1.031, where two standard
 deviations are 0.035.
@@ -30,10 +30,10 @@ Counting those that end in the window loses up to one evaluation an analyst, whi
 time that lay in the window. Some have not ended 40 s after it. They are worth between nothing and what they would be if they ended at that moment. The headline
 takes half, which is the expected share if the chance of lasting longer than `t` falls as `1/t`, and both ends are printed beside it.
 
-A sum over analysts is led by those with easy data, so the geometric mean over analysts is printed too. That is where a cliff shows.
+A sum over analysts is led by those with easy data, so the geometric mean over analysts is printed too. That is where a cliff shows, though half an evaluation flatters an analyst who got none.
 
 ## Checking every answer
 
 A dense reference at 150,000 sites is out of reach. Every answer is instead evaluated again, after the window, on rotated sites, which gives other cells, other
 neighbours and other roundings. The two must agree within the sum of their bounds. All answers are kept in the cache folder, so one program's are also held against another's,
-and a second run has little left to check. This does not catch an error that is the same after a rotation, such as a wrong Bessel function. The tests' exact references are for that.
+and a second run has little left to check. This does not catch an error that is the same after a rotation, such as a wrong Bessel function. The tests' [exact references](exact.md) are for that.
