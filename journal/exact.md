@@ -30,6 +30,9 @@ The first run also found failures on blobs, lattices and lines, and with REML. I
 
 - **The search found a fault in the reference first.** On rings it reached 2.6 million times the bound of a kriged mean. The dense solution sided with Cholla. I had taken
   distances from radii and heights in long double, and at smoothness 0.1 a new site almost on an old one needs their distance to full relative accuracy. Differences are now taken in degrees.
+- **Then Cholla overtook the reference.** Once it had a last attempt in double-double, it answered matrices with a nugget near 1e-11 of the variance, on which long double was off by as much as 6e-4.
+  The dense solution sided with Cholla on all seven that I rechecked. It now decides every dispute up to 10,000 rows. Above that, the Fourier reference adds an estimate of its own
+  rounding to the log-likelihood's bound; it has none for kriging.
 - **A ratio near 1 is not an alarm.** With the worst-case bound on rounding, the search climbed to 0.999 by the whole factor in three niches and did not pass 1. I infer that an inequality is attained there, and did not trace which.
 - **Tests of the multiscale method often tested the other one.** Once they asserted which method had answered, it turned out to have given way on 15 of the 25 models with a mean, which had under 700 sites.
   That test now goes up to 1,500 sites, where it answered 16. It also gave way at 65 and 129 sites.

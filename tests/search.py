@@ -36,7 +36,7 @@ TOLERANCE = 1e-8
 GENERATION = 96
 KEPT_IN_A_NICHE = 3
 NEW_SITES = 12
-# With more rows than this, the whole factor would take up the search's time.
+# With more rows than this, the whole factor or the dense solution would take up the search's time.
 LARGE = 10_000
 # A request's options for each way of answering.
 METHODS = {"multiscale": {"method": "multiscale"}, "cholesky": {"method": "cholesky"}, "double": {"precision": "double"}}
@@ -246,6 +246,14 @@ class Problem:
             return RingSolution(Factor(self.rings, self.parameters), self.values, *question)
         return exact.Solution(self.coordinates[:n], self.axes[0] == "lon", self.values, self.parameters, *question)
 
+    def shares(self, evaluation):
+        """If the Fourier transform disputes an answer, the dense solution decides where it can, since it has 11 more digits."""
+        if self.rings and len(self.values) <= LARGE:
+            if not (self.exact.error(evaluation) <= evaluation["error_bound"] and max(self.exact.shares(evaluation).values()) <= 1):
+                self.rings = None
+                self.exact = self.solve()
+        return self.exact.shares(evaluation)
+
     def csv(self):
         n = len(self.values)
         rows = np.column_stack([self.coordinates[:n], self.covariate[:n], self.values])[self.order].tolist()
@@ -302,7 +310,7 @@ class Search:
         evaluation = cluster.result(fit, seq)
         cluster.request("DELETE", f"/v1/fits/{fit}")
         cluster.request("DELETE", f"/v1/datasets/{dataset}")
-        return Trial(genes, problem, evaluation, problem.exact.shares(evaluation) if evaluation["state"] == "saved" else {})
+        return Trial(genes, problem, evaluation, problem.shares(evaluation) if evaluation["state"] == "saved" else {})
 
     def cancel_if_it_gives_way(self, fit, seq):
         request = self.cluster.request

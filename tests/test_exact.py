@@ -95,7 +95,7 @@ def test_the_fourier_transform_agrees_with_the_dense_solution(rings, reach, reml
     values, terms = factor.draw(rng) + 5, np.column_stack([np.ones(n + 3), rng.normal(9, 1, n + 3)])
     question = terms[:n], reml, 0.99 * rings.coordinates[[0, 100, -1]], terms[n:]
     found, dense = RingSolution(factor, values, *question), exact.Solution(rings.coordinates, rings.geographic, values, parameters, *question)
-    assert abs(found.loglik / dense.loglik - 1) <= 1e-14 + found.own_error < 1e-12
+    assert abs(found.loglik / dense.loglik - 1) <= min(found.own_error, 1e-13) and found.own_error < 1e-12
     for name in "estimates", "covariance", "means", "variances":
         assert abs(getattr(found, name) - getattr(dense, name)).max() < 1e-13, name
     assert abs((factor.whiten([values - 5]) ** 2).sum() - n) < 4 * np.sqrt(2 * n), "the draw does not follow the model"

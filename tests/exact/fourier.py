@@ -122,6 +122,16 @@ class Factor:
                 white[:, :, j] = (white[:, :, j] - np.einsum("kvj,kj->kv", white[:, :, :j], row[:, :j])) / row[:, j, None]
         return white.transpose(1, 0, 2).reshape(len(vectors), -1)
 
+    def solved_norm(self, white):
+        """The length of inv(Sigma) v, given the whitened v."""
+        rest = white.reshape(self.rings.count, -1).copy()
+        with np.errstate(all="ignore"):
+            for j in reversed(range(self.rings.rings)):
+                row = self.lower[self.frequency, j, : j + 1]
+                rest[:, j] /= row[:, j]
+                rest[:, :j] -= rest[:, j, None] * row[:, :j]
+        return np.sqrt((rest**2).sum())
+
     def crosses(self, points):
         """A row of covariances with the sites for each point."""
         sites = self.rings.angles, *(axis[:, None] for axis in self.rings.places)
@@ -142,7 +152,11 @@ def orthogonalize(rows):
 
 
 class RingSolution(Solution):
-    """What `Solution` gives, for values in the order of the rings' sites. `own_error` estimates what their blur does to `loglik`."""
+    """What `Solution` gives, for values in the order of the rings' sites.
+
+    `own_error` is a generous estimate of the relative error of `loglik`, from the sites' blur and from rounding to long double. On an
+    ill-conditioned matrix it exceeds the bounds of Cholla's attempt in double-double.
+    """
 
     def __init__(self, factor, values, terms=None, reml=False, new_points=None, new_terms=None):
         n, p = len(values), 0 if terms is None else terms.shape[1]
@@ -154,7 +168,9 @@ class RingSolution(Solution):
         self.estimates = self.inverse_triangle @ whole[:p, p]
         information = np.log((self.triangle.diagonal() / orthogonalize(plain).diagonal()) ** 2 / (2 * PI)).sum()
         self.loglik = -(n * np.log(2 * PI) + factor.logdet + residual**2 + reml * information) / 2
-        self.own_error = float(factor.rings.blur * (n + residual**2) / abs(self.loglik))
+        weights, trace = residual * factor.solved_norm(white[p]), factor.solved_norm(np.random.default_rng(0).standard_normal(n).astype(np.longdouble)) ** 2
+        sensitivity = n * factor.parameters["variance"] * (trace + weights**2) + np.linalg.norm(values) * weights + abs(factor.logdet) + 2 * n
+        self.own_error = float((factor.rings.blur * (n + residual**2) + np.finfo(np.longdouble).eps * sensitivity) / abs(self.loglik))
         new_terms = np.zeros((len(crosses), 0)) if new_terms is None else new_terms
         doubt = new_terms @ self.inverse_triangle - crosses @ white[:p].T
         self.means = new_terms @ self.estimates + residual * (crosses * white[p]).sum(axis=1)
