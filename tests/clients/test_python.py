@@ -187,3 +187,22 @@ def test_the_cluster_names_the_parameters(survey, connection):
         covariance.parameters(other)
     with pytest.raises(cholla.InvalidInput, match="choose one of matern"):
         cholla.Model(survey, covariance="unheard of", cluster=connection)
+
+
+def test_scipy_climbs_by_the_gradient_to_the_fits_maximum(survey, connection):
+    model = cholla.Model(survey, covariates=["height", "slope"], cluster=connection)
+    fit = model.fit(intervals=["range"], test={"smoothness": 2.5})
+
+    def in_logs(x):
+        value, gradient = model.negative_loglik_and_gradient(np.exp(x))
+        return value, gradient * np.exp(x)
+
+    assert -minimize(in_logs, np.log(POINT), jac=True, method="L-BFGS-B").fun == pytest.approx(fit.loglik, abs=0.01)
+    assert model.negative_loglik_and_gradient(POINT._replace(range=-1))[0] == np.inf
+    information = model.evaluate(fit.parameters, gradient=True).information
+    assert np.sqrt(np.linalg.inv(information).diagonal()) == pytest.approx(fit.uncertainty.standard_errors, rel=0.2)
+
+    for end in fit.intervals.loc["range", ["lower", "upper"]]:
+        assert 2 * (fit.loglik - model.fit(fixed={"range": end}).loglik) == pytest.approx(3.841, abs=0.05)
+    assert fit.test.loglik == pytest.approx(model.fit(fixed=fit.test.hypothesis).loglik, abs=0.01)
+    assert all(words in fit.summary() for words in ("expected information", "Profile likelihood", "p_value"))

@@ -16,7 +16,12 @@
 #'   in km. By default, they are if the second is named `lat` or `latitude`.
 #' @param reml Use the restricted likelihood.
 #' @param fixed,start Parameters to hold, or to start from, as in `c(smoothness = 0.5)`.
-#' @param standard_errors Also find standard errors for the covariance parameters, with up to 20 more evaluations.
+#' @param standard_errors Also find standard errors for the covariance parameters.
+#' @param information What those are from. `"observed"` takes two more evaluations for each parameter.
+#' @param intervals,level Parameters to find profile likelihood intervals for, by name, and their confidence level. The
+#'   fit's `intervals` has a row for each, with `NA` for an end that was not found.
+#' @param test A hypothesis to test by the likelihood ratio, as in `c(smoothness = 0.5)`. The fit's `test` is then an
+#'   `htest`.
 #' @param max_evaluations Give up after this many.
 #' @param precision Both keep the log-likelihood to 1e-8, but `"double"` suits finite differences better.
 #' @param method What to try first, `"cholesky"` or `"multiscale"`; by default the latter for a large dataset. Both keep
@@ -33,7 +38,8 @@
 #' @export
 cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE, fixed = NULL, start = NULL,
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
-                   cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL) {
+                   cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
+                   information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL) {
   model <- new_model(formula, data, coords, geographic, reml, crs)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
@@ -41,7 +47,8 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     covariance = covariance$name, mean = model[["mean"]],
     fixed = some_parameters(fixed, covariance), start = some_parameters(start, covariance),
     standard_errors = standard_errors, max_evaluations = max_evaluations, precision = match.arg(precision),
-    method = as_method(method)
+    method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),
+    level = level, test = some_parameters(test, covariance)
   )
   fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = optimize))
   fit <- follow(cluster, fit, progress)
@@ -52,6 +59,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     domains = stats::setNames(covariance$parameters, covariance$names),
     covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
+    information = fit[["information"]], intervals = interval_ends(fit[["intervals"]]), test = as_htest(fit[["test"]]),
     loglik = fit$loglik, df = fit$degrees_of_freedom, reml = reml, converged = fit$converged,
     evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster)
   ))
@@ -83,6 +91,7 @@ follow <- function(cluster, fit, progress) {
   })
   while (fit$state == "running") {
     fit <- request(cluster, "GET", sprintf("%s?wait=2&ended=%.0f", path, fit$ended))
+    if (progress && !is.null(fit$waiting_for)) message("\rfinding a start ", appendLF = FALSE)
     if (progress) message(sprintf("\r%.0f evaluations, best %.3f ", fit$ended, fit$loglik), appendLF = FALSE)
   }
   if (fit$state == "cancelled") refuse("cancelled", paste("fit", fit$id, "was cancelled"))
@@ -94,6 +103,22 @@ estimates <- function(json, labels = as.character(json$names)) {
     estimates = stats::setNames(as.double(json$estimates), labels),
     covariance = matrix(as.double(json$covariance), length(labels), length(labels), dimnames = list(labels, labels))
   )
+}
+
+interval_ends <- function(json) {
+  if (!length(json)) return(NULL)
+  row <- function(interval) c(lower = c(interval$lower, NA)[1], upper = c(interval$upper, NA)[1], level = interval$level)
+  `rownames<-`(t(vapply(json, row, c(lower = 0, upper = 0, level = 0))), vapply(json, `[[`, "", "name"))
+}
+
+as_htest <- function(json) {
+  if (is.null(json)) return(NULL)
+  hypothesis <- unlist(json$hypothesis)
+  structure(class = "htest", list(
+    method = "Likelihood-ratio test", data.name = toString(paste(names(hypothesis), "=", hypothesis)),
+    statistic = c(Chisq = json$statistic), parameter = c(df = json$degrees_of_freedom), p.value = json$p_value,
+    estimate = unlist(json$parameters)
+  ))
 }
 
 # A fit names its cluster rather than holding it, so that saveRDS() writes no token.

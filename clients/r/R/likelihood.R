@@ -9,7 +9,8 @@ EVALUATIONS_IN_FLIGHT <- 32
 #'   covariance), or of a matrix or data
 #'   frame with such a point in each row, which the cluster evaluates side by side. It returns `-Inf` outside the
 #'   parameters' domain and where the matrix is numerically singular, so that a search backs away. With
-#'   `strict = TRUE` it stops there instead, and says why.
+#'   `strict = TRUE` it stops there instead, and says why. With `gradient = TRUE` the result has an attribute `gradient`,
+#'   with a row for each point; [cholla_objective()] hands that to [optim()].
 #' @examplesIf nzchar(Sys.which(Sys.getenv("CHOLLA_BIN", "cholla")))
 #' loglik <- cholla_likelihood(depth ~ 1, quakes[1:200, ], coords = ~ long + lat)
 #' loglik(c(variance = 5e4, range = 500, smoothness = 1, nugget = 2000))
@@ -26,13 +27,13 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   series <- open_series(cluster, upload(cluster, model))
-  function(parameters, strict = FALSE) {
+  function(parameters, strict = FALSE, gradient = FALSE) {
     points <- as_points(parameters, covariance)
     inside <- which(strict | in_domain(points, covariance))
     requests <- lapply(inside, function(row) {
       list(
         covariance = covariance$name, parameters = as.list(points[row, ]), mean = model[["mean"]],
-        precision = precision, method = method
+        precision = precision, method = method, gradient = gradient
       )
     })
     value <- function(evaluation) {
@@ -40,6 +41,10 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
       if (singular && !strict) -Inf else stop_if_failed(evaluation)$loglik
     }
     evaluations <- run_series(cluster, series, requests, EVALUATIONS_IN_FLIGHT)
-    replace(rep(-Inf, nrow(points)), inside, vapply(evaluations, value, 0))
+    values <- replace(rep(-Inf, nrow(points)), inside, vapply(evaluations, value, 0))
+    if (!gradient) return(values)
+    slopes <- 0 * points
+    for (nth in which(is.finite(values[inside]))) slopes[inside[nth], ] <- unlist(evaluations[[nth]][["gradient"]])
+    structure(values, gradient = slopes)
   }
 }

@@ -60,6 +60,12 @@ report <- function(fit, parameters, print_mean, digits) {
   }
   outcome <- if (fit$converged) "converged" else "NOT converged"
   cat(sprintf("\nlogLik %.3f, AIC %.3f; %s after %d evaluations\n", fit$loglik, stats::AIC(fit), outcome, fit$evaluations))
+  cat(sprintf("The covariance's standard errors are from the %s information.\n", fit[["information"]]))
+  if (!is.null(fit[["intervals"]])) {
+    cat("\nProfile likelihood intervals:\n")
+    print(fit$intervals, digits = digits)
+  }
+  if (!is.null(fit[["test"]])) print(fit$test, digits = digits + 2)
   cat(sprintf("Warning: %s\n", fit$warnings), sep = "")
 }
 

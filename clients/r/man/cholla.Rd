@@ -19,7 +19,11 @@ cholla(
   progress = interactive(),
   method = NULL,
   covariance = "matern",
-  crs = NULL
+  crs = NULL,
+  information = c("expected", "observed"),
+  intervals = NULL,
+  level = 0.95,
+  test = NULL
 )
 }
 \arguments{
@@ -37,7 +41,7 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 
 \item{fixed, start}{Parameters to hold, or to start from, as in \code{c(smoothness = 0.5)}.}
 
-\item{standard_errors}{Also find standard errors for the covariance parameters, with up to 20 more evaluations.}
+\item{standard_errors}{Also find standard errors for the covariance parameters.}
 
 \item{max_evaluations}{Give up after this many.}
 
@@ -54,6 +58,14 @@ the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always us
 
 \item{crs}{The coordinate system of \code{coords}, such as \code{"EPSG:25832"}. Maps are written with it, and new sites in
 another are projected into it. Points and rasters bring their own.}
+
+\item{information}{What those are from. \code{"observed"} takes two more evaluations for each parameter.}
+
+\item{intervals, level}{Parameters to find profile likelihood intervals for, by name, and their confidence level. The
+fit's \code{intervals} has a row for each, with \code{NA} for an end that was not found.}
+
+\item{test}{A hypothesis to test by the likelihood ratio, as in \code{c(smoothness = 0.5)}. The fit's \code{test} is then an
+\code{htest}.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It

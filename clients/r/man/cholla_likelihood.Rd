@@ -47,7 +47,8 @@ A function of the parameters, by name or in order (\code{c(variance, range, smoo
 covariance), or of a matrix or data
 frame with such a point in each row, which the cluster evaluates side by side. It returns \code{-Inf} outside the
 parameters' domain and where the matrix is numerically singular, so that a search backs away. With
-\code{strict = TRUE} it stops there instead, and says why.
+\code{strict = TRUE} it stops there instead, and says why. With \code{gradient = TRUE} the result has an attribute \code{gradient},
+with a row for each point; \code{\link[=cholla_objective]{cholla_objective()}} hands that to \code{\link[=optim]{optim()}}.
 }
 \description{
 For an optimizer or a sampler of your own. The mean's coefficients are profiled out.

@@ -23,7 +23,7 @@ from .errors import (
 from .fit import Fit
 from .model import Model
 from .prediction import Prediction
-from .records import Estimates, Evaluation
+from .records import Estimates, Evaluation, RatioTest
 from .saving import load
 
 __all__ = [
@@ -45,6 +45,7 @@ __all__ = [
     "OverQuota",
     "Parameters",
     "Prediction",
+    "RatioTest",
     "TooLarge",
     "Unauthorized",
     "Unavailable",

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 from .cluster import Cluster
 from .errors import NotFound
 from .prediction import Prediction
-from .records import Estimates, Precision
+from .records import Estimates, Precision, RatioTest
 from .sources import Table
 
 if TYPE_CHECKING:
@@ -30,7 +30,9 @@ class Fit:
 
     Attributes:
         parameters: Of the covariance.
-        uncertainty: Of those parameters that are free and not on a bound, from the observed information.
+        uncertainty: Of those parameters that are free and not on a bound, from the `information`.
+        intervals: The profile likelihood intervals that were asked for. An end that was not found is NaN.
+        test: The likelihood-ratio test, if one was asked for.
         coefficients: Of the mean, by generalized least squares.
         warnings: What to know before trusting the estimates.
     """
@@ -41,6 +43,10 @@ class Fit:
         self.parameters = model.covariance.parameters(json["parameters"])
         self.uncertainty = Estimates.from_json(json.get("uncertainty"))
         self.coefficients = Estimates.from_json(json.get("coefficients"), model.coefficient_names)
+        self.information: str | None = json.get("information")
+        ends = pd.DataFrame(json.get("intervals", []), columns=["name", "lower", "upper", "level"])
+        self.intervals = ends.set_index("name").rename_axis(None).astype(float)
+        self.test = RatioTest(**json["test"]) if "test" in json else None
         self.loglik: float = json["loglik"]
         self.aic: float = json["aic"]
         self.degrees_of_freedom: int = json["degrees_of_freedom"]
@@ -68,6 +74,8 @@ class Fit:
         tables = {f"Covariance (range in {self.model.unit})": covariance}
         if self.model.coefficient_names:
             tables["Mean"] = self.coefficients.table()
+        if len(self.intervals):
+            tables["Profile likelihood intervals"] = self.intervals
         name = self.model.covariance.name.capitalize().replace("Matern", "Matérn")
         lines = [f"{name} model of {self.model.n:,} sites, fitted by {'REML' if self.model.reml else 'ML'}"]
         lines += [f"({self.model.dropped:,} rows were dropped for missing values)"] * bool(self.model.dropped)
@@ -75,6 +83,8 @@ class Fit:
             lines += ["", title, table.to_string(float_format="{:.5g}".format, na_rep="-")]
         outcome = "converged" if self.converged else "NOT converged"
         lines += ["", f"loglik {self.loglik:.3f}, AIC {self.aic:.3f}; {outcome} after {self.evaluations} evaluations"]
+        lines += [f"The covariance's standard errors are from the {self.information} information."] * bool(self.information)
+        lines += [repr(self.test)] * bool(self.test)
         return Summary("\n".join(lines + [f"warning: {warning}" for warning in self.warnings]))
 
     def predict(

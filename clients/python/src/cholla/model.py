@@ -3,6 +3,7 @@
 import copy
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Self
@@ -19,7 +20,7 @@ from .data import Data, choose_terms, prepare
 from .fit import Fit
 from .placement import Placement, Ticket
 from .prediction import Prediction
-from .records import Estimates, Evaluation, Method, Precision
+from .records import Estimates, Evaluation, Information, Method, Precision
 from .series import progress_bar
 from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic
 from .sources import Source, Table
@@ -165,15 +166,20 @@ class Model:
     def __repr__(self) -> str:
         return f"Model({self._spec.value!r} at {self.n} sites, mean={self.coefficient_names})"
 
-    def evaluate(self, parameters: Point, *, progress: bool | None = None) -> Evaluation:
+    def evaluate(self, parameters: Point, *, gradient: bool = False, progress: bool | None = None) -> Evaluation:
         """The log-likelihood with its parts, its error bound, and the coefficients that maximize it."""
-        [json] = self._placement.series.run([self._request(parameters, self.precision)], 1, progress)
+        request = self._request(parameters, self.precision) | {"gradient": gradient}
+        [json] = self._placement.series.run([request], 1, progress)
         _raise_if_failed(json)
+        names = list(self.covariance.names)
         return Evaluation(
             parameters=Parameters(**json["parameters"]),
             **{name: json[name] for name in ("loglik", "logdet", "quadratic", "error_bound")},
             coefficients=Estimates.from_json(json.get("coefficients"), self.coefficient_names),
             report=json["report"],
+            gradient=pd.Series(json["gradient"], names, dtype=float) if gradient else None,
+            information=pd.DataFrame(json["information"], names, names, dtype=float) if gradient else None,
+            gradient_error_bound=json.get("gradient_error_bound"),
         )
 
     def loglik(self, parameters: Point) -> float:
@@ -187,6 +193,15 @@ class Model:
     def negative_loglik(self, parameters: Point) -> float:
         """An objective for `scipy.optimize.minimize`."""
         return -self.loglik(parameters)
+
+    def negative_loglik_and_gradient(self, parameters: Point) -> tuple[float, NDArray[np.float64]]:
+        """An objective for `scipy.optimize.minimize` with `jac=True`. Where it is infinite, the gradient is zero."""
+        point = self.covariance.parameters(parameters)
+        if self.covariance.allows(point):
+            with suppress(errors.NotPositiveDefinite, errors.Inaccurate):
+                evaluation = self.evaluate(point, gradient=True, progress=False)
+                return -evaluation.loglik, -np.asarray(evaluation.gradient, dtype=float)
+        return np.inf, np.zeros(len(point))
 
     def logliks(self, points: Iterable[Point] | pd.DataFrame, *, progress: bool | None = None) -> NDArray[np.float64]:
         """`loglik` at many points, which the cluster evaluates side by side."""
@@ -210,11 +225,30 @@ class Model:
         fixed: Mapping[str, float] | None = None,
         start: Mapping[str, float] | None = None,
         standard_errors: bool = True,
+        information: Information = "expected",
+        intervals: Sequence[str] = (),
+        level: float = 0.95,
+        test: Mapping[str, float] | None = None,
         max_evaluations: int | None = None,
         progress: bool | None = None,
     ) -> Fit:
-        """Has the cluster maximize the likelihood, with any parameters `fixed` by name. Ctrl-C cancels it."""
-        fit = self.submit(fixed=fixed, start=start, standard_errors=standard_errors, max_evaluations=max_evaluations)
+        """Has the cluster maximize the likelihood, with any parameters `fixed` by name. Ctrl-C cancels it.
+
+        Args:
+            information: What the standard errors are from. "observed" takes two more evaluations for each parameter.
+            intervals: Parameters to find profile likelihood intervals for, at the confidence `level`.
+            test: A hypothesis to test by the likelihood ratio, such as {"smoothness": 0.5}.
+        """
+        fit = self.submit(
+            fixed=fixed,
+            start=start,
+            standard_errors=standard_errors,
+            information=information,
+            intervals=intervals,
+            level=level,
+            test=test,
+            max_evaluations=max_evaluations,
+        )
         try:
             return self._follow(fit, progress)
         except KeyboardInterrupt:
@@ -227,6 +261,10 @@ class Model:
         fixed: Mapping[str, float] | None = None,
         start: Mapping[str, float] | None = None,
         standard_errors: bool = True,
+        information: Information = "expected",
+        intervals: Sequence[str] = (),
+        level: float = 0.95,
+        test: Mapping[str, float] | None = None,
         max_evaluations: int | None = None,
     ) -> str:
         """Starts a fit that goes on without this session, and returns its id for `wait`."""
@@ -235,6 +273,10 @@ class Model:
             "fixed": {name: float(value) for name, value in (fixed or {}).items()},
             "start": {name: float(value) for name, value in (start or {}).items()},
             "standard_errors": standard_errors,
+            "information": information,
+            "intervals": [intervals] if isinstance(intervals, str) else list(intervals),
+            "level": level,
+            "test": {name: float(value) for name, value in (test or {}).items()},
             "max_evaluations": max_evaluations,
             "precision": self.precision,
             "method": self.method,
@@ -252,6 +294,8 @@ class Model:
                 json = self.cluster.request("GET", f"/v1/fits/{fit}?wait=2&ended={json['ended']}")
                 if "loglik" in json:
                     bar.set_postfix_str(f"best {json['loglik']:.3f}", refresh=False)
+                else:
+                    bar.set_postfix_str("finding a start" if "waiting_for" in json else "", refresh=False)
                 bar.update(json["ended"] - bar.n)
         if json["state"] == "cancelled":
             raise errors.Cancelled(f"fit {fit} was cancelled")

@@ -9,6 +9,7 @@ import pandas as pd
 from .covariance import Parameters
 
 Method: TypeAlias = Literal["cholesky", "multiscale"]
+Information: TypeAlias = Literal["expected", "observed"]
 Precision: TypeAlias = Literal["mixed", "double"]
 
 
@@ -40,7 +41,10 @@ class Estimates:
 
 @dataclass(frozen=True, eq=False)
 class Evaluation:
-    """One log-likelihood. `error_bound` is relative to its size, and `report` says what it cost."""
+    """One log-likelihood. `error_bound` is relative to its size, and `report` says what it cost.
+
+    If asked for, it has the `gradient`, Fisher's `information`, and a bound on the gradient's error in standard errors.
+    """
 
     parameters: Parameters
     loglik: float
@@ -49,3 +53,18 @@ class Evaluation:
     error_bound: float
     coefficients: Estimates = field(repr=False)
     report: Mapping[str, Any] = field(repr=False)
+    gradient: "pd.Series[float] | None" = field(default=None, repr=False)
+    information: pd.DataFrame | None = field(default=None, repr=False)
+    gradient_error_bound: float | None = field(default=None, repr=False)
+
+
+@dataclass(frozen=True)
+class RatioTest:
+    """A likelihood-ratio test of a `hypothesis`, with the estimates and the log-likelihood under it."""
+
+    hypothesis: Mapping[str, float]
+    statistic: float
+    degrees_of_freedom: int
+    p_value: float
+    parameters: Mapping[str, float] = field(repr=False)
+    loglik: float = field(repr=False)
