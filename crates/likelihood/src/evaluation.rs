@@ -70,7 +70,7 @@ impl Evaluation {
         let kriging = targets.clone().filter(|_| !matches!(layout, Layout::Extended(_))).map(|targets| {
             Kriging { setup: setup.clone(), order: factor.order().clone(), tiling: factor.tiling(), targets }
         });
-        let setting = setting(&attempt, &setup, &*factor, budget);
+        let setting = setting(&attempt, &setup, &*factor);
         Ok(Self { attempt, setup, budget, factor, setting, targets, kriging })
     }
 
@@ -80,9 +80,9 @@ impl Evaluation {
         let mut graph = LikelihoodGraph::new(nodes);
         let mut measured = self.factor.add_to(&mut graph);
         measured.extend(self.kriging.iter().flat_map(|kriging| kriging.add_to(&mut graph)));
-        let (setting, remeasured) = (self.setting, self.factor.add_remeasuring(&mut graph));
+        let setting = self.setting;
         let decide = Box::new(move |sums: &Sums| Checked::worth_remeasuring(sums, &setting));
-        ending::add_to(&mut graph, nodes, measured, decide, remeasured);
+        ending::add_to(&mut graph, nodes, measured, decide);
         Arc::new(graph)
     }
 
@@ -163,9 +163,9 @@ impl Evaluation {
     }
 }
 
-fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, budget: f64) -> Setting {
+fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor) -> Setting {
     let (model, order) = (setup.covariance.model(), factor.order());
-    let setting = factor.complete(Setting {
+    factor.complete(Setting {
         sites: order.rows.len(),
         padded: order.sites.len(),
         diagonal: model.variance() + model.nugget(),
@@ -176,12 +176,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, budget: f64) -
         log_volume: setup.design.log_volume(),
         restricted: attempt.request.restricted,
         predicts: attempt.request.predict.is_some(),
-        can_tighten: budget > 0.0,
-        measurable: Parts::NONE,
-    });
-    if model.family().expansions().is_some() {
-        setting
-    } else {
-        Setting { measurable: Parts::NONE, ..setting }
-    }
+        forms_are_dear: false,
+        measurable: if model.family().expansions().is_some() { Parts::FORMS } else { Parts::NONE },
+    })
 }

@@ -110,6 +110,20 @@ fn what_was_measured_again_agrees_with_double_double() {
 }
 
 #[test]
+fn so_do_the_traces_of_the_multiscale_method() {
+    // The first has mixed blocks, and the second has none.
+    for (model, sites, levels) in
+        [(Model::matern(1.0, 3.0, 2.5, 1e-5), 1_000, 2), (Model::matern(1.0, 1.0, 1.5, 1e-7), 500, 1)]
+    {
+        let (problem, request) = (drawn(Case::Medium, model, sites), Request::at(model));
+        let attempt = Trial::on(1).last_multiscale_attempt(&problem, multiscale(request.clone(), levels, 32));
+        let (answer, reporters) = at_once(&problem, attempt, 3);
+        assert!(reporters.contains(&Class::Retrace), "{reporters:?}");
+        assert_agree(&answer, &at_once(&problem, in_double(request).extended(), 1).0);
+    }
+}
+
+#[test]
 fn double_double_answers_what_double_cannot_and_refuses_the_rest() {
     let settle = |model| {
         let (problem, exact) = two_stations(50, model);

@@ -122,8 +122,8 @@ pub(crate) struct Setting {
     pub log_volume: f64,
     pub restricted: bool,
     pub predicts: bool,
-    /// Whether another attempt could have a more accurate factor in double.
-    pub can_tighten: bool,
+    /// Whether measuring the quadratic forms again takes longer than another attempt with a better factor.
+    pub forms_are_dear: bool,
     /// What the graph can measure again.
     pub measurable: Parts,
 }
@@ -367,7 +367,7 @@ pub(crate) mod tests {
         log_volume: 0.0,
         restricted: false,
         predicts: false,
-        can_tighten: false,
+        forms_are_dear: false,
         measurable: Parts::NONE,
     };
 

@@ -29,6 +29,10 @@ impl Parts {
         Self(self.0 | other.0)
     }
 
+    fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     pub fn has(self, other: Self) -> bool {
         self.0 & other.0 == other.0
     }
@@ -43,6 +47,8 @@ pub(crate) struct Remeasured {
     pub forms: Vec<Twofold>,
     /// `(Ug)' E (Uh)` for the Cholesky factor and each two probes. Likewise.
     pub probed: Vec<f64>,
+    /// How much larger the regressions' share of the log-determinant came out.
+    pub retraced: f64,
 }
 
 /// What the probes say of `U'EU`.
@@ -58,6 +64,7 @@ impl Remeasured {
         self.parts = self.parts.with(other.parts);
         accumulate(&mut self.forms, &other.forms);
         accumulate(&mut self.probed, &other.probed);
+        self.retraced += other.retraced;
     }
 
     pub(super) fn of_factor(&self) -> Option<OfFactor> {
@@ -84,18 +91,22 @@ impl Checked {
 
     /// The fewest parts that are worth measuring again. None if the check passes, or would fail all the same.
     pub fn worth_remeasuring(sums: &Sums, setting: &Setting) -> Parts {
-        let plain = Self::new(sums, setting);
-        if (plain.passes() && plain.suits_kriging(setting)) || plain.prefers_a_tighter_factor(setting) {
+        let (plain, mut offered) = (Self::new(sums, setting), setting.measurable);
+        if plain.passes() && plain.suits_kriging(setting) {
             return Parts::NONE;
         }
-        let best = Self::hoping(sums, setting, setting.measurable);
+        if setting.forms_are_dear && Self::hoping(sums, setting, offered.without(Parts::FORMS)).leaves_room()
+        {
+            offered = offered.without(Parts::FORMS);
+        }
+        let best = Self::hoping(sums, setting, offered);
         if !best.passes() {
             return Parts::NONE;
         }
         // Half of the room is kept for what the measuring will find.
         let allowed = best.error().midpoint(TOLERANCE * best.loglik.abs());
-        (0..u8::BITS).rev().fold(setting.measurable, |parts, bit| {
-            let fewer = Parts(parts.0 & !(1 << bit));
+        (0..u8::BITS).rev().fold(offered, |parts, bit| {
+            let fewer = parts.without(Parts(1 << bit));
             let will_do = |hoped: Self| hoped.error() <= allowed && hoped.suits_kriging(setting);
             if fewer != parts && will_do(Self::hoping(sums, setting, fewer)) { fewer } else { parts }
         })
@@ -103,8 +114,12 @@ impl Checked {
 
     /// What the next attempt should be planned from: this check, but with the rounding that it could expect.
     pub fn outlook(self, sums: &Sums, setting: &Setting) -> Self {
-        if sums.remeasured.parts != Parts::NONE || self.prefers_a_tighter_factor(setting) {
-            self
+        if sums.remeasured.parts != Parts::NONE || self.leaves_room() {
+            return self;
+        }
+        let without_forms = Self::hoping(sums, setting, setting.measurable.without(Parts::FORMS));
+        if without_forms.leaves_room() {
+            without_forms
         } else {
             Self::hoping(sums, setting, setting.measurable)
         }
@@ -118,11 +133,9 @@ impl Checked {
         }
     }
 
-    /// Another attempt is cheaper than measuring, if the worst case leaves it half of the tolerance.
-    fn prefers_a_tighter_factor(&self, setting: &Setting) -> bool {
-        setting.can_tighten
-            && self.rounding_error <= TOLERANCE * self.loglik.abs() / 2.0
-            && self.suits_kriging(setting)
+    /// Whether rounding leaves half of the tolerance to the factor.
+    fn leaves_room(&self) -> bool {
+        self.rounding_error <= TOLERANCE * self.loglik.abs() / 2.0
     }
 
     fn suits_kriging(&self, setting: &Setting) -> bool {

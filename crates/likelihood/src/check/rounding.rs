@@ -12,11 +12,12 @@ use tile::{Cast, PANEL, QUAD, QUADS_IN_PANEL, Square};
 use super::probes::Probes;
 use super::{PROBES, Parts, ROUNDOFF, Setting, Sums, accumulate};
 
-/// Multiplying by an orthogonal matrix of order `k` adds at most `k^1.5` roundoffs to the error of a square, as a
-/// share of its Frobenius norm. This is for both sides, and a cell's rotation.
-const ROTATION_ROUNDINGS: f64 = 2.0 * 64.0;
+/// Every partial sum of a product with an orthogonal matrix is, as a matrix, no larger than the other factor. So one
+/// of order `k` adds at most `k + sqrt(k)` roundoffs to the error of a square, as a share of its Frobenius norm. This
+/// is for both sides, and a cell's rotation.
+const ROTATION_ROUNDINGS: f64 = 2.0 * 20.0;
 /// Likewise for a mixing, whose order is 32.
-const MIXING_ROUNDINGS: f64 = 2.0 * 182.0;
+const MIXING_ROUNDINGS: f64 = 2.0 * 38.0;
 
 /// How much the inverse factor magnifies errors in the entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -107,14 +108,17 @@ impl Unseen {
         let largest = (1.0 + seen) / (setting.nugget.min(1.0) - sites * error).max(0.0);
         let order = sites / (Hierarchy::sites_in_cell(regressions.len()) / PANEL) as f64;
         let inverse_norm = sums.sensitivity.inverse_norm().min(order.sqrt() * largest);
-        let rotated = |level: usize| {
-            error + rotations[level] / regressions[level] * ROUNDOFF * setting.diagonal.max(1.0)
-        };
+        let roundoff = ROUNDOFF * setting.diagonal.max(1.0);
+        let rotated = |level: usize| error + rotations[level] / regressions[level] * roundoff;
+        // Made again, an entry is rounded once if the family allows, the finest level once, and any other twice.
+        let sharpened =
+            if setting.measurable.has(Parts::FORMS) { roundoff + setting.precise_error() } else { error };
+        let exactly = |level: usize| sharpened + (1 + 2 * level) as f64 * roundoff;
 
         let levels = (0..regressions.len()).filter(|&level| regressions[level] != 0.0);
-        let of_level = |level| match remeasured.parts.has(Parts::level(level)) {
-            true => setting.precise_error() * regressions[level],
-            false => rotated(level) * regressions[level],
+        let of_level = |level| {
+            regressions[level]
+                * if remeasured.parts.has(Parts::level(level)) { exactly(level) } else { rotated(level) }
         };
         let in_regressions: f64 = levels.clone().map(of_level).sum();
         // This bounds `|U'd|^2` for entries of `d` up to 1, and `|U'EU|` for entries of `E` up to 1.
@@ -123,13 +127,19 @@ impl Unseen {
         let (shift, in_factor) = match remeasured.of_factor() {
             None => (0.0, levels.map(rotated).fold(error, f64::max) * sites * inverse_norm),
             Some(measured) => {
-                let rest = setting.precise_error() * sites * inverse_norm;
+                let rest = levels.map(exactly).fold(setting.precise_error(), f64::max) * sites * inverse_norm;
                 if regressions.is_empty() {
                     norm = norm.min(measured.norm + rest);
                 }
                 (measured.trace, measured.trace_error + rest)
             }
         };
-        Self { shift, trace: in_regressions + in_factor, norm, whitened, inverse_norm }
+        Self {
+            shift: shift + remeasured.retraced,
+            trace: in_regressions + in_factor,
+            norm,
+            whitened,
+            inverse_norm,
+        }
     }
 }

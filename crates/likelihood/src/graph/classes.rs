@@ -33,17 +33,25 @@ pub struct LikelihoodGraph {
     classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
     /// About how long each stage takes, beside the others.
     durations: Vec<(Stage, f64)>,
+    /// The tiles that may add to the check's sums after their total.
+    pub(super) after_total: Vec<Tile>,
 }
 
 impl LikelihoodGraph {
     /// With no classes yet, for a gang of `nodes`.
     pub(crate) fn new(nodes: usize) -> Self {
-        Self { nodes, classes: std::array::from_fn(|_| None), durations: Vec::new() }
+        Self { nodes, classes: std::array::from_fn(|_| None), durations: Vec::new(), after_total: Vec::new() }
     }
 
     pub(crate) fn add<const N: usize, C: TaskClass<N>>(&mut self, class: C) {
         let earlier = self.classes[C::CLASS as usize].replace(Arc::new(Erased(class)));
         assert!(earlier.is_none(), "{:?} is defined twice", C::CLASS);
+    }
+
+    /// Adds a class whose tiles read the check's total, and may add to it. Its range must list all of them.
+    pub(crate) fn add_after_total<const N: usize, C: TaskClass<N>>(&mut self, class: C) {
+        self.after_total.extend(class.range(0).map(|at| C::CLASS.at(at)));
+        self.add(class);
     }
 
     /// Says about how long some stages take beside the others, for [`Self::progress`].

@@ -22,15 +22,9 @@ const FIRST_NODE: Home = Home { node: 0, strand: 0 };
 /// Says from the check's sums which parts are to be measured again.
 pub(crate) type Decide = Box<dyn Fn(&Sums) -> Parts + Send + Sync>;
 
-/// Ends a graph whose `measured` tiles announce parts of the check's sums, and whose `remeasured` ones may add more.
-pub(crate) fn add_to(
-    graph: &mut LikelihoodGraph,
-    nodes: usize,
-    measured: Vec<Tile>,
-    decide: Decide,
-    mut remeasured: Vec<Tile>,
-) {
-    remeasured.insert(0, Class::Total.at([]));
+/// Ends a graph whose `measured` tiles announce parts of the check's sums.
+pub(crate) fn add_to(graph: &mut LikelihoodGraph, nodes: usize, measured: Vec<Tile>, decide: Decide) {
+    let remeasured = [Class::Total.at([])].into_iter().chain(graph.after_total.drain(..)).collect();
     graph.add(Total::<false> { measured, decide: Some(decide) });
     graph.add(Total::<true> { measured: remeasured, decide: None });
     graph.add(Counters { nodes });

@@ -84,6 +84,7 @@ classes! {
     Total [] "ending" "the check's sums";
     Form [i] "check" "the precise quadratic forms of block {i}";
     EntryErrors [i] "check" "the errors of the entries in tile row {i}";
+    Retrace [patch] "check" "the second trace of patch {patch}";
     Remeasured [] "ending" "the check's sums, with what was measured again";
     Tally [node] "ending" "the counters of node {node}";
     Ending [] "ending" "the result";

@@ -17,11 +17,6 @@ pub(crate) trait Factor: Send + Sync {
     /// node. Returns the tiles that have a part of the check's sums.
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile>;
 
-    /// Adds the classes that can measure parts of those sums again with precise entries, and returns their tiles.
-    fn add_remeasuring(&self, _graph: &mut LikelihoodGraph) -> Vec<Tile> {
-        Vec::new()
-    }
-
     /// Fills in what the check must know of this method: how its sums round, and what it can measure again.
     fn complete(&self, setting: Setting) -> Setting;
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use covariance::Covariance;
-use tile::{PANEL, Square};
+use covariance::{Covariance, Precise};
+use tile::{PANEL, Square, TwofoldColumn};
 
 use crate::problem::Ordered;
 
@@ -25,6 +25,19 @@ impl Entries {
             for (j, entries) in columns.zip(panel) {
                 let padding = rows.clone().zip(entries).filter(|&(i, _)| i.max(j) >= n);
                 padding.for_each(|(i, entry)| *entry = f64::from(i == j && !self.covariance.is_derivative()));
+            }
+        }
+    }
+
+    /// Replaces the covariances of different sites in such squares by the nearest doubles.
+    pub fn sharpen(&self, precise: &Precise, a: usize, b: usize, squares: &mut [Square]) {
+        let (sites, n) = (&self.order.sites, self.order.rows.len());
+        let of_cell = |cell: usize| cell * PANEL..n.min((cell + 1) * PANEL);
+        for (b, square) in (b..).zip(squares).filter(|&(b, _)| a.max(b) * PANEL < n) {
+            let exact = &mut [TwofoldColumn::default(); PANEL][..of_cell(b).len()];
+            precise.panel((sites, of_cell(a)), (sites, of_cell(b)), exact);
+            for (c, (column, exact)) in square.iter_mut().zip(exact).enumerate() {
+                (0..of_cell(a).len()).filter(|&r| (a, r) != (b, c)).for_each(|r| column[r] = exact.hi[r]);
             }
         }
     }

@@ -8,7 +8,7 @@ use tile::{Cast, Dense, Original, PANEL, Precision, TwofoldColumn};
 use super::{if_wanted, report};
 use crate::check::{PROBES, Parts, Remeasured};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
-use crate::graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
+use crate::graph::{Class, Failure, Stage, Summary};
 use crate::tiled::Tiling;
 use crate::tiled::probing::System;
 
@@ -25,13 +25,6 @@ pub(crate) struct EntryErrors<S> {
 }
 
 impl<S: Exactly> EntryErrors<S> {
-    /// Returns its tiles.
-    pub fn add_to(self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
-        let tiles = (0..self.tiling.tiles()).map(|i| Class::EntryErrors.at([i])).collect();
-        graph.add(self);
-        tiles
-    }
-
     fn errors(&self, at: [usize; 2], stored: Option<(&Summary, &Cast)>) -> Result<Original, Failure> {
         let (mut errors, exact) = (self.system.load(at, stored)?, self.system.exact(at));
         let (rows, cols) = (errors.rows(), errors.cols());

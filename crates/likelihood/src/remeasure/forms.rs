@@ -10,7 +10,7 @@ use tile::{Cast, Precision, Twofold};
 use super::{if_wanted, report};
 use crate::check::{Parts, Remeasured};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
-use crate::graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
+use crate::graph::{Class, Failure, Stage, Summary};
 use crate::problem::Ordered;
 use crate::setup::Setup;
 
@@ -27,13 +27,6 @@ pub(crate) struct Forms {
 }
 
 impl Forms {
-    /// Returns its tiles.
-    pub fn add_to(self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
-        let tiles = (0..self.blocks()).map(|i| Class::Form.at([i])).collect();
-        graph.add(self);
-        tiles
-    }
-
     fn blocks(&self) -> usize {
         self.order.sites.len().div_ceil(self.block)
     }

@@ -90,7 +90,7 @@ impl BlockBasis<'_> {
 
 /// Replaces the mixed panels. `make` is given the number of a panel, its zeros, and the panels as they were.
 #[inline(always)]
-fn mix<T: Copy + Default>(
+pub(super) fn mix<T: Copy + Default>(
     cells: &mut [[T; PANEL]; CELLS],
     make: impl Fn(usize, &mut [T; PANEL], &[[T; PANEL]; MIXED_QUADS]),
 ) {

@@ -17,6 +17,7 @@ pub(crate) mod mixing;
 mod prefetch;
 pub(crate) mod product;
 pub(crate) mod quads;
+pub(crate) mod rounded_once;
 mod simd;
 pub(crate) mod single_solve;
 pub(crate) mod squares;

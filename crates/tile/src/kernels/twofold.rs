@@ -41,13 +41,29 @@ impl TwofoldColumn {
                     for (k, column) in columns.iter().enumerate() {
                         sum.add_term(column, weight(chunk * TERMS_BETWEEN_FOLDS + k));
                     }
-                    for row in 0..PANEL {
-                        sum.set(row, Twofold::sum_of(sum.hi[row], sum.lo[row]));
-                    }
+                    sum.fold();
                 }
                 *self = sum;
             },
         );
+    }
+
+    /// Adds one such term whose factors are doubles, inside [`vectorized`]. A [fold](Self::fold) must follow.
+    #[inline(always)]
+    pub fn add_doubles(&mut self, column: &[f64; PANEL], weight: f64) {
+        for (row, &entry) in column.iter().enumerate() {
+            let product = Twofold::product_of(entry, weight);
+            let sum = Twofold::sum_of(self.hi[row], product.hi);
+            (self.hi[row], self.lo[row]) = (sum.hi, self.lo[row] + (sum.lo + product.lo));
+        }
+    }
+
+    /// Makes each high part the nearest double again.
+    #[inline(always)]
+    pub fn fold(&mut self) {
+        for row in 0..PANEL {
+            self.set(row, Twofold::sum_of(self.hi[row], self.lo[row]));
+        }
     }
 
     #[inline(always)]

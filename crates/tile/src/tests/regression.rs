@@ -67,6 +67,18 @@ fn a_rotated_square_matches_plain_sums_and_starts_with_its_projection() {
 }
 
 #[test]
+fn an_exact_rotation_keeps_what_cancels() {
+    for_each_family(|| {
+        // The second differences of nearly equal entries, which plain sums would lose on the way.
+        let square = from_fn(|c| from_fn(|r| 1.0 + f64::EPSILON * f64::from(r == 0 && c == 1)));
+        let weights = from_fn(|r| [if r < PANEL / 2 { 0.1 } else { -0.1 }; PANEL]);
+        let mut quads = [Quad::default(); PANEL];
+        crate::rotate_exactly(&mut quads, &square, &weights, &weights);
+        assert_near(quads[7][2][1] / f64::EPSILON, 0.01);
+    });
+}
+
+#[test]
 fn a_review_finds_any_one_wrong_entry_of_a_rotation() {
     for_each_family(|| {
         let [square, rows, columns] = squares(3, 4).try_into().unwrap();
@@ -100,6 +112,12 @@ fn rotated_blocks_match_their_vectors_and_a_review_finds_a_wrong_entry() {
             crate::rotate_blocks(&mut all, given, bases);
             crate::rotate_blocks(&mut smooth, given, bases);
             assert!(all.iter().step_by(PANEL).eq(&smooth));
+            for fast in [&all[..], &smooth] {
+                let mut exact = fast.to_vec();
+                crate::rotate_blocks_exactly(&mut exact, given, bases);
+                let both = exact.as_flattened().as_flattened().iter().zip(fast.as_flattened().as_flattened());
+                both.for_each(|(exact, fast)| assert_near(exact / 1e3, fast / 1e3));
+            }
             for c in 0..4 {
                 // The weights of the variables of one cell, and then their covariances with the other block.
                 let mut weights = [BLANK; 4];

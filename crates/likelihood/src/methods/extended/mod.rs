@@ -26,7 +26,7 @@ use ptg::Home;
 use tile::{PANEL, TwofoldColumn};
 
 use super::Factor;
-use crate::check::Setting;
+use crate::check::{Parts, Setting};
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::problem::{Ordered, Problem};
 use crate::setup::Setup;
@@ -146,6 +146,11 @@ impl Factor for Extended {
     }
 
     fn complete(&self, setting: Setting) -> Setting {
-        Setting { entry_error: Precise::FULL_ACCURACY * setting.diagonal, longest_sum: 0, ..setting }
+        Setting {
+            entry_error: Precise::FULL_ACCURACY * setting.diagonal,
+            longest_sum: 0,
+            measurable: Parts::NONE,
+            ..setting
+        }
     }
 }

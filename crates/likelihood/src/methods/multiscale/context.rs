@@ -22,6 +22,7 @@ pub(super) struct Context {
     /// Those of the setup's derivatives that are generated.
     pub derivatives: Vec<(Term, Matrix)>,
     identity: OnceLock<Matrix>,
+    exact_matrix: OnceLock<Matrix>,
     data: OnceLock<Vec<Vec<Vec<f64>>>>,
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
@@ -36,13 +37,21 @@ impl Context {
         let matrix = matrix_of(&setup.covariance, budget);
         let derivatives =
             setup.derivatives().map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * budget))).collect();
-        let (identity, data, has_given_up) = Default::default();
-        Self { setup, basis, shape, budget, matrix, derivatives, identity, data, has_given_up }
+        let (identity, exact_matrix, data, has_given_up) = Default::default();
+        Self { setup, basis, shape, budget, matrix, derivatives, identity, exact_matrix, data, has_given_up }
     }
 
     /// The matrix, and then its derivatives.
     pub fn matrices(&self) -> impl Iterator<Item = &Matrix> {
         [&self.matrix].into_iter().chain(self.derivatives.iter().map(|(_, matrix)| matrix))
+    }
+
+    /// The matrix with far less rounding, for measuring again.
+    pub fn exact_matrix(&self) -> &Matrix {
+        self.exact_matrix.get_or_init(|| {
+            Matrix::new(self.basis.clone(), self.matrix.entries.clone(), &self.shape, self.budget)
+                .made_exactly(self.setup.precise().cloned())
+        })
     }
 
     /// The derivative by the nugget: the identity, but for the padding.

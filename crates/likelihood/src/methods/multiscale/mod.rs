@@ -27,12 +27,14 @@ pub(crate) use self::shape::Shape;
 use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::class::doubles;
-use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
+use crate::graph::{LikelihoodGraph, Stage, Tile};
 use crate::operator::{EveryEntry, Products};
 use crate::problem::{Ordered, Problem};
-use crate::remeasure::Forms;
 use crate::setup::Setup;
 use crate::tiled::Tiling;
+
+/// From here on the precise forms, at 5 ns for each pair of sites, take longer than a whole attempt.
+const SITES_FOR_DEAR_FORMS: usize = 80_000;
 
 /// One attempt by this method.
 pub(crate) struct Multiscale {
@@ -75,18 +77,12 @@ impl Factor for Multiscale {
         classes::add_to(graph, &context, &operator)
     }
 
-    fn add_remeasuring(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
-        let (setup, order, spans) = (self.setup.clone(), self.order().clone(), self.shape.spans);
-        Forms { setup, order, solution: Class::Probes, block: spans.size, nodes: spans.nodes }.add_to(graph)
-    }
-
-    /// No task has more variables than a span or a patch has sites.
+    /// No task has more variables than it reads sites. The traces can be measured again in any family.
     fn complete(&self, setting: Setting) -> Setting {
-        Setting {
-            longest_sum: self.shape.most_read().min(setting.padded),
-            measurable: Parts::FORMS,
-            ..setting
-        }
+        let traces = (0..self.shape.levels).map(Parts::level).fold(Parts::FACTOR, Parts::with);
+        let longest_sum = self.shape.most_read().min(setting.padded);
+        let forms_are_dear = setting.sites > SITES_FOR_DEAR_FORMS;
+        Setting { longest_sum, forms_are_dear, measurable: setting.measurable.with(traces), ..setting }
     }
 
     fn order(&self) -> &Arc<Ordered> {

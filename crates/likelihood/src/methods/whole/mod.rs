@@ -61,6 +61,9 @@ impl Factor for Whole {
         if let Some(scouting) = scouting {
             scouting.add_to(graph, &self.rule, &setup.covariance, &sites.samples);
         }
+        let (order, block, nodes) = (sites.order.clone(), tiling.tile, tiling.nodes);
+        graph.add_after_total(Forms { setup: setup.clone(), order, solution: Class::Back, block, nodes });
+        graph.add_after_total(EntryErrors { tiling: *tiling, system: self.matrix.clone() });
         graph.expect([(Stage::Factor, 0.8), (Stage::Back, 0.05), (Stage::Check, 0.15)]);
         let mut measured: Vec<_> = probing::measured(tiling).collect();
         if !setup.gradient.is_empty() {
@@ -76,16 +79,11 @@ impl Factor for Whole {
         measured
     }
 
-    fn add_remeasuring(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
-        let (setup, order, tiling) = (self.matrix.setup.clone(), self.order().clone(), self.tiling());
-        let forms = Forms { setup, order, solution: Class::Back, block: tiling.tile, nodes: tiling.nodes };
-        [forms.add_to(graph), EntryErrors { tiling, system: self.matrix.clone() }.add_to(graph)].concat()
-    }
-
     /// Kriging adds up a tile row at a time.
     fn complete(&self, setting: Setting) -> Setting {
         let longest_sum = self.tiling().tile + self.tiling().tiles();
-        Setting { longest_sum, measurable: Parts::FORMS.with(Parts::FACTOR), ..setting }
+        let trace = if setting.measurable.has(Parts::FORMS) { Parts::FACTOR } else { Parts::NONE };
+        Setting { longest_sum, measurable: setting.measurable.with(trace), ..setting }
     }
 
     fn order(&self) -> &Arc<Ordered> {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, Square};
+use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, Square, TwofoldColumn};
 
 use super::band::gathered;
 use crate::check::{Grams, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Failure, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
+use crate::remeasure::Exactly;
 use crate::tiled::probing::System;
 use crate::tiled::{Source, Tiling};
 
@@ -140,6 +141,20 @@ impl System for Coarse {
     /// Of the coarse matrix only the trace is wanted. The rest is measured on the whole.
     fn measure(&self, _: usize, g: &Dense, x: &Cast, z: &Dense) -> Sums {
         Sums::of_probes(Grams::default(), g, x, z)
+    }
+}
+
+/// Its expansions are as before, and it is rounded once at each level. The check allows for both.
+impl Exactly for Coarse {
+    fn exact(&self, [i, k]: [usize; 2]) -> Vec<TwofoldColumn> {
+        let [rows, columns] = [i, k].map(|t| self.0.shape.coarse_cells(t));
+        let square = |(a, b): (usize, usize)| {
+            let mut square = BLANK;
+            _ = self.0.exact_matrix().coarse([a.max(b), a.min(b)], &mut square);
+            if a < b { transposed(&square) } else { square }
+        };
+        let columns = itertools::iproduct!(rows, columns).flat_map(square);
+        columns.map(|hi| TwofoldColumn { hi, lo: [0.0; PANEL] }).collect()
     }
 }
 

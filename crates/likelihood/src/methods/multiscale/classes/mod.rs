@@ -13,6 +13,7 @@
 //! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
 //! | `Audit`          |                     | its `Patch`                   | its sources' fingerprint, and their error  |
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
+//! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
 //!
 //! Vectors have a vector to a row, the data first. In the wavelet basis a span has the cells of each level in turn,
 //! and last the coarse ones.
@@ -26,6 +27,7 @@ mod patch;
 mod patch_check;
 mod probes;
 mod residual;
+mod retrace;
 mod traces;
 
 use std::sync::Arc;
@@ -33,6 +35,7 @@ use std::sync::Arc;
 use super::context::Context;
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::operator::Operator;
+use crate::remeasure::{EntryErrors, Forms};
 use crate::tiled::{Rule, inverse, probing, sweep};
 
 /// Returns the tiles that have a part of the check's sums.
@@ -57,6 +60,7 @@ pub(super) fn add_to(
     sweep::add_to(graph, tiling, coarse_check::Defect(context.clone()));
     graph.add(patch_check::PatchChecks(context.clone()));
     graph.add(audit::Audits(context.clone()));
+    add_remeasuring(graph, context);
 
     let mut for_gradient = Vec::new();
     if !context.setup.gradient.is_empty() {
@@ -76,4 +80,18 @@ pub(super) fn add_to(
         .chain(each(Class::Defect, tiling.tiles()))
         .chain(for_gradient)
         .collect()
+}
+
+/// Adds the classes that can measure parts of those sums again.
+fn add_remeasuring(graph: &mut LikelihoodGraph, context: &Arc<Context>) {
+    let (shape, setup, order) = (context.shape, context.setup.clone(), context.basis.order.clone());
+    graph.add_after_total(Forms {
+        setup,
+        order,
+        solution: Class::Probes,
+        block: shape.spans.size,
+        nodes: shape.nodes,
+    });
+    graph.add_after_total(EntryErrors { tiling: shape.tiling, system: coarse::Coarse(context.clone()) });
+    graph.add_after_total(retrace::Retraces(context.clone()));
 }

@@ -19,6 +19,7 @@ use std::num::Wrapping;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
+use covariance::Precise;
 use geometry::{Hierarchy, Level, SIBLINGS};
 use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, PANEL, QUAD, Quad, Square};
 
@@ -85,13 +86,30 @@ pub(crate) struct Matrix {
     far: Option<Far>,
     store: Store,
     witnessed: Witnessed,
+    /// Whether a rotation is made in double-double, and rounded once.
+    rotates_exactly: bool,
+    /// If given, entries are rounded from this.
+    precise: Option<Arc<Precise>>,
 }
 
 impl Matrix {
     /// The expansions aim to add to the error a small share of what this `budget` for `|F|^2` does.
     pub(crate) fn new(basis: Arc<Basis>, entries: Entries, shape: &Shape, budget: f64) -> Self {
         let far = Far::new(&basis, &entries, budget);
-        Self { basis, entries, far, store: Store::new(shape), witnessed: Witnessed::new(shape) }
+        Self {
+            basis,
+            entries,
+            far,
+            store: Store::new(shape),
+            witnessed: Witnessed::new(shape),
+            rotates_exactly: false,
+            precise: None,
+        }
+    }
+
+    /// The same expansions, with slower rotations that add far less error, and likewise entries if they can be had.
+    pub(crate) fn made_exactly(self, precise: Option<Arc<Precise>>) -> Self {
+        Self { rotates_exactly: true, precise, ..self }
     }
 
     /// About what one node keeps of it.
@@ -210,7 +228,8 @@ impl Matrix {
         if a == b { balance + mirror(square) } else { balance }
     }
 
-    fn is_mixed(&self, level: usize, blocks: [usize; 2]) -> bool {
+    /// Whether the quads between two blocks must be made [together](Self::between_blocks).
+    pub(crate) fn is_mixed(&self, level: usize, blocks: [usize; 2]) -> bool {
         blocks.iter().any(|&block| self.levels()[level].mixings[block].is_some())
     }
 
@@ -241,7 +260,10 @@ impl Matrix {
             basis if level == 0 => basis,
             basis => BlockBasis { rotations: &UNROTATED.0, ..basis },
         });
-        tile::rotate_blocks(quads, squares, bases);
+        match self.rotates_exactly {
+            true => tile::rotate_blocks_exactly(quads, squares, bases),
+            false => tile::rotate_blocks(quads, squares, bases),
+        }
         let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
         faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
         let review = tile::review_blocks(quads, squares, bases);
@@ -253,6 +275,9 @@ impl Matrix {
     /// The entries between cell `a` of the finest level and the cells from `first` on.
     fn generate(&self, a: usize, first: usize, squares: &mut [Square]) {
         self.entries.generate(a, first, squares);
+        if let Some(precise) = &self.precise {
+            self.entries.sharpen(precise, a, first, squares);
+        }
         faults::expose(Place::Generated, squares.as_flattened_mut().as_flattened_mut());
     }
 
@@ -275,13 +300,19 @@ impl Matrix {
             balances.iter_mut().zip(own).for_each(|(balance, own)| *balance = sources - own);
         };
         if extent == Extent::Smooth {
-            let smooth = quads.first_chunk_mut().expect("a pair has a quad");
-            *smooth = [tile::project(square, rows, columns)];
+            let smooth: &mut [Quad; 1] = quads.first_chunk_mut().expect("a pair has a quad");
+            match self.rotates_exactly {
+                true => tile::rotate_exactly(smooth, square, rows, columns),
+                false => *smooth = [tile::project(square, rows, columns)],
+            }
             faults::expose(Place::Projected, smooth[0].as_flattened_mut());
             let review = tile::review(smooth, square, rows, columns);
             settle(review.gap, review.square, &review.quads);
         } else {
-            tile::rotate(quads, square, rows, columns);
+            match self.rotates_exactly {
+                true => tile::rotate_exactly(quads, square, rows, columns),
+                false => tile::rotate(quads, square, rows, columns),
+            }
             faults::expose(Place::Rotated, quads.as_flattened_mut().as_flattened_mut());
             let review = tile::review(quads, square, rows, columns);
             settle(review.gap, review.square, &review.quads);
