@@ -1,9 +1,19 @@
 //! The far field: covariances between distant boxes of sites, by Chebyshev interpolation with a proved error.
 //!
+//! | module          | holds                                                                                  |
+//! |-----------------|----------------------------------------------------------------------------------------|
+//! | `interpolation` | a [`Frame`] round some sites, its nodes, and the [`ErrorBound`] between two frames     |
+//! | `tree`          | the [`Tree`] of frames, and its *regions*, into which the work is cut                  |
+//! | `product`       | the [`Operator`]: a covariance matrix times vectors, in time linear in the sites       |
+//!
 //! Orders and bounds have the same bits on every CPU, because nodes that never compare notes must agree on them.
 
 mod difference;
 mod interpolation;
+mod product;
+mod tree;
 
 pub use difference::{Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
+pub use product::{Contribution, Errors, Operator, Outline, Watch, Watched};
+pub use tree::Tree;

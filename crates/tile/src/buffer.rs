@@ -132,3 +132,52 @@ impl Scratch {
         bytemuck::cast_slice_mut(&mut self.0)
     }
 }
+
+/// A list of doubles that starts on a cache line.
+#[derive(Clone, Default)]
+pub struct Doubles {
+    lines: Vec<Line>,
+    len: usize,
+}
+
+impl Doubles {
+    /// This many zeros.
+    pub fn zeros(len: usize) -> Self {
+        Self { lines: Scratch::zeros::<f64>(len).0, len }
+    }
+
+    /// A copy of these.
+    pub fn copy_of(numbers: &[f64]) -> Self {
+        let mut copy = Self::zeros(numbers.len());
+        copy.copy_from_slice(numbers);
+        copy
+    }
+
+    /// Keeps at most this many.
+    pub fn truncate(&mut self, len: usize) {
+        self.len = self.len.min(len);
+    }
+
+    /// Sets the length. The numbers are then arbitrary.
+    pub fn reuse(&mut self, len: usize) -> &mut [f64] {
+        self.lines.resize(self.lines.len().max(len.div_ceil(LINE / size_of::<f64>())), Line::zeroed());
+        self.len = len;
+        self
+    }
+}
+
+impl std::ops::Deref for Doubles {
+    type Target = [f64];
+
+    #[inline]
+    fn deref(&self) -> &[f64] {
+        &bytemuck::cast_slice(&self.lines)[..self.len]
+    }
+}
+
+impl std::ops::DerefMut for Doubles {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [f64] {
+        &mut bytemuck::cast_slice_mut(&mut self.lines)[..self.len]
+    }
+}

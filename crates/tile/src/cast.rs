@@ -102,6 +102,11 @@ impl Cast {
         &self.all_squares()[self.header.shape.squares_of(panel)]
     }
 
+    /// The numbers of a tile that was made by [`Dense::carrying_numbers`], and then some zeros.
+    pub fn carried(&self) -> &[f64] {
+        self.all_squares().as_flattened().as_flattened()
+    }
+
     /// Every square of a double tile as it lies, with the padding.
     pub fn all_squares(&self) -> &[Square] {
         assert_eq!(self.precision(), Precision::F64, "only doubles come in squares");

@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::buffer::{Buffer, Shape};
 use crate::kernels::{convert, product, single_solve, triangular};
-use crate::{Cast, PANEL, Precision, Singles, Square};
+use crate::{Cast, PANEL, Precision, STRIP, Singles, Square};
 
 /// A Cholesky factorization met a pivot that was not positive and finite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -109,6 +109,16 @@ impl Dense {
         let mut buffer = Buffer::with_capacity::<f64>(shape.entries());
         parts.iter().for_each(|squares| buffer.append(squares));
         buffer.grow::<f64>(shape.entries() - count * PANEL * PANEL);
+        Self { shape, buffer }
+    }
+
+    /// As [`Self::carrying`], for lists of numbers, which [`Cast::carried`] gives back.
+    pub fn carrying_numbers(parts: &[&[f64]]) -> Self {
+        let count: usize = parts.iter().map(|part| part.len()).sum();
+        let shape = Shape { rows: STRIP, cols: count.div_ceil(STRIP).max(1).next_multiple_of(STRIP) };
+        let mut buffer = Buffer::with_capacity::<f64>(shape.entries());
+        parts.iter().for_each(|numbers| buffer.append(numbers));
+        buffer.grow::<f64>(shape.entries() - count);
         Self { shape, buffer }
     }
 

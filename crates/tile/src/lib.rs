@@ -28,6 +28,7 @@ mod twofold;
 mod wire;
 
 pub use accumulator::{Accumulator, Term};
+pub use buffer::Doubles;
 pub use cast::Cast;
 pub use dense::{Dense, Pivot};
 pub use kernels::bordered::{Bordered, TARGET_PANELS, trace_of_form};
@@ -39,6 +40,7 @@ pub use kernels::mixing::{
 };
 pub use kernels::quads::{QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, Review, project, review, rotate};
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
+pub use kernels::ragged::{Lanes, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::twofold::vectorized;
 pub use original::{Original, Widening};

@@ -24,6 +24,15 @@ families! {
     matern::Matern,
 }
 
+/// `factor * t^exponent`.
+#[derive(Clone, Copy, Debug)]
+pub struct PowerLaw {
+    /// Positive.
+    pub factor: f64,
+    /// Likewise.
+    pub exponent: f64,
+}
+
 /// A family of isotropic correlation functions.
 ///
 /// A [`Model`](crate::Model) adds a `variance`, a `range` and a `nugget` to it, so a family states only its
@@ -78,6 +87,14 @@ pub trait Family: Sync {
     ///
     /// The error bound of the far field is proved from these weights. A family without them is multiplied by every entry.
     fn gaussian_weight(&self, _profile: &Profile, _rates: [f64; 2]) -> Option<f64> {
+        None
+    }
+
+    /// If the correlation is analytic in `t` but for a cut along the negative numbers, a power of `|t|` that bounds
+    /// its imaginary part there. Far from zero it must nowhere grow faster than that power.
+    ///
+    /// It sharpens the bound that the Gaussians give, so that the far field needs about a third less work.
+    fn along_cut(&self, _shape: &[f64]) -> Option<PowerLaw> {
         None
     }
 

@@ -18,7 +18,7 @@ pub(crate) use precise::{Expand, Expansions};
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
 use tile::{Dense, PANEL};
 
-use crate::Model;
+use crate::{Model, PowerLaw};
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
@@ -84,6 +84,14 @@ impl Covariance {
         let Profile { model, factor, .. } = self.profile;
         let in_ranges = rates.map(|rate| rate * model.range() * model.range());
         Some(factor.abs() * model.family().gaussian_weight(&self.profile, in_ranges)?)
+    }
+
+    /// What the [family says](crate::Family::along_cut) of the covariance, as a function of `(distance / range)^2`.
+    /// Nothing for a derivative.
+    pub fn along_cut(&self) -> Option<PowerLaw> {
+        let Profile { model, factor, curve, .. } = self.profile;
+        let law = model.family().along_cut(model.shape()).filter(|_| curve == Curve::Correlation)?;
+        Some(PowerLaw { factor: factor * law.factor, ..law })
     }
 
     fn of(profile: Profile) -> Self {

@@ -1,7 +1,7 @@
 //! A proved bound on the error of interpolating a covariance between two frames. `journal/far-field.md` derives it.
 //!
 //! The covariance is a mixture of Gaussians, so its error along one side is at most the sum of their weights times
-//! [their errors](super::gaussians). The sides are interpolated one after another, and each magnifies the errors of
+//! [their errors](super::gaussians). On a straight side its [branch cut](super::cut) often gives less. The sides are interpolated one after another, and each magnifies the errors of
 //! the later ones by at most its Lebesgue constant. Rounding is not included.
 
 use std::sync::OnceLock;
@@ -9,8 +9,9 @@ use std::sync::OnceLock;
 use covariance::Covariance;
 
 use super::chebyshev::{MAX_ORDER, rule};
+use super::cut::Cut;
 use super::frame::Side;
-use super::gaussians::{self, CLASSES, Errors, FIRST_EDGE, FLOOR};
+use super::gaussians::{ANGLES, CLASSES, Errors, FIRST_EDGE, FLOOR, RATIOS, Shape};
 use super::{Frame, Orders};
 
 /// The rates are sorted into bins, two for each doubling, with `1 / range^2` in the middle.
@@ -28,14 +29,17 @@ pub struct ErrorBound {
     /// For each bin, the weight of it and all before it, and of it and all after it.
     tails: Vec<[f64; 2]>,
     /// By squared gap, from the inverse of the last bin's rate on.
-    largest: Vec<OnceLock<f64>>,
+    largest: Box<[OnceLock<f64>]>,
+    /// By the bin of the first class of Gaussians, and then by angle.
+    decays: Box<[OnceLock<Decays>]>,
+    cut: Option<Cut>,
 }
 
-/// The error along one side, as a function of its order.
-struct Decay {
-    weights: [f64; CLASSES],
-    errors: &'static Errors,
-}
+/// The error along one side, for each order from 1.
+struct Decay([f64; MAX_ORDER]);
+
+/// For each ratio of a [`Shape`].
+type Decays = Box<[OnceLock<Box<Decay>>]>;
 
 impl ErrorBound {
     /// Nothing if the covariance's family does not say how it is made of Gaussians.
@@ -48,8 +52,13 @@ impl ErrorBound {
             tails[bin][0] = tails[bin - 1][0] + weights[bin];
             tails[BINS - 1 - bin][1] = tails[BINS - bin][1] + weights[BINS - 1 - bin];
         }
-        let largest = (0..(BINS / 2) << GAP_BITS).map(|_| OnceLock::new()).collect();
-        Some(Self { first, weights, tails, largest })
+        Some(Self {
+            first,
+            weights,
+            tails,
+            largest: unknown((BINS / 2) << GAP_BITS),
+            decays: unknown(BINS * ANGLES), cut: Cut::new(covariance),
+        })
     }
 
     /// No covariance between points this far apart, or further, is larger in size. That is the error of dropping it.
@@ -75,7 +84,7 @@ impl ErrorBound {
         for (sides, orders) in [(a.sides(b), of_a), (b.sides(a), of_b)] {
             for (side, order) in sides.into_iter().zip(orders.into_iter().flatten()) {
                 if side.half > 0.0 {
-                    total += magnified * self.decay(side, gap).map_or(f64::INFINITY, |decay| decay.at(order));
+                    total += magnified * self.by_order(side, gap).nth(order - 1).unwrap_or(f64::INFINITY);
                     magnified *= rule(order).lebesgue;
                 }
             }
@@ -102,7 +111,7 @@ impl ErrorBound {
                 }
                 let share = (tolerance - total) / left as f64 / magnified;
                 let error;
-                (*order, error) = self.decay(side, gap)?.least_order(share, *order)?;
+                (*order, error) = (1..=*order).zip(self.by_order(side, gap)).find(|&(_, error)| error <= share)?;
                 total += magnified * error;
                 (magnified, left) = (magnified * rule(*order).lebesgue, left - 1);
             }
@@ -112,45 +121,53 @@ impl ErrorBound {
 
     /// The error of interpolating along one straight side that is this far from the other point, by its order.
     pub(crate) fn along(&self, half: f64, gap: f64) -> Option<impl Fn(usize) -> f64> {
-        self.decay(Side { half, angle: 0.0 }, gap).map(|decay| move |order| decay.at(order))
+        self.decay(Side { half, angle: 0.0, apart: None }, gap).map(|decay| move |order: usize| decay.0[order - 1])
+    }
+
+    /// The error along one side, for each order from 1.
+    fn by_order(&self, side: Side, gap: f64) -> impl Iterator<Item = f64> {
+        let by_gaussians = self.decay(side, gap).map_or(&[f64::INFINITY; MAX_ORDER], |decay| &decay.0);
+        let mut by_cut = self.cut.as_ref().zip(side.apart).and_then(|(cut, apart)| cut.errors(side.half, apart));
+        let other = move |error: &f64| by_cut.as_mut().and_then(Iterator::next).map_or(*error, |it| error.min(SLACK * it));
+        by_gaussians.iter().map(other)
     }
 
     /// Nothing if the side is so many ranges long, or so few, that its Gaussians are not among the bins.
-    fn decay(&self, side: Side, gap: f64) -> Option<Decay> {
+    fn decay(&self, side: Side, gap: f64) -> Option<&Decay> {
         let reach = gap + side.half;
         // A bin's rates, times the square of the reach, lie within one class.
-        let steps = libm::ilogb((reach * reach).powi(2));
-        let start = usize::try_from(FIRST_EDGE.checked_sub(steps)?.checked_sub(self.first)?).ok()?;
-        let mut weights = *self.weights.get(start..)?.first_chunk::<CLASSES>()?;
-        (weights[0], weights[CLASSES - 1]) = (self.tails[start][0], self.tails[start + CLASSES - 1][1]);
-        Some(Decay { weights, errors: gaussians::errors(reach / side.half, side.angle) })
+        let steps =
+            ((reach * reach).powi(2).to_bits() >> (f64::MANTISSA_DIGITS - 1)) as i32 - (f64::MAX_EXP - 1);
+        let start = usize::try_from(FIRST_EDGE - steps - self.first).ok().filter(|_| steps.abs() < 1_000)?;
+        let weights = self.weights.get(start..)?.first_chunk::<CLASSES>()?;
+        let shape = Shape::new(reach / side.half, side.angle);
+        let by_ratio = self.decays[start * ANGLES + shape.angle].get_or_init(|| unknown(RATIOS));
+        Some(by_ratio[shape.ratio].get_or_init(|| {
+            let mut weights = *weights;
+            (weights[0], weights[CLASSES - 1]) = (self.tails[start][0], self.tails[start + CLASSES - 1][1]);
+            Box::new(Decay::new(&weights, shape.errors()))
+        }))
     }
 }
 
 impl Decay {
-    fn at(&self, order: usize) -> f64 {
-        let mut sums = [0.0; 8];
-        for (weights, errors) in
-            self.weights.as_chunks::<8>().0.iter().zip(self.errors[order - 1].as_chunks::<8>().0)
-        {
-            sums = std::array::from_fn(|lane| sums[lane] + weights[lane] * errors[lane]);
-        }
-        SLACK * sums.iter().sum::<f64>()
+    fn new(weights: &[f64; CLASSES], errors: &Errors) -> Self {
+        let mut sums = [0.0; MAX_ORDER];
+        // No product is fused, so the bits are the same on every CPU.
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (weight, errors) in weights.iter().zip(errors) {
+                    sums.iter_mut().zip(errors).for_each(|(sum, error)| *sum += SLACK * weight * error);
+                }
+            },
+        );
+        Self(sums)
     }
+}
 
-    /// By bisection, with its error.
-    fn least_order(&self, tolerance: f64, most: usize) -> Option<(usize, f64)> {
-        let most = most.min(MAX_ORDER);
-        let (mut too_few, mut best) = (0, Some((most, self.at(most))).filter(|it| it.1 <= tolerance)?);
-        while best.0 - too_few > 1 {
-            let order = (too_few + best.0) / 2;
-            match self.at(order) {
-                error if error <= tolerance => best = (order, error),
-                _ => too_few = order,
-            }
-        }
-        Some(best)
-    }
+fn unknown<T>(count: usize) -> Box<[OnceLock<T>]> {
+    (0..count).map(|_| OnceLock::new()).collect()
 }
 
 /// The rate at which a bin starts.

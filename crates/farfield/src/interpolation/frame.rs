@@ -28,6 +28,8 @@ pub(super) struct Side {
     pub half: f64,
     /// Half the angle of its arc, in radians. Zero if it is straight.
     pub angle: f64,
+    /// If it is straight: no point of the other frame is nearer to its middle than this, along it and across it.
+    pub apart: Option<[f64; 2]>,
 }
 
 impl Frame {
@@ -63,15 +65,12 @@ impl Frame {
 
     /// Half the length of each side, as a distance.
     pub fn half_sides(&self) -> [f64; 3] {
-        self.sides(self).map(|side| side.half)
+        self.circles.map_or(self.half, |_| self.sides(self).map(|side| side.half))
     }
 
     /// No point of this frame is nearer than this to a point of the other.
     pub fn gap(&self, other: &Self) -> f64 {
-        let apart = |axis: usize| {
-            let between = self.offset(axis, other.centre[axis]).abs();
-            (between * (1.0 - SLACK) - self.half[axis] - other.half[axis]).max(0.0)
-        };
+        let apart = |axis| self.apart(other, axis);
         let square = match (self.circles, other.circles) {
             // The haversine formula.
             (Some([own, _]), Some([its, _])) => {
@@ -129,6 +128,10 @@ impl Frame {
         [0, 1, 2].map(|axis| self.in_units(axis, self.offset(axis, point[axis])))
     }
 
+    pub(crate) fn is_before_centre(&self, point: [f64; 3], axis: usize) -> bool {
+        point[axis] < self.centre[axis]
+    }
+
     /// The centre of an inner frame and half its side, in those coordinates.
     pub(crate) fn place(&self, inner: &Self, axis: usize) -> (f64, f64) {
         (self.in_units(axis, self.offset(axis, inner.centre[axis])), self.in_units(axis, inner.half[axis]))
@@ -136,14 +139,29 @@ impl Frame {
 
     pub(super) fn sides(&self, other: &Self) -> [Side; 3] {
         let (Some([_, own]), Some([_, its])) = (self.circles, other.circles) else {
-            return self.half.map(|half| Side { half: half * (1.0 + SLACK), angle: 0.0 });
+            let squares = [0, 1, 2].map(|axis| self.apart(other, axis).powi(2));
+            return [0, 1, 2].map(|axis| {
+                let along = (self.between(other, axis) - other.half[axis]).max(0.0);
+                let across = (squares[(axis + 1) % 3] + squares[(axis + 2) % 3]).sqrt();
+                Side { half: self.half[axis] * (1.0 + SLACK), angle: 0.0, apart: Some([along, across]) }
+            });
         };
         // A complex longitude moves the squared distance in proportion to the radii of both points' circles.
         let radii = [(own * own.max(its)).sqrt(), EARTH_RADIUS_KM, 0.0];
         [0, 1, 2].map(|axis| {
             let angle = self.half[axis].to_radians() * (1.0 + SLACK);
-            Side { half: radii[axis] * angle, angle }
+            Side { half: radii[axis] * angle, angle, apart: None }
         })
+    }
+
+    /// At most the distance between the centres along an axis of the chart.
+    fn between(&self, other: &Self, axis: usize) -> f64 {
+        self.offset(axis, other.centre[axis]).abs() * (1.0 - SLACK)
+    }
+
+    /// At most the gap along that axis.
+    fn apart(&self, other: &Self, axis: usize) -> f64 {
+        (self.between(other, axis) - self.half[axis] - other.half[axis]).max(0.0)
     }
 
     fn offset(&self, axis: usize, coordinate: f64) -> f64 {

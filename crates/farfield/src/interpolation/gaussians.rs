@@ -18,26 +18,40 @@ pub(super) const FIRST_EDGE: i32 = -32;
 
 /// `q` is rounded down to this many bits after the leading one.
 const FRACTION_BITS: u32 = 4;
-const RATIOS: usize = 20 << FRACTION_BITS;
+pub(super) const RATIOS: usize = 20 << FRACTION_BITS;
 /// Angles are rounded up to a power of two, from 1/32 to 8. Before those comes zero.
-const ANGLES: usize = 10;
+pub(super) const ANGLES: usize = 10;
 /// Keeps subnormal numbers, which are slow, out of the sums.
 pub(super) const FLOOR: f64 = 1e-100;
 
-/// By order from 1, and then by class.
-pub(super) type Errors = [[f64; CLASSES]; MAX_ORDER];
+/// By class, and then by order from 1.
+pub(super) type Errors = [[f64; MAX_ORDER]; CLASSES];
 
-/// The errors for a side whose arc is at most twice `angle`.
-pub(super) fn errors(q: f64, angle: f64) -> &'static Errors {
-    static TABLES: [[OnceLock<Box<Errors>>; RATIOS]; ANGLES] =
-        [const { [const { OnceLock::new() }; RATIOS] }; ANGLES];
-    let (shift, one) = (f64::MANTISSA_DIGITS - 1 - FRACTION_BITS, 1f64.to_bits());
-    let ratio = ((q.max(1.0).to_bits() - one) >> shift).min(RATIOS as u64 - 1);
-    let class = if angle == 0.0 { 0 } else { (libm::ilogb(angle) + 7).max(1) };
-    TABLES[class as usize][ratio as usize].get_or_init(|| {
-        let angle = if class == 0 { 0.0 } else { libm::scalbn(1.0, class - 6) };
-        tabulate(f64::from_bits(one + (ratio << shift)), angle)
-    })
+/// A side and a gap, rounded to the safe side.
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    /// The class of `q`.
+    pub ratio: usize,
+    /// The class of half the side's arc.
+    pub angle: usize,
+}
+
+impl Shape {
+    const SHIFT: u32 = f64::MANTISSA_DIGITS - 1 - FRACTION_BITS;
+
+    pub fn new(q: f64, angle: f64) -> Self {
+        let ratio = ((q.max(1.0).to_bits() - 1f64.to_bits()) >> Self::SHIFT).min(RATIOS as u64 - 1) as usize;
+        Self { ratio, angle: if angle == 0.0 { 0 } else { (libm::ilogb(angle) + 7).max(1) as usize } }
+    }
+
+    pub fn errors(self) -> &'static Errors {
+        static TABLES: [[OnceLock<Box<Errors>>; RATIOS]; ANGLES] =
+            [const { [const { OnceLock::new() }; RATIOS] }; ANGLES];
+        TABLES[self.angle][self.ratio].get_or_init(|| {
+            let angle = if self.angle == 0 { 0.0 } else { libm::scalbn(1.0, self.angle as i32 - 6) };
+            tabulate(f64::from_bits(1f64.to_bits() + ((self.ratio as u64) << Self::SHIFT)), angle)
+        })
+    }
 }
 
 fn edge(class: usize) -> f64 {
@@ -76,11 +90,11 @@ fn tabulate(q: f64, angle: f64) -> Box<Errors> {
     let mut rates: [_; CLASSES] = std::array::from_fn(|class| [edge(class), edge(class + 2)]);
     (rates[0][0], rates[CLASSES - 1][1]) = (0.0, f64::INFINITY);
     let on_the_side = rates.map(|[low, _]| libm::exp(-low * (1.0 - 1.0 / q).powi(2)));
-    let mut errors = Box::new([[0.0; CLASSES]; MAX_ORDER]);
-    for (order, errors) in (1..).zip(errors.iter_mut()) {
+    let mut errors = Box::new([[0.0; MAX_ORDER]; CLASSES]);
+    for order in 1..=MAX_ORDER {
         // Any ellipse gives a true bound. The best shrinks as the rate grows.
         let mut best = ellipses.len() - 1;
-        for ((error, [low, high]), size) in errors.iter_mut().zip(rates).zip(on_the_side) {
+        for ((errors, [low, high]), size) in errors.iter_mut().zip(rates).zip(on_the_side) {
             let log_error = |index: usize| {
                 let Ellipse { log_rho, log_factor, least } = ellipses[index];
                 log_factor - order as f64 * log_rho - least * if least < 0.0 { high } else { low }
@@ -89,7 +103,7 @@ fn tabulate(q: f64, angle: f64) -> Box<Errors> {
                 best -= 1;
             }
             let crude = (1.0 + rule(order).lebesgue) * size;
-            *error = libm::exp(log_error(best)).min(crude).max(FLOOR);
+            errors[order - 1] = libm::exp(log_error(best)).min(crude).max(FLOOR);
         }
     }
     errors

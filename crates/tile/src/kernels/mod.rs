@@ -18,6 +18,7 @@ mod prefetch;
 pub(crate) mod product;
 pub(crate) mod quads;
 pub(crate) mod rounded_once;
+pub(crate) mod ragged;
 mod simd;
 pub(crate) mod single_solve;
 pub(crate) mod squares;

@@ -10,7 +10,7 @@ use std::f64::consts::{E, TAU};
 use mixture::Mixture;
 use tile::Twofold;
 
-use super::Family;
+use super::{Family, PowerLaw};
 use crate::generator::{Expand, Octave, Profile, ROUNDOFF};
 use crate::{Domain, Parameter, Role, Search, Transform};
 
@@ -65,6 +65,13 @@ impl Family for Matern {
 
     fn gaussian_weight(&self, profile: &Profile, rates: [f64; 2]) -> Option<f64> {
         Some(weights::between(profile.curve, order(profile.model.shape()), rates))
+    }
+
+    /// At `t = -k^2` the imaginary part is `pi (k/2)^nu J_nu(k) / Gamma(nu)`, and `|J_nu(k)| <= (k/2)^nu / Gamma(nu + 1)`.
+    fn along_cut(&self, shape: &[f64]) -> Option<PowerLaw> {
+        let nu = order(shape);
+        let factor = std::f64::consts::PI * libm::pow(0.25, nu) / libm::tgamma(nu) / libm::tgamma(nu + 1.0);
+        Some(PowerLaw { factor, exponent: nu })
     }
 
     fn tabulate(&self, profile: &Profile, start: Twofold) -> Option<Box<Octave>> {

@@ -1,0 +1,73 @@
+//! Times a product, and holds it against every entry of some rows.
+//!
+//! `product LAYOUT SITES REGIONS RANGE SMOOTHNESS VECTORS TOLERANCE [PANELS_OF_ROWS]`
+
+#[path = "../tests/common/mod.rs"]
+mod common;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use covariance::{Covariance, Model};
+use farfield::{ErrorBound, Operator, Tree};
+use rand::{Rng, SeedableRng};
+use tile::{Doubles, PANEL};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    assert!(common::LAYOUTS.contains(&arguments[0].as_str()), "the layouts are {:?}", common::LAYOUTS);
+    let number =
+        |index: usize| arguments.get(index).map_or(16.0, |text| text.parse::<f64>().expect("a number"));
+    let ([n, regions, width, panels], tolerance) =
+        ([1, 2, 5, 7].map(|index| number(index) as usize), number(6));
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let sites = common::layout(&arguments[0], n, &mut rng);
+    let unit = if sites.degrees().is_some() { 1e4 } else { 1.0 };
+    let covariance = Arc::new(Covariance::new(&Model::matern(1.0, number(3) * unit, number(4), 0.05)));
+    let tree = Arc::new(Tree::new(&sites, regions));
+    let mut draw = |count| (0..count).map(|_| rng.random_range(-1.0..1.0) * 3f64.sqrt()).collect::<Vec<_>>();
+    let x: Vec<_> =
+        (0..regions).map(|region| Doubles::copy_of(&draw(tree.rows(region).len() * width))).collect();
+
+    let (mut product, mut fastest) = (Vec::new(), f64::INFINITY);
+    for _ in 0..3 {
+        let start = Instant::now();
+        let operator = Operator::new(tree.clone(), covariance.clone(), tolerance).expect("a Matérn");
+        product = common::multiply(&operator, &x, width);
+        fastest = fastest.min(start.elapsed().as_secs_f64());
+    }
+
+    let first = |vectors: &[f64]| vectors.iter().step_by(width).copied().collect::<Vec<_>>();
+    let (x, sites) = (x.iter().flat_map(|x| first(x)).collect::<Vec<_>>(), common::in_order(&sites, &tree));
+    let y: Vec<_> = product.iter().flat_map(|region| first(&region.0)).collect();
+    let rows = (0..n).step_by((n / PANEL / panels).max(1) * PANEL);
+    let errors: Vec<_> = rows
+        .flat_map(|row| {
+            common::by_every_entry(&covariance, &sites, row, &x).into_iter().zip(&y[row..]).zip(&x[row..])
+        })
+        .map(|((exact, y), x)| (x, exact - y))
+        .collect();
+    let error = (errors.iter().map(|it| it.1 * it.1).sum::<f64>() / errors.len() as f64).sqrt();
+    let sum = |part: fn(&farfield::Errors) -> f64| product.iter().map(|region| part(&region.1)).sum::<f64>();
+    let bound = ErrorBound::new(&covariance).expect("a Matérn");
+    println!(
+        "{}: {:.2} us and {:.0} entries a site. In tolerances: rms error {:.1e}, bound on it {:.1}, norms {:.0}; weights {:.0}",
+        arguments.join(" "),
+        fastest * 1e6 / n as f64,
+        Operator::entries_for_a_site(&tree, &bound, tolerance),
+        error / tolerance,
+        (sum(|it| it.squares) / n as f64).sqrt() / tolerance,
+        sum(|it| it.norms) / regions as f64 / tolerance,
+        sum(|it| it.weights[0]) / n as f64,
+    );
+    if errors.len() == n {
+        let form: f64 = errors.iter().map(|(x, error)| *x * error).sum();
+        println!(
+            "x'Ex is {form:.1e}, under a bound of about {:.1e}",
+            sum(|it| it.norms) / regions as f64 * n as f64
+        );
+    }
+}

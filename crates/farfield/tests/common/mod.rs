@@ -1,0 +1,83 @@
+//! Drawn layouts, and whole products in one thread.
+
+use std::f64::consts::TAU;
+
+use covariance::Covariance;
+use farfield::{Errors, Operator, Tree};
+use geometry::Sites;
+use rand::Rng;
+use tile::{CompensatedSum, Doubles, PANEL};
+
+/// What [`layout`] can draw.
+pub const LAYOUTS: [&str; 10] =
+    ["uniform", "cities", "roads", "raster", "stations", "offset", "globe", "pole", "slab", "cube"];
+
+/// About one unit across. On the sphere the unit is 10,000 km.
+pub fn layout(name: &str, n: usize, rng: &mut impl Rng) -> Sites {
+    let hubs: Vec<[f64; 3]> =
+        (0..if name == "stations" { n / 20 } else { 12 }).map(|_| rng.random()).collect();
+    let side = n.isqrt();
+    let points = (0..n).map(|index| {
+        let ([x, y, z], [a, b, c]): ([f64; 3], _) = (rng.random(), hubs[index % hubs.len()]);
+        let radius = 0.002 * 50f64.powf(c) * (-2.0 * x.ln()).sqrt();
+        match name {
+            "cities" if z < 0.9 => [a + radius * (TAU * y).cos(), b + radius * (TAU * y).sin(), 0.0],
+            "roads" => [a + (x - 0.5) * (TAU * c).cos(), b + (x - 0.5) * (TAU * c).sin(), 0.0],
+            "raster" => [(index % side) as f64 / side as f64, (index / side) as f64 / side as f64, 0.0],
+            "stations" => [a, b, 0.0],
+            "offset" => [x + 1e7, y - 1e5, 3.0],
+            "globe" => [360.0 * x, (2.0 * y - 1.0).asin().to_degrees(), 0.0],
+            "pole" => [360.0 * x - 180.0, 90.0 - 30.0 * y.sqrt(), 0.0],
+            "slab" => [x, y, 0.003 * z],
+            "cube" => [x, y, z],
+            _ => [x, y, 0.0],
+        }
+    });
+    match name {
+        "globe" | "pole" => Sites::from_lon_lat(points.map(|[lon, lat, _]| [lon, lat])),
+        _ => Sites::from_points(points),
+    }
+}
+
+/// The product and the errors of each region, from the vectors on each.
+pub fn multiply(operator: &Operator, x: &[Doubles], width: usize) -> Vec<(Doubles, Errors)> {
+    let moments: Vec<_> =
+        x.iter().enumerate().map(|(region, x)| operator.moments(region, x, width)).collect();
+    let contribute = |region| {
+        let read =
+            |all: &'_ [usize], other: usize| assert!(all.contains(&other), "{other} was not announced");
+        let vectors = |other| (read(operator.neighbours(region), other), &x[other][..]).1;
+        let moments = |other| (read(operator.sources(region), other), &moments[other][..]).1;
+        operator.contribute(region, [&vectors, &moments], width, &|_, _| ())
+    };
+    let all: Vec<_> = (0..x.len()).flat_map(contribute).collect();
+    let finish = |region| {
+        let own = all.iter().filter(|part| part.outline.region == region);
+        operator.finish(
+            region,
+            &own.map(|part| (&part.outline, &part.numbers[..])).collect::<Vec<_>>(),
+            width,
+        )
+    };
+    (0..x.len()).map(finish).collect::<Option<_>>().expect("the pairs cover the matrix")
+}
+
+/// The first vector's product with a panel of rows from `first` on, by every entry. Sites are in the tree's order.
+pub fn by_every_entry(covariance: &Covariance, sites: &Sites, first: usize, x: &[f64]) -> [f64; PANEL] {
+    let (mut sums, mut panel) = ([CompensatedSum::default(); PANEL], [[0.0; PANEL]; 32]);
+    for (start, x) in (0..).step_by(panel.len()).zip(x.chunks(panel.len())) {
+        let panel = &mut panel[..x.len()];
+        covariance.panels(sites, first..sites.len().min(first + PANEL), start..start + x.len())(0, panel);
+        let add = |sums: [f64; PANEL], (column, x): (&[f64; PANEL], &f64)| {
+            std::array::from_fn(|r| sums[r] + column[r] * x)
+        };
+        let part = panel.iter().zip(x).fold([0.0; PANEL], add);
+        sums = std::array::from_fn(|r| sums[r].plus(part[r]));
+    }
+    sums.map(CompensatedSum::value)
+}
+
+/// The sites in the order of the vectors.
+pub fn in_order(sites: &Sites, tree: &Tree) -> Sites {
+    sites.select(&(0..tree.regions()).flat_map(|region| tree.rows(region)).copied().collect::<Vec<_>>())
+}
