@@ -35,8 +35,8 @@ fn main() {
     let (mut product, mut fastest) = (Vec::new(), f64::INFINITY);
     for _ in 0..3 {
         let start = Instant::now();
-        let operator = Operator::new(tree.clone(), covariance.clone(), tolerance).expect("a Matérn");
-        product = common::multiply(&operator, &x, width);
+        let operator = Operator::new(tree.clone(), covariance.clone(), tolerance, width).expect("a Matérn");
+        product = common::multiply(&operator, &x, regions.min(16));
         fastest = fastest.min(start.elapsed().as_secs_f64());
     }
 

@@ -15,5 +15,5 @@ mod tree;
 
 pub use difference::{Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
-pub use product::{Contribution, Errors, Operator, Outline, Watch, Watched};
+pub use product::{Contents, Errors, Operator, Package, Packing, Watch, Watched};
 pub use tree::Tree;

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use geometry::Sites;
 
+use crate::Frame;
 use crate::interpolation::coordinates;
-use crate::{Frame, MAX_ORDER};
 
 /// A cluster of at most this many sites is not cut.
 const LEAF: usize = 64;
@@ -27,7 +27,7 @@ pub struct Tree {
 pub(crate) struct Cluster {
     pub sites: Range<usize>,
     pub frame: Frame,
-    pub parent: Option<usize>,
+    parent: Option<usize>,
     pub children: Option<[usize; 2]>,
     /// Those that it is made of, or the one that it lies in.
     pub regions: Range<usize>,
@@ -84,12 +84,6 @@ impl Tree {
         &self.rows[self.region(region).sites.clone()]
     }
 
-    /// The most rows that a region's vectors, its moments or a contribution to it can have.
-    pub fn most_rows(&self) -> usize {
-        let axes = self.clusters[1].frame.half_sides().iter().filter(|&&half| half > 0.0).count();
-        self.rows.len().div_ceil(self.regions) + MAX_ORDER.pow(axes as u32)
-    }
-
     /// In the tree's order.
     pub(crate) fn sites(&self) -> &Sites {
         &self.sites
@@ -97,6 +91,11 @@ impl Tree {
 
     pub(crate) fn region(&self, region: usize) -> &Cluster {
         &self.clusters[self.regions + region]
+    }
+
+    /// A cluster, and all that it lies in.
+    pub(crate) fn path(&self, cluster: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(cluster), |&cluster| self.clusters[cluster].parent)
     }
 
     /// Where the sites of a cluster are among those of the region that it lies in.

@@ -13,6 +13,7 @@ use crate::policy::{Answer, Attempt, Layout, Refusal, Verdict, budget};
 use crate::problem::Problem;
 use crate::queries::{Coefficients, Gradient, Kriging, Targets};
 use crate::report::{Reason, Report};
+use crate::request::Product;
 use crate::setup::Setup;
 use crate::tiled::{Rule, Tiling};
 
@@ -61,7 +62,13 @@ impl Evaluation {
                 );
                 Box::new(if attempt.overrides.is_unscouted { whole.without_scouts() } else { whole })
             }
-            Layout::Multiscale(shape) => Box::new(Multiscale::new(problem, setup.clone(), shape, budget)),
+            Layout::Multiscale(shape) => {
+                Box::new(Multiscale::new(problem, setup.clone(), shape, budget).with_product(
+                    problem,
+                    attempt.request.product,
+                    budget::for_far_field(problem, &setup, budget),
+                ))
+            }
             Layout::Extended(tiling) => {
                 let new_sites = targets.as_ref().map(|targets| targets.sites.clone());
                 Box::new(Extended::new(problem, setup.clone(), tiling, new_sites))
@@ -137,6 +144,7 @@ impl Evaluation {
         if !gradient.is_finite() {
             return Verdict::Refused(Refusal::Input("the gradient overflows; rescale the data".into()));
         }
+        let product = if sums.far_field.is_some() { Product::FarField } else { Product::EveryEntry };
         Verdict::Answer(Answer {
             loglik: checked.loglik,
             logdet: checked.logdet,
@@ -147,7 +155,7 @@ impl Evaluation {
             prediction,
             checksum: sums.checksum,
             retries: self.attempt.retries.clone(),
-            report: Report::new(self.attempt.method, sites, self.tiling().tile, &spent),
+            report: Report::new(self.attempt.method, product, sites, self.tiling().tile, &spent),
             trace: request.trace.then_some(spent.timeline),
         })
     }

@@ -21,6 +21,10 @@ pub enum Place {
     Trace,
     /// Entries of the matrix, as they are generated for a product.
     Multiplied,
+    /// Vectors at the nodes of a cluster, as the far field's blocks take them.
+    Weights,
+    /// Their products at its nodes or its sites.
+    Values,
     /// A cell's rotation, as it is kept with its dataset.
     Rotation,
 }

@@ -92,9 +92,14 @@ impl<'a> Forecast<'a> {
                 whole::forecast::cost(&tiling, self.machine, vectors, request.new_sites(), denser)
             }
             Layout::Extended(tiling) => extended::cost(&tiling, self.machine, vectors, request.new_sites()),
-            Layout::Multiscale(shape) => {
-                multiscale::forecast::cost(&shape, self.machine, vectors, denser, self.difficulty)
-            }
+            Layout::Multiscale(shape) => multiscale::forecast::cost(
+                &shape,
+                self.machine,
+                vectors,
+                denser,
+                self.difficulty,
+                request.product,
+            ),
         };
         match layout {
             _ if request.gradient.is_empty() => cost,

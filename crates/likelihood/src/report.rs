@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{Bytes, Tally};
-use crate::request::Method;
+use crate::request::{Method, Product};
 
 /// Tile updates by precision. One that is split between precisions counts in part towards each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,8 @@ impl Reason {
 pub struct Report {
     /// That of the last attempt.
     pub method: Method,
+    /// How its check multiplied by the matrix.
+    pub product: Product,
     /// Sites in a tile.
     pub tile: usize,
     /// Bytes sent between nodes.
@@ -92,13 +94,14 @@ pub struct Report {
 
 impl Report {
     /// For a matrix of `n` sites, counted in tiles of side `tile`.
-    pub(crate) fn new(method: Method, n: usize, tile: usize, tally: &Tally) -> Self {
+    pub(crate) fn new(method: Method, product: Product, n: usize, tile: usize, tally: &Tally) -> Self {
         let (strips, t) = (tile.div_ceil(tile::STRIP) as u64, n.div_ceil(tile) as u64);
         let dense_updates = (t * t * t - t) / 6;
         let [bf16, f16, f32, f64] = tally.strips;
         let [f16, f32, f64] = [bf16 + f16, f32, f64].map(|count| count.div_ceil(strips));
         Self {
             method,
+            product,
             tile,
             bytes_moved: tally.bytes,
             updates: Updates { f64, f32, f16, skipped: dense_updates.saturating_sub(f64 + f32 + f16) },

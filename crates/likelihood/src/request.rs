@@ -25,6 +25,15 @@ pub enum Method {
     Multiscale,
 }
 
+/// How the check multiplies by the covariance matrix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Product {
+    /// By every entry, in time quadratic in the sites.
+    EveryEntry,
+    /// With distant blocks interpolated, in linear time. Their proved error goes into the bound.
+    FarField,
+}
+
 /// One evaluation, as submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -34,6 +43,8 @@ pub struct Request {
     pub precision: Mode,
     /// What to try first; chosen automatically if not given. All double and prediction are always by Cholesky.
     pub method: Option<Method>,
+    /// The multiscale method's product; the cheaper if not given. The whole factor's is always by every entry.
+    pub product: Option<Product>,
     /// Sites in a tile; chosen automatically if not given.
     pub tile: Option<usize>,
     /// Whether to record a timeline.
@@ -56,6 +67,7 @@ impl Request {
             model,
             precision,
             method: None,
+            product: None,
             tile: None,
             trace: false,
             mean,

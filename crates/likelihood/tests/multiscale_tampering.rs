@@ -8,7 +8,7 @@ use std::fmt::Write;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use common::{Spy, Trial, drawn, multiscale, problem};
+use common::{Spy, Trial, drawn, far_field, multiscale, problem, road};
 use covariance::simulate::{Case, Simulation};
 use covariance::{Mean, Model};
 use geometry::Dataset;
@@ -161,7 +161,11 @@ fn damage_to_any_class_of_tile_is_caught_or_bounded() {
     let victim = usual_victim();
     let classes = one_of_each(victim.census.held.take().into_iter().sorted().map(|tile| (tile, ())));
     assert_eq!(classes.len(), 18, "{classes:?}");
-    for (tile, ()) in classes.into_values() {
+    damage_tiles(&victim, classes.into_values().map(|it| it.0));
+}
+
+fn damage_tiles(victim: &Victim, tiles: impl Iterator<Item = Tile>) {
+    for tile in tiles {
         // A row of the values, one of the mean's terms, and a probe.
         let flips =
             iproduct!([0, 2, 9], [30, 35, 40, 45, 51, 62]).map(|(row, bit)| Harm::FlippedBit { row, bit });
@@ -191,18 +195,22 @@ fn a_lost_or_doubled_step_in_any_class_of_tile_is_caught_or_bounded() {
 /// These leave `F` symmetric, so the probes see only their squares.
 #[test]
 fn a_flipped_bit_inside_any_task_is_caught_or_bounded() {
-    flip_bits_inside_tasks(&usual_victim());
+    flip_bits_inside_tasks(&usual_victim(), &PLACES);
 }
 
 #[test]
 fn so_it_is_where_noise_dominates_and_blocks_are_mixed() {
     let model = Model::matern(1.0, 0.2, 1.5, 0.5);
-    flip_bits_inside_tasks(&Victim::new(drawn(Case::Medium, model, 760), Request::at(model), 2));
+    flip_bits_inside_tasks(&Victim::new(drawn(Case::Medium, model, 760), Request::at(model), 2), &PLACES);
 }
 
-fn flip_bits_inside_tasks(victim: &Victim) {
+const PLACES: [Place; 8] = {
     use Place::*;
-    for place in [Generated, Projected, Rotated, Remembered, Kept, Trace, Multiplied, Rotation] {
+    [Generated, Projected, Rotated, Remembered, Kept, Trace, Multiplied, Rotation]
+};
+
+fn flip_bits_inside_tasks(victim: &Victim, places: &[Place]) {
+    for &place in places {
         let visits = Rc::new(Cell::new(0));
         let count = visits.clone();
         assert!(!victim.is_stopped(victim.run_with(2, place, move |nth, _| count.set(nth + 1)), place));
@@ -308,4 +316,67 @@ fn a_lost_or_doubled_product_of_distant_spans_is_caught() {
             assert!(victim.stops(Tamper(tile, harm)));
         }
     }
+}
+
+/// The classes of the far field that have data.
+const FAR_FIELD: [Class; 6] = [
+    Class::RegionProbes,
+    Class::Package,
+    Class::Export,
+    Class::Distant,
+    Class::RegionProduct,
+    Class::SpanProduct,
+];
+
+fn far_field_victim() -> Victim {
+    let mean = Mean { intercept: true, covariates: vec!["x".into()] };
+    Victim::new(road(900), Request { mean, restricted: true, ..far_field(Case::Medium.model()) }, 2)
+}
+
+#[test]
+fn damage_to_a_tile_of_the_far_field_is_caught_or_bounded() {
+    let victim = far_field_victim();
+    let classes = one_of_each(victim.census.held.take().into_iter().sorted().map(|tile| (tile, ())));
+    damage_tiles(&victim, FAR_FIELD.iter().map(|class| classes[class].0));
+}
+
+#[test]
+fn so_is_a_lost_or_doubled_step_of_the_far_field() {
+    let victim = far_field_victim();
+    let (chains, mut stopped) = (one_of_each(victim.census.steps.take()), 0);
+    for (tile, steps) in FAR_FIELD.iter().chain([&Class::Tolerances]).map(|class| &chains[class]) {
+        for &(step, _) in &steps[..steps.len() - 1] {
+            let harms = [Harm::LostStep(step), Harm::DoubledStep(step)];
+            stopped += harms.into_iter().filter(|&harm| victim.stops(Tamper(*tile, harm))).count();
+        }
+    }
+    assert!(stopped > 5, "only {stopped} mattered");
+}
+
+#[test]
+fn so_is_a_flipped_bit_inside_the_far_field_or_beside_it() {
+    let victim = far_field_victim();
+    flip_bits_inside_tasks(&victim, &[Place::Weights, Place::Values]);
+    flip_bits_inside_tasks(&victim, &PLACES);
+}
+
+/// Within a region a block is used both ways, so a fault in it leaves no asymmetry. Only the other operator shows it.
+#[test]
+fn so_is_a_panel_of_the_far_field_that_is_slightly_wrong_or_lost() {
+    let (victim, visits) = (far_field_victim(), Rc::new(Cell::new(0)));
+    let count = visits.clone();
+    assert!(
+        !victim
+            .is_stopped(victim.run_with(2, Place::Multiplied, move |nth, _| count.set(nth + 1)), "nothing")
+    );
+    let mut stopped = 0;
+    for (part, error) in iproduct!(0..25, [1e-7, 1e-5, 1e-3, -1.0]) {
+        let visit = visits.get() * part / 25;
+        let scale = move |nth, panel: &mut [f64]| {
+            panel.iter_mut().filter(|_| nth == visit).for_each(|entry| *entry *= 1.0 + error);
+        };
+        stopped +=
+            usize::from(victim.is_stopped(victim.run_with(2, Place::Multiplied, scale), (visit, error)));
+    }
+    assert!(stopped > 25, "only {stopped} mattered");
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use common::{Spy, Trial, attempt, evaluation, multiscale, problem};
+use common::{Spy, Trial, attempt, evaluation, far_field, multiscale, problem, road};
 use covariance::simulate::Case;
 use likelihood::graph::Tile;
 use likelihood::{Answer, Attempt, Kernels, Mode, Problem, Request, Verdict};
@@ -137,6 +137,15 @@ fn nor_do_they_by_the_multiscale_method() {
         (problem(case, sites), Box::new(move |tile| multiscale(Request::at(case.model()), levels, tile)))
     });
     all_survive(seeds("0..48"), &subjects);
+}
+
+#[test]
+fn nor_do_they_with_the_far_field() {
+    let problems = [(road(1_300), 2), (problem(Case::Cities, 1_530), 2), (problem(Case::Medium, 120), 1)];
+    let subjects = problems.map(|(problem, levels)| -> Subject {
+        (problem, Box::new(move |tile| multiscale(far_field(Case::Medium.model()), levels, tile)))
+    });
+    all_survive(seeds("0..36"), &subjects);
 }
 
 fn all_survive(seeds: Range<u64>, subjects: &[Subject]) {

@@ -153,11 +153,6 @@ impl Doubles {
         copy
     }
 
-    /// Keeps at most this many.
-    pub fn truncate(&mut self, len: usize) {
-        self.len = self.len.min(len);
-    }
-
     /// Sets the length. The numbers are then arbitrary.
     pub fn reuse(&mut self, len: usize) -> &mut [f64] {
         self.lines.resize(self.lines.len().max(len.div_ceil(LINE / size_of::<f64>())), Line::zeroed());

@@ -39,8 +39,8 @@ pub use kernels::mixing::{
     BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, review_blocks, rotate_blocks,
 };
 pub use kernels::quads::{QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, Review, project, review, rotate};
+pub use kernels::ragged::{LaneSums, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
-pub use kernels::ragged::{Lanes, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::twofold::vectorized;
 pub use original::{Original, Widening};

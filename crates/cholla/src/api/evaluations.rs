@@ -30,6 +30,19 @@ pub enum Method {
     Multiscale,
 }
 
+/// How the check multiplies by the covariance matrix. Both keep the 1e-8 promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Product {
+    /// By every entry, in time quadratic in the sites.
+    #[default]
+    #[value(alias = "every_entry")]
+    EveryEntry,
+    /// With distant blocks interpolated, in linear time. Their proved error goes into the bound.
+    #[value(alias = "far_field")]
+    FarField,
+}
+
 /// A request for one log-likelihood.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -46,6 +59,9 @@ pub struct NewEvaluation {
     /// prediction are always by Cholesky.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub method: Option<Method>,
+    /// For the multiscale method; the cheaper unless given. Cholesky always takes every entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub product: Option<Product>,
     /// Sites along a tile's side; chosen from the data unless given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tile: Option<usize>,
@@ -75,6 +91,7 @@ impl NewEvaluation {
             parameters: model.into(),
             precision,
             method: None,
+            product: None,
             tile: None,
             nodes: None,
             trace: false,

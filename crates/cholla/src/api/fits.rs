@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Error, Inference, Information, Mean, Method, Parameters, Precision};
+use super::{Error, Inference, Information, Mean, Method, Parameters, Precision, Product};
 
 /// A request to open a fit.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -34,6 +34,9 @@ pub struct Optimize {
     /// For every evaluation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub method: Option<Method>,
+    /// For every evaluation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub product: Option<Product>,
     /// For every evaluation.
     pub tile: Option<usize>,
     /// Zero unless given.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Method;
+use super::{Method, Product};
 
 /// What an evaluation cost.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -33,6 +33,9 @@ pub struct Report {
     pub peak_rss_bytes: u64,
     /// That of the attempt that passed.
     pub method: Method,
+    /// How its check multiplied by the covariance matrix.
+    #[serde(default)]
+    pub product: Product,
     /// Sites along a tile's side.
     pub tile: u64,
     /// Of the factor's bits, in hexadecimal.

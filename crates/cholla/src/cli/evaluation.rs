@@ -4,7 +4,7 @@ use indicatif::ProgressBar;
 
 use super::output;
 use super::progress;
-use crate::api::{Error, Evaluation, Method, NewEvaluation, Precision};
+use crate::api::{Error, Evaluation, Method, NewEvaluation, Precision, Product};
 use crate::client::Client;
 
 /// How often an evaluation that lost too many nodes is submitted again.
@@ -19,6 +19,10 @@ pub struct MethodOptions {
     /// What to try first [default: multiscale for a large dataset, unless --tile is given]
     #[arg(long, value_enum)]
     pub method: Option<Method>,
+
+    /// How the multiscale method's check multiplies by the covariance matrix [default: the cheaper]
+    #[arg(long, value_enum)]
+    pub product: Option<Product>,
 
     /// Sites along a tile's side [default: chosen from the data]
     #[arg(long, value_name = "B")]

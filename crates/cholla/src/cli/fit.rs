@@ -83,6 +83,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         max_evaluations: options.max_evaluations,
         precision: options.how.precision,
         method: options.how.method,
+        product: options.how.product,
         tile: options.how.tile,
         mean: options.mean.mean(&data),
         standard_errors: !options.no_standard_errors,

@@ -38,11 +38,12 @@ pub struct Options {
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
-    let MethodOptions { precision, method, tile } = options.how;
+    let MethodOptions { precision, method, product, tile } = options.how;
     let Given { data, model, mean } = options.given.load()?;
     let mean = mean.filter(|_| options.given.has_mean());
     let request = api::NewEvaluation {
         method,
+        product,
         tile,
         nodes: options.gang.or(options.cluster.nodes.map(usize::from)),
         trace: options.trace.is_some(),

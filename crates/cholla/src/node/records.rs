@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use geometry::Columns;
 use ledger::{Demand, Submission};
-use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Request, Verdict};
+use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Product, Request, Verdict};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +115,18 @@ impl From<Method> for api::Method {
     }
 }
 
+impl From<api::Product> for Product {
+    fn from(product: api::Product) -> Self {
+        if product == api::Product::FarField { Self::FarField } else { Self::EveryEntry }
+    }
+}
+
+impl From<Product> for api::Product {
+    fn from(product: Product) -> Self {
+        if product == Product::FarField { Self::FarField } else { Self::EveryEntry }
+    }
+}
+
 fn unreadable(error: impl std::fmt::Display) -> api::Error {
     let message = format!("a record cannot be read ({error}); run the same version on every node");
     api::Error::new(Code::Internal, message)
@@ -142,9 +154,10 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
     mean.validate(n).map_err(api::invalid)?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
     let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
+    let product = request.product.map(Product::from);
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
     let first = Attempt::first(
-        Request { model, precision, method, tile, trace, mean, restricted, predict, gradient },
+        Request { model, precision, method, product, tile, trace, mean, restricted, predict, gradient },
         n,
     );
     let (attempt, demand) = price(&first, n, machine);
@@ -245,6 +258,7 @@ fn report(answer: &likelihood::Answer) -> api::Report {
         peak_receive_bytes: report.peak_receive_bytes,
         peak_rss_bytes: report.peak_rss_bytes,
         method: report.method.into(),
+        product: report.product.into(),
         tile: report.tile as u64,
         checksum: format!("{:016x}", answer.checksum),
         ..api::Report::default()

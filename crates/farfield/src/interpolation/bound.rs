@@ -57,7 +57,8 @@ impl ErrorBound {
             weights,
             tails,
             largest: unknown((BINS / 2) << GAP_BITS),
-            decays: unknown(BINS * ANGLES), cut: Cut::new(covariance),
+            decays: unknown(BINS * ANGLES),
+            cut: Cut::new(covariance),
         })
     }
 
@@ -111,7 +112,8 @@ impl ErrorBound {
                 }
                 let share = (tolerance - total) / left as f64 / magnified;
                 let error;
-                (*order, error) = (1..=*order).zip(self.by_order(side, gap)).find(|&(_, error)| error <= share)?;
+                (*order, error) =
+                    (1..=*order).zip(self.by_order(side, gap)).find(|&(_, error)| error <= share)?;
                 total += magnified * error;
                 (magnified, left) = (magnified * rule(*order).lebesgue, left - 1);
             }
@@ -121,14 +123,27 @@ impl ErrorBound {
 
     /// The error of interpolating along one straight side that is this far from the other point, by its order.
     pub(crate) fn along(&self, half: f64, gap: f64) -> Option<impl Fn(usize) -> f64> {
-        self.decay(Side { half, angle: 0.0, apart: None }, gap).map(|decay| move |order: usize| decay.0[order - 1])
+        self.decay(Side { half, angle: 0.0, apart: None }, gap)
+            .map(|decay| move |order: usize| decay.0[order - 1])
+    }
+
+    /// A quick and rather low guess at the nodes that [`Self::choose`] would give the first frame.
+    pub(crate) fn guess_rank(&self, [a, b]: [&Frame; 2], gap: f64, tolerance: f64) -> usize {
+        let order = |side: Side| {
+            let decay = self.decay(side, gap).map_or(&[][..], |decay| &decay.0);
+            1 + decay.partition_point(|&error| error > 10.0 * tolerance)
+        };
+        a.sides(b).into_iter().filter(|side| side.half > 0.0).map(order).product()
     }
 
     /// The error along one side, for each order from 1.
     fn by_order(&self, side: Side, gap: f64) -> impl Iterator<Item = f64> {
         let by_gaussians = self.decay(side, gap).map_or(&[f64::INFINITY; MAX_ORDER], |decay| &decay.0);
-        let mut by_cut = self.cut.as_ref().zip(side.apart).and_then(|(cut, apart)| cut.errors(side.half, apart));
-        let other = move |error: &f64| by_cut.as_mut().and_then(Iterator::next).map_or(*error, |it| error.min(SLACK * it));
+        let mut by_cut =
+            self.cut.as_ref().zip(side.apart).and_then(|(cut, apart)| cut.errors(side.half, apart));
+        let other = move |error: &f64| {
+            by_cut.as_mut().and_then(Iterator::next).map_or(*error, |it| error.min(SLACK * it))
+        };
         by_gaussians.iter().map(other)
     }
 

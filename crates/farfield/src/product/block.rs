@@ -1,6 +1,6 @@
 //! One block of entries, generated a panel at a time and used both ways.
 
-use tile::{Doubles, Lanes, PANEL, Strided, add_matrix_product, multiply_both_ways};
+use tile::{Doubles, LaneSums, PANEL, Strided, add_matrix_product, multiply_both_ways};
 
 /// Up to this many vectors are multiplied one by one.
 pub(super) const FEW: usize = 4;
@@ -8,7 +8,8 @@ pub(super) const FEW: usize = 4;
 /// Vectors on the rows or the columns of a block, and their products so far. Each has a row for each point.
 pub(super) struct Vectors<'a> {
     pub x: &'a [f64],
-    pub y: &'a mut [f64],
+    /// Nothing if they are not wanted.
+    pub y: Option<&'a mut [f64]>,
 }
 
 /// The memory that blocks are multiplied in.
@@ -30,7 +31,7 @@ impl Multiplier {
     pub fn multiply(
         &mut self,
         mut fill: impl FnMut(usize, &mut [[f64; PANEL]]),
-        [rows, columns]: [Vectors; 2],
+        [mut rows, mut columns]: [Vectors; 2],
         is_diagonal: bool,
     ) {
         let (width, count) = (self.width, columns.x.len() / self.width);
@@ -38,32 +39,39 @@ impl Multiplier {
         self.by_vector.clear();
         (0..few).for_each(|vector| self.by_vector.extend(columns.x[vector..].iter().step_by(width)));
         let panel: &mut [[f64; PANEL]] = self.panel.reuse(count * PANEL).as_chunks_mut().0;
-        let sums: &mut [Lanes] = self.sums.reuse(few * count * Lanes::default().len()).as_chunks_mut().0;
-        sums.fill(Lanes::default());
-        for (index, (x, y)) in rows.x.chunks(PANEL * width).zip(rows.y.chunks_mut(PANEL * width)).enumerate()
-        {
+        let sums: &mut [LaneSums] =
+            self.sums.reuse(few * count * LaneSums::default().len()).as_chunks_mut().0;
+        sums.fill(LaneSums::default());
+        for (index, x) in rows.x.chunks(PANEL * width).enumerate() {
             // The square on the diagonal has both halves, so it is used only one way.
             let both_ways = if is_diagonal { index * PANEL } else { count };
             let panel = &mut panel[..count.min(both_ways + PANEL)];
             fill(index, panel);
+            let mut y = rows.y.as_mut().map(|y| &mut y[index * PANEL * width..][..x.len()]);
             if width > FEW {
                 let entries = Strided::by_rows(panel.as_flattened(), PANEL);
-                add_matrix_product(y, entries.transposed(), &columns.x[..panel.len() * width], width);
-                add_matrix_product(&mut columns.y[..both_ways * width], entries, x, width);
-                continue;
+                if let Some(y) = &mut y {
+                    add_matrix_product(y, entries.transposed(), &columns.x[..panel.len() * width], width);
+                }
+                if let Some(y) = &mut columns.y {
+                    add_matrix_product(&mut y[..both_ways * width], entries, x, width);
+                }
             }
             for (vector, (by_column, sums)) in
                 self.by_vector.chunks(count).zip(sums.chunks_mut(count)).enumerate()
             {
                 let by_row = std::array::from_fn(|row| x.get(row * width + vector).copied().unwrap_or(0.0));
                 let product = multiply_both_ways(panel, (&by_row, by_column), sums);
-                y[vector..].iter_mut().step_by(width).zip(product).for_each(|(y, more)| *y += more);
-                sums[both_ways..panel.len()].fill(Lanes::default());
+                sums[both_ways..panel.len()].fill(LaneSums::default());
+                if let Some(y) = &mut y {
+                    y[vector..].iter_mut().step_by(width).zip(product).for_each(|(y, more)| *y += more);
+                }
             }
         }
+        let Some(y) = columns.y else { return };
         for (vector, sums) in sums.chunks(count).enumerate() {
-            let total = |[a, b, c, d, e, f, g, h]: &Lanes| ((a + e) + (c + g)) + ((b + f) + (d + h));
-            columns.y[vector..].iter_mut().step_by(width).zip(sums).for_each(|(y, lanes)| *y += total(lanes));
+            let total = |[a, b, c, d, e, f, g, h]: &LaneSums| ((a + e) + (c + g)) + ((b + f) + (d + h));
+            y[vector..].iter_mut().step_by(width).zip(sums).for_each(|(y, lanes)| *y += total(lanes));
         }
     }
 }

@@ -117,50 +117,55 @@ impl Expansion {
         [products(0..first_inner), products(first_inner..3)]
     }
 
+    pub fn view(&self) -> (Orders, &[f64]) {
+        (self.orders, &self.numbers)
+    }
+
     /// Adds another, at the indices that both have.
-    pub fn add(&mut self, other: &Self) {
-        let shared = [0, 1, 2].map(|axis| self.orders[axis].min(other.orders[axis]));
+    pub fn add(&mut self, (orders, numbers): (Orders, &[f64])) {
+        let shared = [0, 1, 2].map(|axis| self.orders[axis].min(orders[axis]));
         // Where the last axes agree, two axes make one run.
-        let (rows, run) = match self.orders[2] == other.orders[2] {
+        let (rows, run) = match self.orders[2] == orders[2] {
             true => (1, shared[1] * shared[2] * self.width),
             false => (shared[1], shared[2] * self.width),
         };
         for (i, j) in itertools::iproduct!(0..shared[0], 0..rows) {
-            let [own, its] =
-                [self.orders, other.orders].map(|orders| (i * orders[1] + j) * orders[2] * self.width);
-            super::add(&mut self.numbers[own..][..run], &other.numbers[its..][..run]);
+            let [own, its] = [self.orders, orders].map(|orders| (i * orders[1] + j) * orders[2] * self.width);
+            super::add(&mut self.numbers[own..][..run], &numbers[its..][..run]);
         }
     }
 
     /// The indices below these orders.
     pub fn truncated(&self, orders: Orders) -> Self {
         let mut part = Self::zeros(orders, self.width);
-        part.add(self);
+        part.add(self.view());
         part
     }
 
     /// From moments to the weights of the nodes, or from values at the nodes to coefficients.
-    pub fn across_nodes(self, way: Way) -> Self {
+    pub fn across_nodes(&self, way: Way) -> Self {
         let rules = self.orders.map(rule);
         self.transformed(rules.map(|rule| &rule.coefficients[..]), way)
     }
 
     /// From moments in an inner frame to those in an outer, or from coefficients in the outer to those in the inner.
-    pub fn across_frames(self, outer: &Frame, inner: &Frame, way: Way) -> Self {
+    pub fn across_frames(&self, outer: &Frame, inner: &Frame, way: Way) -> Self {
         let matrices = [0, 1, 2].map(|axis| shifted(self.orders[axis], outer.place(inner, axis)));
         self.transformed(matrices.each_ref().map(Vec::as_slice), way)
     }
 
     /// Applies a square matrix along each axis on the way up, and its transpose on the way down.
-    fn transformed(mut self, matrices: [&[f64]; 3], way: Way) -> Self {
+    fn transformed(&self, matrices: [&[f64]; 3], way: Way) -> Self {
+        let mut latest: Option<Doubles> = None;
         for axis in (0..3).filter(|&axis| self.orders[axis] > 1) {
             let (order, matrix) = (self.orders[axis], matrices[axis]);
             let row = self.orders[axis + 1..].iter().product::<usize>() * self.width;
             let (mut result, block) = (Doubles::zeros(self.numbers.len()), order * row);
+            let numbers = latest.as_ref().unwrap_or(&self.numbers);
             if row >= SHORTEST_ROW {
                 let matrix = Strided::by_rows(matrix, order);
                 let matrix = if way == Way::Up { matrix } else { matrix.transposed() };
-                for (result, numbers) in result.chunks_mut(block).zip(self.numbers.chunks(block)) {
+                for (result, numbers) in result.chunks_mut(block).zip(numbers.chunks(block)) {
                     add_matrix_product(result, matrix, numbers, row);
                 }
             } else {
@@ -176,11 +181,11 @@ impl Expansion {
                         .zip(entries)
                         .for_each(|(to, &entry)| *to = entry);
                 }
-                add_matrix_product(&mut result, Strided::by_rows(&self.numbers, block), &widened, block);
+                add_matrix_product(&mut result, Strided::by_rows(numbers, block), &widened, block);
             }
-            self.numbers = result;
+            latest = Some(result);
         }
-        self
+        Self { numbers: latest.unwrap_or_else(|| self.numbers.clone()), ..*self }
     }
 }
 

@@ -5,6 +5,10 @@ use tile::PANEL;
 use crate::tree::Cluster;
 use crate::{ErrorBound, MAX_ORDER, Orders, Tree, rank};
 
+/// A frame is not interpolated unless the gap is this many times its longest half side.
+const NEAREST: f64 = 0.9;
+/// Nor if that takes more than this many nodes for each site.
+const MOST_NODES: f64 = 0.9;
 /// Frames whose gap is this many times the longest half side gain nothing by being cut.
 const WELL_APART: f64 = 1.5;
 /// What a pair costs besides its entries, in entries.
@@ -14,6 +18,11 @@ const TRANSFORM: f64 = 0.5;
 
 /// A cluster, at the nodes of these orders or else at its sites.
 pub(super) type Side = (usize, Option<Orders>);
+
+/// How many nodes or sites that makes.
+pub(super) fn points(tree: &Tree, (cluster, orders): Side) -> usize {
+    orders.map_or(tree.clusters[cluster].sites.len(), rank)
+}
 
 /// A block of the matrix and its mirror image.
 #[derive(Clone, Copy, Debug)]
@@ -89,8 +98,8 @@ impl Planner<'_> {
         entries as f64 + OVERHEAD + TRANSFORM * pair.sides.map(transform).iter().sum::<usize>() as f64
     }
 
-    fn points(&self, (cluster, orders): Side) -> usize {
-        orders.map_or(self.size(cluster), rank)
+    fn points(&self, side: Side) -> usize {
+        points(self.tree, side)
     }
 
     fn size(&self, cluster: usize) -> usize {
@@ -108,7 +117,7 @@ impl Planner<'_> {
             // A side that has fewer sites than nodes is better taken at its sites, which lowers the other's orders.
             let excess = pair.sides.map(|side| self.points(side) as f64 / self.size(side.0) as f64);
             match (0..2).filter(|&side| wanted[side]).max_by(|&a, &b| excess[a].total_cmp(&excess[b])) {
-                Some(side) if excess[side] > 0.9 => wanted[side] = false,
+                Some(side) if excess[side] > MOST_NODES => wanted[side] = false,
                 _ if self.cost(&pair) < self.cost(&direct) => return pair,
                 _ => break,
             }
@@ -119,7 +128,13 @@ impl Planner<'_> {
     /// The sides that are far enough from the other frame for interpolation to converge at a useful rate.
     fn may_interpolate(&self, clusters: [usize; 2]) -> [bool; 2] {
         let gap = self.gap(clusters);
-        clusters.map(|cluster| gap > 0.6 * WELL_APART * self.longest(cluster))
+        let (tolerance, frame) =
+            (self.entry_tolerance(clusters), |side: usize| &self.tree.clusters[clusters[side]].frame);
+        [0, 1].map(|side| {
+            gap > NEAREST * self.longest(clusters[side])
+                && self.bound.guess_rank([frame(side), frame(1 - side)], gap, tolerance)
+                    < self.size(clusters[side])
+        })
     }
 
     fn are_well_apart(&self, clusters: [usize; 2]) -> bool {

@@ -3,10 +3,10 @@
 use std::f64::consts::TAU;
 
 use covariance::Covariance;
-use farfield::{Errors, Operator, Tree};
+use farfield::{Contents, Errors, Operator, Package, Packing, Tree};
 use geometry::Sites;
 use rand::Rng;
-use tile::{CompensatedSum, Doubles, PANEL};
+use tile::{CompensatedSum, Dense, Doubles, Original, PANEL, Precision};
 
 /// What [`layout`] can draw.
 pub const LAYOUTS: [&str; 10] =
@@ -39,27 +39,32 @@ pub fn layout(name: &str, n: usize, rng: &mut impl Rng) -> Sites {
     }
 }
 
-/// The product and the errors of each region, from the vectors on each.
-pub fn multiply(operator: &Operator, x: &[Doubles], width: usize) -> Vec<(Doubles, Errors)> {
-    let moments: Vec<_> =
-        x.iter().enumerate().map(|(region, x)| operator.moments(region, x, width)).collect();
-    let contribute = |region| {
-        let read =
-            |all: &'_ [usize], other: usize| assert!(all.contains(&other), "{other} was not announced");
-        let vectors = |other| (read(operator.neighbours(region), other), &x[other][..]).1;
-        let moments = |other| (read(operator.sources(region), other), &moments[other][..]).1;
-        operator.contribute(region, [&vectors, &moments], width, &|_, _| ())
+/// The product and the errors of each region, from the vectors on each, as a gang of some `nodes` would take it.
+pub fn multiply(operator: &Operator, x: &[Doubles], nodes: usize) -> Vec<(Doubles, Errors)> {
+    let joined = |packing: Packing| {
+        let tile = Dense::carrying_numbers(&packing.numbers().collect::<Vec<_>>());
+        (packing.contents, Original::new(tile, Precision::F64))
     };
-    let all: Vec<_> = (0..x.len()).flat_map(contribute).collect();
-    let finish = |region| {
-        let own = all.iter().filter(|part| part.outline.region == region);
-        operator.finish(
-            region,
-            &own.map(|part| (&part.outline, &part.numbers[..])).collect::<Vec<_>>(),
-            width,
-        )
+    fn opened((contents, tile): &(Contents, Original)) -> Package<'_> {
+        Package { contents, numbers: tile.whole().carried() }
+    }
+    let whole: Vec<_> = x.iter().enumerate().map(|(region, x)| joined(operator.prepare(region, x))).collect();
+    let on_node = |node: usize| {
+        let own = node * x.len() / nodes..(node + 1) * x.len() / nodes;
+        let export = |region| joined(operator.export(region, opened(&whole[region]), own.clone()));
+        let exported: Vec<_> =
+            (0..x.len()).map(|region| (!own.contains(&region)).then(|| export(region))).collect();
+        let packages = |region: usize| opened(exported[region].as_ref().unwrap_or(&whole[region]));
+        let distant = operator.distant(own.clone(), &packages, &|_, _| ());
+        let multiply =
+            |(region, distant): (usize, Doubles)| operator.multiply(region, &packages, &distant, &|_, _| ());
+        own.clone()
+            .zip(distant)
+            .map(multiply)
+            .collect::<Option<Vec<_>>>()
+            .expect("the pairs cover the matrix")
     };
-    (0..x.len()).map(finish).collect::<Option<_>>().expect("the pairs cover the matrix")
+    (0..nodes).flat_map(on_node).collect()
 }
 
 /// The first vector's product with a panel of rows from `first` on, by every entry. Sites are in the tree's order.

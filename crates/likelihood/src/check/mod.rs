@@ -5,6 +5,7 @@
 //! and `journal/mean-model.md` what a mean adds to it.
 
 mod derivatives;
+mod far_field;
 mod grams;
 mod kriging;
 mod measure;
@@ -20,6 +21,8 @@ use serde::{Deserialize, Serialize};
 use tile::{Fingerprint, Twofold};
 
 pub(crate) use self::derivatives::{DerivativeSums, Term, form};
+use self::far_field::FarFieldBounds;
+pub(crate) use self::far_field::{FarFieldSums, INVERSE_MARGIN};
 pub(crate) use self::grams::{Direction, Grams};
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 pub(crate) use self::moments::Moments;
@@ -66,6 +69,8 @@ pub struct Sums {
     /// `|Fg|^2`, over all probes.
     pub(crate) defect: f64,
     pub(crate) sensitivity: Sensitivity,
+    /// Unless the product was by every entry.
+    pub(crate) far_field: Option<FarFieldSums>,
     pub(crate) remeasured: Remeasured,
     /// How many other sums have been added into these. Each addition rounds.
     pub(crate) additions: u32,
@@ -90,6 +95,7 @@ impl Sums {
         self.trace += other.trace;
         self.defect += other.defect;
         self.sensitivity.add(&other.sensitivity);
+        other.far_field.iter().for_each(|more| self.far_field.get_or_insert_default().add(more));
         self.remeasured.add(&other.remeasured);
         self.additions += 1 + other.additions;
         self.checksum = self.checksum.wrapping_add(other.checksum);
@@ -146,7 +152,7 @@ struct LogDeterminant {
 }
 
 /// What is wrong with the factor and the matrix, whatever the data.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Defects {
     /// A bound on `|F|`, or at least on its eigenvalues.
     norm: f64,
@@ -162,6 +168,8 @@ struct Defects {
     /// What the rounding of a sum over the sites can be, as a share of the sizes of its terms.
     sum_error: f64,
     sites: f64,
+    /// Unless the product was by every entry.
+    far_field: Option<FarFieldBounds>,
 }
 
 impl Defects {
@@ -170,10 +178,14 @@ impl Defects {
         let (probes, sites, log_pivots) =
             (PROBES as f64, setting.sites as f64, sums.log_pivots + sums.by_weights);
         let (defect, second_order) = ((sums.defect / probes).sqrt(), sums.moments.judge(grams));
+        sums.far_field.iter().for_each(|far| far.restore_symmetry(grams));
         if !sums.remeasured.forms.is_empty() {
             grams.replace_quadratic(&sums.remeasured.forms, second_order.is_some());
         }
         let seen = second_order.as_ref().map_or(NORM_MARGIN * defect, |f| f.largest);
+        let far_field = sums.far_field.as_ref().map(|far| far.bounds(setting, seen));
+        let interpolated = far_field.as_ref().map_or(0.0, |far| far.norm);
+        let seen = seen + interpolated;
         let unseen = Unseen::new(sums, setting, seen);
         let (remainder, second_term, error, size) = match &second_order {
             None => (1.0, 0.0, TRACE_MARGIN * defect + seen * seen / 2.0 / (1.0 - seen), seen),
@@ -191,11 +203,13 @@ impl Defects {
         let terms = 4.0 * sites + log_pivots.hi.abs();
         // A smaller budget makes the expansions more accurate too.
         let expanded = sums.expanded + unseen.inverse_norm * sums.expanded_coarse.sqrt();
+        // So does it the far field, which moves the measure of `|F|^2`.
+        let (moved, size) = (interpolated * (size + interpolated) / (1.0 - norm), size + interpolated);
         let logdet = LogDeterminant {
             value: log_pivots
                 + (sums.trace / probes + second_term + unseen.shift)
                 + setting.log_scale() * sites,
-            factor_error: error + expanded + (sums.by_weights - sums.by_pivots).abs(),
+            factor_error: error + expanded + moved + (sums.by_weights - sums.by_pivots).abs(),
             rounding_error: unseen.trace
                 + unseen.norm * (size + unseen.norm) / (1.0 - norm)
                 + sum_error * terms,
@@ -212,6 +226,7 @@ impl Defects {
                 precise_error,
                 sum_error,
                 sites,
+                far_field,
             },
             logdet,
         )
@@ -224,13 +239,17 @@ impl Defects {
 
     /// A bound on how far a direction's `z` is from what exact entries and exact arithmetic would give.
     fn slack(&self, along: &Direction) -> f64 {
-        along.z_error + self.unseen.whitened * self.absolute(along)
+        let far_field = self.far_field.as_ref().map_or(0.0, |far| far.slack(along));
+        along.z_error + self.unseen.whitened * self.absolute(along) + far_field
     }
 
     /// Bounds the error in `a' inv(Sigma) b`: what a better factor would remove, and what rounding adds.
     fn error(&self, a: &Direction, b: &Direction) -> (f64, f64) {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
         let norms = self.absolute(a) * self.absolute(b);
+        let far_field = self.far_field.as_ref().filter(|_| self.precise_error.is_none());
+        let (interpolated, norms) =
+            far_field.map_or((0.0, norms), |far| (far.form(a, b), far.weight(a) * far.weight(b)));
         let first_order = match self.precise_error {
             Some(error) => error * norms,
             // The error in `z` is measured, and is taken to line up with the data.
@@ -246,7 +265,7 @@ impl Defects {
             (slack_a * b.residual + slack_b * a.residual + slack_a * slack_b) / (1.0 - self.norm);
         // With a mean, the data's vectors are themselves rounded.
         let vectors = 2.0 * ROUNDOFF * both_ways(|a, b| a.solution * b.reach.data);
-        (a.residual * b.residual * self.remainder, first_order + second_order + vectors)
+        (a.residual * b.residual * self.remainder + interpolated, first_order + second_order + vectors)
     }
 
     /// The Frobenius norm of those bounds between some directions and others, which should be orthogonal to them.

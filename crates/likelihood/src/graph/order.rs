@@ -11,6 +11,7 @@ pub(crate) enum Stage {
     Krige,
     Audit,
     Probes,
+    Packages,
     Product,
     Share,
     Residual,

@@ -51,6 +51,10 @@ pub enum Summary {
         /// Its part of the check's sums, if it has one.
         sums: Option<Arc<Sums>>,
     },
+    /// A few numbers that steer later tasks.
+    Numbers(Arc<[f64]>),
+    /// What each of the far field's two operators needs of the vectors on one region.
+    Packages(Arc<[farfield::Contents; 2]>),
     /// The check's sums over one block, or over all.
     Sums(Arc<Sums>),
     /// A node's counters.

@@ -64,6 +64,13 @@ classes! {
 
     Product [row, column] "product" "product ({row}, {column})";
     Share [span, node] "check" "share {node} of the products of span {span}";
+    RegionProbes [region] "product" "the probes of region {region}";
+    Tolerances [] "product" "the far field's tolerances";
+    Package [region] "product" "the packages of region {region}";
+    Export [region, node] "product" "the packages of region {region} for node {node}";
+    Distant [region] "product" "the distant pairs of the regions from {region}";
+    RegionProduct [region] "product" "the product on region {region}";
+    SpanProduct [span] "product" "the product on span {span}";
 
     KrigePart [t, part, batch] "krige" "part {part} of block {t} of kriging sweep {batch}";
     Krige [t, batch] "krige" "block {t} of kriging sweep {batch}";

@@ -5,11 +5,15 @@
 
 mod entries;
 mod every_entry;
+mod far_field;
+mod forecast;
 mod forms;
 mod spans;
 
 pub(crate) use self::entries::Entries;
 pub(crate) use self::every_entry::{EveryEntry, Products};
+pub(crate) use self::far_field::{Aim, FarField, Regions};
+pub(crate) use self::forecast::ProductCost;
 pub(crate) use self::spans::{Spans, add, add_squares};
 use crate::graph::{LikelihoodGraph, Tile};
 

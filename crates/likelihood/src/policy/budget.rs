@@ -6,6 +6,7 @@ use super::pilot::{Guess, Pilot, Singular};
 use super::repeats;
 use super::verdict::Refusal;
 use crate::check::{self, NORM_MARGIN, Probes, TOLERANCE, VARIANCE_TOLERANCE};
+use crate::operator::Aim;
 use crate::problem::Problem;
 use crate::setup::Setup;
 use crate::tiled::Tiling;
@@ -18,6 +19,9 @@ const WHOLE_STRETCH: f64 = 1.2;
 const SITES_A_RANK: f64 = 320.0;
 /// The share of the tolerance that each order of the check's terms may then take.
 const SHARE: f64 = 0.7;
+/// The far field may add this share of what the terms of second order are expected to. A tenth as much costs a
+/// quarter more of its time.
+const FAR_FIELD_SHARE: f64 = 0.15;
 /// With a smaller log-likelihood for each site, the regressions are so dear that the most probes are worth having.
 const SMALL: f64 = 0.1;
 /// Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
@@ -72,6 +76,15 @@ pub(crate) fn choose(
             };
             Ok(guess.and_then(budget).unwrap_or(0.0))
         }
+    }
+}
+
+/// What the far field aims at, if the multiscale method has this budget. A retry tightens both alike.
+pub(crate) fn for_far_field(problem: &Problem, setup: &Setup, budget: f64) -> Aim {
+    let rank = problem.dataset().len() as f64 / SITES_A_RANK;
+    Aim {
+        error: FAR_FIELD_SHARE * budget * setup.probes.margin() / 2.0 / rank.sqrt(),
+        squared_norm: (1.0 - FAR_FIELD_SHARE) * budget,
     }
 }
 

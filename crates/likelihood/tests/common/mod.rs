@@ -10,9 +10,12 @@ use covariance::simulate::{Case, Simulation as Draw};
 use geometry::Dataset;
 use likelihood::graph::{Class, LikelihoodGraph, Summary, Tile};
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
-use likelihood::{Answer, Ceiling, Method, Verdict, Work};
+use likelihood::{Answer, Ceiling, Method, Product, Verdict, Work};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
 use ptg::{Graph, Kernel, Limits, Node, Outcome, Read, Step, Stint};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
 
 pub const CLUSTER: Cluster = Cluster {
     workers: 1,
@@ -35,6 +38,27 @@ pub fn problem(case: Case, sites: usize) -> Problem {
 pub fn drawn(case: Case, model: Model, sites: usize) -> Problem {
     let sample = Draw { layout: case.layout(), model, sites, seed: 1 }.draw().unwrap();
     Problem::new(Dataset::from_csv(&sample.to_csv()).unwrap())
+}
+
+/// Sites along a narrow road, where the far field needs so few nodes that it interpolates even a small dataset. The
+/// values follow the medium case's model, but for the road's width.
+pub fn road(sites: usize) -> Problem {
+    let (mut rng, model) = (ChaCha8Rng::seed_from_u64(1), Case::Medium.model());
+    let (mut csv, mut x, mut field) = (String::from("x,y,value\n"), 0.0, 0.0);
+    for _ in 0..sites {
+        let (step, [fresh, noise]) =
+            (rng.random::<f64>() / 500.0, [(); 2].map(|()| rng.sample::<f64, _>(StandardNormal)));
+        let kept = (-step / model.range()).exp();
+        (x, field) = (x + step, kept * field + (1.0 - kept * kept).sqrt() * fresh);
+        csv +=
+            &format!("{x},{},{}\n", rng.random::<f64>() * 1e-6, 10.0 + field + model.nugget().sqrt() * noise);
+    }
+    Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
+}
+
+/// By the far field, whatever the number of sites.
+pub fn far_field(model: Model) -> Request {
+    Request { product: Some(Product::FarField), ..Request::at(model) }
 }
 
 pub fn attempt(model: Model, precision: Mode, tile: usize) -> Attempt {

@@ -118,14 +118,14 @@ impl Product<'_> {
 }
 
 /// The product of a panel's column with a vector, before its lanes are added up.
-pub type Lanes = [f64; WIDEST];
+pub type LaneSums = [f64; WIDEST];
 
 /// Multiplies a panel by one vector each way. Returns the panel times `by_column`, and adds each column's product with
 /// `by_row` to its `sums`.
 pub fn multiply_both_ways(
     panel: &[[f64; PANEL]],
     (by_row, by_column): (&[f64; PANEL], &[f64]),
-    sums: &mut [Lanes],
+    sums: &mut [LaneSums],
 ) -> [f64; PANEL] {
     Family::current().run(BothWays { panel, by_row, by_column, sums })
 }
@@ -134,7 +134,7 @@ struct BothWays<'a> {
     panel: &'a [[f64; PANEL]],
     by_row: &'a [f64; PANEL],
     by_column: &'a [f64],
-    sums: &'a mut [Lanes],
+    sums: &'a mut [LaneSums],
 }
 
 impl Job for BothWays<'_> {

@@ -6,7 +6,8 @@ use super::difficulty::{Difficulty, POWER};
 use super::matrix::Matrix;
 use super::shape::Shape;
 use crate::graph::WORKSPACE_BYTES;
-use crate::operator::Products;
+use crate::operator::ProductCost;
+use crate::request::Product;
 use crate::tiled::Machine;
 use crate::tiled::forecast::{Cost, USUAL_LEGS, sweep_flops};
 
@@ -40,16 +41,18 @@ pub(crate) fn cost(
     vectors: usize,
     denser: f64,
     difficulty: Difficulty,
+    asked: Option<Product>,
 ) -> Cost {
+    let product = ProductCost::new(shape.spans, machine.threads, vectors, asked);
     let (n, copy, coarse) = (shape.n as f64, vector_bytes(shape, vectors), &shape.tiling);
     // A wider gang has more products, but the copy on each node more than allows for them.
-    let products = Products::new(shape.spans).counts().iter().sum::<usize>() as f64 * copy;
+    let products = product.kept * copy;
     let shared = FACTOR_BYTES * difficulty.0[0] * n + 10.0 * copy + products + 16.0 * coarse.entries();
     let remembered = Matrix::bytes(shape) as f64;
     Cost {
         seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
-            + seconds(shape, machine, vectors, difficulty),
-        bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors),
+            + seconds(shape, machine, vectors, difficulty, &product),
+        bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors, &product),
         bytes: shared * denser,
         // The node has set aside the workspaces of any further workers.
         bytes_per_node: 2.0 * copy + remembered + (WORKSPACE_BYTES as f64).min(40e3 * n),
@@ -77,10 +80,9 @@ fn vector_bytes(shape: &Shape, vectors: usize) -> f64 {
     (shape.padded() * vectors.next_multiple_of(tile::STRIP) * 8) as f64
 }
 
-/// Each span's probes go along a row and a column of the grid, and its shares come back. At each level a node's
-/// patches also reach into some spans of other nodes.
-fn bytes_moved(shape: &Shape, vectors: usize) -> f64 {
-    let copies = 2.0 * Products::new(shape.spans).grid.readers() as f64 + 1.0;
+/// Besides what the product sends, a node's patches at each level reach into some spans of other nodes.
+fn bytes_moved(shape: &Shape, vectors: usize, product: &ProductCost) -> f64 {
+    let copies = product.sent + 1.0;
     let reaching: usize = (0..shape.levels).map(|level| shape.patches_in(level).min(shape.nodes)).sum();
     let halos = reaching as f64 * (SPANS_REACHED / shape.spans.count() as f64).min(1.0);
     (1.0 - 1.0 / shape.nodes as f64)
@@ -88,7 +90,13 @@ fn bytes_moved(shape: &Shape, vectors: usize) -> f64 {
 }
 
 /// Besides the factor of the coarse matrix.
-fn seconds(shape: &Shape, machine: Machine, vectors: usize, Difficulty(sizes): Difficulty) -> f64 {
+fn seconds(
+    shape: &Shape,
+    machine: Machine,
+    vectors: usize,
+    Difficulty(sizes): Difficulty,
+    product: &ProductCost,
+) -> f64 {
     let (Machine { threads, flops, network }, nodes) = (machine, shape.nodes as f64);
     let (n, workers) = (shape.n as f64, shape.nodes * threads);
     let regressing = |level: usize| {
@@ -106,12 +114,10 @@ fn seconds(shape: &Shape, machine: Machine, vectors: usize, Difficulty(sizes): D
             * variables
             * (REGRESSING * size.powf(POWER) + GENERATING * nearby * sites * sites)
     };
-    let multiplying = GENERATING + 3.0 * vectors.next_multiple_of(tile::PANEL) as f64;
-    let in_products = (Products::new(shape.spans).grid.nodes() * threads).min(shape.spans.count().pow(2));
-    let quadratic = n * n / 2.0 * (GENERATING / workers as f64 + multiplying / in_products as f64);
     let (regressions, doublings) = ((0..shape.levels).map(regressing).sum::<f64>(), nodes.log2());
-    (regressions * (1.0 + UNEVENNESS * doublings * doublings) + quadratic * (1.0 + STRAGGLING * doublings))
+    (regressions * (1.0 + UNEVENNESS * doublings * doublings)
+        + product.flops * (1.0 + STRAGGLING * doublings))
         / flops
-        + (bytes_moved(shape, vectors) / nodes + WAITING_BYTES * doublings) / network
+        + (bytes_moved(shape, vectors, product) / nodes + WAITING_BYTES * doublings) / network
         + NOTE_SECONDS * (nodes - 1.0)
 }

@@ -28,8 +28,9 @@ use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::class::doubles;
 use crate::graph::{LikelihoodGraph, Stage, Tile};
-use crate::operator::{EveryEntry, Products};
+use crate::operator::{Aim, EveryEntry, FarField, Products, Regions};
 use crate::problem::{Ordered, Problem};
+use crate::request::Product;
 use crate::setup::Setup;
 use crate::tiled::Tiling;
 
@@ -43,11 +44,28 @@ pub(crate) struct Multiscale {
     shape: Shape,
     /// What it aims to keep `|F|^2` below.
     budget: f64,
+    /// Unless the product is by every entry.
+    far_field: Option<FarField>,
 }
 
 impl Multiscale {
     pub fn new(problem: &Problem, setup: Arc<Setup>, shape: Shape, budget: f64) -> Self {
-        Self { basis: Basis::of(problem, &setup.covariance, shape.levels), setup, shape, budget }
+        Self {
+            basis: Basis::of(problem, &setup.covariance, shape.levels),
+            setup,
+            shape,
+            budget,
+            far_field: None,
+        }
+    }
+
+    /// With the product that was asked for, or else the cheaper. The regressions leave the far field its share.
+    pub fn with_product(self, problem: &Problem, asked: Option<Product>, aim: Aim) -> Self {
+        let is_far = Regions::choose(problem, &self.setup.covariance, asked) == Product::FarField;
+        let order = &self.basis.order;
+        let far_field =
+            is_far.then(|| FarField::new(problem, self.setup.clone(), order, self.shape.spans, aim));
+        Self { far_field, budget: if is_far { aim.squared_norm } else { self.budget }, ..self }
     }
 
     /// How hard the regressions are, from a few. Nothing if the method is likely to give way.
@@ -74,7 +92,7 @@ impl Factor for Multiscale {
             (Stage::Product, 0.45),
             (Stage::PatchCheck, 0.05),
         ]);
-        classes::add_to(graph, &context, &operator)
+        classes::add_to(graph, &context, self.far_field.as_ref().map_or(&operator, |far| far))
     }
 
     /// No task has more variables than it reads sites. The traces can be measured again in any family.
@@ -99,11 +117,13 @@ impl Factor for Multiscale {
 
     fn least_receive_bytes(&self) -> u64 {
         let (vectors, shape) = (self.setup.vectors(), &self.shape);
-        let sites = shape.most_read().max(Products::new(shape.spans).most_read());
+        let by_every_entry = || doubles(vectors, Products::new(shape.spans).most_read());
+        let product = self.far_field.as_ref().map_or_else(by_every_entry, FarField::most_read);
         shape
             .tiling
             .least_receive_bytes(vectors)
-            .max(doubles(vectors, sites))
+            .max(doubles(vectors, shape.most_read()))
+            .max(product)
             .max(classes::band::most_bytes(shape) * (1 + self.setup.derivatives().count() as u64))
     }
 }

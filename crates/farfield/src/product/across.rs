@@ -1,0 +1,146 @@
+//! Multiplies by the blocks of some pairs, from weights at their points to values there.
+
+use std::ops::Range;
+
+use covariance::Covariance;
+use rustc_hash::FxHashMap;
+use tile::{Doubles, PANEL};
+
+use super::block::{Multiplier, Vectors};
+use super::plan::{Pair, Side};
+use crate::{Points, Tree};
+
+/// Is shown numbers before they are used, so that a test can spoil them.
+pub type Watch<'a> = &'a dyn Fn(Watched, &mut [f64]);
+
+/// What a [`Watch`] is shown.
+#[derive(Clone, Copy, Debug)]
+pub enum Watched {
+    /// A panel of entries.
+    Entries,
+    /// The vectors at the nodes of a cluster.
+    Weights,
+    /// Their products at its nodes or its sites.
+    Values,
+}
+
+/// The vectors at the points of one side.
+pub(super) enum Weights<'a> {
+    AtSites(&'a [f64]),
+    AtNodes(Doubles),
+}
+
+/// The points of one side, from the first pair that needs them to the last.
+struct Grid<'a> {
+    sites: Range<usize>,
+    nodes: Option<Points>,
+    weights: Weights<'a>,
+    /// Nothing on a side whose products are another task's.
+    values: Option<Doubles>,
+    /// The sum, over its pairs so far, of the points of the other side over its own.
+    ratios: f64,
+}
+
+impl Grid<'_> {
+    fn weights(&self) -> &[f64] {
+        match &self.weights {
+            Weights::AtSites(x) => x,
+            Weights::AtNodes(x) => x,
+        }
+    }
+
+    /// Its term of [`Errors::weights`](super::Errors::weights), since `2 |a| |b| <= r |a|^2 + |b|^2 / r` for any `r`.
+    fn squared_norms(&self, width: usize) -> Vec<f64> {
+        let mut norms = vec![0.0; width];
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for row in self.weights().chunks(width) {
+                    norms.iter_mut().zip(row).for_each(|(norm, weight)| *norm += weight.abs());
+                }
+            },
+        );
+        norms.iter().map(|norm| self.ratios * norm * norm).collect()
+    }
+}
+
+/// One task's pass over its pairs.
+pub(super) struct Across<'a> {
+    pub tree: &'a Tree,
+    pub covariance: &'a Covariance,
+    pub width: usize,
+    pub watch: Watch<'a>,
+}
+
+impl<'a> Across<'a> {
+    /// Each side that `is_own` is handed to `close` after its last pair, with its values and its squared norms.
+    pub fn multiply(
+        &self,
+        pairs: &[Pair],
+        weights: impl Fn(Side) -> Weights<'a>,
+        is_own: impl Fn(usize) -> bool,
+        mut close: impl FnMut(Side, Doubles, &[f64]),
+    ) {
+        let pairs = pairs.iter().filter(|pair| !pair.is_dropped).map(|pair| pair.sides);
+        let (mut uses, mut grids) = (FxHashMap::<Side, usize>::default(), FxHashMap::default());
+        pairs.clone().flatten().for_each(|side| *uses.entry(side).or_default() += 1);
+        let mut multiplier = Multiplier::new(self.width);
+        for sides in pairs {
+            let open = |side: Side| self.open(side, weights(side), is_own(side.0));
+            let mut both = sides.map(|side| grids.remove(&side).unwrap_or_else(|| open(side)));
+            // A block on the diagonal has two grids for one side.
+            let is_diagonal = sides[0] == sides[1];
+            self.block(&mut both, is_diagonal, &mut multiplier);
+            for (side, mut grid) in sides.into_iter().zip(both) {
+                let left = uses.get_mut(&side).expect("every side was counted");
+                *left -= 1;
+                if *left > 0 && !is_diagonal {
+                    grids.insert(side, grid);
+                } else if let Some(mut values) = grid.values.take() {
+                    (self.watch)(Watched::Values, &mut values);
+                    close(side, values, &grid.squared_norms(self.width));
+                }
+            }
+        }
+    }
+
+    fn open(&self, (cluster, orders): Side, mut weights: Weights<'a>, is_own: bool) -> Grid<'a> {
+        if let Weights::AtNodes(weights) = &mut weights {
+            (self.watch)(Watched::Weights, weights);
+        }
+        let cluster = &self.tree.clusters[cluster];
+        let nodes = orders.map(|orders| cluster.frame.nodes(orders));
+        let grid = Grid { sites: cluster.sites.clone(), nodes, weights, values: None, ratios: 0.0 };
+        Grid { values: is_own.then(|| Doubles::zeros(grid.weights().len())), ..grid }
+    }
+
+    fn block(&self, [first, second]: &mut [Grid; 2], is_diagonal: bool, multiplier: &mut Multiplier) {
+        let [a, b] = [&first, &second].map(|grid| grid.weights().len() / self.width);
+        let share = if is_diagonal { 0.5 } else { 1.0 };
+        first.ratios += share * b as f64 / a as f64;
+        second.ratios += share * a as f64 / b as f64;
+        // Rows are padded to whole panels, and columns are not.
+        let is_turned = a.next_multiple_of(PANEL) * b > a * b.next_multiple_of(PANEL);
+        let [rows, columns] = if is_turned { [second, first] } else { [first, second] };
+        let mut values = [rows.values.take(), columns.values.take()];
+        let mut multiply = |fill: &dyn Fn(usize, &mut [[f64; PANEL]])| {
+            let watched = |index, panel: &mut [[f64; PANEL]]| {
+                fill(index, panel);
+                (self.watch)(Watched::Entries, panel.as_flattened_mut());
+            };
+            let [of_rows, of_columns] = values.each_mut().map(Option::as_deref_mut);
+            let vectors =
+                [Vectors { x: rows.weights(), y: of_rows }, Vectors { x: columns.weights(), y: of_columns }];
+            multiplier.multiply(watched, vectors, is_diagonal);
+        };
+        let (sites, covariance) = (self.tree.sites(), self.covariance);
+        let at_sites = |grid: &Grid| Points::of_sites(sites, grid.sites.clone());
+        match (&rows.nodes, &columns.nodes) {
+            (None, None) => multiply(&covariance.panels(sites, rows.sites.clone(), columns.sites.clone())),
+            (None, Some(nodes)) => multiply(&at_sites(rows).panels(nodes, covariance)),
+            (Some(nodes), None) => multiply(&nodes.panels(&at_sites(columns), covariance)),
+            (Some(nodes), Some(others)) => multiply(&nodes.panels(others, covariance)),
+        }
+        [rows.values, columns.values] = values;
+    }
+}

@@ -1,0 +1,74 @@
+//! What the pairs' errors add up to on one region.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::plan::{Pair, Side, points};
+use crate::{Tree, lebesgue};
+
+/// Bounds on `E`, the true matrix less the operator, for the rows of one region.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Errors {
+    /// At least the sum of the norms of the blocks of `E` that any one site is in. If this is `d`, then
+    /// `|x'Ey|^2 <= sum(d x^2) sum(d y^2)` over all sites, and the largest `d` bounds the eigenvalues of `E`.
+    pub norms: f64,
+    /// At least the sum of the squares of the entries of `E`.
+    pub squares: f64,
+    /// Let no generated entry be off by more than `e`. Then `e^2` times this is at least the sum of the squares of
+    /// what that does to the interpolated blocks.
+    pub magnified: f64,
+    /// For each vector. If these add up to `a` and `b` over all regions, such entries move the bilinear form of two
+    /// vectors by at most `e sqrt(a b)`.
+    pub weights: Vec<f64>,
+    /// The `weights` of any vector add up to at most its squared length times the largest of these.
+    pub gain: f64,
+}
+
+impl Errors {
+    /// From all the pairs that have rows in a region. Nothing unless they have as many entries there as the matrix.
+    pub(super) fn of<'a>(
+        tree: &Tree,
+        region: usize,
+        pairs: impl Iterator<Item = &'a Pair>,
+        weights: Vec<f64>,
+    ) -> Option<Self> {
+        let (mut errors, mut entries) = (Self { weights, ..Self::default() }, 0);
+        let size = |(cluster, _): Side| tree.clusters[cluster].sites.len();
+        let magnification = |(_, orders): Side| orders.map_or(1.0, lebesgue);
+        // For each cluster, its terms of the norms and of the gain.
+        let mut terms = FxHashMap::<usize, [f64; 2]>::default();
+        for &Pair { sides: [a, b], error, is_dropped } in pairs {
+            let ways = [[a, b], [b, a]].into_iter().take(if a == b { 1 } else { 2 });
+            for [own, other] in ways.filter(|[own, _]| tree.clusters[own.0].regions.contains(&region)) {
+                let count = size(own).min(tree.rows(region).len()) * size(other);
+                entries += count;
+                errors.squares += count as f64 * error * error;
+                if own.1.or(other.1).is_some() {
+                    errors.magnified += count as f64 * (magnification(own) * magnification(other)).powi(2);
+                }
+                let [norms, gain] = terms.entry(own.0).or_default();
+                *norms += error * (size(own) as f64 * size(other) as f64).sqrt();
+                if !is_dropped {
+                    let ratio = points(tree, other) as f64 / points(tree, own) as f64;
+                    *gain += ratio * magnification(own).powi(2) * size(own) as f64;
+                }
+            }
+        }
+        [errors.norms, errors.gain] = [0, 1].map(|nth| {
+            let on_path =
+                |&cluster: &usize| tree.path(cluster).filter_map(|it| Some(terms.get(&it)?[nth])).sum();
+            terms.keys().map(on_path).fold(0.0, f64::max)
+        });
+        (entries == tree.rows(region).len() * tree.sites().len()).then_some(errors)
+    }
+
+    /// Takes in those of another region. Of the `norms` and the `gain` the larger is kept.
+    pub fn add(&mut self, other: &Self) {
+        self.norms = self.norms.max(other.norms);
+        self.gain = self.gain.max(other.gain);
+        self.squares += other.squares;
+        self.magnified += other.magnified;
+        self.weights.resize(self.weights.len().max(other.weights.len()), 0.0);
+        super::add(&mut self.weights, &other.weights);
+    }
+}

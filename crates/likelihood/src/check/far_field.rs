@@ -1,0 +1,170 @@
+//! What a product by the far field adds to the error. `journal/far-field.md` derives these bounds.
+//!
+//! The probes are multiplied by a rough operator, with error `R`, and so measure `F - U'RU` in place of `F`. The data's
+//! solutions `x` are multiplied by a fine one, with error `E`, and by the rough one too.
+
+use farfield::Errors;
+use serde::{Deserialize, Serialize};
+use tile::{Strided, add_matrix_product, dot};
+
+use super::grams::Direction;
+use super::{Grams, PROBES, Setting, accumulate};
+
+/// `|UU'|` is at most this many times the root mean square of `Ug . Uh`, but for a chance that counts for nothing.
+pub(crate) const INVERSE_MARGIN: f64 = 37.0;
+/// An entry between nodes is off by at most this many times the error of one between sites, as the nodes' places
+/// are rounded too.
+const AT_NODES: f64 = 4.0;
+
+/// The two products are compared in groups of this many sites.
+const GROUP: usize = 1_024;
+
+/// Sums over regions. A list has a number for each of the data's vectors, unless it says otherwise.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FarFieldSums {
+    /// Of the rough operator and of the fine.
+    errors: [Errors; 2],
+    /// `|x'Ey|^2` is at most the product of these for `x` and for `y`.
+    forms: Vec<f64>,
+    /// `|d|^2`, where `d` is the fine product of `x` less the rough.
+    differences: Vec<f64>,
+    /// `|x . d|`, added up over groups of sites, for each `x` and each `d`.
+    witness: Vec<f64>,
+    /// `Ug . d`, for each of the data's vectors and each of the first [`PROBES`] probes.
+    skews: Vec<f64>,
+    /// `Ug . Uh`, for pairs of those probes.
+    overlaps: Vec<f64>,
+}
+
+impl FarFieldSums {
+    /// Over one region. `X` has a row of `width` for each site: first the data's vectors, for each of which the site
+    /// has one of the `differences`, and then the probes.
+    pub fn measure((x, width): (&[f64], usize), differences: &[f64], errors: [Errors; 2]) -> Self {
+        let data = differences.len() / (x.len() / width);
+        let products = |left: &[f64], stride: usize, count: usize, x: &[f64]| {
+            let mut products = vec![0.0; count * width];
+            add_matrix_product(&mut products, Strided::by_rows(left, stride).transposed(), x, width);
+            products
+        };
+        let gram = products(x, width, data + PROBES, x);
+        let (mut skews, mut witness) = (Vec::new(), Vec::new());
+        for (x, differences) in x.chunks(GROUP * width).zip(differences.chunks(GROUP * data)) {
+            let more = products(differences, data, data, x);
+            let of_data: Vec<_> =
+                more.chunks(width).flat_map(|row| &row[..data]).map(|sum| sum.abs()).collect();
+            accumulate(&mut witness, &of_data);
+            accumulate(&mut skews, &more);
+        }
+        let squares = |a: usize| differences[a..].iter().step_by(data).map(|d| d * d).sum();
+        Self {
+            forms: (0..data).map(|a| errors[1].norms * gram[a * width + a]).collect(),
+            differences: (0..data).map(squares).collect(),
+            skews: skews.chunks(width).flat_map(|row| &row[data..data + PROBES]).copied().collect(),
+            overlaps: (data..data + PROBES).flat_map(|a| &gram[a * width..][data..a]).copied().collect(),
+            witness,
+            errors,
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.errors.iter_mut().zip(&other.errors).for_each(|(errors, more)| errors.add(more));
+        accumulate(&mut self.witness, &other.witness);
+        accumulate(&mut self.forms, &other.forms);
+        accumulate(&mut self.differences, &other.differences);
+        accumulate(&mut self.skews, &other.skews);
+        accumulate(&mut self.overlaps, &other.overlaps);
+    }
+
+    /// The probes show damage by an asymmetry. This takes out the part that comes of there being two operators.
+    pub(super) fn restore_symmetry(&self, grams: &mut Grams) {
+        grams.asymmetry.iter_mut().zip(&self.skews).for_each(|(asymmetry, skew)| *asymmetry -= skew);
+    }
+
+    /// If the eigenvalues of the `F` that the probes saw are at most `seen`.
+    pub(super) fn bounds(
+        &self,
+        &Setting { padded, nugget, entry_error, .. }: &Setting,
+        seen: f64,
+    ) -> FarFieldBounds {
+        let [rough, fine] = &self.errors;
+        let rough_norm = rough.squares.sqrt() + AT_NODES * entry_error * rough.magnified.sqrt();
+        // No eigenvalue of the matrix is below the nugget, or the padding's 1.
+        let by_nugget = (1.0 + seen) / (nugget.min(1.0) - rough_norm - padded as f64 * entry_error).max(0.0);
+        let by_probes =
+            INVERSE_MARGIN * (dot(&self.overlaps, &self.overlaps) / self.overlaps.len() as f64).sqrt();
+        let inverse = by_nugget.min(by_probes);
+        let roots = |squares: &[f64]| squares.iter().map(|square| square.sqrt()).collect();
+        FarFieldBounds {
+            norm: inverse * rough_norm,
+            factor: inverse.sqrt(),
+            fine_norm: fine.norms,
+            entry_gain: entry_error * fine.gain.sqrt(),
+            forms: roots(&self.forms),
+            differences: roots(&self.differences),
+            witness: self.witness.clone(),
+            weights: roots(&fine.weights),
+        }
+    }
+}
+
+/// What follows from those sums. A list has a number for each of the data's vectors.
+#[derive(Clone, Debug)]
+pub(super) struct FarFieldBounds {
+    /// On `|U'RU|`.
+    pub norm: f64,
+    /// On the largest singular value of `U`.
+    factor: f64,
+    /// On the eigenvalues of `E`.
+    fine_norm: f64,
+    /// Errors in the generated entries move `Sigma x` by at most this times the [weight](Self::weight) of `x`.
+    entry_gain: f64,
+    forms: Vec<f64>,
+    differences: Vec<f64>,
+    weights: Vec<f64>,
+    /// For each pair of them.
+    witness: Vec<f64>,
+}
+
+impl FarFieldBounds {
+    /// On what interpolation does to `x_a' Sigma x_b`. The difference between the two products counts in full in each
+    /// group of sites, and so covers a fault in the fine one and the rounding of its sums.
+    pub fn form(&self, a: &Direction, b: &Direction) -> f64 {
+        let rows = |direction| {
+            self.witness.chunks(self.forms.len()).map(|row| along(direction, row)).collect::<Vec<_>>()
+        };
+        let witness = along(a, &rows(b)) + along(b, &rows(a));
+        along(a, &self.forms) * along(b, &self.forms) + witness / 2.0
+    }
+
+    /// Errors in the generated entries move `x_a' Sigma x_b` by at most the largest, times this for `a` and for `b`.
+    pub fn weight(&self, direction: &Direction) -> f64 {
+        along(direction, &self.weights)
+    }
+
+    /// On what interpolation, or a fault in the fine product, does to a direction's `z`.
+    pub fn slack(&self, direction: &Direction) -> f64 {
+        let proved = self.fine_norm * direction.solution + self.entry_gain * self.weight(direction);
+        self.factor * (proved + along(direction, &self.differences))
+    }
+}
+
+/// From a seminorm of each vector, a bound on that of a combination.
+fn along(direction: &Direction, norms: &[f64]) -> f64 {
+    direction.weights.iter().zip(norms).map(|(weight, norm)| weight.abs() * norm).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As for the margin on `|F^2|` in `journal/check.md`, with `exp(-38)` in place of `exp(-28.3)`.
+    #[test]
+    fn the_margin_has_the_stated_confidence() {
+        let (half, theta) = (PROBES as f64 / 2.0, 42.0);
+        let points = || (-30_000..6_000).map(|step| (f64::from(step) / 1e3).exp());
+        let density = |x: f64| x.powf(half / 2.0) * (-x / 2.0).exp();
+        let weighted = points().map(|x| density(x) * (1.0 + 2.0 * theta * x).powf(-half / 2.0));
+        let mean = weighted.sum::<f64>() / points().map(density).sum::<f64>();
+        assert!(theta * (half / INVERSE_MARGIN).powi(2) + mean.ln() <= -38.0);
+    }
+}

@@ -1,0 +1,110 @@
+//! How accurate the two operators must be, from the size of the data's solution `x`.
+//!
+//! These are forecasts, and only steer the work: the check is given the proved errors of the pairs that were used.
+//! They must not look at the probes, since the check's margins hold only for a matrix that does not depend on those.
+
+use std::sync::Arc;
+
+use ptg::{Form, Home};
+use tile::Precision;
+
+use super::{FarField, numbers};
+use crate::check::INVERSE_MARGIN;
+use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
+use crate::graph::{Class, Stage, Summary};
+
+/// The norms of the blocks of the error that a site is in add up to about this many tolerances.
+const BLOCKS_A_SITE: f64 = 40.0;
+/// The bound on the Frobenius norm of the error is about this many tolerances, times the root of the sites.
+const FROBENIUS: f64 = 0.2;
+/// The two products of `x` differ, group by group, by about this many of the rough one's tolerances, times `|x|^2`.
+const WITNESS: f64 = 2e-5;
+/// Below this the rounding of the entries is by far the larger error.
+const FINEST: f64 = 2e-14;
+/// Nothing is gained above this.
+const ROUGHEST: f64 = 1e-4;
+
+/// What the far field should be accurate enough for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Aim {
+    /// The error that it may add to twice the log-likelihood.
+    pub error: f64,
+    /// What is then left for `|F|^2`.
+    pub squared_norm: f64,
+}
+
+/// Sums over sites of `v x`, `x^2` and `x^4`.
+#[derive(Default)]
+pub(super) struct Sizes([f64; 3]);
+
+impl Sizes {
+    pub fn add_site(&mut self, value: f64, x: f64) {
+        crate::operator::add(&mut self.0, &[value * x, x * x, x.powi(4)]);
+    }
+
+    pub fn summary(&self) -> Summary {
+        Summary::Numbers(self.0.into())
+    }
+}
+
+/// A step for each region.
+pub(super) struct Tolerances(pub FarField);
+
+impl Tolerances {
+    /// Each of the three terms of the error gets a third of what is allowed.
+    fn choose(&self, Sizes([quadratic, squares, fourths]): &Sizes) -> [f64; 2] {
+        let (n, share) = (self.0.places.sites() as f64, self.0.aim.error / 3.0);
+        // If the model fits, `x^2` at a site is about the diagonal of the inverse there.
+        let from_probes = INVERSE_MARGIN * fourths.sqrt() * n / quadratic.abs();
+        let inverse = (1.0 / self.0.setup.covariance.model().nugget()).min(from_probes);
+        // An error in `F` counts as its product with `|F|`.
+        let for_probes = share / self.0.aim.squared_norm.sqrt() / (inverse * FROBENIUS * n.sqrt());
+        let rough = ROUGHEST.min(for_probes).min(share / (WITNESS * squares)).max(FINEST);
+        [rough, (share / (BLOCKS_A_SITE * squares)).min(rough).max(FINEST)]
+    }
+}
+
+impl TaskClass<0> for Tolerances {
+    type Task = Arc<[f64]>;
+    type State = Sizes;
+
+    const CLASS: Class = Class::Tolerances;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        self.0.home(0)
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::Packages.rank(1, 0, 0)
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        self.0.count()
+    }
+
+    fn inputs(&self, []: [usize; 0], region: usize) -> Inputs {
+        inputs([Class::RegionProbes.at([region])])
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        Plan::RunOn(numbers(inputs[0]).clone(), Reads::new())
+    }
+
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, []: [usize; 0], sizes: &mut Sizes, steps: &[Step<Self::Task>]) -> Ran {
+        for step in steps {
+            crate::operator::add(&mut sizes.0, step.task);
+            if step.index + 1 == self.0.count() {
+                return announce(Summary::Numbers(self.choose(sizes).into()));
+            }
+        }
+        Ok(None)
+    }
+}
