@@ -30,7 +30,7 @@ first from 6,000 sites.
 | [structure](structure.md) | a task class in one place, and two methods as peers |
 | [left-looking](left-looking.md) † | against right-looking; plain against symmetric grids |
 | [tile-size](tile-size.md) † | 192 to 512, by the size of the matrix |
-| [admission](admission.md) | narrow gangs against wide; the memory ceiling |
+| [admission](admission.md) | narrow gangs against wide; the memory ceiling; warm nodes, bursts and slow machines |
 | [transport](transport.md), [silent-links](silent-links.md), [tls](tls.md) | the wire |
 | [baseline](baseline.md) | what speed is measured against |
 | [benchmark](benchmark.md) | drawn cases, a path known in advance, and counting evaluations that outlast the window |
@@ -39,6 +39,7 @@ first from 6,000 sites.
 | Service | |
 |---|---|
 | [ledger](ledger.md), [failure-detection](failure-detection.md) | the record, and who is alive |
+| [sharing](sharing.md) | shares and quotas, so that one analyst cannot stall the others |
 | [history](history.md) | keeping old results out of memory and snapshots |
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
 | [upgrades](upgrades.md) | a stored format that later releases can read, and backups |

@@ -8,7 +8,7 @@ back, and no node may be killed for lack of memory. The policy is one pure funct
 1. *Two runs on every node* ([the baseline](baseline.md), commit ab7a414). One computes while the other waits for tiles, so nothing idles and shares are even.
    Twelve fits on 16 nodes get gangs of three.
 2. **A node to each run.** The nodes are divided between the fits, and a fit's share between its evaluations. Twelve fits on 16
-   nodes get gangs of one, and the four spare nodes go to whoever asks first. Chosen.
+   nodes get gangs of one, and the four spare nodes go to whoever asks first ([now to the largest](#analysts-warm-nodes-bursts-and-slow-machines)). Chosen.
 
 Twelve analysts on 16 one-core machines, `bench/analysts.py --server ... --seconds 60 --seed 1`, one run each. Both had scouts.
 
@@ -49,7 +49,7 @@ thousand would refuse the work of all.
 
 ## Limits
 
-- A gang is sized when it starts. The first of twelve fits to submit gets a wide one.
+- A gang is sized when it starts, and only a young one is [recalled](#analysts-warm-nodes-bursts-and-slow-machines).
 - A batch runs one evaluation after another on its fit's share, so the last of a first simplex of five waits for four.
 - The leader computes like any other node.
 
@@ -115,3 +115,40 @@ whole minute that we watched. The ceiling does not help nodes that share a machi
 
 **What is left.** A running task cannot be stopped, and one multiscale run went 63 MiB past the ceiling, to 511 of 512. Small attempts are never stopped. A node whose datasets and ledger
 alone reach the ceiling stops every large attempt that it is given.
+
+## Analysts, warm nodes, bursts and slow machines
+
+Four faults showed on fd1a3f4. An analyst with many fits got many shares. Spare nodes went to whoever asked first, and a fit took any idle node, so it
+kept meeting nodes that had yet to fetch and order its data. The first fit of a burst took every node. A gang went at the pace of its slowest machine.
+
+**Nodes are divided between analysts, and then between an analyst's fits** (`division.rs`). Each gets an even share of the nodes that it can use at
+50% efficiency or better, by the forecast. Each node that is left goes to the fit with the most work for each node. A fit that is between two points keeps its
+share, so the division stays the same from one evaluation to the next, and the fit returns to its last gang (`history.rs`).
+
+Giving the spare nodes to the *smallest* fits would count more evaluations an hour. For twelve fits of 50,000 to 150,000 sites on 16 nodes we estimate
+a fifth more, if cost is linear in the sites. It was not built or measured. We chose the largest, because that shortens the slowest fit.
+
+**A young run is recalled when a burst arrives.** The alternative was to hold every wide evaluation back for a moment, which delays a lone user and still
+misses a burst that is a little slower. A run starts again on its share only if it has used under an eighth of the time that it will take there.
+
+**A node measures its own speed,** as CPU time over the time that its workers spend in tasks, and its round trip to the voters. One that is under 0.6 of the median
+joins a gang only if the gang is faster with it. Comparing the members of a run would also see a slow kind of CPU, but says nothing of a gang of one.
+
+Before is 8b0c946 and after is 559f189, with one-thread nodes on a shared 32-core machine. One run each.
+
+| | Before | After |
+|---|---|---|
+| three fits of 50,000 sites submit together on 6 nodes: gangs | 6, 3, 2 | 2, 2, 2 |
+| their seconds | 5.3, 6.8, 7.8 | 5.0, 4.9, 5.1 |
+| 30,000 sites on 4 nodes, calm and warm: seconds | 1.2 to 1.4 | 1.1 to 1.2 |
+| one of the 4 stopped for three quarters of the time | 4.5 to 5.7 | 4.8 once, then 1.5 to 1.6 on the other three |
+| twelve fits on 16 nodes: idle | 2.4% | 0.7% |
+| their evaluations an hour | 5,961 | 6,580 |
+
+The last two rows are of `bench/analysts.py --sites 25000,35000,45000,70000 --seconds 35 --warmup 10 --verify 0 --seed 1`. They show little: the windows held 58 and 64
+evaluations, and most fits were still in their first simplex, so gangs were hardly ever wider than one. The rule for a slow link has only a unit test.
+
+*Wrong guess:* that the three commits between one evaluation and the next would need cutting. From submission to answer, 30 sites take 7 to 8 ms on 16 local
+nodes, so we left them alone. A slow disk would add to that.
+
+**What is left.** A slow node does not shed work during an evaluation, and gets all of a member's share or none. Widths are only as good as the forecast.

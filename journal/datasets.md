@@ -44,3 +44,13 @@ The tree was not timed against fetching from the holders alone: loopback would n
 
 A node forwards a file only when it has all of it, so the time grows with the tree's depth (6 levels for 1,000).
 A copy that rots is noticed when its node restarts or reads it, not before. [Deletion](deletion.md) came later.
+
+## Twenty million rows
+
+Twenty million rows are over a gigabyte of text. An upload was held in memory, parsed there, and copied once more for its covariates, so the limit could not simply be raised.
+
+A file of over 64 MiB now goes to a nameless file as it arrives (`node/datasets/content.rs`). An upload is checked row by row and not kept, so a gzip bomb costs
+time but no memory. A member passes on each chunk as it arrives, instead of making its children wait for the whole file; that gain has not been timed.
+We did not map the file into memory: that needs `unsafe`, and damage to the disk after the hash was checked would go unseen. Instead every reading hashes the file again.
+
+Each member of a gang still holds every site, and no evaluation of that size has been run.

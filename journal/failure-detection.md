@@ -81,3 +81,20 @@ The search for a leader also skips voters that were silent; it used to come roun
 
 With 1,000 node processes on that machine (formed in 11.3 s, load average up to 57), three leaders were stopped in turn. They were declared lost after 4.1, 4.2 and 4.2 s, and no other node was.
 We also suspected the repair itself. In traces of 50,000 sites on 15 to 17 nodes it ended 0.6 to 1.3 s after the eviction. None of this has delayed first packets, which only separate machines show.
+
+## The client that waited 66 s
+
+When the leader was lost among 1,000 machines, [one client waited](scale.md#a-thousand-machines) for its first timeout of 5 s and then its second of 60 s.
+We stopped the leader of 1,000 local processes while 48 clients polled living nodes with `wait=3`, twice for each program.
+
+| | Polls over 5 s | Slowest |
+|---|---|---|
+| fd1a3f4 | 26 and 27 of 240 | 6.8 s |
+| now | 1 of 276, and 7 of 272 | 5.2 s |
+
+**The first 5 s is reproduced.** A node held a poll for its wait and then for the election too, so over half of the clients would have left a healthy node.
+A poll now ends on time with the last answer that it had. That answer was true during the request, so reads stay linearizable. A poll
+that has had no answer yet must still wait for the new leader.
+
+**The 60 s is not.** No living node was silent for 7 s. Nor did any come near its limit of 20,000 open files, though these were idle: the most was 2,031.
+The likeliest cause is still the network, which held up first packets between two machines, since the client was opening a new connection. That is not proved.
