@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tile::{Cast, Dense, Original};
+use tile::{Cast, Dense, Original, Strided};
 
 use super::{Checked, Defects, Direction, Probes, accumulate};
 
@@ -29,6 +29,8 @@ pub(crate) struct DerivativeSums {
     /// Likewise of `Y' Q Y - X' Y`, where `Y = A X`, for the matrix `A` that is inverted by tiles. It would be zero if
     /// `Q` were exact.
     inverse_defect: Vec<f64>,
+    /// For each of the data's vectors. Interpolation moves `x' D y` by at most the root of the product of two of these.
+    interpolated: Vec<f64>,
     /// Some sites, each with its row of `Sigma X`.
     pub landmarks: Vec<(u32, Vec<f64>)>,
 }
@@ -75,6 +77,29 @@ impl DerivativeSums {
         sums
     }
 
+    /// From `X` and `Y = D X` on a region, which have a row of `width` for each site. Of these `vectors` the first
+    /// few are the `data`'s, and their product has errors of these [`norms`](farfield::Errors::norms).
+    pub fn of_region(
+        term: Term,
+        (x, width): (&[f64], usize),
+        y: &[f64],
+        [vectors, data]: [usize; 2],
+        norms: f64,
+    ) -> Self {
+        let mut form = vec![0.0; vectors * width];
+        tile::add_matrix_product(&mut form, Strided::by_rows(x, width).transposed(), y, width);
+        let form = form.chunks(width).flat_map(|row| &row[..vectors]).copied().collect();
+        let bound = |a: usize| norms * x[a..].iter().step_by(width).map(|x| x * x).sum::<f64>();
+        Self { forms: [(term, form)].into(), interpolated: (0..data).map(bound).collect(), ..Self::default() }
+    }
+
+    /// The most by which interpolation has moved `x' D x / 2`, for a direction of the data and any derivative.
+    pub fn interpolation_error(&self, along: &Direction) -> f64 {
+        let terms =
+            along.weights.iter().zip(&self.interpolated).map(|(weight, square)| weight.abs() * square.sqrt());
+        terms.sum::<f64>().powi(2) / 2.0
+    }
+
     /// How many vectors all the forms have. One that is dear may leave out the last probes.
     pub fn vectors(&self) -> usize {
         self.forms.values().map(Vec::len).min().unwrap_or(0).isqrt()
@@ -89,6 +114,7 @@ impl DerivativeSums {
         other.traces.iter().for_each(|(&term, &trace)| self.add_trace(term, trace));
         other.forms.iter().for_each(|(&term, form)| accumulate(self.forms.entry(term).or_default(), form));
         accumulate(&mut self.inverse_defect, &other.inverse_defect);
+        accumulate(&mut self.interpolated, &other.interpolated);
         self.landmarks.extend_from_slice(&other.landmarks);
     }
 }

@@ -66,10 +66,10 @@ classes! {
     Share [span, node] "check" "share {node} of the products of span {span}";
     RegionProbes [region] "product" "the probes of region {region}";
     Tolerances [] "product" "the far field's tolerances";
-    Package [region] "product" "the packages of region {region}";
-    Export [region, node] "product" "the packages of region {region} for node {node}";
-    Distant [region] "product" "the distant pairs of the regions from {region}";
-    RegionProduct [region] "product" "the product on region {region}";
+    Package [matrix, region] "product" "the packages of region {region} for matrix {matrix}";
+    Export [matrix, region, node] "product" "node {node}'s part of the packages of region {region} for matrix {matrix}";
+    Distant [matrix, region] "product" "the distant pairs of matrix {matrix} for the regions from {region}";
+    RegionProduct [matrix, region] "product" "the product with matrix {matrix} on region {region}";
     SpanProduct [span] "product" "the product on span {span}";
 
     KrigePart [t, part, batch] "krige" "part {part} of block {t} of kriging sweep {batch}";

@@ -146,7 +146,9 @@ fn error_bound(
         };
         let magnified: f64 =
             combination.iter().zip(is_rounded).map(|(weight, &is)| weight.abs() * f64::from(is)).sum();
-        let rounding = DERIVATIVE_ROUNDINGS * magnified * checked.effect_of_entries();
+        let interpolated: f64 =
+            removed.iter().chain([&checked.residual]).map(|along| sums.interpolation_error(along)).sum();
+        let rounding = magnified * (DERIVATIVE_ROUNDINGS * checked.effect_of_entries() + interpolated);
         squares +=
             (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding).powi(2);
     }

@@ -29,6 +29,8 @@ const SPANS_REACHED: f64 = 66.0;
 const WAITING_BYTES: f64 = 0.64e6;
 /// The columns of the inverse factor, for each site, when they are on the long side.
 const FACTOR_BYTES: f64 = 6_000.0;
+/// What the far field keeps for a derivative, for each site.
+const DERIVATIVE_BYTES: f64 = 2_000.0;
 /// What the stages' notes take, for each other node.
 const NOTE_SECONDS: f64 = 0.005;
 /// What a node holds for each site besides what is set aside: the dataset, its order, copies and freed pages.
@@ -65,7 +67,7 @@ pub(crate) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost
     Cost {
         seconds: cost.seconds * (1.0 + generated / 2.0),
         bytes_moved: cost.bytes_moved + 2.0 * shape.tiling.bytes_moved(),
-        bytes: cost.bytes + 8.0 * shape.tiling.entries(),
+        bytes: cost.bytes + 8.0 * shape.tiling.entries() + generated * DERIVATIVE_BYTES * shape.n as f64,
         bytes_per_node: cost.bytes_per_node + generated * Matrix::bytes(shape) as f64,
     }
 }

@@ -61,7 +61,7 @@ impl Multiscale {
 
     /// With the product that was asked for, or else the cheaper. The regressions leave the far field its share.
     pub fn with_product(self, problem: &Problem, asked: Option<Product>, aim: Aim) -> Self {
-        let is_far = Regions::choose(problem, &self.setup.covariance, asked) == Product::FarField;
+        let is_far = Regions::choose(problem, &self.setup, asked) == Product::FarField;
         let order = &self.basis.order;
         let far_field =
             is_far.then(|| FarField::new(problem, self.setup.clone(), order, self.shape.spans, aim));

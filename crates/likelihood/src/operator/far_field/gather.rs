@@ -57,7 +57,7 @@ impl TaskClass<1> for Gather {
         (x, sizes): &mut Self::State,
         steps: &[Step<Self::Task>],
     ) -> Ran {
-        let (FarField { setup, places, spans, .. }, [width, _]) = (&self.0, self.0.widths());
+        let (FarField { setup, places, spans, .. }, width) = (&self.0, self.0.width());
         x.resize(self.0.numbers_on(region), 0.0);
         for step in steps {
             let Some(span) = *step.task else { return carry(node, sizes.summary(), &[x]) };

@@ -4,6 +4,8 @@
 //! is given the rough product of the probes and the fine product of the data. The two products of the data share no
 //! entry, node or sum, so their difference is the witness against faults.
 //!
+//! Each derivative of `Sigma` is one more *matrix*, with two operators of its own. Of its product only `X' D X` is kept.
+//!
 //! | class           | a step for each | reads                      | holds                                    |
 //! |-----------------|-----------------|----------------------------|------------------------------------------|
 //! | `RegionProbes`  | span            | its `Probes`               | `X` on a region, in the tree's order     |
@@ -15,6 +17,7 @@
 //! | `SpanProduct`   | region          | its `RegionProduct`        | `Sigma X` on a span                      |
 
 mod gather;
+mod matrix;
 mod packages;
 mod products;
 mod regions;
@@ -22,11 +25,12 @@ mod scatter;
 mod tolerances;
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use ptg::Home;
 use tile::{Dense, STRIP};
 
+use self::matrix::Matrix;
 use self::regions::Places;
 pub(crate) use self::regions::{FEWEST_SITES, Regions};
 pub(crate) use self::tolerances::Aim;
@@ -47,52 +51,33 @@ pub(crate) struct FarField {
     places: Arc<Places>,
     spans: Spans,
     aim: Aim,
-    /// The rough operator and the fine, once their tolerances are known.
-    operators: Arc<OnceLock<[farfield::Operator; 2]>>,
 }
+
+/// `Sigma`, and then each derivative. One node's classes share these.
+type Matrices = Arc<[Matrix]>;
 
 impl FarField {
     /// For vectors on sites in this order.
     pub fn new(problem: &Problem, setup: Arc<Setup>, order: &Arc<Ordered>, spans: Spans, aim: Aim) -> Self {
         let regions = Regions::of(problem);
         let places = Places::of(problem, &regions, order, spans.size);
-        Self { setup, regions, places, spans, aim, operators: Arc::default() }
+        Self { setup, regions, places, spans, aim }
     }
 
     /// The most bytes that one step reads from another node.
     pub fn most_read(&self) -> u64 {
-        bytes(PACKAGE_ROWS * self.regions.tree.rows(0).len() * self.widths().iter().sum::<usize>())
+        let data = farfield::Operator::width(self.setup.data_vectors());
+        bytes(PACKAGE_ROWS * self.regions.tree.rows(0).len() * (self.width() + data))
     }
 
-    /// The numbers in a row of each operator's vectors.
-    fn widths(&self) -> [usize; 2] {
-        [self.setup.vectors(), self.setup.data_vectors()].map(farfield::Operator::width)
+    /// The numbers in a row of `X`.
+    fn width(&self) -> usize {
+        farfield::Operator::width(self.setup.vectors())
     }
 
-    /// The numbers in a region's vectors, for the rough operator.
+    /// The numbers of `X` on a region.
     fn numbers_on(&self, region: usize) -> usize {
-        self.regions.tree.rows(region).len() * self.widths()[0]
-    }
-
-    /// The data's vectors among all, with the fine operator's width.
-    fn data_of(&self, x: &[f64]) -> Vec<f64> {
-        let ([all, width], data) = (self.widths(), self.setup.data_vectors());
-        let row = |row: &[f64], lane: usize| if lane < data { row[lane] } else { 0.0 };
-        x.chunks(all).flat_map(|all| (0..width).map(move |lane| row(all, lane))).collect()
-    }
-
-    /// From the summary of the `Tolerances`.
-    fn operators(&self, tolerances: &[f64]) -> &[farfield::Operator; 2] {
-        let operator = |nth: usize| {
-            farfield::Operator::new(
-                self.regions.tree.clone(),
-                self.setup.covariance.clone(),
-                tolerances[nth],
-                self.widths()[nth],
-            )
-        };
-        self.operators
-            .get_or_init(|| [0, 1].map(|nth| operator(nth).expect("it was chosen, so it has a bound")))
+        self.regions.tree.rows(region).len() * self.width()
     }
 
     fn count(&self) -> usize {
@@ -116,22 +101,21 @@ impl FarField {
 
 impl Operator for FarField {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
-        // Each node's graph has operators of its own.
-        let own = Self { operators: Arc::default(), ..self.clone() };
-        graph.add(gather::Gather(own.clone()));
-        graph.add(tolerances::Tolerances(own.clone()));
-        graph.add(packages::Packages(own.clone()));
-        graph.add(packages::Exports(own.clone()));
-        graph.add(products::Distant(own.clone()));
-        graph.add(products::Products(own.clone()));
-        graph.add(scatter::Scatter(own));
-        self.all().map(|at| Class::RegionProduct.at(at)).collect()
+        let matrices = Matrix::all(self);
+        graph.add(gather::Gather(self.clone()));
+        graph.add(tolerances::Tolerances(self.clone()));
+        graph.add(packages::Packages(matrices.clone()));
+        graph.add(packages::Exports(matrices.clone()));
+        graph.add(products::Distant(matrices.clone()));
+        graph.add(products::Products(matrices));
+        graph.add(scatter::Scatter(self.clone()));
+        self.all().map(|[region]| Class::RegionProduct.at([0, region])).collect()
     }
 
-    fn add_forms(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
-        let (products, order) = (super::Products::new(self.spans), self.places.order().clone());
-        graph.add(super::forms::Forms { products, setup: self.setup.clone(), order });
-        products.all().map(|at| Class::DerivativeForm.at(at)).collect()
+    /// The product's classes take them.
+    fn add_forms(&self, _: &mut LikelihoodGraph) -> Vec<Tile> {
+        let all = itertools::iproduct!(1..=self.setup.derivatives().count(), 0..self.count());
+        all.map(|(matrix, region)| Class::RegionProduct.at([matrix, region])).collect()
     }
 
     fn terms(&self, span: usize) -> Vec<Tile> {

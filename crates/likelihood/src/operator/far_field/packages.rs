@@ -6,7 +6,7 @@ use farfield::{Package, Packing};
 use ptg::{Form, Home};
 use tile::Precision;
 
-use super::{FarField, bytes, carry, numbers};
+use super::{Matrices, Matrix, bytes, carry, numbers};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
 use crate::graph::{Class, Held, Stage, Summary, Tile};
 
@@ -18,13 +18,13 @@ pub(super) fn listing(summary: &Summary) -> &Listing {
     listing
 }
 
-impl FarField {
+impl Matrix {
     /// The tile from which a node reads a region's packages.
     pub(super) fn packages_for(&self, region: usize, node: usize) -> Tile {
-        if self.home(region).node == node {
-            Class::Package.at([region])
+        if self.field.home(region).node == node {
+            Class::Package.at([self.index, region])
         } else {
-            Class::Export.at([region, node])
+            Class::Export.at([self.index, region, node])
         }
     }
 
@@ -46,77 +46,26 @@ fn pack(node: &Node, packings: [Packing; 2]) -> Ran {
     carry(node, Summary::Packages(listing), &packings.iter().flat_map(Packing::numbers).collect::<Vec<_>>())
 }
 
-/// A region's whole packages.
-pub(super) struct Packages(pub FarField);
+/// A region's whole packages. Its indices are the matrix and the region.
+pub(super) struct Packages(pub Matrices);
 
-impl TaskClass<1> for Packages {
+impl TaskClass<2> for Packages {
     /// The tolerances.
     type Task = Arc<[f64]>;
     type State = ();
 
     const CLASS: Class = Class::Package;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        self.0.all()
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        itertools::iproduct!(0..self.0.len(), 0..self.0[0].field.count()).map(Into::into)
     }
 
-    fn home(&self, [region]: [usize; 1]) -> Home {
-        self.0.home(region)
+    fn home(&self, [matrix, region]: [usize; 2]) -> Home {
+        self.0[matrix].field.home(region)
     }
 
-    fn rank(&self, [region]: [usize; 1]) -> u64 {
-        Stage::Packages.rank(2, region, 0)
-    }
-
-    fn last_reader(&self, _: [usize; 1]) -> u64 {
-        Stage::Product.end()
-    }
-
-    fn steps(&self, _: [usize; 1]) -> usize {
-        1
-    }
-
-    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        inputs([Class::Tolerances.at([]), Class::RegionProbes.at(at)])
-    }
-
-    fn plan(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        Plan::RunOn(numbers(inputs[0]).clone(), whole([Class::RegionProbes.at(at)]))
-    }
-
-    fn bytes(&self, _: [usize; 1], _: Form<Precision>, summary: &Summary) -> u64 {
-        self.0.bytes_of_packages(summary)
-    }
-
-    fn run(&self, node: &Node, [region]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
-        let x = &steps[0].operand(0).carried()[..self.0.numbers_on(region)];
-        let ([rough, fine], data) = (self.0.operators(steps[0].task), self.0.data_of(x));
-        pack(node, [rough.prepare(region, x), fine.prepare(region, &data)])
-    }
-}
-
-/// Its indices are the region, and the node that reads it.
-pub(super) struct Exports(pub FarField);
-
-impl TaskClass<2> for Exports {
-    /// The tolerances, and what the whole packages have.
-    type Task = (Arc<[f64]>, Listing);
-    type State = ();
-
-    const CLASS: Class = Class::Export;
-
-    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
-        let readers =
-            (0..self.0.spans.nodes).filter(|&other| other != node && !self.0.regions_of(other).is_empty());
-        itertools::iproduct!(self.0.regions_of(node), readers.collect::<Vec<_>>()).map(Into::into)
-    }
-
-    fn home(&self, [region, _]: [usize; 2]) -> Home {
-        self.0.home(region)
-    }
-
-    fn rank(&self, [region, reader]: [usize; 2]) -> u64 {
-        Stage::Packages.rank(2, region, 1 + reader)
+    fn rank(&self, [matrix, region]: [usize; 2]) -> u64 {
+        Stage::Packages.rank(2 + 2 * matrix, region, 0)
     }
 
     fn last_reader(&self, _: [usize; 2]) -> u64 {
@@ -127,28 +76,90 @@ impl TaskClass<2> for Exports {
         1
     }
 
-    fn inputs(&self, [region, _]: [usize; 2], _: usize) -> Inputs {
-        inputs([Class::Tolerances.at([]), Class::Package.at([region])])
+    fn inputs(&self, [_, region]: [usize; 2], _: usize) -> Inputs {
+        inputs([Class::Tolerances.at([]), Class::RegionProbes.at([region])])
     }
 
-    fn plan(&self, [region, _]: [usize; 2], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+    fn plan(&self, [_, region]: [usize; 2], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        Plan::RunOn(numbers(inputs[0]).clone(), whole([Class::RegionProbes.at([region])]))
+    }
+
+    fn bytes(&self, [matrix, _]: [usize; 2], _: Form<Precision>, summary: &Summary) -> u64 {
+        self.0[matrix].bytes_of_packages(summary)
+    }
+
+    fn run(&self, node: &Node, [matrix, region]: [usize; 2], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let matrix = &self.0[matrix];
+        let x = &steps[0].operand(0).carried()[..matrix.field.numbers_on(region)];
+        let (operators, vectors) =
+            (matrix.operators(steps[0].task), [0, 1].map(|nth| matrix.vectors_of(nth, x)));
+        pack(node, [0, 1].map(|nth| operators[nth].prepare(region, &vectors[nth])))
+    }
+}
+
+/// Its indices are the matrix, the region, and the node that reads it.
+pub(super) struct Exports(pub Matrices);
+
+impl TaskClass<3> for Exports {
+    /// The tolerances, and what the whole packages have.
+    type Task = (Arc<[f64]>, Listing);
+    type State = ();
+
+    const CLASS: Class = Class::Export;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 3]> + Send + 'static {
+        let field = &self.0[0].field;
+        let readers =
+            (0..field.spans.nodes).filter(|&other| other != node && !field.regions_of(other).is_empty());
+        itertools::iproduct!(0..self.0.len(), field.regions_of(node), readers.collect::<Vec<_>>())
+            .map(Into::into)
+    }
+
+    fn home(&self, [matrix, region, _]: [usize; 3]) -> Home {
+        self.0[matrix].field.home(region)
+    }
+
+    fn rank(&self, [matrix, region, reader]: [usize; 3]) -> u64 {
+        Stage::Packages.rank(2 + 2 * matrix, region, 1 + reader)
+    }
+
+    fn last_reader(&self, _: [usize; 3]) -> u64 {
+        Stage::Product.end()
+    }
+
+    fn steps(&self, _: [usize; 3]) -> usize {
+        1
+    }
+
+    fn inputs(&self, [matrix, region, _]: [usize; 3], _: usize) -> Inputs {
+        inputs([Class::Tolerances.at([]), Class::Package.at([matrix, region])])
+    }
+
+    fn plan(&self, [matrix, region, _]: [usize; 3], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
         Plan::RunOn(
             (numbers(inputs[0]).clone(), listing(inputs[1]).clone()),
-            whole([Class::Package.at([region])]),
+            whole([Class::Package.at([matrix, region])]),
         )
     }
 
-    fn bytes(&self, _: [usize; 2], _: Form<Precision>, summary: &Summary) -> u64 {
-        self.0.bytes_of_packages(summary)
+    fn bytes(&self, [matrix, ..]: [usize; 3], _: Form<Precision>, summary: &Summary) -> u64 {
+        self.0[matrix].bytes_of_packages(summary)
     }
 
-    fn run(&self, node: &Node, [region, reader]: [usize; 2], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+    fn run(
+        &self,
+        node: &Node,
+        [matrix, region, reader]: [usize; 3],
+        (): &mut (),
+        steps: &[Step<Self::Task>],
+    ) -> Ran {
         let ((tolerances, listing), tile) = (steps[0].task, &steps[0].operands[0]);
+        let matrix = &self.0[matrix];
         let export = |nth: usize| {
-            self.0.operators(tolerances)[nth].export(
+            matrix.operators(tolerances)[nth].export(
                 region,
-                self.0.open(nth, listing, tile),
-                self.0.regions_of(reader),
+                matrix.open(nth, listing, tile),
+                matrix.field.regions_of(reader),
             )
         };
         pack(node, [0, 1].map(export))

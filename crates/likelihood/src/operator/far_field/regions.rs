@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use covariance::Covariance;
 use farfield::{ErrorBound, Operator, Tree};
 use itertools::Itertools;
 
 use crate::problem::{Ordered, Problem};
 use crate::request::Product;
+use crate::setup::Setup;
 
 /// A region has at least about this many sites, unless that makes fewer than [`FEWEST_REGIONS`].
 const SMALL_REGION: usize = 1_500;
@@ -42,7 +42,7 @@ impl Regions {
 
     /// The product that was asked for, or else the one that takes less by a count of entries. A covariance
     /// without an error bound is always multiplied by every entry.
-    pub fn choose(problem: &Problem, covariance: &Covariance, asked: Option<Product>) -> Product {
+    pub fn choose(problem: &Problem, setup: &Setup, asked: Option<Product>) -> Product {
         let n = problem.dataset().len();
         let is_possible = asked.map_or(n >= FEWEST_SITES, |asked| asked == Product::FarField);
         let is_cheaper = |bound: ErrorBound| {
@@ -50,7 +50,8 @@ impl Regions {
             let cost = |(tolerance, cost)| cost * Operator::entries_for_a_site(tree, &bound, tolerance);
             asked.is_some() || USUAL.map(cost).iter().sum::<f64>() < n as f64 / 2.0
         };
-        match is_possible && ErrorBound::new(covariance).is_some_and(is_cheaper) {
+        let has_bounds = || setup.derivatives().all(|(_, derivative)| ErrorBound::new(derivative).is_some());
+        match is_possible && has_bounds() && ErrorBound::new(&setup.covariance).is_some_and(is_cheaper) {
             true => Product::FarField,
             false => Product::EveryEntry,
         }
@@ -107,7 +108,7 @@ impl Places {
     }
 
     /// The order that these are the places of.
-    pub fn order(&self) -> &Arc<Ordered> {
+    pub fn order(&self) -> &Ordered {
         &self.order
     }
 }

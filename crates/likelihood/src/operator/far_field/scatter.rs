@@ -35,7 +35,7 @@ impl TaskClass<1> for Scatter {
 
     fn inputs(&self, [span]: [usize; 1], step: usize) -> Inputs {
         let region = self.0.places.regions[span].get(step);
-        inputs([region.map_or(Class::Probes.at([span]), |&region| Class::RegionProduct.at([region]))])
+        inputs([region.map_or(Class::Probes.at([span]), |&region| Class::RegionProduct.at([0, region]))])
     }
 
     fn plan(&self, [span]: [usize; 1], step: usize, _: &[&Summary]) -> Plan<Self::Task> {
@@ -53,7 +53,7 @@ impl TaskClass<1> for Scatter {
         open: &mut Self::State,
         steps: &[Step<Self::Task>],
     ) -> Ran {
-        let (FarField { setup, places, spans, .. }, [width, _]) = (&self.0, self.0.widths());
+        let (FarField { setup, places, spans, .. }, width) = (&self.0, self.0.width());
         let mut product = open.take().unwrap_or_else(|| setup.zeros(spans.cells(span).len()));
         for step in steps {
             for (index, panel) in product.panels_mut().enumerate() {

@@ -33,6 +33,12 @@ pub(crate) struct Aim {
     pub squared_norm: f64,
 }
 
+/// A derivative's tolerances, from those of `Sigma`. Its rough product gives only the information, and its fine one a
+/// gradient that need be good to only a small share of a standard error.
+pub(super) fn for_a_derivative([rough, fine]: [f64; 2]) -> [f64; 2] {
+    [1_000.0 * rough, 100.0 * fine]
+}
+
 /// Sums over sites of `v x`, `x^2` and `x^4`.
 #[derive(Default)]
 pub(super) struct Sizes([f64; 3]);

@@ -1,0 +1,74 @@
+//! The two operators of `Sigma`, or of one of its derivatives.
+
+use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
+
+use covariance::Covariance;
+use farfield::Operator;
+
+use super::tolerances::for_a_derivative;
+use super::{FarField, Matrices};
+use crate::check::Term;
+
+/// One matrix, on one node.
+pub(super) struct Matrix {
+    pub field: FarField,
+    /// Its place among the [`Matrices`].
+    pub index: usize,
+    /// Nothing for `Sigma`.
+    pub derivative: Option<Term>,
+    covariance: Arc<Covariance>,
+    /// How many of the first vectors the rough operator multiplies, and the fine.
+    pub vectors: [usize; 2],
+    /// Made once their tolerances are known.
+    operators: OnceLock<[Operator; 2]>,
+}
+
+impl Matrix {
+    pub fn all(field: &FarField) -> Matrices {
+        let setup = &field.setup;
+        let derivatives =
+            setup.derivatives().map(|(term, derivative)| (Some(term), derivative, setup.vectors_in_forms()));
+        let all = [(None, &setup.covariance, setup.vectors())].into_iter().chain(derivatives).enumerate();
+        let matrix = |(index, (derivative, covariance, vectors))| Self {
+            field: field.clone(),
+            index,
+            derivative,
+            covariance: Arc::clone(covariance),
+            vectors: [vectors, setup.data_vectors()],
+            operators: OnceLock::new(),
+        };
+        all.map(matrix).collect()
+    }
+
+    /// The numbers in a row of each operator's vectors.
+    pub fn widths(&self) -> [usize; 2] {
+        self.vectors.map(Operator::width)
+    }
+
+    /// One operator's vectors, from all of `X` on a region.
+    pub fn vectors_of<'a>(&self, operator: usize, x: &'a [f64]) -> Cow<'a, [f64]> {
+        let (all, count, width) = (self.field.width(), self.vectors[operator], self.widths()[operator]);
+        if count == self.field.setup.vectors() {
+            return x.into();
+        }
+        let mut some = vec![0.0; x.len() / all * width];
+        some.chunks_mut(width)
+            .zip(x.chunks(all))
+            .for_each(|(some, all)| some[..count].copy_from_slice(&all[..count]));
+        some.into()
+    }
+
+    /// The rough and the fine, from the summary of the `Tolerances`.
+    pub fn operators(&self, tolerances: &[f64]) -> &[Operator; 2] {
+        self.operators.get_or_init(|| {
+            let of_sigma = [tolerances[0], tolerances[1]];
+            let tolerances = if self.derivative.is_some() { for_a_derivative(of_sigma) } else { of_sigma };
+            let tree = &self.field.regions.tree;
+            let operator = |nth: usize| {
+                Operator::new(tree.clone(), self.covariance.clone(), tolerances[nth], self.vectors[nth])
+            };
+            [0, 1].map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"))
+        })
+    }
+}
