@@ -35,8 +35,12 @@ pub struct Monomials {
     exponents: Vec<[usize; 3]>,
     /// Where each one's coefficient is in a [`Polynomial`], and then a group of zeros.
     offsets: Vec<u32>,
+    /// Each one's value at `(-1, -1, -1)`, padded likewise.
+    signs: Vec<f64>,
     /// How many have a degree below each number.
     below: [usize; MOST_ORDER + 1],
+    /// See [`Self::products`].
+    products: [usize; MOST_ORDER + 1],
 }
 
 impl Monomials {
@@ -50,7 +54,12 @@ impl Monomials {
             below[degree + 1] = exponents.len();
         }
         let offsets = exponents.iter().map(|&[i, j, k]| (i + STRIDE * (j + STRIDE * k)) as u32);
-        Self { costs, offsets: offsets.chain([0; GROUP]).collect(), exponents, below }
+        let signs = exponents.iter().map(|[i, j, k]| if (i + j + k) % 2 == 0 { 1.0 } else { -1.0 });
+        let (offsets, signs) = (offsets.chain([0; GROUP]).collect(), signs.chain([0.0; GROUP]).collect());
+        let products = std::array::from_fn(|order| {
+            (0..order).map(|degree| (below[degree + 1] - below[degree]) * below[order - degree]).sum()
+        });
+        Self { costs, exponents, offsets, signs, below, products }
     }
 
     /// Those of a degree below `order`.
@@ -60,9 +69,7 @@ impl Monomials {
 
     /// How many products of a coefficient and a moment a translation takes at this order.
     pub fn products(&self, order: usize) -> usize {
-        (0..order)
-            .map(|degree| (self.below[degree + 1] - self.below[degree]) * self.below[order - degree])
-            .sum()
+        self.products[order]
     }
 
     /// What one power of each coordinate counts for in the degree.
@@ -72,7 +79,6 @@ impl Monomials {
 }
 
 /// The powers of the last two coordinates that have a degree below `order`, and how many of the first go with each.
-#[inline(always)]
 fn lines([_, second, third]: [usize; 3], order: usize) -> impl Iterator<Item = (usize, usize, usize)> {
     (0..order.div_ceil(third)).flat_map(move |k| {
         let left = order - k * third;
@@ -122,6 +128,8 @@ pub struct Polynomial {
     /// A line along the first axis for each node of the others: values at first, and then coefficients.
     lines: Vec<Lanes>,
     spare: Vec<Lanes>,
+    /// Between zeros, the sizes of the coefficients of each degree in the last two coordinates.
+    skewed: Vec<[Lanes; 3]>,
     /// `g`, which is zero but for the lines that are `written`.
     coefficients: Vec<f64>,
     written: Vec<usize>,
@@ -135,6 +143,7 @@ impl Default for Polynomial {
         Self {
             lines,
             spare,
+            skewed: vec![[ZEROS; 3]; MOST_ORDER + 1],
             coefficients: vec![0.0; STRIDE.pow(3)],
             written: Vec::new(),
             order: 0,
@@ -188,7 +197,7 @@ impl Job for Fitting<'_> {
     #[inline(always)]
     fn run<I: Isa>(mut self, isa: I) -> Fit {
         let constant = self.interpolate(isa);
-        let (order, dropped, variation) = self.cut_off();
+        let (order, dropped, variation) = self.cut_off(isa);
         self.convert(isa, order);
         (self.polynomial.order, self.polynomial.constant) = (order, constant);
         Fit { order, dropped, constant, variation }
@@ -202,25 +211,26 @@ impl Fitting<'_> {
         let (Polynomial { lines, spare, .. }, [second, third]) = (&mut *self.polynomial, self.orders);
         let count = second * third;
         let constant = lines[third / 2 * second + second / 2].0[PANEL / 2];
-        lines[..count].iter_mut().for_each(|line| line.0.iter_mut().for_each(|value| *value -= constant));
+        for value in bytemuck::cast_slice_mut::<_, f64>(&mut lines[..count]) {
+            *value -= constant;
+        }
         let Aligned(weights) = self.axes[0].transform;
         for four in lines[..count.next_multiple_of(QUAD)].as_chunks_mut::<QUAD>().0 {
-            *four = combine(isa, PANEL, |node| &weights[node], |node, nth| four[nth].0[node]);
+            *four = combine(isa, PANEL, |node| &weights[node], |node, nth| four[nth].0[node], [1.0; QUAD]);
         }
-        for (Axis { order, transform: Aligned(weights), .. }, step) in
-            [(self.axes[1], 1), (self.axes[2], second)]
-        {
+        // Each axis has some runs of nodes, which start `apart` and go in steps.
+        for (axis, (runs, apart), step) in [(1, (third, second), 1), (2, (second, 1), second)] {
+            let Axis { order, transform: Aligned(weights), .. } = self.axes[axis];
             if order == 1 {
                 continue;
             }
-            for outer in (0..count).step_by(order * step) {
-                for (first, degree) in
-                    (outer..outer + step).flat_map(|at| (0..order / QUAD).map(move |d| (at, d)))
-                {
-                    let line = |node: usize| &lines[first + node * step].0;
-                    let four: [_; QUAD] =
-                        combine(isa, order, line, |node, nth| weights[node][degree * QUAD + nth]);
-                    (0..QUAD).for_each(|nth| spare[first + (degree * QUAD + nth) * step] = four[nth]);
+            for run in 0..runs {
+                for quad in 0..order / QUAD {
+                    let line = |node: usize| &lines[run * apart + node * step].0;
+                    let weight = |node: usize, nth: usize| weights[node % PANEL][quad % QUAD * QUAD + nth];
+                    for (nth, sum) in combine(isa, order, line, weight, [1.0; QUAD]).into_iter().enumerate() {
+                        spare[run * apart + (quad * QUAD + nth) * step] = sum;
+                    }
                 }
             }
             std::mem::swap(lines, spare);
@@ -230,29 +240,41 @@ impl Fitting<'_> {
 
     /// The order that will do, what it drops, and the variation.
     #[inline(always)]
-    fn cut_off(&self) -> (usize, f64, f64) {
-        let (lines, [second, third], norms) = (&self.polynomial.lines, self.orders, &POWERS.1);
-        // By the degree in the last two coordinates, and then by the power of the first.
-        let (mut sizes, mut weighted) = ([ZEROS; MOST_ORDER + 1], [0.0; PANEL]);
-        for (k, plane) in lines.chunks(second).take(third).enumerate() {
+    fn cut_off<I: Isa>(&mut self, isa: I) -> (usize, f64, f64) {
+        let (Polynomial { lines, spare: sizes, skewed, .. }, [second, third]) =
+            (&mut *self.polynomial, self.orders);
+        let (count, norms, one) = (second * third, &POWERS.1, |_, _| 1.0);
+        let values = bytemuck::cast_slice::<_, f64>(&lines[..count]);
+        for (size, value) in bytemuck::cast_slice_mut::<_, f64>(&mut sizes[..count]).iter_mut().zip(values) {
+            *size = value.abs();
+        }
+        let (mut variation, mut most) = (0.0, 0);
+        for k in 0..third {
+            let plane = &sizes[k * second..][..second];
+            let [Lanes(weighted)] = combine(isa, second, |j| &plane[j].0, |j, _| norms[j], [norms[k]]);
+            variation += sum(std::array::from_fn(|i| weighted[i] * norms[i]));
             for (j, Lanes(line)) in plane.iter().enumerate() {
-                let Lanes(sizes) = &mut sizes[MOST_ORDER.min(j * self.costs[1] + k * self.costs[2])];
-                for i in 0..PANEL {
-                    sizes[i] += line[i].abs();
-                    weighted[i] += line[i].abs() * (norms[j] * norms[k]);
-                }
+                let degree = MOST_ORDER.min(j * self.costs[1] + k * self.costs[2]);
+                let row = &mut skewed[degree][1];
+                [*row] = combine(isa, 2, |nth| if nth == 0 { &row.0 } else { line }, one, [1.0]);
+                most = most.max(degree);
             }
         }
-        let mut by_degree = [0.0; 2 * MOST_ORDER];
-        for degree in 0..=MOST_ORDER {
-            (0..PANEL).for_each(|i| by_degree[degree + i] += sizes[degree].0[i]);
+        // Each row is read as far to the left as its degree, so that a lane adds up the terms of one whole degree.
+        let rows = bytemuck::cast_slice::<_, [f64; 3 * PANEL]>(&skewed[..=most]);
+        let from =
+            |degree: usize, first: usize| rows[degree][first - degree..].first_chunk().expect("it is padded");
+        let [Lanes(low)] = combine(isa, rows.len(), |degree| from(degree, PANEL), one, [1.0]);
+        let [Lanes(high)] = combine(isa, rows.len(), |degree| from(degree, 2 * PANEL), one, [1.0]);
+        for row in &mut skewed[..=most] {
+            row[1] = ZEROS;
         }
-        let (mut order, mut dropped) = (self.most_order, by_degree[self.most_order..].iter().sum::<f64>());
-        while order > 1 && dropped + by_degree[order - 1] <= self.tolerance {
+        let (mut order, mut dropped) = (MOST_ORDER, sum(high));
+        while order > self.most_order || (order > 1 && dropped + low[order - 1] <= self.tolerance) {
             order -= 1;
-            dropped += by_degree[order];
+            dropped += low[order];
         }
-        (order, dropped, crate::dot(&weighted, norms))
+        (order, dropped, variation)
     }
 
     /// Writes `g` from the Chebyshev coefficients of a degree below `order`.
@@ -261,35 +283,45 @@ impl Fitting<'_> {
         let Polynomial { lines: work, coefficients, written, .. } = &mut *self.polynomial;
         let ([second, third], [_, by_second, by_third], Aligned(powers)) =
             (self.orders, self.costs, &POWERS.0);
-        let planes = third.min(order.div_ceil(by_third));
-        let in_plane = |k: usize| second.min((order - k * by_third).div_ceil(by_second));
-        for k in 0..planes {
-            let (plane, count) = (&mut work[k * second..], in_plane(k));
-            for (j, line) in plane[..count].iter_mut().enumerate() {
-                let length = order - j * by_second - k * by_third;
-                [*line] = combine(isa, length, |i| &powers[i], |i, _| line.0[i]);
+        let (mut scales, mut inverses) = ([[1.0; MOST_ORDER]; 3], [0.0; 3]);
+        for (inverse, Axis { half, .. }) in inverses.iter_mut().zip(self.axes) {
+            *inverse = if half > 0.0 { 1.0 / half } else { 0.0 };
+        }
+        for power in 1..MOST_ORDER {
+            for (scales, inverse) in scales.iter_mut().zip(inverses) {
+                scales[power] = scales[power - 1] * inverse;
+            }
+        }
+        // How many lines of each plane are kept.
+        let mut counts = [0; MOST_ORDER + 2];
+        for k in 0..third {
+            let (plane, count) = (&mut work[k * second..][..second], &mut counts[k]);
+            while *count < second && *count * by_second + k * by_third < order {
+                let (line, length) = (&mut plane[*count], order - *count * by_second - k * by_third);
+                [*line] = combine(isa, length, |i| &powers[i % PANEL], |i, _| line.0[i % PANEL], [1.0]);
+                *count += 1;
             }
             // A polynomial has only the powers of its own parity, and none above its degree.
-            for j in 0..count {
-                let terms = (count - j).div_ceil(2);
-                [plane[j]] = combine(isa, terms, |t| &plane[j + 2 * t].0, |t, _| powers[j + 2 * t][j]);
+            for j in 0..*count {
+                let weight = |t: usize, _| powers[(j + 2 * t) % PANEL][j % PANEL];
+                [plane[j]] = combine(isa, (*count - j).div_ceil(2), |t| &plane[j + 2 * t].0, weight, [1.0]);
             }
         }
-        let mut scales = [[1.0; MOST_ORDER]; 3];
-        for (scales, Axis { half, .. }) in scales.iter_mut().zip(self.axes) {
-            let inverse = if half > 0.0 { 1.0 / half } else { 0.0 };
-            (1..order).for_each(|power| scales[power] = scales[power - 1] * inverse);
+        while let Some(at) = written.pop() {
+            coefficients[at..][..PANEL].copy_from_slice(&ZEROS.0);
         }
-        written.drain(..).for_each(|at| coefficients[at..][..PANEL].fill(0.0));
-        for (k, j) in (0..planes).flat_map(|k| (0..in_plane(k)).map(move |j| (k, j))) {
-            let terms = (planes.min((order - j * by_second).div_ceil(by_third)) - k).div_ceil(2);
-            let line = |t: usize| &work[(k + 2 * t) * second + j].0;
-            let [Lanes(line)] = combine(isa, terms, line, |t, _| powers[k + 2 * t][k]);
-            let (at, scale) = (STRIDE * (j + STRIDE * k), scales[1][j] * scales[2][k]);
-            for (i, coefficient) in coefficients[at..][..PANEL].iter_mut().enumerate() {
-                *coefficient = line[i] * scales[0][i] * scale;
+        for k in 0..third {
+            for j in 0..counts[k] {
+                let mut terms = 1;
+                while j < counts[k + 2 * terms] {
+                    terms += 1;
+                }
+                let (line, at) = (|t: usize| &work[(k + 2 * t) * second + j].0, STRIDE * (j + STRIDE * k));
+                let [Lanes(line)] =
+                    combine(isa, terms, line, |t, _| powers[k + 2 * t][k], [scales[1][j] * scales[2][k]]);
+                coefficients[at..][..PANEL].copy_from_slice(&product(isa, &line, &scales[0]));
+                written.push(at);
             }
-            written.push(at);
         }
     }
 }
@@ -324,48 +356,74 @@ impl Job for Translating<'_> {
             let g = |e: usize, f: usize| unsafe {
                 *coefficients.as_ptr().add(starts[f] as usize).add(*offsets.get_unchecked(e) as usize)
             };
+            let signs: [f64; GROUP] = *monomials.signs[first..].first_chunk().expect("they are padded");
             if is_whole {
-                local[first..][..QUAD].copy_from_slice(&combine::<I, QUAD>(
-                    isa,
-                    rows.len(),
-                    |e| &rows[e].0,
-                    g,
-                ));
+                let signs = signs.as_chunks::<QUAD>().0[0];
+                local[first..][..QUAD].copy_from_slice(&combine(isa, rows.len(), |e| &rows[e].0, g, signs));
             } else {
                 let sums: [_; GROUP] = combine_quads(isa, rows, g);
-                local[first..].iter_mut().zip(sums).for_each(|(to, sum)| to.0[..QUAD].copy_from_slice(&sum));
+                for (nth, Lanes(local)) in local[first..][..GROUP].iter_mut().enumerate() {
+                    local.as_chunks_mut().0[0] = isa.add_multiple([0.0; QUAD], sums[nth], signs[nth]);
+                }
             }
         }
-        for (Lanes(local), [i, j, k]) in local.iter_mut().zip(&monomials.exponents[..terms]) {
-            let sign = 1.0 - 2.0 * ((i + j + k) % 2) as f64;
-            local.iter_mut().for_each(|lane| *lane *= sign);
-        }
         // The constant is by far the largest term, so it comes last and is rounded least.
-        let (local, flat) = (&local[..terms], rows[0].0.map(|moment| moment * *constant));
+        let (local, columns) = (&local[..terms], &columns[..terms]);
+        let flat = product(isa, &rows[0].0, &[*constant; PANEL]);
         for (c, quads) in quads.chunks_mut(QUADS_IN_PANEL).enumerate() {
             let weight = |f: usize, v: usize| columns[f].0.as_chunks::<QUAD>().0[c % QUADS_IN_PANEL][v];
             if is_whole {
-                let four: [_; QUAD] = combine(isa, terms, |f| &local[f].0, weight);
+                let four = combine(isa, terms, |f| &local[f].0, weight, [1.0; QUAD]);
                 for (r, quad) in quads.iter_mut().enumerate() {
-                    (0..QUAD).for_each(|v| quad[v] = four[v].0.as_chunks().0[r]);
+                    for v in 0..QUAD {
+                        quad[v] = four[v].0.as_chunks().0[r];
+                    }
                 }
             } else {
                 quads[0] = combine_quads(isa, local, weight);
             }
             for (quad, &flat) in quads.iter_mut().zip(flat.as_chunks().0) {
-                (0..QUAD).for_each(|v| quad[v] = isa.add_multiple(quad[v], flat, weight(0, v)));
+                for (v, column) in quad.iter_mut().enumerate() {
+                    *column = isa.add_multiple(*column, flat, weight(0, v));
+                }
             }
         }
     }
 }
 
-/// `N` sums of `count` lines, each with its own weights.
+/// Added up by halves.
+#[inline(always)]
+fn sum(mut line: [f64; PANEL]) -> f64 {
+    for half in [8, 4, 2, 1] {
+        for lane in 0..half {
+            line[lane] += line[lane + half];
+        }
+    }
+    line[0]
+}
+
+/// Lane by lane.
+#[inline(always)]
+fn product<I: Isa>(_: I, a: &[f64; PANEL], b: &[f64; PANEL]) -> [f64; PANEL] {
+    let mut product = [0.0; PANEL];
+    for lane in (0..PANEL).step_by(I::Double::LANES) {
+        // SAFETY: the first argument proves the features, and a vector divides a panel.
+        unsafe {
+            let [a, b] = [I::Double::load(a.as_ptr().add(lane)), I::Double::load(b.as_ptr().add(lane))];
+            a.mul(b).store(product.as_mut_ptr().add(lane));
+        }
+    }
+    product
+}
+
+/// `N` sums of `count` lines, each with its own weights, and then times its own factor.
 #[inline(always)]
 fn combine<'a, I: Isa, const N: usize>(
     _: I,
     count: usize,
     line: impl Fn(usize) -> &'a [f64; PANEL],
     weight: impl Fn(usize, usize) -> f64,
+    factors: [f64; N],
 ) -> [Lanes; N] {
     let (mut combined, lanes) = ([ZEROS; N], I::Double::LANES);
     for lane in (0..PANEL).step_by(2 * lanes) {
@@ -380,9 +438,10 @@ fn combine<'a, I: Isa, const N: usize>(
                     *sums = [line[0].mul_add(weight, sums[0]), line[1].mul_add(weight, sums[1])];
                 }
             }
-            for (Lanes(line), sums) in combined.iter_mut().zip(sums) {
-                sums[0].store(line.as_mut_ptr().add(lane));
-                sums[1].store(line.as_mut_ptr().add(lane + lanes));
+            for (nth, Lanes(line)) in combined.iter_mut().enumerate() {
+                let factor = I::Double::splat(factors[nth]);
+                sums[nth][0].mul(factor).store(line.as_mut_ptr().add(lane));
+                sums[nth][1].mul(factor).store(line.as_mut_ptr().add(lane + lanes));
             }
         }
     }

@@ -28,8 +28,12 @@ const MIXED: f64 = 0.15;
 const MOST_GROWTH: f64 = 1e4;
 /// For the next level, where both may be in the block itself.
 const HANDED_UP: f64 = 2e-3;
-/// For the coarse matrix, over the root of its order. Its inverse is known only by a loose bound on its norm.
-const COARSE: f64 = 4e-4;
+
+/// The coarse matrix's inverse is known only by a loose bound on its norm, so all its entries have one tolerance: this
+/// share of the budget, over a guess at that norm.
+const COARSE: f64 = 3e-4;
+/// The pairs that a level hands up cover a quarter as much of the coarse matrix as those of the level above.
+const COARSE_GROWTH: f64 = 2.0;
 
 /// Whatever the budget, errors stay below this share of the variance of a detail, or they would spoil the regressions.
 const MOST_ERROR: f64 = 1e-4;
@@ -52,6 +56,8 @@ struct Cells {
     deviations: Vec<f64>,
     /// What each one's tolerance in the regressions is multiplied by.
     allowances: Vec<f64>,
+    /// The tolerance of an entry that ends in the coarse matrix.
+    coarse: f64,
     /// By purpose.
     most_orders: [usize; 2],
 }
@@ -61,28 +67,32 @@ impl Far {
     pub fn new(basis: &Basis, Entries { order, covariance }: &Entries, budget: f64) -> Option<Self> {
         let expander = Expander::new(covariance.clone(), covariance.entry_error(&order.sites))?;
         let moments = basis.moments.get_or_init(|| Arc::new(Moments::new(order, &basis.levels))).clone();
+        let (budget, top) = (budget / order.rows.len() as f64, basis.levels.len());
+        let cells = |level: usize| 0..order.sites.len() / Hierarchy::sites_in_cell(level);
+        let variance = |level: usize, cell: usize| {
+            let side = 2.0 * moments.of(level, cell).cuboid.half.into_iter().fold(0.0, f64::max);
+            let each = (Hierarchy::sites_in_cell(level) / PANEL) as f64;
+            covariance.model().nugget() + each * detail_variance(covariance, side / QUAD as f64).abs()
+        };
+        // The padding has no field, and no errors either.
+        let of_sites = 0..(order.rows.len() / Hierarchy::sites_in_cell(top)).max(1);
+        let inverse_norm =
+            of_sites.map(|cell| PANEL as f64 / variance(top, cell).powi(2)).sum::<f64>().sqrt();
         let level = |level: usize| {
-            let sites = Hierarchy::sites_in_cell(level);
-            let deviation = |cell| {
-                let side = 2.0 * moments.of(level, cell).cuboid.half.into_iter().fold(0.0, f64::max);
-                let field = (sites / PANEL) as f64 * detail_variance(covariance, side / QUAD as f64).abs();
-                (covariance.model().nugget() + field).sqrt()
-            };
             let most = most_order(&moments.expansion, level);
             let own = if level == 1 { order_within(&moments.expansion, MOST_AT_FIRST_LEVEL) } else { most };
             let allowance = |cell| {
                 let is_mixed = basis.levels.get(level).is_some_and(|level| level.is_mixed(cell));
                 (if level == 1 { FIRST_LEVEL } else { 1.0 }) * if is_mixed { MIXED } else { 1.0 }
             };
-            let cells = 0..order.sites.len() / sites;
             Cells {
-                deviations: cells.clone().map(deviation).collect(),
-                allowances: cells.map(allowance).collect(),
+                deviations: cells(level).map(|cell| variance(level, cell).sqrt()).collect(),
+                allowances: cells(level).map(allowance).collect(),
+                coarse: COARSE * budget / inverse_norm * COARSE_GROWTH.powi((top - level) as i32),
                 most_orders: [own, most],
             }
         };
-        let (levels, budget) =
-            ((1..=basis.levels.len()).map(level).collect(), budget / order.rows.len() as f64);
+        let levels = (1..=top).map(level).collect();
         Some(Self { expander, moments, budget, levels })
     }
 
@@ -91,22 +101,17 @@ impl Far {
         if a == b {
             return None;
         }
-        let Cells { deviations, allowances, most_orders } = &self.levels[level - 1];
+        let Cells { deviations, allowances, coarse, most_orders } = &self.levels[level - 1];
         let cuboids = [a, b].map(|cell| &self.moments.of(level, cell).cuboid);
-        let coarse =
-            || COARSE / ((PANEL * self.levels[self.levels.len() - 1].deviations.len()) as f64).sqrt();
-        let share = match (purpose, self.levels.len() - level) {
-            (_, 0) => coarse(),
-            // The details here are smaller, and these pairs are only a part of the coarse matrix.
-            (Purpose::NextLevel, 1) => HANDED_UP.min(10.0 * coarse()),
-            (Purpose::NextLevel, _) => HANDED_UP,
-            (Purpose::Own, _) => {
+        let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
+        let of_details = |share: f64| (share * self.budget).min(most) * deviations[a] * deviations[b];
+        let tolerance = match purpose {
+            Purpose::Own if level < self.levels.len() => {
                 let growth = (cuboids[0].squared_separation(cuboids[1]) / 8.0).powi(2).min(MOST_GROWTH);
-                REGRESSED * growth * allowances[a].min(allowances[b])
+                of_details(REGRESSED * growth * allowances[a].min(allowances[b]))
             }
+            _ => of_details(HANDED_UP).min(*coarse),
         };
-        let share = (share * self.budget).min(MOST_ERROR / Hierarchy::sites_in_cell(level) as f64);
-        let tolerance = share * deviations[a] * deviations[b];
         self.expander.plan(&self.moments.expansion, cuboids, tolerance, most_orders[purpose as usize])
     }
 
