@@ -1,6 +1,6 @@
 //! The moments of sixteen weighted sums over some sites. They do not depend on the model.
 
-use geometry::{PARTS, Sites};
+use geometry::{Bounds, PARTS, Sites};
 use tile::{CompensatedSum, Lanes, MOST_ORDER, Monomials, PANEL, QUAD, QUADS_IN_PANEL, Square};
 
 /// Covers the rounding of a side's length.
@@ -9,6 +9,8 @@ const SLACK: f64 = 1.0 + 4.0 * f64::EPSILON;
 const SHORTEST: f64 = 1.0 / (1u64 << 55) as f64;
 /// The terms of an expansion shrink about this much with each degree.
 const DECAY: f64 = 6.0;
+/// An axis along which any cell has a width keeps at least its cubes.
+const MOST_COST: f64 = 5.0;
 /// In roundoffs of the most that a moment could be, in the 2-norm over the sums: what taking the moments of sites,
 /// or moving moments to another centre, and then combining them can add to their error.
 const STEP_ROUNDINGS: f64 = 160.0;
@@ -53,25 +55,18 @@ pub struct Expansion {
 }
 
 impl Expansion {
-    /// For sites that come in compact cells of this many.
-    pub fn new(sites: &Sites, cell: usize) -> Self {
-        let sides_of = |first: usize| {
-            let points = || (first..sites.len().min(first + cell)).map(|site| sites.point(site));
-            let ends = |axis: usize| {
-                points().fold((f64::MAX, f64::MIN), |(a, b), p| (a.min(p[axis]), b.max(p[axis])))
-            };
-            [0, 1, 2].map(ends).map(|(low, high)| high - low)
-        };
-        let sides: Vec<_> = (0..sites.len()).step_by(cell).map(sides_of).collect();
-        // An axis costs more if most cells are thin along it. The others are then near for longer, but not wrong.
-        let cost = |axis: usize| {
-            let thinness = |sides: &[f64; 3]| sides[0].max(sides[1]).max(sides[2]) / sides[axis];
-            let mut all: Vec<_> = sides.iter().map(thinness).filter(|ratio| !ratio.is_nan()).collect();
-            all.sort_by(f64::total_cmp);
-            let usual = all.get(all.len() / 8).copied().unwrap_or(f64::INFINITY);
-            (1.0 + libm::log(usual) / libm::log(DECAY)).min(MOST_ORDER as f64) as usize
-        };
-        let (costs, mut axes) = ([0, 1, 2].map(cost), [0, 1, 2]);
+    /// For sites that come in compact cells of each of these sizes.
+    pub fn new(sites: &Sites, sizes: impl Iterator<Item = usize>) -> Self {
+        let mut costs = [MOST_ORDER; 3];
+        for size in sizes {
+            let cell = |first: usize| (first..sites.len().min(first + size)).map(|site| sites.point(site));
+            let sides: Vec<_> =
+                (0..sites.len()).step_by(size).map(|first| Bounds::of(cell(first)).sides()).collect();
+            for (axis, cost) in costs.iter_mut().enumerate() {
+                *cost = cost_along(axis, &sides).min(*cost);
+            }
+        }
+        let mut axes = [0, 1, 2];
         axes.sort_by_key(|&axis| costs[axis]);
         let monomials = Monomials::new([costs[axes[1]], costs[axes[2]]]);
         let all = monomials.below(MOST_ORDER);
@@ -180,6 +175,18 @@ impl Expansion {
 
     fn padded(&self, half: f64) -> f64 {
         if half > 0.0 { (SLACK * half).max(SHORTEST * self.unit) } else { 0.0 }
+    }
+}
+
+/// What a power along an axis counts for in the degree: more if nearly all cells are thin along it. The others are
+/// then near for longer, but not wrong.
+fn cost_along(axis: usize, sides: &[[f64; 3]]) -> usize {
+    let thinness = |sides: &[f64; 3]| sides[0].max(sides[1]).max(sides[2]) / sides[axis];
+    let mut all: Vec<_> = sides.iter().map(thinness).filter(|ratio| !ratio.is_nan()).collect();
+    all.sort_by(f64::total_cmp);
+    match all.first() {
+        None | Some(&f64::INFINITY) => MOST_ORDER,
+        _ => (1.0 + libm::log(all[all.len() / 64]) / libm::log(DECAY)).min(MOST_COST) as usize,
     }
 }
 

@@ -36,7 +36,8 @@ impl Bounds {
         [0, 1, 2].map(|axis| self.low[axis] / 2.0 + self.high[axis] / 2.0)
     }
 
-    pub(crate) fn sides(&self) -> [f64; 3] {
+    /// The length of each side.
+    pub fn sides(&self) -> [f64; 3] {
         [0, 1, 2].map(|axis| (self.high[axis] - self.low[axis]).max(0.0))
     }
 

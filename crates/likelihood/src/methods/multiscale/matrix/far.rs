@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use farfield::{Expander, Plan};
-use geometry::Hierarchy;
+use geometry::{Hierarchy, SIBLINGS};
 use tile::{PANEL, QUAD, Quad};
 
 use super::Purpose;
@@ -21,13 +21,13 @@ use crate::operator::Entries;
 /// much weight.
 const REGRESSED: f64 = 1e-3;
 /// The first level has three quarters of all expansions, so it is allowed this many times as much.
-const FIRST_LEVEL: f64 = 6.0;
+const FIRST_LEVEL: f64 = 10.0;
 /// A mixed variable has weight all over its block, so its pairs are nearer than they look.
-const MIXED: f64 = 0.15;
+const MIXED: f64 = 0.4;
 /// That tolerance grows with the fourth power of the distance, as the weights fall at least as fast, but only this much.
-const MOST_GROWTH: f64 = 1e4;
+const MOST_GROWTH: f64 = 1e3;
 /// For the next level, where both may be in the block itself.
-const HANDED_UP: f64 = 2e-3;
+const HANDED_UP: f64 = 1e-3;
 
 /// The coarse matrix's inverse is known only by a loose bound on its norm, so all its entries have one tolerance: this
 /// share of the budget, over a guess at that norm.
@@ -107,12 +107,23 @@ impl Far {
         let of_details = |share: f64| (share * self.budget).min(most) * deviations[a] * deviations[b];
         let tolerance = match purpose {
             Purpose::Own if level < self.levels.len() => {
-                let growth = (cuboids[0].squared_separation(cuboids[1]) / 8.0).powi(2).min(MOST_GROWTH);
+                let growth = (self.remoteness(level, [a, b]) / 8.0).powi(2).min(MOST_GROWTH);
                 of_details(REGRESSED * growth * allowances[a].min(allowances[b]))
             }
             _ => of_details(HANDED_UP).min(*coarse),
         };
         self.expander.plan(&self.moments.expansion, cuboids, tolerance, most_orders[purpose as usize])
+    }
+
+    /// About how many cells lie as near to one as the other does: 8 for cells that are three sides apart. Two
+    /// clusters may be far apart for their size and yet be neighbours, so their ancestors are asked too.
+    fn remoteness(&self, level: usize, cells: [usize; 2]) -> f64 {
+        let by_ancestors = |above: usize| {
+            let size = SIBLINGS.pow((above - level) as u32);
+            let [a, b] = cells.map(|cell| &self.moments.of(above, cell >> size.ilog2()).cuboid);
+            size as f64 * a.squared_separation(b).max(1.0)
+        };
+        (level..=self.levels.len()).map(by_ancestors).fold(f64::INFINITY, f64::min)
     }
 
     /// Writes all sixteen quads, or the smooth one. Returns a bound on the Frobenius norm of their error, and their

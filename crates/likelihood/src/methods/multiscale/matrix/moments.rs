@@ -26,7 +26,7 @@ struct Builder<'a> {
 
 impl Moments {
     pub fn new(order: &Ordered, levels: &[Level]) -> Self {
-        let expansion = Expansion::new(&order.sites, Hierarchy::sites_in_cell(1));
+        let expansion = Expansion::new(&order.sites, (1..=levels.len()).map(Hierarchy::sites_in_cell));
         let (builder, seal) = (Builder { expansion: &expansion, order, levels }, expansion.checksum());
         let cells = builder.all(|mut multipole| {
             faults::expose(Place::Moment, bytemuck::cast_slice_mut(&mut multipole.moments));
