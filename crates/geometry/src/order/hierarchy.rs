@@ -55,13 +55,14 @@ impl Hierarchy {
         PANEL * SIBLINGS.pow(level as u32)
     }
 
-    /// The sites of one of the `2^cuts` compact parts of `n` sites, with the filling. It may be empty.
-    pub fn part(n: usize, levels: usize, cuts: u32, index: usize) -> Range<usize> {
+    /// The first site of one of the `2^cuts` compact parts of `n` sites and their padding.
+    pub fn start_of_part(n: usize, levels: usize, cuts: u32, index: usize) -> usize {
         let unit = Self::sites_in_cell(levels);
-        (0..cuts).rev().fold(0..n.next_multiple_of(unit), |part, bit| {
-            let middle = part.start + part.len() / unit / 2 * unit;
+        let halve = |part: Range<usize>, bit: u32| {
+            let middle = part.start + if part.len() > unit { part.len() / unit / 2 * unit } else { part.len() / 2 };
             if index >> bit & 1 == 0 { part.start..middle } else { middle..part.end }
-        })
+        };
+        (0..cuts).rev().fold(0..n.next_multiple_of(unit), halve).start
     }
 
     /// With a level for each of the `grains`. A block is mixed if its *grain* is at most that of its level.
@@ -208,8 +209,8 @@ mod tests {
     }
 
     #[test]
-    fn parts_cover_the_sites() {
-        let parts: Vec<_> = (0..8).map(|index| Hierarchy::part(1_300, 2, 3, index)).collect();
-        assert!(parts.into_iter().flatten().eq(0..1_536));
+    fn parts_are_cut_between_top_cells_and_then_in_halves() {
+        let starts = (0..8).map(|index| Hierarchy::start_of_part(1_300, 2, 3, index));
+        assert!(starts.eq([0, 128, 256, 512, 768, 896, 1_024, 1_280]));
     }
 }

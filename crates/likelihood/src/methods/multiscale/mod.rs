@@ -16,6 +16,7 @@ pub(crate) mod forecast;
 mod matrix;
 mod regress;
 mod shape;
+mod tiers;
 mod wavelets;
 
 use std::sync::Arc;

@@ -9,13 +9,17 @@ use tile::PANEL;
 use crate::operator::Spans;
 use crate::tiled::{Arithmetic, Tiling, grid};
 
-/// The most sites for each number of levels. The coarse matrix then has 2,500 rows or so, and its factor takes about as
-/// long as regressing them would.
-const MOST_SITES: [usize; 6] = [10_000, 40_000, 160_000, 1_000_000, 4_000_000, 16_000_000];
+/// Levels are added until the coarse matrix has at most this many rows. Up to twice as many would take no longer,
+/// but would have a larger inverse to magnify errors, and keep a gang waiting (`journal/upper-levels.md`).
+const MOST_COARSE: usize = 1_200;
+/// A patch of a gang whose nodes have fewer top cells than this each is cut by its size, and not where the sites were.
+const FEWEST_TOP_CELLS: usize = 8;
 /// At most this many variables make a patch.
 const PATCH: usize = 2_048;
 /// A smaller patch would take hardly less time, as it has much the same surroundings to generate.
 const FEWEST_BLOCKS: usize = 3;
+/// Rows in a tile of the coarse matrix.
+const COARSE_TILE: usize = 128;
 /// Every node lists the tiles of the coarse matrix.
 const MOST_COARSE_TILES: usize = 1_000;
 /// The coarse matrix is small, and with fewer tiles a side on each node its factor would only wait for them.
@@ -37,16 +41,18 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
-    pub const MOST_LEVELS: usize = 1 + MOST_SITES.len();
+    /// Enough for the largest dataset.
+    pub const MOST_LEVELS: usize = 7;
 
     /// The `levels` and the `tile` of the coarse matrix are chosen too, unless they are given.
     pub fn choose(n: usize, nodes: usize, levels: Option<usize>, tile: Option<usize>) -> Self {
-        let levels = levels.unwrap_or(1 + MOST_SITES.iter().filter(|&&most| n > most).count());
+        let levels = levels.or((1..Self::MOST_LEVELS).find(|&levels| n >> (2 * levels) <= MOST_COARSE)).unwrap_or(Self::MOST_LEVELS);
         let top_cell = Hierarchy::sites_in_cell(levels);
-        let size = (n / 256).next_power_of_two().clamp(512, 4_096).max(top_cell);
+        // Each span looks at every patch of its tier, so there must not be too many of both.
+        let size = (n / 256).clamp(512, 4_096).max(n / 2_048).next_power_of_two();
         let spans = Spans { sites: n.next_multiple_of(top_cell), size, nodes };
         let order = spans.sites / SIBLINGS.pow(levels as u32);
-        let tile = tile.unwrap_or(if order < 2_000 { 128 } else { 256 });
+        let tile = tile.unwrap_or(COARSE_TILE);
         let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(PANEL);
         let working = (order / tile / COARSE_TILES_A_NODE).pow(2).clamp(1, nodes);
         Self {
@@ -74,36 +80,6 @@ impl Shape {
         rows.start / PANEL..rows.end / PANEL
     }
 
-    /// The tile rows of the coarse matrix that overlap a span.
-    pub fn coarse_rows_of(&self, span: usize) -> Range<usize> {
-        let (cells, size) = (self.cells(self.levels, span), self.tiling.tile / PANEL);
-        cells.start / size..cells.end.div_ceil(size)
-    }
-
-    /// The spans that overlap a tile row of the coarse matrix.
-    pub fn spans_of(&self, t: usize) -> Range<usize> {
-        let (cells, size) = (self.coarse_cells(t), self.spans.size / Hierarchy::sites_in_cell(self.levels));
-        cells.start / size..cells.end.div_ceil(size)
-    }
-
-    /// The cells of a level that lie in a span. Those above the top level are the coarse matrix's panels.
-    pub fn cells(&self, level: usize, span: usize) -> Range<usize> {
-        let (sites, size) = (self.spans.range(span), Hierarchy::sites_in_cell(level));
-        sites.start / size..sites.end / size
-    }
-
-    /// Where a cell is among a span's squares in the wavelet basis, which has each level in turn.
-    pub fn place(&self, level: usize, span: usize, cell: usize) -> usize {
-        (0..level).map(|below| self.cells(below, span).len()).sum::<usize>() + cell
-            - self.cells(level, span).start
-    }
-
-    /// Where all of a level's cells are.
-    pub fn places(&self, level: usize, span: usize) -> Range<usize> {
-        let cells = self.cells(level, span);
-        self.place(level, span, cells.start)..self.place(level, span, cells.end)
-    }
-
     /// How many blocks there are, at all levels.
     pub fn blocks(&self) -> usize {
         (0..self.levels).map(|level| self.blocks_in(level)).sum()
@@ -128,7 +104,7 @@ impl Shape {
         // The upper levels have few blocks, and a node may have many workers.
         let most = PATCH >> level.saturating_sub(2).min(2);
         let each = (blocks * SIBLINGS * PANEL).div_ceil(most * self.nodes).next_power_of_two();
-        (each * self.nodes).min(blocks / FEWEST_BLOCKS).clamp(1, 1 << self.cuts())
+        (each * self.nodes).min(blocks / FEWEST_BLOCKS).max(1)
     }
 
     /// The levels in the order of their patches. All above the first wait for what it hands up, and the finest
@@ -156,7 +132,7 @@ impl Shape {
     }
 
     /// The level of a patch, and its place among those of that level.
-    fn level_of(&self, mut patch: usize) -> (usize, usize) {
+    pub fn level_of(&self, mut patch: usize) -> (usize, usize) {
         for level in self.turns() {
             let Some(later) = patch.checked_sub(self.patches_in(level)) else { return (level, patch) };
             patch = later;
@@ -167,21 +143,22 @@ impl Shape {
     /// The level of a patch, and its blocks.
     pub fn patch(&self, patch: usize) -> (usize, Range<usize>) {
         let (level, nth) = self.level_of(patch);
-        let part = |index| Hierarchy::part(self.n, self.levels, self.cuts(), index);
-        let first = |nth: usize| (nth << self.cuts()) / self.patches_in(level);
-        let size = Hierarchy::sites_in_cell(level + 1);
-        (level, part(first(nth)).start / size..part(first(nth + 1) - 1).end / size)
+        let (patches, blocks) = (self.patches_in(level), self.blocks_in(level));
+        // Top cells come in no round number, so the compact parts of the sites differ in size by one of them.
+        let first = |nth: usize| match self.cells_in(self.levels) >= FEWEST_TOP_CELLS * self.nodes {
+            true => {
+                let cuts = self.cells_in(self.levels).ilog2() + 2 * (self.levels - 1 - level) as u32;
+                Hierarchy::start_of_part(self.n, self.levels, cuts, (nth << cuts) / patches) / Hierarchy::sites_in_cell(level + 1)
+            }
+            false => nth * blocks / patches,
+        };
+        (level, first(nth)..if nth + 1 == patches { blocks } else { first(nth + 1) })
     }
 
     /// A node has a stretch of each level, and of the spans, so that most of what it reaches is its own.
     pub fn home_of_patch(&self, patch: usize) -> Home {
         let (level, nth) = self.level_of(patch);
         Home { node: nth * self.nodes / self.patches_in(level), strand: patch + level }
-    }
-
-    /// How often the sites can be cut in two, in whole cells above the top level.
-    fn cuts(&self) -> u32 {
-        (self.padded() / Hierarchy::sites_in_cell(self.levels)).ilog2()
     }
 
     /// The most sites on which one step reads vectors: those of three spans, or about a patch's reach.
@@ -198,9 +175,10 @@ mod tests {
 
     #[test]
     fn every_block_is_taken_once() {
-        for (n, nodes) in iproduct!([1, 700, 5_001, 33_000, 210_000], [1, 3, 21, 300]) {
+        for (n, nodes) in iproduct!([1, 700, 5_001, 33_000, 210_000, 25_000_000], [1, 3, 21, 300]) {
             let shape = Shape::choose(n, nodes, None, None);
             let patches: Vec<_> = (0..shape.patches()).map(|patch| shape.patch(patch)).collect();
+            assert!(patches.len().max(shape.all_spans()) <= crate::graph::Index::MAX.into());
             assert!(patches.iter().all(|(_, blocks)| !blocks.is_empty()));
             assert_eq!(patches.iter().map(|(_, blocks)| blocks.len()).sum::<usize>(), shape.blocks());
         }

@@ -7,7 +7,7 @@ use tile::{QUAD, Square};
 
 use crate::operator::add;
 
-/// Each level's rotated variables, and last the coarse ones, of cells from `first` on at the finest level.
+/// Each level's rotated variables, and last those of the level above, of cells from `first` on at the first level.
 pub(crate) fn analyse(levels: &[Level], mut first: usize, sites: &[Square]) -> Vec<Vec<Square>> {
     let mut all = vec![sites.to_vec()];
     for level in levels {

@@ -1,5 +1,6 @@
 //! The check's sums over the coarse variables: their residuals, solved with the coarse factor.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ptg::{Form, Home};
@@ -36,15 +37,15 @@ impl TaskClass<1> for CoarseResiduals {
     }
 
     fn steps(&self, [t]: [usize; 1]) -> usize {
-        self.0.shape.spans_of(t).len() + 1
+        self.spans(t).len() + 1
     }
 
     fn inputs(&self, [t]: [usize; 1], step: usize) -> Inputs {
-        inputs(self.0.shape.spans_of(t).nth(step).map(|span| Class::Residual.at([span])))
+        inputs(self.spans(t).nth(step).map(|span| Class::Residual.at([span])))
     }
 
     fn plan(&self, [t]: [usize; 1], step: usize, _: &[&Summary]) -> Plan<Self::Task> {
-        Plan::Run(self.0.shape.spans_of(t).nth(step))
+        Plan::Run(self.spans(t).nth(step))
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
@@ -65,6 +66,12 @@ impl TaskClass<1> for CoarseResiduals {
         }
         *open = Some(copies);
         Ok(None)
+    }
+}
+
+impl CoarseResiduals {
+    fn spans(&self, t: usize) -> Range<usize> {
+        self.0.shape.spans_over(self.0.shape.levels, self.0.shape.coarse_cells(t))
     }
 }
 

@@ -15,8 +15,7 @@
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
 //!
-//! Vectors have a vector to a row, the data first. In the wavelet basis a span has the cells of each level in turn,
-//! and last the coarse ones.
+//! Vectors have a vector to a row, the data first. In the wavelet basis they are cut into [tiers](super::tiers) of spans.
 
 mod audit;
 pub(super) mod band;
@@ -54,7 +53,9 @@ pub(super) fn add_to(
     probing::add_to(graph, tiling, all_double.clone(), &context.setup, matrix.clone());
     graph.add(probes::OnSpan(context.clone()));
     let products = operator.add_to(graph);
-    let terms = (0..shape.spans.count()).map(|span| operator.terms(span)).collect();
+    let below = |span| shape.spans_under(span).map(|below| Class::Residual.at([below])).collect();
+    let terms = (0..shape.spans.count()).map(|span| operator.terms(span));
+    let terms = terms.chain((shape.spans.count()..shape.all_spans()).map(below)).collect();
     graph.add(residual::Residuals { context: context.clone(), terms });
     graph.add(coarse_check::CoarseResiduals(context.clone()));
     sweep::add_to(graph, tiling, coarse_check::Defect(context.clone()));

@@ -1,5 +1,6 @@
 //! The check's sums over a patch's variables: its columns of `U`, transposed, times the residuals.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ptg::{Form, Home};
@@ -11,7 +12,7 @@ use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, in
 use crate::graph::{Class, Failure, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 
-/// A step for each span, and one to finish.
+/// A step for each span of the patch's tier, and one to finish.
 pub(super) struct PatchChecks(pub Arc<Context>);
 
 pub(super) enum Task {
@@ -41,20 +42,21 @@ impl TaskClass<1> for PatchChecks {
         Stage::PatchCheck.rank(patch, 0, 0)
     }
 
-    fn steps(&self, _: [usize; 1]) -> usize {
-        self.0.shape.spans.count() + 1
+    fn steps(&self, [patch]: [usize; 1]) -> usize {
+        self.spans(patch).len() + 1
     }
 
-    fn inputs(&self, at: [usize; 1], span: usize) -> Inputs {
-        let residual = (span < self.0.shape.spans.count()).then(|| Class::Residual.at([span]));
+    fn inputs(&self, at: [usize; 1], step: usize) -> Inputs {
+        let residual = self.spans(at[0]).nth(step).map(|span| Class::Residual.at([span]));
         inputs(residual.into_iter().chain([Class::Patch.at(at)]))
     }
 
-    fn plan(&self, [patch]: [usize; 1], span: usize, inputs: &[&Summary]) -> Plan<Task> {
+    fn plan(&self, [patch]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
         let [_, Summary::Patch(regressed)] = inputs else {
             return Plan::Run(Task::Measure(announced(inputs[0])));
         };
-        if within(&regressed.cells, self.0.shape.cells(self.0.shape.patch(patch).0, span)).is_empty() {
+        let span = self.spans(patch).start + step;
+        if within(&regressed.cells, self.0.shape.cells(self.0.shape.level_of(patch).0, span)).is_empty() {
             return Plan::Skip;
         }
         Plan::RunOn(Task::Copy { span, cells: regressed.cells.clone() }, whole([Class::Residual.at([span])]))
@@ -93,6 +95,10 @@ impl TaskClass<1> for PatchChecks {
 }
 
 impl PatchChecks {
+    fn spans(&self, patch: usize) -> Range<usize> {
+        self.0.shape.spans_with(self.0.shape.level_of(patch).0)
+    }
+
     fn measure(&self, level: usize, patch: &Patch, tile: &Cast, residuals: &Dense) -> Ran {
         let Context { setup, basis, matrix, .. } = &*self.0;
         // The vectors have been through these rotations.

@@ -1,7 +1,9 @@
 //! `X = U [w G]`: what each patch gives to the cells that it reaches, and the sum of those on each span.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use ptg::{Form, Home};
 use tile::{BLANK, Cast, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
 
@@ -75,13 +77,14 @@ impl TaskClass<1> for OfPatch {
     }
 }
 
-/// A step for each patch, then for each block of the coarse solution that overlaps the span, and one to finish.
+/// A step for each patch of the span's tier, then for each tile above that overlaps the span, and one to finish. A
+/// finished tile has vectors on the cells of the span's first level.
 pub(super) struct OnSpan(pub Arc<Context>);
 
 pub(super) enum Task {
     /// Add those of these cells that are in the span.
     Add { level: usize, cells: Arc<[u32]> },
-    /// Go from the wavelet basis to the sites.
+    /// Go from the wavelet basis to the first level.
     Synthesize,
 }
 
@@ -92,15 +95,16 @@ impl TaskClass<1> for OnSpan {
     const CLASS: Class = Class::Probes;
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        (0..self.0.shape.spans.count()).map(|span| [span])
+        let shape = self.0.shape;
+        (0..shape.levels).rev().map(move |level| shape.spans_with(level)).dedup().flatten().map(|span| [span])
     }
 
     fn home(&self, [span]: [usize; 1]) -> Home {
-        self.0.shape.spans.home(span)
+        self.0.shape.home_of_span(span)
     }
 
     fn rank(&self, [span]: [usize; 1]) -> u64 {
-        Stage::Probes.rank(span, 0, 0)
+        Stage::Probes.rank(self.0.shape.levels - self.0.shape.levels_of(span).end, span, 0)
     }
 
     fn last_reader(&self, _: [usize; 1]) -> u64 {
@@ -108,24 +112,29 @@ impl TaskClass<1> for OnSpan {
     }
 
     fn steps(&self, [span]: [usize; 1]) -> usize {
-        self.0.shape.patches() + self.0.shape.coarse_rows_of(span).len() + 1
+        self.patches(span).len() + self.above(span).1.len() + 1
     }
 
     fn inputs(&self, [span]: [usize; 1], step: usize) -> Inputs {
-        match step.checked_sub(self.0.shape.patches()) {
-            None => inputs([Class::PatchProbes.at([step])]),
-            Some(nth) => inputs(self.0.shape.coarse_rows_of(span).nth(nth).map(|t| Class::Back.at([t]))),
-        }
+        let patches = self.patches(span);
+        inputs(match step.checked_sub(patches.len()) {
+            None => Some(Class::PatchProbes.at([patches.start + step])),
+            Some(nth) => {
+                let (class, mut tiles) = self.above(span);
+                tiles.nth(nth).map(|tile| class.at([tile]))
+            }
+        })
     }
 
     fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
-        let shape = &self.0.shape;
+        let (shape, patches) = (&self.0.shape, self.patches(span));
         let (level, cells) = match inputs {
             [] => return Plan::Run(Task::Synthesize),
-            [Summary::Parts { parts, .. }] => (shape.patch(step).0, parts.clone()),
+            [Summary::Parts { parts, .. }] => (shape.level_of(patches.start + step).0, parts.clone()),
             _ => {
-                let cells = shape.coarse_cells(shape.coarse_rows_of(span).start + step - shape.patches());
-                (shape.levels, cells.map(|cell| cell as u32).collect())
+                let (level, tile) = (shape.levels_of(span).end, self.above(span).1.start + step - patches.len());
+                let cells = if level == shape.levels { shape.coarse_cells(tile) } else { shape.cells(level, tile) };
+                (level, cells.map(|cell| cell as u32).collect())
             }
         };
         if within(&cells, shape.cells(level, span)).is_empty() {
@@ -135,13 +144,14 @@ impl TaskClass<1> for OnSpan {
         }
     }
 
-    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
-        doubles(self.0.setup.vectors(), self.0.shape.spans.size)
+    fn bytes(&self, [span]: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        let Context { setup, shape, .. } = &*self.0;
+        doubles(setup.vectors(), shape.cells(shape.levels_of(span).start, span).len() * PANEL)
     }
 
     fn run(&self, node: &Node, [span]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
         let Context { setup, shape, .. } = &*self.0;
-        let sums = open.get_or_insert_with(|| setup.zeros(shape.places(shape.levels, span).end));
+        let sums = open.get_or_insert_with(|| setup.zeros(shape.squares_of(span)));
         for step in steps {
             match step.task {
                 Task::Add { level, cells } => self.add(span, *level, cells, step.operand(0), sums),
@@ -155,6 +165,21 @@ impl TaskClass<1> for OnSpan {
 }
 
 impl OnSpan {
+    /// Those of a tier are numbered together.
+    fn patches(&self, span: usize) -> Range<usize> {
+        let all = self.0.shape.levels_of(span).map(|level| self.0.shape.patches_of(level));
+        all.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).expect("a tier has a level")
+    }
+
+    /// The tiles that have the span's smoothest variables: of the next tier, or of the coarse solution.
+    fn above(&self, span: usize) -> (Class, Range<usize>) {
+        let shape = &self.0.shape;
+        match shape.levels_of(span).end {
+            level if level == shape.levels => (Class::Back, shape.coarse_rows_of(span)),
+            level => (Class::Probes, shape.spans_over(level, shape.cells(level, span))),
+        }
+    }
+
     fn add(&self, span: usize, level: usize, cells: &[u32], vectors: &Cast, sums: &mut Dense) {
         let Context { setup, shape, .. } = &*self.0;
         for (panel, from) in itertools::iproduct!(0..setup.panels(), within(cells, shape.cells(level, span)))
@@ -166,16 +191,13 @@ impl OnSpan {
 
     fn synthesize(&self, span: usize, sums: &Dense) -> Dense {
         let Context { setup, shape, basis, .. } = &*self.0;
-        let cells = shape.spans.cells(span);
+        let levels = shape.levels_of(span);
+        let cells = shape.cells(levels.start, span);
         let mut x = setup.zeros(cells.len());
         for panel in 0..setup.panels() {
-            let levels =
-                (0..=shape.levels).map(|level| sums.squares(panel)[shape.places(level, span)].to_vec());
-            x.squares_mut(panel).copy_from_slice(&wavelets::synthesize(
-                &basis.levels,
-                cells.start,
-                levels.collect(),
-            ));
+            let of_level = |level| sums.squares(panel)[shape.places(level, span)].to_vec();
+            let all = (levels.start..=levels.end).map(of_level).collect();
+            x.squares_mut(panel).copy_from_slice(&wavelets::synthesize(&basis.levels[levels.clone()], cells.start, all));
         }
         x
     }

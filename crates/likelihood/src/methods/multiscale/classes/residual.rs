@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{Dense, Original, Precision};
+use tile::{Dense, Original, PANEL, Precision};
 
 use crate::check::Sums;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
@@ -11,15 +11,18 @@ use crate::graph::{Class, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::wavelets;
 
-/// A step for each term of the product, and one to finish, which reads `X`.
+/// A step for each term of the product, and one to finish, which reads `X`. Above the first tier the terms are the
+/// spans below, and the last step reads nothing.
 pub(super) struct Residuals {
     pub context: Arc<Context>,
-    /// For each span.
+    /// For each span of any tier.
     pub terms: Vec<Vec<Tile>>,
 }
 
 pub(super) enum Task {
     Add,
+    /// Copy the smooth variables out of this span of the tier below.
+    Copy(usize),
     Analyse,
 }
 
@@ -34,7 +37,7 @@ impl TaskClass<1> for Residuals {
     }
 
     fn home(&self, [span]: [usize; 1]) -> Home {
-        self.context.shape.spans.home(span)
+        self.context.shape.home_of_span(span)
     }
 
     fn rank(&self, [span]: [usize; 1]) -> u64 {
@@ -46,27 +49,37 @@ impl TaskClass<1> for Residuals {
     }
 
     fn inputs(&self, [span]: [usize; 1], step: usize) -> Inputs {
-        inputs([self.terms[span].get(step).copied().unwrap_or(Class::Probes.at([span]))])
+        let x = (span < self.context.shape.spans.count()).then(|| Class::Probes.at([span]));
+        inputs(self.terms[span].get(step).copied().or(x))
     }
 
     fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
         match inputs {
             [Summary::Nothing] => Plan::Skip,
-            _ => Plan::Run(if step < self.terms[span].len() { Task::Add } else { Task::Analyse }),
+            _ if step == self.terms[span].len() => Plan::Run(Task::Analyse),
+            _ => Plan::Run(self.context.shape.spans_under(span).nth(step).map_or(Task::Add, Task::Copy)),
         }
     }
 
-    /// The levels above the finest add less than a third.
-    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
-        doubles(self.context.setup.vectors(), self.context.shape.spans.size * 4 / 3)
+    fn bytes(&self, [span]: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        doubles(self.context.setup.vectors(), self.context.shape.squares_of(span) * PANEL)
     }
 
     fn run(&self, node: &Node, [span]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
         let Context { setup, shape, basis, .. } = &*self.context;
-        let product = open.get_or_insert_with(|| setup.zeros(shape.spans.cells(span).len()));
+        let level = shape.levels_of(span).start;
+        let product = open.get_or_insert_with(|| setup.zeros(shape.cells(level, span).len()));
         for step in steps {
             match step.task {
                 Task::Add => product.add(step.operand(0)),
+                &Task::Copy(below) => {
+                    let (from, to) = (shape.places(level, below), shape.place(level, span, shape.cells(level, below).start));
+                    for panel in 0..setup.panels() {
+                        let smooth = &step.operand(0).squares(panel)[from.clone()];
+                        product.squares_mut(panel)[to..][..smooth.len()].copy_from_slice(smooth);
+                    }
+                }
+                Task::Analyse if level > 0 => return finish(Summary::Something, node.keep(self.analyse(span, product))?),
                 Task::Analyse => {
                     let grams = setup.measure(&basis.order, shape.spans.range(span), step.operand(0));
                     let mut sums = Sums { grams, ..Sums::default() };
@@ -76,6 +89,7 @@ impl TaskClass<1> for Residuals {
                             setup.measure_drawn(&basis.order, first, step.operand(0), y.whole());
                     }
                     let sums = Summary::of_sums(sums);
+                    self.subtract_data(span, product);
                     return finish(sums, node.keep(self.analyse(span, product))?);
                 }
             }
@@ -85,18 +99,22 @@ impl TaskClass<1> for Residuals {
 }
 
 impl Residuals {
-    fn analyse(&self, span: usize, product: &mut Dense) -> Dense {
+    fn subtract_data(&self, span: usize, product: &mut Dense) {
         let Context { setup, shape, basis, .. } = &*self.context;
         for (vector, (c, site)) in
             itertools::iproduct!(0..setup.data_vectors(), shape.spans.range(span).enumerate())
         {
             product.set(vector, c, product.get(vector, c) - setup.value(&basis.order, vector, site));
         }
-        let mut residual = setup.zeros(shape.places(shape.levels, span).end);
+    }
+
+    fn analyse(&self, span: usize, product: &Dense) -> Dense {
+        let Context { setup, shape, basis, .. } = &*self.context;
+        let (levels, mut residual) = (shape.levels_of(span), setup.zeros(shape.squares_of(span)));
+        let first = shape.cells(levels.start, span).start;
         for panel in 0..setup.panels() {
-            let levels =
-                wavelets::analyse(&basis.levels, shape.spans.cells(span).start, product.squares(panel));
-            for (level, cells) in levels.iter().enumerate() {
+            let all = wavelets::analyse(&basis.levels[levels.clone()], first, product.squares(panel));
+            for (level, cells) in (levels.start..).zip(&all) {
                 residual.squares_mut(panel)[shape.places(level, span)].copy_from_slice(cells);
             }
         }
