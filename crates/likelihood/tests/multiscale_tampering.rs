@@ -8,7 +8,7 @@ use std::fmt::Write;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use common::{Spy, Trial, drawn, far_field, multiscale, problem, road};
+use common::{Spy, Trial, drawn, far_field, multiscale, problem, reshaped, road};
 use covariance::simulate::{Case, Simulation};
 use covariance::{Mean, Model};
 use geometry::Dataset;
@@ -204,6 +204,7 @@ fn so_it_is_where_noise_dominates_and_blocks_are_mixed() {
     flip_bits_inside_tasks(&Victim::new(drawn(Case::Medium, model, 760), Request::at(model), 2), &PLACES);
 }
 
+/// Those that every evaluation passes.
 const PLACES: [Place; 8] = {
     use Place::*;
     [Generated, Projected, Rotated, Remembered, Kept, Trace, Multiplied, Rotation]
@@ -211,12 +212,15 @@ const PLACES: [Place; 8] = {
 
 fn flip_bits_inside_tasks(victim: &Victim, places: &[Place]) {
     for &place in places {
-        let visits = Rc::new(Cell::new(0));
-        let count = visits.clone();
-        assert!(!victim.is_stopped(victim.run_with(2, place, move |nth, _| count.set(nth + 1)), place));
-        let mut stopped = 0;
-        for (sixth, bit) in iproduct!(0..6, [0, 24, 30, 33, 36, 39, 42, 45, 63]) {
-            let visit = visits.get() * sixth / 6;
+        let visits = Rc::new(RefCell::new(Vec::new()));
+        let lengths = visits.clone();
+        let note = move |_, numbers: &mut [f64]| lengths.borrow_mut().push(numbers.len());
+        assert!(!victim.is_stopped(victim.run_with(2, place, note), place));
+        let (visits, mut stopped) = (visits.take(), 0);
+        // Most quads that a patch keeps are never read by a trace. The first whole square is a block's own, and is.
+        let first_whole = visits.iter().position(|length| Some(length) == visits.iter().max());
+        let chosen = (0..6).map(|sixth| visits.len() * sixth / 6).chain(first_whole).unique();
+        for (visit, bit) in iproduct!(chosen, [0, 24, 30, 33, 36, 39, 42, 45, 63]) {
             let flip = move |nth, numbers: &mut [f64]| {
                 // The last but one is in a detail, where the inverse is largest, and off the diagonal.
                 let number = &mut numbers[numbers.len().saturating_sub(2)];
@@ -228,12 +232,66 @@ fn flip_bits_inside_tasks(victim: &Victim, places: &[Place]) {
     }
 }
 
+/// On a strip most cells are far apart. It has two tiers of spans.
+fn far_victim(model: Model) -> Victim {
+    Victim::new(
+        reshaped(model, 2_040, |[x, y]| format!("{},{}", 8.0 * x, y / 4.0), "x,y"),
+        Request::at(model),
+        3,
+    )
+}
+
+#[test]
+fn so_it_is_in_an_expansion_or_a_cached_moment() {
+    for model in [Model::matern(1.0, 1.0, 0.5, 0.05), Model::matern(1.0, 1.0, 1.5, 0.5)] {
+        flip_bits_inside_tasks(&far_victim(model), &[Place::Expanded, Place::Moment]);
+    }
+}
+
+/// Two that agree are each other's witness, so no more than one may be believed.
+#[test]
+fn no_one_wrong_expansion_moves_the_answer() {
+    let (victim, visits) = (far_victim(Model::matern(1.0, 1.0, 0.5, 0.05)), Rc::new(Cell::new(0)));
+    let count = visits.clone();
+    victim.run_with(2, Place::Expanded, move |nth, _| count.set(nth + 1));
+    let is_stopped = |&visit: &usize| {
+        let spoil = move |nth, numbers: &mut [f64]| numbers[0] += if nth == visit { 1e-4 } else { 0.0 };
+        victim.is_stopped(victim.run_with(2, Place::Expanded, spoil), visit)
+    };
+    let stopped = (0..visits.get()).step_by(visits.get() / 60).filter(is_stopped).count();
+    assert!(stopped > 10, "only {stopped} mattered");
+}
+
+#[test]
+fn damage_to_a_band_or_to_a_span_of_the_upper_tier_is_caught_or_bounded() {
+    let victim = far_victim(Model::matern(1.0, 1.0, 0.5, 0.05));
+    let held = victim.census.held.take();
+    let last = |class| *held.iter().filter(|tile| tile.class == class).max().unwrap();
+    let bands = held.iter().copied().filter(|tile| tile.class == Class::Band);
+    for tile in bands.chain([last(Class::Probes), last(Class::Residual)]) {
+        let flips = iproduct!([0, 9], [30, 40, 51]).map(|(row, bit)| Harm::FlippedBit { row, bit });
+        let steps = victim.census.steps.borrow()[&tile].clone();
+        let lost =
+            steps.iter().rev().skip(1).flat_map(|&(step, _)| [Harm::LostStep(step), Harm::DoubledStep(step)]);
+        let stopped = flips.chain(lost).filter(|&harm| victim.stops(Tamper(tile, harm))).count();
+        assert!(stopped > 0, "{tile} never mattered, so this shows nothing");
+    }
+}
+
 #[test]
 fn a_bad_rotation_costs_one_attempt_and_is_reported() {
-    let victim = usual_victim();
+    costs_one_attempt(&usual_victim(), Place::Rotation);
+}
+
+#[test]
+fn so_does_a_bad_moment() {
+    costs_one_attempt(&far_victim(Model::matern(1.0, 1.0, 0.5, 0.05)), Place::Moment);
+}
+
+fn costs_one_attempt(victim: &Victim, place: Place) {
     let (problem, mut bit) = (Problem::new(victim.problem.dataset().clone()), 1 << 45);
     let flip_once = move |at, numbers: &mut [f64]| {
-        if at == Place::Rotation {
+        if at == place {
             numbers[5] = f64::from_bits(numbers[5].to_bits() ^ std::mem::take(&mut bit));
         }
     };

@@ -59,7 +59,8 @@ impl Hierarchy {
     pub fn start_of_part(n: usize, levels: usize, cuts: u32, index: usize) -> usize {
         let unit = Self::sites_in_cell(levels);
         let halve = |part: Range<usize>, bit: u32| {
-            let middle = part.start + if part.len() > unit { part.len() / unit / 2 * unit } else { part.len() / 2 };
+            let middle =
+                part.start + if part.len() > unit { part.len() / unit / 2 * unit } else { part.len() / 2 };
             if index >> bit & 1 == 0 { part.start..middle } else { middle..part.end }
         };
         (0..cuts).rev().fold(0..n.next_multiple_of(unit), halve).start

@@ -11,14 +11,14 @@ const INDEFINITE_MARGIN: f64 = 3.83;
 
 /// A set of the parts of the log-likelihood that can be measured again. The dearer parts have the higher bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Parts(u8);
+pub(crate) struct Parts(u16);
 
 impl Parts {
     pub const NONE: Self = Self(0);
     /// The quadratic forms of the data's vectors.
     pub const FORMS: Self = Self(1 << 1);
     /// The trace that goes with the Cholesky factor, whole or coarse.
-    pub const FACTOR: Self = Self(1 << 7);
+    pub const FACTOR: Self = Self(1 << 15);
 
     /// The trace that goes with the regressions of one level.
     pub fn level(level: usize) -> Self {
@@ -105,7 +105,7 @@ impl Checked {
         }
         // Half of the room is kept for what the measuring will find.
         let allowed = best.error().midpoint(TOLERANCE * best.loglik.abs());
-        (0..u8::BITS).rev().fold(offered, |parts, bit| {
+        (0..u16::BITS).rev().fold(offered, |parts, bit| {
             let fewer = parts.without(Parts(1 << bit));
             let will_do = |hoped: Self| hoped.error() <= allowed && hoped.suits_kriging(setting);
             if fewer != parts && will_do(Self::hoping(sums, setting, fewer)) { fewer } else { parts }

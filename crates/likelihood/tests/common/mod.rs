@@ -61,6 +61,16 @@ pub fn far_field(model: Model) -> Request {
     Request { product: Some(Product::FarField), ..Request::at(model) }
 }
 
+/// Uniform sites in the unit square, each moved to where `place` says under the headings `axes`. The values stay.
+pub fn reshaped(model: Model, sites: usize, place: impl Fn([f64; 2]) -> String, axes: &str) -> Problem {
+    let sample = Draw { layout: Case::Medium.layout(), model, sites, seed: 1 }.draw().unwrap();
+    let sites = sample.sites();
+    let rows =
+        sites.points().zip(sample.values()).map(|([x, y, _], value)| format!("{},{value}\n", place([x, y])));
+    let csv = format!("{axes},value\n{}", rows.collect::<String>());
+    Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
+}
+
 pub fn attempt(model: Model, precision: Mode, tile: usize) -> Attempt {
     Attempt::first(Request { precision, tile: Some(tile), ..Request::at(model) }, 0)
 }

@@ -46,7 +46,9 @@ impl Shape {
 
     /// The `levels` and the `tile` of the coarse matrix are chosen too, unless they are given.
     pub fn choose(n: usize, nodes: usize, levels: Option<usize>, tile: Option<usize>) -> Self {
-        let levels = levels.or((1..Self::MOST_LEVELS).find(|&levels| n >> (2 * levels) <= MOST_COARSE)).unwrap_or(Self::MOST_LEVELS);
+        let levels = levels
+            .or((1..Self::MOST_LEVELS).find(|&levels| n >> (2 * levels) <= MOST_COARSE))
+            .unwrap_or(Self::MOST_LEVELS);
         let top_cell = Hierarchy::sites_in_cell(levels);
         // Each span looks at every patch of its tier, so there must not be too many of both.
         let size = (n / 256).clamp(512, 4_096).max(n / 2_048).next_power_of_two();
@@ -148,7 +150,8 @@ impl Shape {
         let first = |nth: usize| match self.cells_in(self.levels) >= FEWEST_TOP_CELLS * self.nodes {
             true => {
                 let cuts = self.cells_in(self.levels).ilog2() + 2 * (self.levels - 1 - level) as u32;
-                Hierarchy::start_of_part(self.n, self.levels, cuts, (nth << cuts) / patches) / Hierarchy::sites_in_cell(level + 1)
+                Hierarchy::start_of_part(self.n, self.levels, cuts, (nth << cuts) / patches)
+                    / Hierarchy::sites_in_cell(level + 1)
             }
             false => nth * blocks / patches,
         };

@@ -29,7 +29,10 @@ struct Tier {
 impl Shape {
     fn tiers(&self) -> impl Iterator<Item = Tier> {
         let tier = |level: usize, size: usize, first: usize| {
-            let (levels, size) = (level..self.levels.min(level + HEIGHT), size.max(FEWEST_CELLS * Hierarchy::sites_in_cell(level)));
+            let (levels, size) = (
+                level..self.levels.min(level + HEIGHT),
+                size.max(FEWEST_CELLS * Hierarchy::sites_in_cell(level)),
+            );
             Tier { levels, size, spans: first..first + self.padded().div_ceil(size) }
         };
         std::iter::successors(Some(tier(0, self.spans.size, 0)), move |below| {

@@ -132,8 +132,10 @@ impl TaskClass<1> for OnSpan {
             [] => return Plan::Run(Task::Synthesize),
             [Summary::Parts { parts, .. }] => (shape.level_of(patches.start + step).0, parts.clone()),
             _ => {
-                let (level, tile) = (shape.levels_of(span).end, self.above(span).1.start + step - patches.len());
-                let cells = if level == shape.levels { shape.coarse_cells(tile) } else { shape.cells(level, tile) };
+                let (level, tile) =
+                    (shape.levels_of(span).end, self.above(span).1.start + step - patches.len());
+                let cells =
+                    if level == shape.levels { shape.coarse_cells(tile) } else { shape.cells(level, tile) };
                 (level, cells.map(|cell| cell as u32).collect())
             }
         };
@@ -197,7 +199,11 @@ impl OnSpan {
         for panel in 0..setup.panels() {
             let of_level = |level| sums.squares(panel)[shape.places(level, span)].to_vec();
             let all = (levels.start..=levels.end).map(of_level).collect();
-            x.squares_mut(panel).copy_from_slice(&wavelets::synthesize(&basis.levels[levels.clone()], cells.start, all));
+            x.squares_mut(panel).copy_from_slice(&wavelets::synthesize(
+                &basis.levels[levels.clone()],
+                cells.start,
+                all,
+            ));
         }
         x
     }

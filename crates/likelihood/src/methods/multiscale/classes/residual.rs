@@ -73,13 +73,18 @@ impl TaskClass<1> for Residuals {
             match step.task {
                 Task::Add => product.add(step.operand(0)),
                 &Task::Copy(below) => {
-                    let (from, to) = (shape.places(level, below), shape.place(level, span, shape.cells(level, below).start));
+                    let (from, to) = (
+                        shape.places(level, below),
+                        shape.place(level, span, shape.cells(level, below).start),
+                    );
                     for panel in 0..setup.panels() {
                         let smooth = &step.operand(0).squares(panel)[from.clone()];
                         product.squares_mut(panel)[to..][..smooth.len()].copy_from_slice(smooth);
                     }
                 }
-                Task::Analyse if level > 0 => return finish(Summary::Something, node.keep(self.analyse(span, product))?),
+                Task::Analyse if level > 0 => {
+                    return finish(Summary::Something, node.keep(self.analyse(span, product))?);
+                }
                 Task::Analyse => {
                     let grams = setup.measure(&basis.order, shape.spans.range(span), step.operand(0));
                     let mut sums = Sums { grams, ..Sums::default() };

@@ -31,9 +31,9 @@ const HANDED_UP: f64 = 1e-3;
 
 /// The coarse matrix's inverse is known only by a loose bound on its norm, so all its entries have one tolerance: this
 /// share of the budget, over a guess at that norm.
-const COARSE: f64 = 3e-4;
+const COARSE: f64 = 1e-4;
 /// The pairs that a level hands up cover a quarter as much of the coarse matrix as those of the level above.
-const COARSE_GROWTH: f64 = 2.0;
+const COARSE_GROWTH: f64 = 1.7;
 
 /// Whatever the budget, errors stay below this share of the variance of a detail, or they would spoil the regressions.
 const MOST_ERROR: f64 = 1e-4;

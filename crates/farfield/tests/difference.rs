@@ -1,0 +1,82 @@
+//! An expansion between two boxes is within the bound that it gives.
+
+use std::sync::Arc;
+
+use covariance::{Covariance, Model};
+use farfield::{Expander, Expansion, Multipole};
+use geometry::Sites;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tile::{MOST_ORDER, PANEL, QUAD, Quad};
+
+/// Two cells of sixteen sites. Most lie in the corners, where an interpolant is at its worst.
+fn two_cells(rng: &mut ChaCha8Rng, unit: f64) -> Sites {
+    let (axes, is_spherical) = (rng.random_range(1..=3), rng.random_ratio(1, 5));
+    let apart = 10f64.powf(rng.random_range(0.3..2.0));
+    let mut points = Vec::new();
+    for cell in 0..2 {
+        let mut draw = |axis: usize| {
+            let half = if rng.random_ratio(1, 6) { 0.0 } else { 10f64.powf(rng.random_range(-1.5..0.0)) };
+            let centre = f64::from(cell) * apart * rng.random_range(-1.0..1.0);
+            if axis < axes { (centre, half) } else { (0.0, 0.0) }
+        };
+        let sides = [draw(0), draw(1), draw(2)];
+        let mut within =
+            |(centre, half): (f64, f64)| centre + half * rng.random_range(-3.0..3.0f64).clamp(-1.0, 1.0);
+        points.extend((0..PANEL).map(|_| sides.map(&mut within)));
+    }
+    match is_spherical {
+        true => Sites::from_lon_lat(points.iter().map(|[x, y, _]| [x / 111.0 + 30.0, y / 111.0 + 40.0])),
+        false => Sites::from_points(points.iter().map(|point| point.map(|x| unit * (x + 1e3)))),
+    }
+}
+
+/// Each site by itself, but about the centre of a larger box, so that moments are moved too.
+fn moments(expansion: &Expansion, sites: &Sites, cell: usize) -> Multipole {
+    let of_quad = |quad: usize| {
+        let mut multipole = expansion.of_sites(sites, cell * PANEL, sites.len());
+        multipole.moments.iter_mut().for_each(|lanes| lanes.0.rotate_left(quad * QUAD));
+        multipole
+    };
+    expansion.joined(&std::array::from_fn(of_quad), 0)
+}
+
+#[test]
+fn the_bound_holds_for_any_boxes_model_and_tolerance() {
+    let (mut expanded, mut closest) = (0, 0.0f64);
+    for seed in 0..1_500 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let unit = [1.0, 1.0, 1e-60, 1e60][seed as usize % 4];
+        let sites = two_cells(rng, unit);
+        let range =
+            10f64.powf(rng.random_range(0.0..4.0)) * if sites.degrees().is_some() { 1.0 } else { unit };
+        let model = Model::matern(1.0, range, 10f64.powf(rng.random_range(-1.0..0.9)), 0.0);
+        let (covariance, tolerance) =
+            (Arc::new(Covariance::new(&model)), 10f64.powf(rng.random_range(-16.0..-5.0)));
+        let entry_error = covariance.entry_error(&sites);
+        let expander = Expander::new(covariance.clone(), entry_error).unwrap();
+        let expansion = Expansion::new(&sites, [PANEL].into_iter());
+        let [a, b] = [0, 1].map(|cell| moments(&expansion, &sites, cell));
+        let Some(plan) = expander.plan(&expansion, [&a.cuboid, &b.cuboid], tolerance, MOST_ORDER) else {
+            continue;
+        };
+        let (mut quads, mut smooth) = ([Quad::default(); PANEL], [Quad::default()]);
+        let (bound, _) = expander.expand(&expansion, &plan, [&a, &b], &mut quads);
+        assert_eq!(expander.expand(&expansion, &plan, [&a, &b], &mut smooth).0, bound);
+        assert_eq!(
+            smooth[0].map(|column| column.map(f64::to_bits)),
+            quads[0].map(|column| column.map(f64::to_bits))
+        );
+        for (r, c) in (0..PANEL * PANEL).map(|entry| (entry / PANEL, entry % PANEL)) {
+            let entry = covariance.at_squared_distance(sites.squared_distance(r, PANEL + c));
+            let error = (quads[c / QUAD * QUAD + r / QUAD][c % QUAD][r % QUAD] - entry).abs();
+            assert!(error <= bound + entry_error, "seed {seed}: {error:e} is above {bound:e}");
+            closest = closest.max(error / bound);
+        }
+        expanded += 1;
+    }
+    assert!(
+        expanded > 1_000 && closest > 0.5,
+        "{expanded} were expanded, and came within {closest} of their bounds"
+    );
+}

@@ -1,0 +1,83 @@
+//! Expansions between far cells: the answer stays within its bound on any layout, and the work is linear.
+
+mod common;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use common::{Spy, Trial, attempt, multiscale, reshaped};
+use covariance::Model;
+use likelihood::faults::{self, Place};
+use likelihood::graph::Class;
+use likelihood::{Kernels, Method, Mode, Request};
+use ptg::{Node, Stint};
+
+/// Counts the numbers that pass a place, but for those that a node only receives.
+#[derive(Clone, Default)]
+struct Counter {
+    is_receiving: Rc<Cell<bool>>,
+    count: Rc<Cell<usize>>,
+}
+
+impl Spy for Counter {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        self.is_receiving.set(stint.tile.class == Class::Bands);
+    }
+}
+
+impl Counter {
+    fn during<T>(&self, place: Place, work: impl FnOnce() -> T) -> (T, usize) {
+        let Self { is_receiving, count } = self.clone();
+        let note = move |at, numbers: &mut [f64]| {
+            count.set(count.get() + usize::from(at == place && !is_receiving.get()) * numbers.len());
+        };
+        (faults::with(note, work), self.count.get())
+    }
+}
+
+#[test]
+fn every_kind_of_box_agrees_with_all_double() {
+    type Layout = (&'static str, f64, fn([f64; 2]) -> String);
+    let layouts: [Layout; 7] = [
+        ("x,y", 2.0, |[x, y]| format!("{},{}", 16.0 * x, y / 4.0)),
+        // Far from the origin, in a tiny unit.
+        ("x,y", 2e-30, |[x, y]| format!("{:e},{:e}", 1e-30 * (1e6 + 16.0 * x), 1e-30 * y / 4.0)),
+        // Boxes without width, and stations.
+        ("x,y", 2.0, |[x, _]| format!("3,{}", 16.0 * x)),
+        ("x,y", 2.0, |[x, y]| format!("{},{}", (16.0 * x).floor(), (2.0 * y).floor())),
+        // A thin layer, and a helix.
+        ("x,y,z", 2.0, |[x, y]| format!("{},{},{}", 16.0 * x, y / 4.0, (1e4 * y).fract() / 1e3)),
+        ("x,y,z", 2.0, |[x, y]| format!("{},{},{}", 30.0 * x, (9.0 * x).sin() + y / 9.0, (9.0 * x).cos())),
+        // Across the date line.
+        ("lon,lat", 900.0, |[x, y]| format!("{},{}", (300.0 + 120.0 * x) % 360.0 - 180.0, 20.0 + y)),
+    ];
+    for (nth, (axes, range, place)) in layouts.into_iter().enumerate() {
+        let model = Model::matern(1.0, range, [0.5, 1.3][nth % 2], 0.3);
+        let problem = reshaped(Model::matern(1.0, 0.1, 0.5, 0.3), 3_000, place, axes);
+        let truth = Trial::on(1).answer(&problem, attempt(model, Mode::Double, 128));
+        let (trial, attempt) = (Trial::on(1 + nth % 4), multiscale(Request::at(model), 1 + nth % 3, 32));
+        let (answer, expanded) =
+            Counter::default().during(Place::Expanded, || trial.answer(&problem, attempt));
+        assert_eq!(answer.report.method, Method::Multiscale, "layout {nth}: {:?}", answer.retries);
+        let error = (answer.loglik / truth.loglik - 1.0).abs();
+        assert!(error <= answer.error_bound + truth.error_bound, "layout {nth}: {error:e}, {answer:?}");
+        assert!(expanded > 0, "layout {nth} has no far cells, so this shows nothing");
+    }
+}
+
+/// With so few cells each, the nodes of a gang of eight make their borders twice. Without bands they would make four
+/// times as many pairs as one node does.
+#[test]
+fn near_pairs_are_in_proportion_to_the_sites_and_a_gang_shares_them() {
+    let model = Model::matern(1.0, 2.0, 0.5, 0.05);
+    let for_each_site = |sites: usize, levels, nodes| {
+        let place = |[x, y]: [f64; 2]| format!("{},{}", sites as f64 / 256.0 * x, y / 4.0);
+        let (problem, counter) = (reshaped(model, sites, place, "x,y"), Counter::default());
+        let run =
+            || Trial::on(nodes).run(&problem, multiscale(Request::at(model), levels, 32), counter.clone());
+        counter.during(Place::Remembered, run).1 / sites
+    };
+    let (few, many, shared) =
+        (for_each_site(4_096, 2, 1), for_each_site(16_384, 4, 1), for_each_site(16_384, 4, 8));
+    assert!(many < few * 3 / 2 && shared < many * 3, "{few}, {many}, {shared}");
+}
