@@ -33,7 +33,7 @@ const HANDED_UP: f64 = 1e-3;
 /// share of the budget, over a guess at that norm.
 const COARSE: f64 = 1e-4;
 /// The pairs that a level hands up cover a quarter as much of the coarse matrix as those of the level above.
-const COARSE_GROWTH: f64 = 1.7;
+const COARSE_GROWTH: f64 = 2.0;
 
 /// Whatever the budget, errors stay below this share of the variance of a detail, or they would spoil the regressions.
 const MOST_ERROR: f64 = 1e-4;
@@ -74,10 +74,12 @@ impl Far {
             let each = (Hierarchy::sites_in_cell(level) / PANEL) as f64;
             covariance.model().nugget() + each * detail_variance(covariance, side / QUAD as f64).abs()
         };
-        // The padding has no field, and no errors either.
-        let of_sites = 0..(order.rows.len() / Hierarchy::sites_in_cell(top)).max(1);
-        let inverse_norm =
-            of_sites.map(|cell| PANEL as f64 / variance(top, cell).powi(2)).sum::<f64>().sqrt();
+        // Each coarse variable of the padding has variance 1.
+        let each = Hierarchy::sites_in_cell(top);
+        let padding = ((order.sites.len() - order.rows.len()) * PANEL).div_ceil(each) as f64;
+        let of_sites =
+            (0..(order.rows.len() / each).max(1)).map(|cell| PANEL as f64 / variance(top, cell).powi(2));
+        let inverse_norm = (of_sites.sum::<f64>() + padding).sqrt();
         let level = |level: usize| {
             let most = most_order(&moments.expansion, level);
             let own = if level == 1 { order_within(&moments.expansion, MOST_AT_FIRST_LEVEL) } else { most };
