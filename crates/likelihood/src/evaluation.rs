@@ -120,7 +120,7 @@ impl Evaluation {
     }
 
     fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
-        let (request, setup, sites) = (&self.attempt.request, &self.setup, self.setting.sites);
+        let (request, setup) = (&self.attempt.request, &self.setup);
         let checked = Checked::new(sums, &self.setting);
         if !checked.passes() {
             return self.failed(spent).inaccurate(&checked.outlook(sums, &self.setting));
@@ -155,7 +155,7 @@ impl Evaluation {
             prediction,
             checksum: sums.checksum,
             retries: self.attempt.retries.clone(),
-            report: Report::new(self.attempt.method, product, sites, self.tiling().tile, &spent),
+            report: Report::new(self.attempt.method, product, self.tiling().n, self.tiling().tile, &spent),
             trace: request.trace.then_some(spent.timeline),
         })
     }

@@ -40,7 +40,9 @@ mod tiled;
 
 pub use evaluation::{Evaluation, Gang};
 pub use forecast::{Demand, Forecast};
-pub use graph::{Allowance, Bytes, Ceiling, Held, Interval, Kernels, Pool, Tally, Work};
+pub use graph::{
+    Allowance, ByPrecision, Bytes, Ceiling, Held, Interval, Kernels, Pool, Regressed, Tally, Work,
+};
 pub use methods::multiscale::Difficulty;
 pub use policy::{Answer, Attempt, Refusal, Verdict};
 pub use problem::Problem;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::graph::{Bytes, Tally};
+use crate::graph::{ByPrecision, Bytes, Tally};
 use crate::request::{Method, Product};
 
 /// Tile updates by precision. One that is split between precisions counts in part towards each.
@@ -80,8 +80,12 @@ pub struct Report {
     pub tile: usize,
     /// Bytes sent between nodes.
     pub bytes_moved: Bytes,
-    /// The updates of the last attempt.
+    /// The tile updates of the last attempt. Those of the multiscale method are in its coarse matrix.
     pub updates: Updates,
+    /// Of those updates, and of the regressions.
+    pub flops: ByPrecision,
+    /// The bytes in which the regressions' weights were kept.
+    pub weight_bytes: ByPrecision,
     /// The share of the gang's worker time in which no task ran.
     pub idle_fraction: f64,
     /// Worker time spent on this evaluation's tasks.
@@ -93,11 +97,14 @@ pub struct Report {
 }
 
 impl Report {
-    /// For a matrix of `n` sites, counted in tiles of side `tile`.
+    /// For an attempt that factored a matrix of order `n` in tiles of side `tile`.
     pub(crate) fn new(method: Method, product: Product, n: usize, tile: usize, tally: &Tally) -> Self {
         let (strips, t) = (tile.div_ceil(tile::STRIP) as u64, n.div_ceil(tile) as u64);
         let dense_updates = (t * t * t - t) / 6;
         let [bf16, f16, f32, f64] = tally.strips;
+        let mut flops = tally.regressed.flops;
+        let each = 2 * (tile * tile * tile) as u64 / strips;
+        flops += ByPrecision { f64: f64 * each, f32: f32 * each, f16: (bf16 + f16) * each };
         let [f16, f32, f64] = [bf16 + f16, f32, f64].map(|count| count.div_ceil(strips));
         Self {
             method,
@@ -105,6 +112,8 @@ impl Report {
             tile,
             bytes_moved: tally.bytes,
             updates: Updates { f64, f32, f16, skipped: dense_updates.saturating_sub(f64 + f32 + f16) },
+            flops,
+            weight_bytes: tally.regressed.bytes,
             idle_fraction: (1.0 - tally.busy_seconds / tally.worker_seconds.max(1e-9)).clamp(0.0, 1.0),
             task_seconds: tally.task_seconds,
             peak_receive_bytes: tally.peak_receive_bytes,

@@ -65,6 +65,16 @@ impl Buffer {
         buffer
     }
 
+    /// Some squares, one part after another, and a shape that has room for just those.
+    pub fn carrying<T: Pod>(parts: &[Vec<[[T; PANEL]; PANEL]>]) -> (Shape, Self) {
+        let count: usize = parts.iter().map(Vec::len).sum();
+        let shape = Shape { rows: 2 * PANEL, cols: count.div_ceil(2).max(1) * PANEL };
+        let mut buffer = Self::with_capacity::<T>(shape.entries());
+        parts.iter().for_each(|squares| buffer.append(squares));
+        buffer.grow::<T>(shape.entries() - count * PANEL * PANEL);
+        (shape, buffer)
+    }
+
     /// Copies a header and its entries.
     pub fn copy_of(bytes: &[u8]) -> Self {
         let mut block = Block::new(bytes.len());
@@ -120,7 +130,8 @@ impl Clone for Buffer {
 #[repr(C, align(64))]
 struct Line([u8; LINE]);
 
-/// Aligned memory that lasts for one call of a kernel.
+/// Aligned memory that a kernel works in.
+#[derive(Default)]
 pub(crate) struct Scratch(Vec<Line>);
 
 impl Scratch {
@@ -128,6 +139,22 @@ impl Scratch {
         Self(vec![Line::zeroed(); (len * size_of::<T>()).div_ceil(LINE)])
     }
 
+    /// To at least this many bytes, a page at a time.
+    #[inline]
+    pub fn grow_to(&mut self, bytes: usize) {
+        if self.0.len() * LINE < bytes {
+            self.0.resize(bytes.next_multiple_of(4_096) / LINE, Line::zeroed());
+        }
+    }
+
+    /// As many as fit.
+    #[inline(always)]
+    pub fn entries<T: Pod>(&self) -> &[T] {
+        let bytes: &[u8] = bytemuck::cast_slice(&self.0);
+        bytemuck::cast_slice(&bytes[..bytes.len() - bytes.len() % size_of::<T>()])
+    }
+
+    #[inline(always)]
     pub fn entries_mut<T: Pod>(&mut self) -> &mut [T] {
         bytemuck::cast_slice_mut(&mut self.0)
     }

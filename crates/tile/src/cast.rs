@@ -121,6 +121,11 @@ impl Cast {
         lanes.iter().sum()
     }
 
+    /// The same for a tile in single, and nothing for any other.
+    pub fn single_squares(&self) -> Option<&[crate::SingleSquare]> {
+        (self.precision() == Precision::F32).then(|| self.buffer.entries())
+    }
+
     /// A new work tile with exactly these values.
     pub fn to_dense(&self) -> Dense {
         Dense { shape: self.header.shape, buffer: convert::widened(self) }

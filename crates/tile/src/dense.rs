@@ -104,11 +104,7 @@ impl Dense {
 
     /// A tile that merely carries these squares, one part after another, for [`Cast::all_squares`] to give back.
     pub fn carrying(parts: &[Vec<Square>]) -> Self {
-        let count: usize = parts.iter().map(Vec::len).sum();
-        let shape = Shape { rows: 2 * PANEL, cols: count.div_ceil(2).max(1) * PANEL };
-        let mut buffer = Buffer::with_capacity::<f64>(shape.entries());
-        parts.iter().for_each(|squares| buffer.append(squares));
-        buffer.grow::<f64>(shape.entries() - count * PANEL * PANEL);
+        let (shape, buffer) = Buffer::carrying(parts);
         Self { shape, buffer }
     }
 

@@ -31,17 +31,20 @@ pub use accumulator::{Accumulator, Term};
 pub use buffer::Doubles;
 pub use cast::Cast;
 pub use dense::{Dense, Pivot};
-pub use kernels::bordered::{Bordered, TARGET_PANELS, trace_of_form};
+pub use kernels::bordered::{Bordered, Sketch, TARGET_PANELS};
 pub use kernels::expansion::{Axis, Fit, Lanes, MOST_ORDER, Monomials, Polynomial};
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::fingerprint::{Fingerprint, fingerprint, fingerprints};
 pub use kernels::mixing::{
     BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, review_blocks, rotate_blocks,
 };
-pub use kernels::quads::{QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, Review, project, review, rotate};
+pub use kernels::quads::{
+    QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, Review, SKETCHES, project, review, rotate,
+};
 pub use kernels::ragged::{LaneSums, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
+pub use kernels::trace::{Trace, trace_of_form};
 pub use kernels::twofold::vectorized;
 pub use original::{Original, Widening};
 pub use precision::Precision;
@@ -57,6 +60,8 @@ pub const STRIP: usize = 32;
 
 /// As many columns of a panel as it has rows, in double. Indexed by column, then by row.
 pub type Square = [[f64; PANEL]; PANEL];
+/// The same in single.
+pub type SingleSquare = [[f32; PANEL]; PANEL];
 /// A square of zeros.
 pub const BLANK: Square = [[0.0; PANEL]; PANEL];
 

@@ -1,9 +1,10 @@
 //! A tile that was solved in single precision.
 
+use crate::SingleSquare;
 use crate::buffer::{Buffer, Shape};
 use crate::kernels::convert;
 
-/// The result of [`Dense::solved_in_single`](crate::Dense::solved_in_single), on its way to becoming an
+/// The result of [`Dense::solved_in_single`](crate::Dense::solved_in_single), say, on its way to becoming an
 /// [`Original`](crate::Original). It was computed in single, and is no copy of a wider tile.
 pub struct Singles {
     pub(crate) shape: Shape,
@@ -11,6 +12,12 @@ pub struct Singles {
 }
 
 impl Singles {
+    /// A tile that merely carries these squares, for [`Cast::single_squares`](crate::Cast::single_squares) to give back.
+    pub fn carrying(parts: &[Vec<SingleSquare>]) -> Self {
+        let (shape, buffer) = Buffer::carrying(parts);
+        Self { shape, buffer }
+    }
+
     /// The sum of squares of each [`STRIP`](crate::STRIP) of columns, to single precision.
     pub fn strip_squares(&self) -> Vec<f64> {
         convert::strip_squares_of_singles(self)

@@ -25,8 +25,14 @@ pub struct Report {
     pub task_seconds: f64,
     /// Between nodes.
     pub bytes_moved: BytesMoved,
-    /// Tile updates.
+    /// Tile updates. Those of the multiscale method are in its coarse matrix.
     pub updates: Updates,
+    /// Floating-point operations of those updates and of the regressions, in the attempt that passed.
+    #[serde(default)]
+    pub flops: ByPrecision,
+    /// The bytes in which the multiscale method kept the weights of its regressions.
+    #[serde(default)]
+    pub weight_bytes: ByPrecision,
     /// Of the worst node.
     pub peak_receive_bytes: u64,
     /// Of the worst node.
@@ -78,4 +84,13 @@ pub struct Updates {
     pub f32: u64,
     pub f16: u64,
     pub skipped: u64,
+}
+
+/// A count for each precision; `f16` counts both 16-bit formats.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[expect(missing_docs, reason = "named after the formats")]
+pub struct ByPrecision {
+    pub f64: u64,
+    pub f32: u64,
+    pub f16: u64,
 }

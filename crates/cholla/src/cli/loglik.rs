@@ -75,15 +75,24 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     Ok(())
 }
 
+/// The whole factor shows how many of its updates it saved. The multiscale method has next to none.
+fn precisions(&api::Report { method, updates, flops, .. }: &api::Report) -> (&'static str, String) {
+    let (name, counts) = match method {
+        api::Method::Cholesky => ("updates", &[updates.f64, updates.f32, updates.f16, updates.skipped][..]),
+        api::Method::Multiscale => ("flops", &[flops.f64, flops.f32][..]),
+    };
+    let total = counts.iter().sum::<u64>().max(1) as f64;
+    let shares = counts.iter().zip(["double", "single", "half", "skipped"]);
+    let shares: Vec<_> =
+        shares.map(|(&count, kind)| format!("{:.0}% {kind}", 100.0 * count as f64 / total)).collect();
+    (name, shares.join(", "))
+}
+
 fn summary(evaluation: &Evaluation, sites: u64) -> String {
     let [loglik, logdet, quadratic, bound] =
         [evaluation.loglik, evaluation.logdet, evaluation.quadratic, evaluation.error_bound]
             .map(|value| value.unwrap_or(f64::NAN));
     let report = evaluation.report.clone().unwrap_or_default();
-    let updates = report.updates;
-    let updates = [updates.f64, updates.f32, updates.f16, updates.skipped];
-    let [double, single, half, skipped] =
-        updates.map(|part| 100.0 * part as f64 / updates.iter().sum::<u64>().max(1) as f64);
     let mut time = format!("{:.2} s on {}", report.seconds, count(report.nodes, "node"));
     time += &format!(", {:.0}% idle", 100.0 * report.idle_fraction);
     if report.attempts > 1 {
@@ -104,10 +113,7 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
         ("quadratic form", format!("{quadratic:.6}")),
         ("matrix", format!("{} in {method}", count(sites, "site"))),
         ("time", time),
-        (
-            "updates",
-            format!("{double:.0}% double, {single:.0}% single, {half:.0}% half, {skipped:.0}% skipped"),
-        ),
+        precisions(&report),
         ("bytes", format!("{moved} moved, at most {} in a node's memory", HumanBytes(report.peak_rss_bytes))),
     ];
     let mut text = output::table(rows.map(|(name, value)| [name.into(), value]));

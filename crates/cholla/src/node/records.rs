@@ -244,6 +244,7 @@ fn report(answer: &likelihood::Answer) -> api::Report {
     let likelihood::Bytes { f64, f32, f16, other } = report.bytes_moved;
     let bytes_moved = api::BytesMoved { f64, f32, f16, other };
     let likelihood::Updates { f64, f32, f16, skipped } = report.updates;
+    let by_precision = |likelihood::ByPrecision { f64, f32, f16 }| api::ByPrecision { f64, f32, f16 };
     let retry = |&likelihood::Retry { method, reason }| api::Retry {
         method: method.into(),
         reason: reason.code().into(),
@@ -255,6 +256,8 @@ fn report(answer: &likelihood::Answer) -> api::Report {
         task_seconds: report.task_seconds,
         bytes_moved,
         updates: api::Updates { f64, f32, f16, skipped },
+        flops: by_precision(report.flops),
+        weight_bytes: by_precision(report.weight_bytes),
         peak_receive_bytes: report.peak_receive_bytes,
         peak_rss_bytes: report.peak_rss_bytes,
         method: report.method.into(),

@@ -13,7 +13,7 @@ use tile::{BlockBasis, MIXED_QUADS, Mixing, PANEL, QUAD, Square};
 
 use super::basis::{self, Weights};
 use super::bisection::{Site, bisect};
-use super::neighbours::{landmarks, neighbours};
+use super::neighbours::neighbours;
 use crate::Sites;
 use crate::sites::{Bounds, squared_distance};
 
@@ -45,8 +45,8 @@ pub struct Level {
     pub grains: Range<f64>,
     /// The nearest first. A cell of mere filling has none.
     pub neighbours: Vec<Box<[u32]>>,
-    /// For each cell of the next level, a few cells of this one at ever greater distances from it.
-    pub landmarks: Vec<Box<[u32]>>,
+    /// The centre and the diagonal of each cell's support.
+    discs: Vec<([f64; 3], f64)>,
 }
 
 impl Hierarchy {
@@ -107,6 +107,13 @@ impl Level {
         if self.is_mixed(cell) { first..first + SIBLINGS } else { cell..cell + 1 }
     }
 
+    /// The distance between the supports of two cells, from centre to centre, over their mean diagonal. It is not a
+    /// number for padding, or for supports that are one point.
+    pub fn separation(&self, a: usize, b: usize) -> f64 {
+        let (Some(a), Some(b)) = (self.discs.get(a), self.discs.get(b)) else { return f64::NAN };
+        2.0 * squared_distance(a.0, b.0).sqrt() / (a.1 + b.1)
+    }
+
     /// Takes the `weights` of the sites in the cells of this level, and leaves those of the next.
     fn new(level: usize, grain: f64, points: &[[f64; 3]], filled: usize, weights: &mut [Weights]) -> Self {
         let size = Hierarchy::sites_in_cell(level);
@@ -148,9 +155,16 @@ impl Level {
         let bounds: Vec<_> = points.chunks(size).map(|cell| Bounds::of(cell.iter().copied())).collect();
         let mut neighbours = neighbours(&bounds);
         neighbours.resize(cells, Box::default());
-        let mut landmarks = landmarks(&bounds, SIBLINGS);
-        landmarks.resize(cells / SIBLINGS, Box::default());
-        Self { rotations, mixings, grains, neighbours, landmarks }
+        let disc = |cell: usize| {
+            let block = bounds[cell - cell % SIBLINGS..].iter().take(SIBLINGS);
+            let support = match mixings[cell / SIBLINGS] {
+                Some(_) => block.fold(bounds[cell], |all, sibling| all.joined(sibling)),
+                None => bounds[cell],
+            };
+            (support.centre(), support.diagonal())
+        };
+        let discs = (0..bounds.len()).map(disc).collect();
+        Self { rotations, mixings, grains, neighbours, discs }
     }
 }
 

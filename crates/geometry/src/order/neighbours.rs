@@ -29,27 +29,6 @@ pub(super) fn neighbours(cells: &[Bounds]) -> Vec<Box<[u32]>> {
     lists.into_iter().map(Vec::into_boxed_slice).collect()
 }
 
-/// For each group of `siblings` cells, the most central cell of each group next to it; then the same for groups
-/// of those groups, and so on.
-pub(super) fn landmarks(cells: &[Bounds], siblings: usize) -> Vec<Box<[u32]>> {
-    let mut lists = vec![Vec::new(); cells.len().div_ceil(siblings)];
-    let sizes = std::iter::successors(Some(siblings), |size| Some(size * siblings));
-    for size in sizes.take_while(|&size| size < cells.len()) {
-        let join = |group: &[Bounds]| group.iter().fold(group[0], |all, cell| all.joined(cell));
-        let groups: Vec<_> = cells.chunks(size).map(join).collect();
-        let central = |(nth, group): (usize, &Bounds)| {
-            let off = |&cell: &usize| squared_distance(cells[cell].centre(), group.centre()).to_bits();
-            (nth * size..cells.len().min((nth + 1) * size)).min_by_key(off).expect("a group has a cell")
-                as u32
-        };
-        let central: Vec<_> = groups.iter().enumerate().map(central).collect();
-        for (lists, next) in lists.chunks_mut(size / siblings).zip(neighbours(&groups)) {
-            lists.iter_mut().for_each(|list| list.extend(next.iter().map(|&group| central[group as usize])));
-        }
-    }
-    lists.into_iter().map(Vec::into_boxed_slice).collect()
-}
-
 fn seen_from(cell: usize, tiers: &[Vec<Bounds>]) -> Vec<u32> {
     let (own, mut seen, mut directions) = (&tiers[0][cell], Vec::new(), 0u32);
     let centre = own.centre();

@@ -52,8 +52,8 @@ pub struct Sums {
     pub(crate) log_pivots: Twofold,
     /// The regressions' share of the log-determinant, with their part of `tr F`: from their weights and the matrix.
     pub(crate) by_weights: f64,
-    /// The same from their pivots. No one fault spoils both, so the difference counts as an error.
-    pub(crate) by_pivots: f64,
+    /// The same from the traces' [second witness](tile::Trace::again). No one fault spoils both, so the difference counts as an error.
+    pub(crate) by_checksums: f64,
     /// The fingerprint of the entries behind the regressions and the coarse matrix, less that of another
     /// generation of them. Unless it is zero, nothing else here means anything.
     pub(crate) unmatched: Fingerprint,
@@ -86,7 +86,7 @@ impl Sums {
     pub(crate) fn add(&mut self, other: &Self) {
         self.log_pivots += other.log_pivots;
         self.by_weights += other.by_weights;
-        self.by_pivots += other.by_pivots;
+        self.by_checksums += other.by_checksums;
         self.unmatched += other.unmatched;
         self.expanded += other.expanded;
         self.expanded_coarse += other.expanded_coarse;
@@ -209,7 +209,7 @@ impl Defects {
             value: log_pivots
                 + (sums.trace / probes + second_term + unseen.shift)
                 + setting.log_scale() * sites,
-            factor_error: error + expanded + moved + (sums.by_weights - sums.by_pivots).abs(),
+            factor_error: error + expanded + moved + (sums.by_weights - sums.by_checksums).abs(),
             rounding_error: unseen.trace
                 + unseen.norm * (size + unseen.norm) / (1.0 - norm)
                 + sum_error * terms,
@@ -441,7 +441,7 @@ pub(crate) mod tests {
                         grams: Grams { residual: last(&grams.residual), ..grams.clone() },
                         ..good.clone()
                     },
-                    Sums { by_pivots: bad, ..good.clone() },
+                    Sums { by_checksums: bad, ..good.clone() },
                     Sums { trace: bad, ..good.clone() },
                     Sums { defect: bad, ..good.clone() },
                 ];

@@ -18,6 +18,8 @@ pub(crate) struct Moments {
     across: Vec<f64>,
     /// `D'D`.
     squares: Vec<f64>,
+    /// `tr F`, as the regressions computed it.
+    known_trace: f64,
 }
 
 /// What the probes say of `F`.
@@ -49,10 +51,15 @@ impl Moments {
             }
             itertools::iproduct!(0..vectors, 0..vectors).map(|(a, b)| product.get(a, b)).collect()
         };
-        Self { across: product(g), squares: product(&z) }
+        Self { across: product(g), squares: product(&z), known_trace: 0.0 }
+    }
+
+    pub fn add_known_trace(&mut self, trace: f64) {
+        self.known_trace += trace;
     }
 
     pub fn add(&mut self, other: &Self) {
+        self.add_known_trace(other.known_trace);
         for (sums, more) in [(&mut self.across, &other.across), (&mut self.squares, &other.squares)] {
             accumulate(sums, more);
         }
@@ -90,8 +97,8 @@ impl Moments {
         // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
         let largest = of_square.sqrt();
         let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
-        // Regressions leave no trace but for rounding. If the probes prove one, they were given another matrix.
-        let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / count;
+        // If the probes prove another trace than the regressions found, those were given another matrix.
+        let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / count - self.known_trace;
         let surplus = if trace.abs() <= TRACE_MARGIN * squared_norm.sqrt() { 0.0 } else { trace.abs() };
         Some(SecondOrder { squared_norm, error: second / 2.0 + third + surplus, largest })
     }

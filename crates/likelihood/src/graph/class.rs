@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
 
 use arrayvec::ArrayVec;
 use ptg::{Form, Home, MAX_READS, ROUTINE};
@@ -12,7 +13,7 @@ use super::held::Held;
 use super::memory::Allowance;
 use super::order::Stage;
 use super::summary::Summary;
-use super::tally::Tally;
+use super::tally::{Regressed, Tally};
 use super::tile::{Class, Tile};
 
 /// The finished tiles that one step waits for.
@@ -137,12 +138,13 @@ pub(crate) fn doubles(rows: usize, cols: usize) -> u64 {
 pub(crate) struct Node {
     pub memory: Allowance,
     strips: [AtomicU64; 4],
+    regressed: Mutex<Regressed>,
     take_tally: Box<dyn Fn() -> Tally + Send + Sync>,
 }
 
 impl Node {
     pub(super) fn new(memory: Allowance, take_tally: Box<dyn Fn() -> Tally + Send + Sync>) -> Self {
-        Self { memory, strips: Default::default(), take_tally }
+        Self { memory, strips: Default::default(), regressed: Mutex::default(), take_tally }
     }
 
     /// Takes the memory to keep a finished tile in double.
@@ -157,8 +159,18 @@ impl Node {
         self.strips[precision as usize].fetch_add(strips as u64, Relaxed);
     }
 
+    /// Likewise for a regression.
+    pub fn count_regression(&self, cost: Regressed) {
+        *self.regressed.lock().unwrap_or_else(PoisonError::into_inner) += cost;
+    }
+
     /// All that the node has counted since this was last called.
     pub(super) fn take_tally(&self) -> Tally {
-        Tally { strips: self.strips.each_ref().map(|count| count.swap(0, Relaxed)), ..(self.take_tally)() }
+        let regressed = std::mem::take(&mut *self.regressed.lock().unwrap_or_else(PoisonError::into_inner));
+        Tally {
+            regressed,
+            strips: self.strips.each_ref().map(|count| count.swap(0, Relaxed)),
+            ..(self.take_tally)()
+        }
     }
 }

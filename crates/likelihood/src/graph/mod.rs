@@ -22,6 +22,6 @@ pub use self::memory::{Allowance, Ceiling, Pool};
 pub(crate) use self::order::Stage;
 pub(crate) use self::summary::BANDS;
 pub use self::summary::{Ending, Norms, Patch, Summary};
-pub use self::tally::{Bytes, Interval, Tally};
+pub use self::tally::{ByPrecision, Bytes, Interval, Regressed, Tally};
 pub use self::tile::{Class, Index, Tile};
 pub(crate) use self::workspaces::WORKSPACE_BYTES;

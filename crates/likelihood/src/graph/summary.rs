@@ -100,6 +100,8 @@ pub struct Norms {
 pub struct Patch {
     /// For each block, the quads of its level in which it has rows.
     pub(crate) quads: Vec<Vec<u32>>,
+    /// For each block, whether its weights are kept in single.
+    pub(crate) is_single: Vec<bool>,
     /// The cells of all those, in order.
     pub(crate) cells: Arc<[u32]>,
     /// Its share of the log-determinant, and the fingerprint of the entries that this was computed from.

@@ -30,6 +30,39 @@ impl Bytes {
     }
 }
 
+/// A count for each precision.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ByPrecision {
+    /// In double.
+    pub f64: u64,
+    /// In single.
+    pub f32: u64,
+    /// In either 16-bit format.
+    pub f16: u64,
+}
+
+impl std::ops::AddAssign for ByPrecision {
+    fn add_assign(&mut self, Self { f64, f32, f16 }: Self) {
+        *self = Self { f64: self.f64 + f64, f32: self.f32 + f32, f16: self.f16 + f16 };
+    }
+}
+
+/// What some regressions of the multiscale method took.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Regressed {
+    /// Of their factors, weights and traces.
+    pub flops: ByPrecision,
+    /// In which their weights are kept.
+    pub bytes: ByPrecision,
+}
+
+impl std::ops::AddAssign for Regressed {
+    fn add_assign(&mut self, other: Self) {
+        self.flops += other.flops;
+        self.bytes += other.bytes;
+    }
+}
+
 /// One stint on a timeline.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Interval {
@@ -54,6 +87,8 @@ pub struct Tally {
     pub bytes: Bytes,
     /// Strips of updates that were run, in each of [`Precision::ALL`].
     pub strips: [u64; 4],
+    /// Regressions that were run.
+    pub regressed: Regressed,
     /// Wall time, times the number of workers.
     pub worker_seconds: f64,
     /// Worker time spent on tasks of any evaluation.
@@ -75,6 +110,7 @@ impl Tally {
         self.bytes.f16 += other.bytes.f16;
         self.bytes.other += other.bytes.other;
         self.strips = std::array::from_fn(|tier| self.strips[tier] + other.strips[tier]);
+        self.regressed += other.regressed;
         self.worker_seconds += other.worker_seconds;
         self.busy_seconds += other.busy_seconds;
         self.task_seconds += other.task_seconds;

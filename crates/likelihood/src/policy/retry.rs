@@ -154,7 +154,15 @@ impl Failed<'_> {
     fn next(self, reason: Reason) -> Attempt {
         let mut next = self.attempt.clone();
         next.retries.push(Retry { method: next.method, reason });
-        Attempt { spent: Tally { strips: [0; 4], timeline: Vec::new(), ..self.spent }, ..next }
+        Attempt {
+            spent: Tally {
+                strips: [0; 4],
+                regressed: Default::default(),
+                timeline: Vec::new(),
+                ..self.spent
+            },
+            ..next
+        }
     }
 }
 

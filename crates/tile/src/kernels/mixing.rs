@@ -7,7 +7,8 @@ use std::array::from_fn;
 
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
-use super::quads::{QUAD, QUADS_IN_PANEL, Quad, Review, combine};
+use super::quads::{QUAD, QUADS_IN_PANEL, Quad, Review, combine, fetch, row_sums};
+use super::real::{add_dots, weighted_sum};
 use super::simd::Isa;
 use crate::{Aligned, BLANK, PANEL, Square, add_products, add_products_transposed};
 
@@ -63,9 +64,11 @@ impl BlockBasis<'_> {
             *cell = weighted_sum(rotation, cell);
         }
         if let Some(mixing) = self.mixing {
-            mix(cells, |to, panel, given| {
-                *panel = weighted_sum(mixing[to].as_flattened(), given.as_flattened())
-            });
+            mix(
+                cells,
+                #[inline(always)]
+                |to, panel, given| *panel = weighted_sum(mixing[to].as_flattened(), given.as_flattened()),
+            );
         }
     }
 
@@ -74,15 +77,19 @@ impl BlockBasis<'_> {
     fn weights_of_sum(self, quads: usize) -> [[f64; PANEL]; CELLS] {
         let mut cells = [from_fn(|v| f64::from(v < quads * QUAD)); CELLS];
         if let Some(mixing) = self.mixing {
-            mix(&mut cells, |from, panel, given| {
-                for (r, sum) in panel.iter_mut().enumerate() {
-                    *sum = dot(&mixing[0][from][r], &given[0]) + dot(&mixing[1][from][r], &given[1]);
-                }
-            });
+            mix(
+                &mut cells,
+                #[inline(always)]
+                |from, panel, given| {
+                    for (mixing, given) in mixing.iter().zip(given).take(quads) {
+                        add_dots(panel, &mixing[from], given);
+                    }
+                },
+            );
         }
         for (cell, rotation) in cells.iter_mut().zip(self.rotations) {
-            let given = *cell;
-            cell.iter_mut().zip(rotation).for_each(|(sum, row)| *sum = dot(row, &given));
+            let given = std::mem::take(cell);
+            add_dots(cell, rotation, &given);
         }
         cells
     }
@@ -94,7 +101,15 @@ pub(super) fn mix<T: Copy + Default>(
     cells: &mut [[T; PANEL]; CELLS],
     make: impl Fn(usize, &mut [T; PANEL], &[[T; PANEL]; MIXED_QUADS]),
 ) {
-    let given = from_fn(|k| from_fn(|v| cells[v / QUAD][k * QUAD + v % QUAD]));
+    let mut given = [[T::default(); PANEL]; MIXED_QUADS];
+    for (k, panel) in given.iter_mut().enumerate() {
+        panel
+            .as_chunks_mut::<QUAD>()
+            .0
+            .iter_mut()
+            .zip(&*cells)
+            .for_each(|(quad, cell)| *quad = cell.as_chunks().0[k]);
+    }
     for k in 0..MIXED_QUADS {
         let mut panel = [T::default(); PANEL];
         make(k, &mut panel, &given);
@@ -103,27 +118,6 @@ pub(super) fn mix<T: Copy + Default>(
             .zip(panel.as_chunks::<QUAD>().0)
             .for_each(|(cell, quad)| cell.as_chunks_mut().0[k] = *quad);
     }
-}
-
-#[inline(always)]
-fn weighted_sum(rows: &[[f64; PANEL]], weights: &[f64]) -> [f64; PANEL] {
-    let mut sums = [0.0; PANEL];
-    for (row, weight) in rows.iter().zip(weights) {
-        for lane in 0..PANEL {
-            sums[lane] += row[lane] * weight;
-        }
-    }
-    sums
-}
-
-/// Added up by halves, as vectors do it.
-#[inline(always)]
-fn dot(a: &[f64; PANEL], b: &[f64; PANEL]) -> f64 {
-    let mut sums = [0.0; QUAD];
-    for v in 0..PANEL {
-        sums[v % QUAD] += a[v] * b[v];
-    }
-    (sums[0] + sums[2]) + (sums[1] + sums[3])
 }
 
 /// Writes the rotated quads between two blocks: all [`BLOCK_QUADS`], or the sixteen smooth ones with the same bits.
@@ -164,6 +158,9 @@ impl<const N: usize> Job for Rotate<'_, N> {
         }
         for (k, c) in (0..wanted * CELLS).map(|quad| (quad / CELLS, quad % CELLS)) {
             for r in 0..CELLS {
+                quads[((c * CELLS + r) * wanted + k) * wanted..][..wanted]
+                    .iter()
+                    .for_each(|quad| fetch(quad));
                 let Aligned(half) = &match columns.mixing.and_then(|mixing| mixing.get(k)) {
                     Some(mixing) => {
                         combine(isa, unmixed[r].as_flattened(), |r, v| mixing.as_flattened()[r][c * QUAD + v])
@@ -225,8 +222,7 @@ impl<const N: usize> Job for Reviewing<'_, N> {
             Review { gap: 0.0, square: Fingerprint::default(), quads: [Fingerprint::default(); N] };
         for (nth, quad) in quads.iter().enumerate() {
             let sums = &mut sums[nth / (wanted * wanted) % CELLS].as_chunks_mut().0[nth % wanted];
-            let [left, right] = [0, 2].map(|v| isa.add_multiple(quad[v], quad[v + 1], 1.0));
-            *sums = isa.add_multiple(*sums, isa.add_multiple(left, right, 1.0), -1.0);
+            *sums = isa.add_multiple(*sums, row_sums(isa, quad), -1.0);
             review.quads[nth] = fingerprint::sum(quad.as_flattened());
         }
         review.gap = sums.iter().flat_map(|cell| &cell[..wanted * QUAD]).map(|sum| sum.abs()).sum();

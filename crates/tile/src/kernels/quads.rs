@@ -2,17 +2,23 @@
 //!
 //! A *rotation* is a square whose entry `[r][v]` is the weight of old variable `r` in new variable `v`.
 
+use bytemuck::Pod;
+
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
 use super::prefetch;
+use super::real::weighted_sum;
 use super::simd::{Isa, Solving, Vector};
-use crate::buffer::LINE;
+use crate::buffer::{LINE, Scratch};
 use crate::{Aligned, PANEL, Square};
 
 /// Variables that are taken or left together.
 pub const QUAD: usize = 4;
 /// Along the side of a square.
 pub const QUADS_IN_PANEL: usize = PANEL / QUAD;
+
+/// The sums in a [`Sketch`](crate::Sketch).
+pub const SKETCHES: usize = 8;
 
 /// Indexed by column, then by row.
 pub type Quad = [[f64; QUAD]; QUAD];
@@ -48,56 +54,87 @@ impl QuadId {
     }
 }
 
-type Stored = Aligned<Quad>;
+type Sums = [f64; SKETCHES];
 
 /// Quads, in the order in which they were made.
 #[derive(Default)]
-pub struct Quads(Vec<Stored>);
+pub struct Quads {
+    /// It never shrinks, so that memory is cleared only once.
+    memory: Scratch,
+    count: usize,
+}
 
 impl Quads {
     /// Forgets all, and keeps the memory.
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.count = 0;
     }
 
     /// What they take.
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.0)
+        self.count * size_of::<Quad>()
     }
 
-    /// Stores some quads, and names the first.
+    /// The memory after the last quad, to write new ones in. It holds anything.
     #[inline]
-    pub fn extend(&mut self, quads: &[Quad]) -> QuadId {
-        let first = QuadId(2 * self.0.len() as u32);
-        self.0.extend(quads.iter().copied().map(Aligned));
-        // The memory that comes next has long left the caches.
-        (0..quads.len() as u32).for_each(|nth| self.prefetch(QuadId(first.0 + 2 * (2 * PANEL as u32 + nth))));
-        first
+    pub fn spare<T: Pod>(&mut self) -> &mut T {
+        let bytes = self.bytes()..self.bytes() + size_of::<T>();
+        self.memory.grow_to(bytes.end);
+        bytemuck::from_bytes_mut(&mut self.memory.entries_mut()[bytes])
     }
 
-    /// Asks for a quad to be brought into the cache. A patch has more of them than fit there.
+    /// Keeps this many quads of the [spare](Self::spare) memory, and names the first.
+    #[inline]
+    pub fn keep(&mut self, count: usize) -> QuadId {
+        let first = self.count;
+        self.count += count;
+        // The memory that comes next has long left the caches.
+        (0..count.min(PANEL)).for_each(|nth| self.prefetch(QuadId::new(first + 2 * PANEL + nth, false)));
+        QuadId::new(first, false)
+    }
+
+    #[inline(always)]
+    fn stored(&self, id: QuadId) -> &Quad {
+        &self.memory.entries()[id.index()]
+    }
+
+    /// Asks for a quad to be brought into the cache. A worker has more of them than fit there.
     #[inline(always)]
     pub fn prefetch(&self, id: QuadId) {
-        let quad = self.0.as_ptr().wrapping_add(id.0 as usize / 2).cast::<u8>();
-        prefetch::into_l2(quad);
-        prefetch::into_l2(quad.wrapping_add(LINE));
+        fetch(self.memory.entries::<u8>().as_ptr().cast::<Quad>().wrapping_add(id.index()));
     }
 
     /// A copy of one quad.
     #[inline(always)]
     pub fn get(&self, id: QuadId) -> Quad {
-        let quad = &self.0[id.0 as usize / 2].0;
+        let quad = self.stored(id);
         if id.0 & 1 == 0 { *quad } else { std::array::from_fn(|c| std::array::from_fn(|r| quad[r][c])) }
     }
 
-    /// The sum of the squares of each row of `sum row[k] weights[k]'`. The row that is to come `next` is fetched meanwhile.
-    pub fn squared_product(&self, row: &[QuadId], weights: &[Quad], next: &[QuadId]) -> [f64; QUAD] {
-        Family::current().run(SquaredProduct { quads: self, row, weights, next })
+    /// The covariances of a row's four variables with some sums, given the `weights` of its columns in those. The row
+    /// that is to come `next` is fetched meanwhile.
+    pub fn times(&self, row: &[QuadId], weights: &[Aligned<Sums>], next: &[QuadId]) -> [Sums; QUAD] {
+        Family::current().run(Times { quads: self, row, weights, next })
+    }
+
+    /// The square between two panels of a matrix that is given by the `rows` of its lower half.
+    #[inline(always)]
+    pub(super) fn gather_any<I: Isa>(
+        &self,
+        isa: I,
+        rows: &[Vec<QuadId>],
+        [a, b]: [usize; 2],
+        square: &mut Square,
+    ) {
+        match a >= b {
+            true => self.gather::<I, false>(isa, &rows[a * QUADS_IN_PANEL..], b, square),
+            false => self.gather::<I, true>(isa, &rows[b * QUADS_IN_PANEL..], a, square),
+        }
     }
 
     /// Square `j` of the panel that has these four rows of quads. It is transposed if `TRANSPOSED`.
     #[inline(always)]
-    pub(super) fn gather<I: Isa, const TRANSPOSED: bool>(
+    fn gather<I: Isa, const TRANSPOSED: bool>(
         &self,
         isa: I,
         rows: &[Vec<QuadId>],
@@ -106,7 +143,7 @@ impl Quads {
     ) {
         for (r, row) in rows[..QUADS_IN_PANEL].iter().enumerate() {
             for (c, id) in row[j * QUADS_IN_PANEL..][..QUADS_IN_PANEL].iter().enumerate() {
-                let quad = isa.transposed_if(id.is_transposed() != TRANSPOSED, &self.0[id.index()].0);
+                let quad = isa.transposed_if(id.is_transposed() != TRANSPOSED, self.stored(*id));
                 let (r, c) = if TRANSPOSED { (c, r) } else { (r, c) };
                 for v in 0..QUAD {
                     square[c * QUAD + v].as_chunks_mut().0[r] = quad[v];
@@ -115,15 +152,22 @@ impl Quads {
         }
     }
 
-    /// Asks for the quads of that square, if there is one.
+    /// Asks for the quads between two panels, if there are such.
     #[inline(always)]
-    pub(super) fn prefetch_square(&self, rows: &[Vec<QuadId>], j: usize) {
-        for row in rows.iter().take(QUADS_IN_PANEL) {
+    pub(super) fn prefetch_any(&self, rows: &[Vec<QuadId>], [a, b]: [usize; 2]) {
+        let j = a.min(b);
+        for row in rows.iter().skip(a.max(b) * QUADS_IN_PANEL).take(QUADS_IN_PANEL) {
             for &id in row.get(j * QUADS_IN_PANEL..(j + 1) * QUADS_IN_PANEL).unwrap_or_default() {
                 self.prefetch(id);
             }
         }
     }
+}
+
+#[inline(always)]
+pub(super) fn fetch(quad: *const Quad) {
+    prefetch::into_l2(quad.cast::<u8>());
+    prefetch::into_l2(quad.cast::<u8>().wrapping_add(LINE));
 }
 
 /// Writes the quads of `rows' square columns`, for two rotations, column after column.
@@ -212,35 +256,36 @@ impl<const N: usize> Job for Reviewing<'_, N> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Review<N> {
-        let (across, mut half) = (const { N.isqrt() }, [[0.0; QUAD]; QUADS_IN_PANEL]);
-        for (column, weights) in self.square.iter().zip(self.columns) {
-            let weights = weights.as_chunks::<QUAD>().0;
-            let [a, b, c, d] = (1..across).fold(weights[0], |sum, k| isa.add_multiple(sum, weights[k], 1.0));
-            for (half, &part) in half.iter_mut().zip(column.as_chunks().0) {
-                *half = isa.add_multiple(*half, part, (a + c) + (b + d));
-            }
+        let (across, mut weights) = (const { N.isqrt() }, [0.0; PANEL]);
+        for (weight, row) in weights.iter_mut().zip(self.columns) {
+            let row = row.as_chunks::<QUAD>().0;
+            let [a, b, c, d] = row[1..across].iter().fold(
+                row[0],
+                #[inline(always)]
+                |sum, &more| isa.add_multiple(sum, more, 1.0),
+            );
+            *weight = (a + c) + (b + d);
         }
-        let mut gap = 0.0;
-        for row in 0..across {
-            let mut sums = [[0.0; QUAD]; QUAD];
-            for (r, (weights, &half)) in self.rows.iter().zip(half.as_flattened()).enumerate() {
-                sums[r % QUAD] = isa.add_multiple(sums[r % QUAD], weights.as_chunks().0[row], half);
-            }
+        let (sums, mut gaps) = (weighted_sum(self.rows, &weighted_sum(self.square, &weights)), [0.0; QUAD]);
+        for (row, &sums) in sums.as_chunks().0[..across].iter().enumerate() {
+            let mut missed = sums;
             for column in 0..across {
-                for (sums, &part) in sums.iter_mut().zip(&self.quads[column * across + row]) {
-                    *sums = isa.add_multiple(*sums, part, -1.0);
-                }
+                missed = isa.add_multiple(missed, row_sums(isa, &self.quads[column * across + row]), -1.0);
             }
-            let add = |a, b| isa.add_multiple(a, b, 1.0);
-            let [a, b, c, d] = add(add(sums[0], sums[1]), add(sums[2], sums[3]));
-            gap += (a.abs() + c.abs()) + (b.abs() + d.abs());
+            gaps.iter_mut().zip(missed).for_each(|(gap, missed)| *gap += missed.abs());
         }
+        let gap = (gaps[0] + gaps[2]) + (gaps[1] + gaps[3]);
         let mut quads = [Fingerprint::default(); N];
         for (sum, quad) in quads.iter_mut().zip(self.quads) {
             *sum = fingerprint::sum(quad.as_flattened());
         }
         Review { gap, square: fingerprint::sum(self.square.as_flattened()), quads }
     }
+}
+
+#[inline(always)]
+pub(super) fn row_sums<I: Isa>(isa: I, [a, b, c, d]: &Quad) -> [f64; QUAD] {
+    isa.add_multiple(isa.add_multiple(*a, *b, 1.0), isa.add_multiple(*c, *d, 1.0), 1.0)
 }
 
 /// Four combinations of some columns.
@@ -272,27 +317,42 @@ pub(super) fn combine<I: Isa>(
     combined
 }
 
-struct SquaredProduct<'a> {
+struct Times<'a> {
     quads: &'a Quads,
     next: &'a [QuadId],
     row: &'a [QuadId],
-    weights: &'a [Quad],
+    weights: &'a [Aligned<Sums>],
 }
 
-impl Job for SquaredProduct<'_> {
-    type Output = [f64; QUAD];
+impl Job for Times<'_> {
+    type Output = [Sums; QUAD];
 
     #[inline(always)]
-    fn run<I: Isa>(self, isa: I) -> Self::Output {
-        let mut sums = [[[0.0; QUAD]; QUAD]; 2];
-        for (k, (id, weights)) in self.row.iter().zip(self.weights).enumerate() {
-            self.quads.prefetch(*self.next.get(k).unwrap_or(id));
-            let quad = isa.transposed_if(id.is_transposed(), &self.quads.0[id.index()].0);
-            for (c, v) in (0..QUAD * QUAD).map(|entry| (entry / QUAD, entry % QUAD)) {
-                sums[c % 2][v] = isa.add_multiple(sums[c % 2][v], quad[c], weights[c][v]);
+    fn run<I: Isa>(self, _: I) -> Self::Output {
+        let mut products = [[0.0; SKETCHES]; QUAD];
+        for lane in (0..SKETCHES).step_by(I::Double::LANES) {
+            // SAFETY: the argument proves the features, vectors divide the sums, and no entry is past the sixteenth.
+            unsafe {
+                let mut sums = [[I::Double::zero(); QUAD]; 2];
+                for (k, (id, weights)) in self.row.iter().zip(self.weights.as_chunks::<QUAD>().0).enumerate()
+                {
+                    self.quads.prefetch(*self.next.get(k).unwrap_or(id));
+                    let quad = self.quads.stored(*id).as_flattened().as_ptr();
+                    let (down, across) = if id.is_transposed() { (QUAD, 1) } else { (1, QUAD) };
+                    for (c, Aligned(weights)) in weights.iter().enumerate() {
+                        let weights = I::Double::load(weights.as_ptr().add(lane));
+                        for (r, sum) in sums[c % 2].iter_mut().enumerate() {
+                            *sum = weights.mul_add(I::Double::splat(*quad.add(r * down + c * across)), *sum);
+                        }
+                    }
+                }
+                for (r, products) in products.iter_mut().enumerate() {
+                    sums[0][r]
+                        .mul_add(I::Double::splat(1.0), sums[1][r])
+                        .store(products.as_mut_ptr().add(lane));
+                }
             }
         }
-        let [even, odd] = &sums;
-        std::array::from_fn(|r| even.iter().zip(odd).map(|(even, odd)| (even[r] + odd[r]).powi(2)).sum())
+        products
     }
 }

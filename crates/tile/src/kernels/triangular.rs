@@ -5,10 +5,10 @@
 
 use super::family::{Family, Job};
 use super::prefetch::{Ahead, Wanted};
+use super::real::{Real, SquareOf};
 use super::simd::{Isa, Solving};
 use super::squares::multiply;
 use super::unroll;
-use crate::format::{DOUBLE_FLOOR, flush};
 use crate::{Cast, Dense, PANEL, Pivot, Precision, Square};
 
 /// `x <- x inv(L)'` if `TRANSPOSED`, or else `x <- x inv(L)`.
@@ -65,7 +65,7 @@ impl<const TRANSPOSED: bool> Job for Solve<'_, TRANSPOSED> {
                         &mut ahead,
                     );
                 }
-                substitute::<I, TRANSPOSED>(isa, &mut square[0], &l[j * across + j], &reciprocals[j]);
+                substitute::<I, f64, TRANSPOSED>(isa, &mut square[0], &l[j * across + j], &reciprocals[j]);
             }
         }
     }
@@ -87,7 +87,7 @@ impl Job for Cholesky<'_> {
             for j in 0..i {
                 let (before, rest) = panel.split_at_mut(j);
                 subtract::<I, true>(isa, &mut rest[0], before, &l[j * across..], 1, &mut idle);
-                substitute::<I, true>(isa, &mut rest[0], &l[j * across + j], &reciprocals[j]);
+                substitute::<I, f64, true>(isa, &mut rest[0], &l[j * across + j], &reciprocals[j]);
             }
             let (before, rest) = panel[..across].split_at_mut(i);
             subtract::<I, true>(isa, &mut rest[0], before, before, 1, &mut idle);
@@ -114,27 +114,27 @@ fn subtract<I: Isa, const TRANSPOSED: bool>(
 
 /// Solves one square against the lower half of `l`, given the reciprocals of its diagonal.
 #[inline(always)]
-pub(super) fn substitute<I: Isa, const TRANSPOSED: bool>(
+pub(super) fn substitute<I: Isa, T: Real, const TRANSPOSED: bool>(
     _: I,
-    x: &mut Square,
-    l: &Square,
-    reciprocals: &[f64; PANEL],
+    x: &mut SquareOf<T>,
+    l: &SquareOf<T>,
+    reciprocals: &[T; PANEL],
 ) {
     // SAFETY: the first argument proves the features.
-    unsafe { substitute_lanes::<I::Double, TRANSPOSED>(x, l, reciprocals) };
+    unsafe { substitute_lanes::<T::Vector<I>, T, TRANSPOSED>(x, l, reciprocals) };
     // Far entries decay from one square to the next, and would end as subnormals.
     for entry in x.as_flattened_mut() {
-        *entry = flush(*entry, DOUBLE_FLOOR);
+        *entry = entry.flushed();
     }
 }
 
 /// # Safety
 /// The CPU has the features of `V`.
 #[inline(always)]
-unsafe fn substitute_lanes<V: Solving<Word = f64>, const TRANSPOSED: bool>(
-    x: &mut Square,
-    l: &Square,
-    reciprocals: &[f64; PANEL],
+unsafe fn substitute_lanes<V: Solving<Word = T>, T: Real, const TRANSPOSED: bool>(
+    x: &mut SquareOf<T>,
+    l: &SquareOf<T>,
+    reciprocals: &[T; PANEL],
 ) {
     for lane in (0..PANEL).step_by(V::LANES) {
         // SAFETY: the lanes of a vector divide a panel, and the caller vouches for the features.
@@ -158,27 +158,27 @@ unsafe fn substitute_lanes<V: Solving<Word = f64>, const TRANSPOSED: bool>(
 /// Factors the leading `order` columns of a diagonal square. Returns the reciprocals of the factor's diagonal,
 /// or the row of the pivot that failed.
 #[inline(always)]
-pub(super) fn factor(square: &mut Square, order: usize) -> Result<[f64; PANEL], usize> {
-    let mut reciprocals = [0.0; PANEL];
+pub(super) fn factor<T: Real>(square: &mut SquareOf<T>, order: usize) -> Result<[T; PANEL], usize> {
+    let mut reciprocals = [T::ZERO; PANEL];
     for k in 0..order {
         let pivot = square[k][k];
-        if !(pivot > 0.0 && pivot.is_finite()) {
+        if !(pivot > T::ZERO && pivot.into().is_finite()) {
             return Err(k);
         }
         let root = pivot.sqrt();
-        reciprocals[k] = 1.0 / root;
+        reciprocals[k] = T::ONE / root;
         let mut column = square[k];
         for (r, entry) in column.iter_mut().enumerate() {
-            let below = if r > k { flush(*entry * reciprocals[k], DOUBLE_FLOOR) } else { 0.0 };
+            let below = if r > k { (*entry * reciprocals[k]).flushed() } else { T::ZERO };
             *entry = if r == k { root } else { below };
         }
         square[k] = column;
         for (later, multiplier) in square[k + 1..order].iter_mut().zip(&column[k + 1..]) {
             for (entry, factor) in later.iter_mut().zip(column) {
-                *entry -= factor * multiplier;
+                *entry = *entry - factor * *multiplier;
             }
         }
     }
-    square[order..].fill([0.0; PANEL]);
+    square[order..].fill([T::ZERO; PANEL]);
     Ok(reciprocals)
 }

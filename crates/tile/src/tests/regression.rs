@@ -4,12 +4,19 @@ use std::array::from_fn;
 
 use super::*;
 use crate::{
-    BLANK, BLOCK_QUADS, BlockBasis, Bordered, Mixing, PANEL, QUAD, Quad, QuadId, Quads, Square, TARGET_PANELS,
+    Aligned, BLANK, BLOCK_QUADS, BlockBasis, Bordered, Mixing, PANEL, QUAD, Quad, QuadId, Quads, SKETCHES,
+    Sketch, Square, TARGET_PANELS,
 };
 
 fn squares(count: usize, seed: usize) -> Vec<Square> {
     let numbers = random(PANEL, count.max(1) * PANEL, seed);
     (0..count).map(|k| from_fn(|c| from_fn(|r| numbers.get(r, k * PANEL + c)))).collect()
+}
+
+/// Stores some quads, and names the first.
+fn store<const N: usize>(quads: &mut Quads, new: [Quad; N]) -> QuadId {
+    *quads.spare() = new;
+    quads.keep(N)
 }
 
 fn pairs(side: usize) -> impl Iterator<Item = (usize, usize)> {
@@ -54,8 +61,8 @@ fn rotated(square: &Square, rows: &Square, columns: &Square) -> [Quad; PANEL] {
 fn a_rotated_square_matches_plain_sums_and_starts_with_its_projection() {
     for_each_family(|| {
         let ([square, rows, columns], mut quads) = (squares(3, 4).try_into().unwrap(), Quads::default());
-        quads.extend(&[[[0.0; QUAD]; QUAD]]);
-        let first = quads.extend(&rotated(&square, &rows, &columns));
+        store(&mut quads, [[[0.0; QUAD]; QUAD]]);
+        let first = store(&mut quads, rotated(&square, &rows, &columns));
         for (v, w) in pairs(PANEL) {
             let expected = sum(PANEL, |r| sum(PANEL, |c| rows[r][v] * square[c][r] * columns[c][w]));
             let id = first.at(v / QUAD, w / QUAD);
@@ -159,7 +166,7 @@ fn matrix(panels: usize) -> (Dense, Quads, Vec<Vec<QuadId>>) {
     let entry = |r, c| sum(order, |k| root.get(r, k) * root.get(c, k)) / order as f64 + f64::from(r == c);
     let (whole, mut rows) = (Dense::from_fn(order, order, entry), vec![Vec::new(); order / QUAD]);
     for (i, j) in pairs(order / QUAD).filter(|(i, j)| i >= j) {
-        let id = quads.extend(&[from_fn(|c| from_fn(|r| whole.get(i * QUAD + r, j * QUAD + c)))]);
+        let id = store(&mut quads, [from_fn(|c| from_fn(|r| whole.get(i * QUAD + r, j * QUAD + c)))]);
         rows[i].push(id);
         rows[j].extend((i > j).then_some(id.transposed()));
     }
@@ -167,15 +174,14 @@ fn matrix(panels: usize) -> (Dense, Quads, Vec<Vec<QuadId>>) {
 }
 
 #[test]
-fn a_squared_product_matches_plain_sums() {
+fn a_row_times_a_sketch_matches_plain_sums() {
     for_each_family(|| {
-        let ((whole, quads, rows), weights) = (matrix(2), random(QUAD, 2 * PANEL, 5));
-        let in_quads: Vec<_> =
-            (0..rows.len()).map(|k| from_fn(|c| from_fn(|v| weights.get(v, k * QUAD + c)))).collect();
+        let ((whole, quads, rows), weights) = (matrix(2), random(SKETCHES, 2 * PANEL, 5));
+        let sketch: Vec<_> = (0..2 * PANEL).map(|c| Aligned(from_fn(|v| weights.get(v, c)))).collect();
         for (i, row) in rows.iter().enumerate() {
-            for (r, found) in quads.squared_product(row, &in_quads, &[]).into_iter().enumerate() {
-                let product = |v| sum(2 * PANEL, |c| whole.get(i * QUAD + r, c) * weights.get(v, c));
-                assert_near(found, sum(QUAD, |v| product(v).powi(2)));
+            let found = quads.times(row, &sketch, &[]);
+            for (r, v) in (0..QUAD).flat_map(|r| (0..SKETCHES).map(move |v| (r, v))) {
+                assert_near(found[r][v], sum(2 * PANEL, |c| whole.get(i * QUAD + r, c) * weights.get(v, c)));
             }
         }
     });
@@ -194,7 +200,9 @@ fn the_trace_of_a_form_matches_plain_sums() {
             let form = |t| {
                 pairs(whole.rows()).map(|(r, c)| entry(&u, t, r) * whole.get(r, c) * entry(&u, t, c)).sum()
             };
-            assert_near(crate::trace_of_form(&u, &quads, &rows).0, sum(TARGET_PANELS * PANEL, form));
+            let trace = crate::trace_of_form(&u, &quads, &rows);
+            assert_near(trace.value, sum(TARGET_PANELS * PANEL, form));
+            assert_near(trace.again, trace.value);
         }
     });
 }
@@ -203,33 +211,39 @@ fn the_trace_of_a_form_matches_plain_sums() {
 fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
     const TARGETS: usize = TARGET_PANELS * PANEL;
     for_each_family(|| {
-        let ((whole, quads, rows), mut bordered) = (matrix(TARGET_PANELS + 6), Bordered::new(6));
-        for growth in [&[6][..], &[1, 2, 5, 6], &[3]] {
-            bordered.reset();
+        let ((whole, quads, rows), mut bordered) = (matrix(TARGET_PANELS + 8), Bordered::new(8));
+        let growths = [&[8][..], &[1, 2, 7, 8], &[3]];
+        for (growth, precision) in
+            growths.into_iter().flat_map(|it| [(it, Precision::F64), (it, Precision::F32)])
+        {
+            let slack = if precision == Precision::F64 { 1e-12 } else { 3e-6 };
+            let is_near = |found: f64, expected: f64| (found - expected).abs() < slack;
+            bordered.reset(precision);
+            let (mut sketch, mut before) = (Sketch::default(), None);
             for panels in growth.iter().map(|predictors| TARGET_PANELS + predictors) {
                 bordered.extend(&quads, &rows[..panels * PANEL / QUAD]).unwrap();
                 let (order, mut u) = (panels * PANEL, vec![BLANK; TARGET_PANELS * panels]);
-                for (t, panel) in u.chunks_mut(panels).enumerate() {
-                    (0..PANEL).for_each(|d| panel[t][d][d] = 1.0);
-                    bordered.express(panel);
-                }
-                let mut four = vec![Quad::default(); order / QUAD];
-                (0..QUAD).for_each(|v| four[3 * v][v][v] = 1.0);
-                bordered.express_four(&mut four);
-                for (c, weights) in four.as_flattened().iter().enumerate() {
-                    (0..QUAD).for_each(|v| assert_near(weights[v], entry(&u, 13 * v, c)));
-                }
+                bordered.weights(&mut u);
                 let image =
                     Dense::from_fn(TARGETS, order, |t, c| sum(order, |r| entry(&u, t, r) * whole.get(r, c)));
                 for (t, s) in pairs(TARGETS) {
-                    assert_near(sum(order, |c| image.get(t, c) * entry(&u, s, c)), f64::from(t == s));
+                    assert!(is_near(sum(order, |c| image.get(t, c) * entry(&u, s, c)), f64::from(t == s)));
                     // Exactly, or the diagonal would not give the determinant.
                     assert!(s <= t || entry(&u, t, s) == 0.0);
                 }
-                positions(&image)
-                    .filter(|&(_, c)| c >= TARGETS)
-                    .for_each(|(t, c)| assert_near(image.get(t, c), 0.0));
-                assert_near(bordered.logdet(), sum(TARGETS, |t| -2.0 * entry(&u, t, t).ln()));
+                assert!(positions(&image).all(|(t, c)| c < TARGETS || is_near(image.get(t, c), 0.0)));
+
+                // Each residual is in one sum of the sketch, whose gains add up to about what was gained.
+                bordered.sketch(&mut sketch);
+                for t in 0..TARGETS {
+                    let share = |v| sum(order, |c| image.get(t, c) * sketch.weights[c].0[v]).powi(2);
+                    assert!(is_near(sum(SKETCHES, share) / 4.0, 0.25));
+                }
+                let logdet = sum(TARGETS, |t| -2.0 * entry(&u, t, t).ln());
+                if let Some((order, was)) = before.replace((order, logdet)) {
+                    let ratio = sketch.gains[order..].iter().sum::<f64>() / (was - logdet);
+                    assert!((0.7..1.6).contains(&ratio), "{ratio}");
+                }
             }
         }
     });
@@ -246,8 +260,12 @@ fn a_bordered_factor_refuses_what_is_not_positive_definite() {
     for_each_family(|| {
         for (quad, bad) in [(0, -1.0), (11, f64::NAN), (12, 0.0), (19, f64::NAN)] {
             let (_, mut quads, mut rows) = matrix(TARGET_PANELS + 2);
-            rows[quad][quad] = quads.extend(&[[[bad; QUAD]; QUAD]]);
-            assert!(Bordered::new(2).extend(&quads, &rows).is_err());
+            rows[quad][quad] = store(&mut quads, [[[bad; QUAD]; QUAD]]);
+            for precision in [Precision::F64, Precision::F32] {
+                let mut bordered = Bordered::new(2);
+                bordered.reset(precision);
+                assert!(bordered.extend(&quads, &rows).is_err());
+            }
         }
     });
 }

@@ -17,7 +17,7 @@ use crate::problem::{Ordered, Problem};
 const KEPT: usize = 3;
 /// A block is mixed if the field's details have at most this many times the variance of the noise. Near this ratio
 /// both ways cost the same (`journal/wavelet-basis.md`).
-const MOST_SIGNAL: f64 = 2.0;
+const MOST_SIGNAL: f64 = 0.2;
 /// Grains are rounded down to a power of this, so that nearby models share a basis.
 const GRAIN_STEP: f64 = std::f64::consts::SQRT_2;
 

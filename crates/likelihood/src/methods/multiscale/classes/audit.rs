@@ -54,7 +54,7 @@ impl TaskClass<1> for Audits {
         let (Context { setup, shape, matrix, .. }, patch) = (&*self.0, steps[0].task);
         let level = shape.patch(nth).0;
         let weighed =
-            blocks(patch, steps[0].operand(0), setup.panels()).map(|Block { places, weights, .. }| {
+            blocks(patch, steps[0].operand(0), setup.panels())?.map(|Block { places, weights, .. }| {
                 let mut squares = vec![0.0; places.len()];
                 // The finest level has no expansions to weigh.
                 let quads = weights.as_flattened().chunks(QUAD).filter(|_| level > 0);

@@ -1,29 +1,73 @@
-//! Reading a patch's tile, which carries for each block its columns of `U`, transposed, and then its part of `[w G]`.
+//! A patch's tile, which carries for each block its columns of `U`, transposed, and then its part of `[w G]`.
+//!
+//! The tile is in single. A number that needs more is kept as the sum of two singles.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use tile::{Cast, QUADS_IN_PANEL, Square, TARGET_PANELS};
+use tile::{BLANK, Cast, Precision, QUADS_IN_PANEL, SingleSquare, Square, TARGET_PANELS};
 
-use crate::graph::{Patch, Summary};
+use crate::graph::{Failure, Patch, Summary};
+use crate::methods::multiscale::regress::split;
 
 /// One block of a patch's tile.
-pub(super) struct Block<'a> {
+pub(super) struct Block {
     /// Where its quads are among those of the patch's cells.
     pub places: Vec<usize>,
     /// A panel after another.
-    pub weights: &'a [Square],
+    pub weights: Vec<Square>,
     /// Likewise.
-    pub probes: &'a [Square],
+    pub probes: Vec<Square>,
 }
 
 /// The blocks of a tile whose vectors take this many `panels`.
-pub(super) fn blocks<'a>(patch: &'a Patch, tile: &'a Cast, panels: usize) -> impl Iterator<Item = Block<'a>> {
-    let mut squares = tile.all_squares();
-    patch.places().map(move |places| {
-        let mut take = |count| squares.split_off(..count * TARGET_PANELS).expect("the tile has every block");
-        Block { weights: take(places.len() / QUADS_IN_PANEL), probes: take(panels), places }
-    })
+pub(super) fn blocks(
+    patch: &Patch,
+    tile: &Cast,
+    panels: usize,
+) -> Result<impl Iterator<Item = Block>, Failure> {
+    let mut squares = tile.single_squares().ok_or(Failure::Damaged)?;
+    Ok(patch.places().zip(&patch.is_single).map(move |(places, &is_single)| {
+        let mut take = |count: usize, parts: usize| {
+            let singles =
+                squares.split_off(..count * TARGET_PANELS * parts).expect("the tile has every block");
+            unpacked(singles, parts)
+        };
+        let weights = take(places.len() / QUADS_IN_PANEL, if is_single { 1 } else { 2 });
+        Block { weights, probes: take(panels, 2), places }
+    }))
+}
+
+/// The leading parts, and then, unless single will do, the rest.
+pub(super) fn packed(squares: &[Square], precision: Precision) -> Vec<SingleSquare> {
+    let mut singles =
+        vec![SingleSquare::default(); squares.len() * if precision == Precision::F32 { 1 } else { 2 }];
+    tile::vectorized(
+        #[inline(always)]
+        || {
+            let doubles = squares.as_flattened().as_flattened();
+            let (leading, rest) = singles.as_flattened_mut().as_flattened_mut().split_at_mut(doubles.len());
+            leading.iter_mut().zip(doubles).for_each(|(single, &double)| *single = split(double)[0]);
+            rest.iter_mut().zip(doubles).for_each(|(single, &double)| *single = split(double)[1]);
+        },
+    );
+    singles
+}
+
+fn unpacked(singles: &[SingleSquare], parts: usize) -> Vec<Square> {
+    let mut squares = vec![BLANK; singles.len() / parts];
+    tile::vectorized(
+        #[inline(always)]
+        || {
+            for part in singles.chunks(squares.len()) {
+                let doubles = squares.as_flattened_mut().as_flattened_mut().iter_mut();
+                doubles
+                    .zip(part.as_flattened().as_flattened())
+                    .for_each(|(double, &single)| *double += f64::from(single));
+            }
+        },
+    );
+    squares
 }
 
 /// What a `Patch` tile has announced.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use ptg::{Form, Home};
-use tile::{BLANK, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, Square, TARGET_PANELS};
+use tile::{BLANK, Original, PANEL, Precision, QUAD, QUADS_IN_PANEL, Singles, Square, TARGET_PANELS};
 
 use super::band::gathered;
+use super::columns::packed;
 use crate::check::Sums;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Patch, Stage, Summary};
@@ -57,7 +58,8 @@ impl TaskClass<1> for Patches {
     fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
         let Context { shape, budget, matrix, .. } = &*self.0;
         let (level, blocks) = shape.patch(patch);
-        let (mut squares, mut quads, mut sums) = (Vec::new(), Vec::new(), Sums::default());
+        let (mut squares, mut quads, mut is_single, mut sums) =
+            (Vec::new(), Vec::new(), Vec::new(), Sums::default());
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             let (mut regressor, mut unexplained) = (Regressor::new(matrix, level, workspace), 0.0);
             for block in blocks {
@@ -68,11 +70,16 @@ impl TaskClass<1> for Patches {
                     return Err(self.0.give_up());
                 }
                 self.0.is_worth_going_on()?;
-                self.count_flops(node, &regression);
+                node.count_regression(regression.cost);
                 let probes = self.whiten_and_draw(level, block, &regression);
-                squares.extend([regression.weights, probes]);
+                squares.extend([
+                    packed(&regression.weights, regression.kept_in),
+                    packed(&probes, Precision::F64),
+                ]);
+                is_single.push(regression.kept_in == Precision::F32);
+                sums.moments.add_known_trace(regression.trace);
                 sums.by_weights += regression.logdet;
-                sums.by_pivots += regression.log_pivots;
+                sums.by_checksums += regression.logdet_again;
                 sums.unmatched += regression.fingerprint;
                 quads.push(regression.quads);
             }
@@ -85,21 +92,22 @@ impl TaskClass<1> for Patches {
             .sorted_unstable()
             .dedup()
             .collect();
-        let tile = node.keep(Dense::carrying(&squares))?;
+        let tile = Original::from_singles(Singles::carrying(&squares), Precision::F32);
+        node.memory.take(tile.bytes() as u64)?;
         finish(
-            Summary::Patch(Arc::new(Patch { quads, cells, sums, checksum: tile.whole().checksum() })),
+            Summary::Patch(Arc::new(Patch {
+                quads,
+                is_single,
+                cells,
+                sums,
+                checksum: tile.whole().checksum(),
+            })),
             tile,
         )
     }
 }
 
 impl Patches {
-    /// Counts a regression as the strips of updates that would take as many flops.
-    fn count_flops(&self, node: &Node, regression: &Regression) {
-        let (order, tile) = (regression.quads.len() * QUAD, self.0.shape.tiling.tile);
-        node.count_strips(Precision::F64, order.pow(3) / (6 * tile * tile * tile::STRIP));
-    }
-
     /// A block's part of `[w G]`.
     fn whiten_and_draw(&self, level: usize, block: usize, regression: &Regression) -> Vec<Square> {
         let (setup, data) = (&self.0.setup, self.0.data());

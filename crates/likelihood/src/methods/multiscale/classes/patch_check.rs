@@ -110,9 +110,9 @@ impl PatchChecks {
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
         let (mut sums, cells) = (patch.sums.clone(), patch.quads.len() * TARGET_PANELS);
         let (mut g, mut z, mut gathered) = (setup.zeros(cells), setup.zeros(cells), Vec::new());
-        for (nth, Block { places, weights, probes }) in blocks(patch, tile, setup.panels()).enumerate() {
-            sums.checksum = sums.checksum.wrapping_add(tile::checksum(weights));
-            sums.sensitivity.add_regressions(&basis.levels[..=level], &patch.quads[nth], weights);
+        for (nth, Block { places, weights, probes }) in blocks(patch, tile, setup.panels())?.enumerate() {
+            sums.checksum = sums.checksum.wrapping_add(tile::checksum(&weights));
+            sums.sensitivity.add_regressions(&basis.levels[..=level], &patch.quads[nth], &weights);
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let quads = residuals.squares(panel).as_flattened().as_chunks::<QUAD>().0;
                 gathered.clear();
@@ -125,7 +125,7 @@ impl PatchChecks {
                 g.squares_mut(panel)[nth * TARGET_PANELS..][..TARGET_PANELS].copy_from_slice(probes);
             }
         }
-        sums.moments = Moments::of(&g, z, setup.data_vectors());
+        sums.moments.add(&Moments::of(&g, z, setup.data_vectors()));
         announce(Summary::of_sums(sums))
     }
 }

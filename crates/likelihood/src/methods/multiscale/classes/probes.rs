@@ -61,7 +61,7 @@ impl TaskClass<1> for OfPatch {
     fn run(&self, node: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
         let (setup, patch) = (&self.0.setup, steps[0].task);
         let mut product = setup.zeros(patch.cells.len());
-        for Block { places, weights, probes } in blocks(patch, steps[0].operand(0), setup.panels()) {
+        for Block { places, weights, probes } in blocks(patch, steps[0].operand(0), setup.panels())? {
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let sums = product.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
                 for (j, four) in places.chunks(QUADS_IN_PANEL).enumerate() {

@@ -67,8 +67,8 @@ impl TaskClass<1> for Retraces {
         if tile.checksum() != patch.checksum {
             return Err(Failure::Damaged);
         }
-        let blocks = blocks(patch, tile, context.setup.panels()).collect_vec();
-        let weights = blocks.iter().map(|block| block.weights).collect_vec();
+        let blocks = blocks(patch, tile, context.setup.panels())?.collect_vec();
+        let weights = blocks.iter().map(|block| &block.weights[..]).collect_vec();
         let mut logdet = trace(context.exact_matrix(), context.shape.patch(nth).0, &patch.quads, &weights);
         for (weights, v) in itertools::iproduct!(&weights, 0..TARGET_PANELS * PANEL) {
             let panels = weights.len() / TARGET_PANELS;

@@ -63,7 +63,8 @@ impl TaskClass<1> for PatchTraces {
         let (context, patch) = (&*self.0, steps[0].task);
         context.is_worth_going_on()?;
         let (level, mut sums) = (context.shape.patch(nth).0, DerivativeSums::default());
-        let blocks = || patch.quads.iter().zip(blocks(patch, steps[0].operand(0), context.setup.panels()));
+        let unpacked: Vec<_> = blocks(patch, steps[0].operand(0), context.setup.panels())?.collect();
+        let blocks = || patch.quads.iter().zip(&unpacked);
         // The patch's share of the log-determinant has its trace against the covariance matrix in it.
         sums.add_trace(Term::Covariance, patch.sums.by_weights);
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
@@ -85,7 +86,7 @@ impl TaskClass<1> for PatchTraces {
                 let mut tracer = Tracer::new(matrix, level, workspace);
                 sums.add_trace(
                     *term,
-                    blocks().map(|(quads, block)| tracer.trace(quads, block.weights)).sum(),
+                    blocks().map(|(quads, block)| tracer.trace(quads, &block.weights)).sum(),
                 );
             }
         });

@@ -17,6 +17,7 @@ mod table;
 
 use std::num::Wrapping;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
 use covariance::Precise;
@@ -80,6 +81,8 @@ pub(crate) struct Pair {
 
 /// One node's view of the matrix, at every level. The coarse variables count as the level above the top.
 pub(crate) struct Matrix {
+    /// Tells it from every other matrix of this process.
+    pub identity: u64,
     basis: Arc<Basis>,
     pub entries: Entries,
     /// Without it all cells are near.
@@ -97,6 +100,7 @@ impl Matrix {
     pub(crate) fn new(basis: Arc<Basis>, entries: Entries, shape: &Shape, budget: f64) -> Self {
         let far = Far::new(&basis, &entries, budget);
         Self {
+            identity: new_identity(),
             basis,
             entries,
             far,
@@ -109,7 +113,7 @@ impl Matrix {
 
     /// The same expansions, with slower rotations that add far less error, and likewise entries if they can be had.
     pub(crate) fn made_exactly(self, precise: Option<Arc<Precise>>) -> Self {
-        Self { rotates_exactly: true, precise, ..self }
+        Self { identity: new_identity(), rotates_exactly: true, precise, ..self }
     }
 
     /// About what one node keeps of it.
@@ -141,8 +145,9 @@ impl Matrix {
         blocks: [usize; 2],
         quads: &mut [Quad; N],
     ) -> [Fingerprint; N] {
-        let (sources, own) = self.mix(level, blocks, Purpose::Own, quads);
-        own.map(|own| sources - own)
+        let (sources, mut balances) = self.mix(level, blocks, Purpose::Own, quads);
+        balances.iter_mut().for_each(|own| *own = sources - *own);
+        balances
     }
 
     fn make(&self, level: usize, cells: [usize; 2], (extent, purpose): (Extent, Purpose), pair: &mut Pair) {
@@ -319,6 +324,11 @@ impl Matrix {
         }
         self.note_use(level, cells);
     }
+}
+
+fn new_identity() -> u64 {
+    static MADE: AtomicU64 = AtomicU64::new(0);
+    MADE.fetch_add(1, Relaxed)
 }
 
 fn place_all(square: &mut Square, quads: &[Quad; PANEL]) {

@@ -1,9 +1,10 @@
-//! The rotated covariances that the blocks of one patch share, each made when it is first wanted.
+//! The rotated covariances that nearby blocks share, each made when it is first wanted.
 
 use geometry::{Level, SIBLINGS};
 use rustc_hash::FxHashMap;
-use tile::{Aligned, BLOCK_QUADS, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads};
+use tile::{BLOCK_QUADS, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads};
 
+use super::workspace::Workspace;
 use crate::faults::{self, Place};
 use crate::methods::multiscale::matrix::audit::mark;
 use crate::methods::multiscale::matrix::{Extent, Matrix, Pair};
@@ -13,7 +14,7 @@ use crate::methods::multiscale::matrix::{Extent, Matrix, Pair};
 pub(super) struct Member {
     pub cell: u32,
     pub quad: u8,
-    /// The cell's place among those that the patch has met.
+    /// The cell's place among those that have been met.
     slot: u32,
 }
 
@@ -32,10 +33,25 @@ impl Known {
     const NOTHING: Self = Self(0);
     /// Enough for cells that are far apart, at a sixth of the arithmetic and a sixteenth of the memory.
     const SMOOTH: u32 = 1;
-    const ALL: u32 = 2;
+    /// All, in the [hope](Foresight) that details will be wanted.
+    const UNASKED: u32 = 2;
+    const ALL: u32 = 3;
 
     fn new(first: QuadId, extent: u32) -> Self {
         Self((first.index() as u32) << 3 | u32::from(first.is_transposed()) << 2 | extent)
+    }
+
+    fn needed(a: Member, b: Member) -> u32 {
+        if a.quad | b.quad == 0 { Self::SMOOTH } else { Self::ALL }
+    }
+
+    /// That between two members of these cells, if it is known.
+    #[inline]
+    fn quad(self, a: Member, b: Member) -> Option<QuadId> {
+        let first = self.first(Self::needed(a, b))?;
+        let (row, column) =
+            std::hint::select_unpredictable(first.is_transposed(), (b.quad, a.quad), (a.quad, b.quad));
+        Some(first.at(row.into(), column.into()))
     }
 
     /// The first quad, if at least this much is known.
@@ -44,121 +60,206 @@ impl Known {
     }
 }
 
-/// The part of one level's matrix that a patch has needed so far.
-pub(super) struct Nearby<'a> {
-    matrix: &'a Matrix,
-    level: usize,
-    pub quads: &'a mut Quads,
+/// Learns how often the details of a pair come to be wanted, by the separation of its cells.
+///
+/// Most pairs are first wanted for their smooth quad, as distant predictors of another block. Making all of a pair
+/// later would generate its entries again. This changes what is kept, and no bit of it.
+#[derive(Default)]
+struct Foresight([[u32; 2]; 32]);
+
+impl Foresight {
+    /// With a smaller chance, the details cost more to make and keep than they are likely to save.
+    const LIKELY: f64 = 0.6;
+
+    /// How many pairs as far apart as these have been made, and of how many the details were wanted.
+    fn counts(&mut self, separation: f64) -> &mut [u32; 2] {
+        &mut self.0[((2.0 * separation) as usize).min(31)]
+    }
+}
+
+/// The part of one level's matrix that a worker has made. It outlasts a patch, since the next is usually beside it.
+#[derive(Default)]
+pub(super) struct Made {
+    /// The [identity](Matrix::identity) of the matrix, and the level.
+    owner: Option<(u64, usize)>,
+    quads: Quads,
     /// For each quad, with its [`mark`].
     balances: Vec<Fingerprint>,
     slots: FxHashMap<u32, u32>,
     /// By the slots of the row and of the column.
     known: Vec<Vec<Known>>,
-    pair: Pair,
+    foresight: Foresight,
+}
+
+impl Made {
+    fn forget(&mut self) {
+        self.quads.clear();
+        self.balances.clear();
+        self.slots.clear();
+        self.known.clear();
+    }
+}
+
+/// One level's matrix, by quads.
+pub(super) struct Nearby<'a> {
+    matrix: &'a Matrix,
+    level: usize,
+    made: &'a mut Made,
 }
 
 impl<'a> Nearby<'a> {
-    pub fn new(matrix: &'a Matrix, level: usize, quads: &'a mut Quads) -> Self {
-        quads.clear();
-        let (balances, slots, known, pair) = Default::default();
-        Self { matrix, level, quads, balances, slots, known, pair }
+    pub fn new(matrix: &'a Matrix, level: usize, made: &'a mut Made) -> Self {
+        let owner = Some((matrix.identity, level));
+        if made.owner != owner {
+            made.forget();
+            (made.owner, made.foresight) = (owner, Foresight::default());
+        }
+        Self { matrix, level, made }
     }
 
     pub fn cells(&self) -> &'a Level {
         &self.matrix.levels()[self.level]
     }
 
-    /// Starts afresh. No member outlives this.
-    pub fn forget(&mut self) {
-        self.quads.clear();
-        self.balances.clear();
-        self.slots.clear();
-        self.known.clear();
+    pub fn quads(&self) -> &Quads {
+        &self.made.quads
+    }
+
+    /// Starts afresh if too much has been made. No member outlives this.
+    pub fn make_room(&mut self) {
+        if self.made.quads.bytes() > Workspace::MOST_QUAD_BYTES {
+            self.made.forget();
+        }
     }
 
     pub fn member(&mut self, cell: u32, quad: u8) -> Member {
-        let slot = *self.slots.entry(cell).or_insert_with(|| {
-            self.known.push(Vec::new());
-            self.known.len() as u32 - 1
+        let Made { slots, known, .. } = self.made;
+        let slot = *slots.entry(cell).or_insert_with(|| {
+            known.push(Vec::new());
+            known.len() as u32 - 1
         });
         Member { cell, quad, slot }
     }
 
     /// Lengthens a member's row of the matrix until it has all of these columns.
     pub fn extend(&mut self, of: Member, row: &mut Vec<QuadId>, columns: &[Member]) {
-        let missing = columns.get(row.len()..).unwrap_or_default();
-        row.reserve(missing.len());
-        for &column in missing {
-            let id = self.between(of, column);
-            self.quads.prefetch(id);
-            row.push(id);
+        row.reserve(columns.len().saturating_sub(row.len()));
+        while let Some(missing @ [_, ..]) = columns.get(row.len()..) {
+            let (known, quads) = (&self.made.known[of.slot as usize][..], &self.made.quads);
+            for &column in missing {
+                let Some(id) = known.get(column.slot as usize).and_then(|known| known.quad(of, column))
+                else {
+                    break;
+                };
+                quads.prefetch(id);
+                row.push(id);
+            }
+            if let Some(&column) = columns.get(row.len()) {
+                row.push(self.between(of, column));
+            }
         }
     }
 
     /// The covariance of two members. Its bits do not depend on what was asked before.
     #[inline]
     pub fn between(&mut self, a: Member, b: Member) -> QuadId {
-        let extent = if a.quad | b.quad == 0 { Known::SMOOTH } else { Known::ALL };
-        let first =
-            match self.known[a.slot as usize].get(b.slot as usize).and_then(|known| known.first(extent)) {
-                Some(first) => first,
-                None if a.cell >= b.cell => self.make(a, b, extent),
-                None => self.make(b, a, extent).transposed(),
-            };
-        let (row, column) = if a.cell >= b.cell { (a.quad, b.quad) } else { (b.quad, a.quad) };
-        first.at(row.into(), column.into())
+        self.known(a, b).quad(a, b).unwrap_or_else(|| {
+            let (later, earlier) = if a.cell >= b.cell { (a, b) } else { (b, a) };
+            self.learn(later, earlier);
+            self.known(a, b).quad(a, b).expect("it was just made")
+        })
+    }
+
+    /// The diagonal of a quad.
+    pub fn variances(&self, id: QuadId) -> [f64; tile::QUAD] {
+        let quad = self.made.quads.get(id);
+        std::array::from_fn(|v| quad[v][v])
     }
 
     /// What a quad's fingerprint lacks of that of its entries and its [`mark`].
     #[inline]
     pub fn balance(&self, id: QuadId) -> Fingerprint {
-        self.balances[id.index()] + mark([0; 2], 0, id.is_transposed())
+        self.made.balances[id.index()] + mark([0; 2], 0, id.is_transposed())
     }
 
+    /// Makes the covariance of two members known, of which `a` is not in the earlier cell.
     #[inline(never)]
-    fn make(&mut self, a: Member, b: Member, extent: u32) -> QuadId {
-        if [a, b].iter().any(|member| self.cells().is_mixed(member.cell as usize)) {
-            let blocks = [a, b].map(|member| member.cell as usize / SIBLINGS);
-            match extent {
-                Known::SMOOTH => self.make_mixed::<PANEL>(blocks, extent),
-                _ => self.make_mixed::<BLOCK_QUADS>(blocks, extent),
+    fn learn(&mut self, a: Member, b: Member) {
+        let (cells, known, wanted) = (self.cells(), self.known(a, b), Known::needed(a, b));
+        let [made, detailed] = self.made.foresight.counts(cells.separation(a.cell as usize, b.cell as usize));
+        *made += u32::from(known.first(Known::SMOOTH).is_none());
+        *detailed += u32::from(wanted == Known::ALL);
+        // Above the finest level a smooth quad is far cheaper than all, or all is kept already.
+        let is_likely = self.level == 0
+            && f64::from(*detailed) > Foresight::LIKELY * f64::from(*made)
+            && self.made.quads.bytes() < Workspace::MOST_QUAD_BYTES;
+        let extent = if is_likely { wanted.max(Known::UNASKED) } else { wanted };
+        let is_mixed = [a, b].iter().any(|member| cells.is_mixed(member.cell as usize));
+        let blocks = [a, b].map(|member| member.cell as usize / SIBLINGS);
+        match (known.first(Known::UNASKED), is_mixed, extent) {
+            (Some(first), false, _) => self.note(a, b, first, extent),
+            (Some(_), true, _) => {
+                for (a, b) in self.pairs(blocks).into_iter().filter(|(a, b)| a.cell >= b.cell) {
+                    let first = self.known(a, b).first(Known::UNASKED).expect("they were made together");
+                    self.note(a, b, first, extent);
+                }
             }
-            return self.known[a.slot as usize][b.slot as usize].first(extent).expect("it was just made");
+            (None, false, _) => self.make(a, b, extent),
+            (None, true, Known::SMOOTH) => self.make_mixed::<PANEL>(blocks, extent),
+            (None, true, _) => self.make_mixed::<BLOCK_QUADS>(blocks, extent),
         }
-        let cells = [a.cell as usize, b.cell as usize];
+    }
+
+    #[inline]
+    fn known(&self, a: Member, b: Member) -> Known {
+        self.made.known[a.slot as usize].get(b.slot as usize).map_or(Known::NOTHING, |&known| known)
+    }
+
+    /// The pairs of cells of two blocks, column after column.
+    fn pairs(&mut self, blocks: [usize; 2]) -> [(Member, Member); PANEL] {
+        let mut cells = |block: usize| -> [_; SIBLINGS] {
+            std::array::from_fn(|nth| self.member((block * SIBLINGS + nth) as u32, 0))
+        };
+        let (rows, columns) = (cells(blocks[0]), cells(blocks[1]));
+        std::array::from_fn(|nth| (rows[nth % SIBLINGS], columns[nth / SIBLINGS]))
+    }
+
+    fn make(&mut self, a: Member, b: Member, extent: u32) {
+        let (Made { quads, balances, .. }, cells) = (&mut *self.made, [a.cell as usize, b.cell as usize]);
         let wanted = if extent == Known::SMOOTH { Extent::Smooth } else { Extent::All };
-        self.matrix.pair(self.level, cells, wanted, &mut self.pair);
-        let (quads, balances) = (&mut self.pair.quads[..wanted as usize], &self.pair.balances);
-        self.balances.extend((0..quads.len()).map(|quad| balances[quad] + mark(cells, quad, false)));
-        faults::expose(Place::Kept, quads.as_flattened_mut().as_flattened_mut());
-        let first = self.quads.extend(quads);
+        let (pair, count) = (quads.spare::<Pair>(), wanted as usize);
+        self.matrix.pair(self.level, cells, wanted, pair);
+        balances.extend((0..count).map(|quad| pair.balances[quad] + mark(cells, quad, false)));
+        faults::expose(Place::Kept, pair.quads[..count].as_flattened_mut().as_flattened_mut());
+        let first = quads.keep(count);
         self.note(a, b, first, extent);
-        first
     }
 
     /// A mixed variable has weight in all of its block, so the pairs of cells of two blocks are made together.
     fn make_mixed<const N: usize>(&mut self, blocks: [usize; 2], extent: u32) {
-        let Aligned(quads) = &mut Aligned([Quad::default(); N]);
-        let (balances, each) = (self.matrix.between_blocks(self.level, blocks, quads), N / PANEL);
-        let members: [[_; SIBLINGS]; 2] =
-            blocks.map(|block| std::array::from_fn(|nth| self.member((block * SIBLINGS + nth) as u32, 0)));
-        for (nth, (quads, balances)) in quads.chunks_mut(each).zip(balances.chunks(each)).enumerate() {
-            let (a, b) = (members[0][nth % SIBLINGS], members[1][nth / SIBLINGS]);
+        let (pairs, each) = (self.pairs(blocks), N / PANEL);
+        let Made { quads, balances, .. } = &mut *self.made;
+        let made = quads.spare::<[Quad; N]>();
+        let own = self.matrix.between_blocks(self.level, blocks, made);
+        for ((made, own), (a, b)) in made.chunks_mut(each).zip(own.chunks(each)).zip(pairs) {
+            let cells = [a.cell as usize, b.cell as usize];
+            balances.extend((0..each).map(|quad| own[quad] + mark(cells, quad, false)));
             if a.cell >= b.cell {
-                let cells = [a.cell as usize, b.cell as usize];
-                self.balances.extend((0..each).map(|quad| balances[quad] + mark(cells, quad, false)));
-                faults::expose(Place::Kept, quads.as_flattened_mut().as_flattened_mut());
-                let first = self.quads.extend(quads);
-                self.note(a, b, first, extent);
+                faults::expose(Place::Kept, made.as_flattened_mut().as_flattened_mut());
             }
+        }
+        let first = quads.keep(N).index();
+        for (nth, (a, b)) in pairs.into_iter().enumerate().filter(|(_, (a, b))| a.cell >= b.cell) {
+            self.note(a, b, QuadId::new(first + nth * each, false), extent);
         }
     }
 
     fn note(&mut self, a: Member, b: Member, first: QuadId, extent: u32) {
-        let slots = self.known.len();
         for (row, column, first) in [(b, a, first.transposed()), (a, b, first)] {
-            let row = &mut self.known[row.slot as usize];
-            row.resize(slots, Known::NOTHING);
+            let row = &mut self.made.known[row.slot as usize];
+            if row.len() <= column.slot as usize {
+                row.resize((column.slot as usize + 1).next_multiple_of(64), Known::NOTHING);
+            }
             row[column.slot as usize] = Known::new(first, extent);
         }
     }

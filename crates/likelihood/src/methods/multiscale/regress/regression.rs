@@ -1,18 +1,25 @@
 //! Regressing a block on its predictors.
 
 use geometry::SIBLINGS;
-use tile::{BLANK, Bordered, Fingerprint, PANEL, Pivot, QUADS_IN_PANEL, QuadId, Square, TARGET_PANELS};
+use itertools::Itertools;
+use tile::{
+    BLANK, Bordered, Fingerprint, PANEL, Pivot, Precision, QUAD, QUADS_IN_PANEL, QuadId, Sketch, Square,
+    TARGET_PANELS,
+};
 
 use super::nearby::{Member, Nearby};
 use super::selection::select;
 use super::workspace::Workspace;
 use crate::faults::{self, Place};
+use crate::graph::{ByPrecision, Regressed};
 use crate::methods::multiscale::matrix::Matrix;
 
 /// The quads of a block.
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
 /// The method gives up if blocks that are as large as they may be leave this many times the whole matrix's budget.
 pub(crate) const HOPELESS: f64 = 4.0;
+/// The share of a block's budget that rounding to single may take, in the factor and again in the weights.
+const ROUNDING_SHARE: f64 = 0.03;
 
 /// A block's columns of the inverse factor.
 pub(crate) struct Regression {
@@ -20,20 +27,34 @@ pub(crate) struct Regression {
     pub quads: Vec<u32>,
     /// The columns, transposed, a panel after another.
     pub weights: Vec<Square>,
-    /// The block's share of `tr F - 2 log det U`: the log-determinant, to first order.
+    /// Single if every weight is one. Otherwise each is exactly the sum of its [`split`].
+    pub kept_in: Precision,
+    pub cost: Regressed,
+    /// The block's share of `tr F`, which only rounding keeps from zero.
+    pub trace: f64,
+    /// Its share of `tr F - 2 log det U`: the log-determinant, to first order.
     pub logdet: f64,
-    /// The same but for rounding, from the pivots of its factor.
-    pub log_pivots: f64,
+    /// The same but for rounding, from the trace's [second witness](tile::Trace::again).
+    pub logdet_again: f64,
     /// Of the entries behind each quad that the trace read, if nothing has gone wrong since they were generated.
     pub fingerprint: Fingerprint,
     /// A guess at its share of `|F|^2`.
     pub unexplained: f64,
 }
 
+/// Two singles whose sum is within `2^-48` of a double, and is exact in double.
+#[inline(always)]
+pub(crate) fn split(double: f64) -> [f32; 2] {
+    let leading = double as f32;
+    [leading, (double - f64::from(leading)) as f32]
+}
+
 /// Works on the blocks of one patch, one after another.
 pub(crate) struct Regressor<'a> {
     pub(super) nearby: Nearby<'a>,
-    pub(super) bordered: &'a mut Bordered,
+    bordered: &'a mut Bordered,
+    /// Of the residuals, as the last call of [`Self::factor`] left them.
+    pub(super) sketch: Sketch,
     /// The targets, and then the predictors.
     pub(super) members: Vec<Member>,
     rows: Vec<Vec<QuadId>>,
@@ -41,8 +62,9 @@ pub(crate) struct Regressor<'a> {
 
 impl<'a> Regressor<'a> {
     /// For a level of the matrix.
-    pub fn new(matrix: &'a Matrix, level: usize, Workspace { quads, bordered }: &'a mut Workspace) -> Self {
-        Self { nearby: Nearby::new(matrix, level, quads), bordered, members: Vec::new(), rows: Vec::new() }
+    pub fn new(matrix: &'a Matrix, level: usize, Workspace { made, bordered }: &'a mut Workspace) -> Self {
+        let (sketch, members, rows) = Default::default();
+        Self { nearby: Nearby::new(matrix, level, made), bordered, sketch, members, rows }
     }
 
     /// Aims to add no more than `budget` to `|F|^2`.
@@ -53,38 +75,81 @@ impl<'a> Regressor<'a> {
         let is_earlier = |member: &Member| member.quad == 0 || (member.cell as usize) < block * SIBLINGS;
         assert!(self.members[TARGETS..].iter().all(is_earlier));
         let panels = self.members.len() / QUADS_IN_PANEL;
-        let (mut weights, mut logdet) = (vec![BLANK; TARGET_PANELS * panels], 0.0);
-        for (t, panel) in weights.chunks_mut(panels).enumerate() {
-            (0..PANEL).for_each(|d| panel[t][d][d] = 1.0);
-            self.bordered.express(panel);
-            logdet -= (0..PANEL).map(|d| 2.0 * panel[t][d][d].ln() + 1.0).sum::<f64>();
-        }
+        let mut weights = vec![BLANK; TARGET_PANELS * panels];
+        self.bordered.weights(&mut weights);
+        let kept_in = self.round(&mut weights, ROUNDING_SHARE * budget);
         // From the weights and the matrix alone, so that the factorization is not trusted.
-        let (trace, mut fingerprint) = tile::trace_of_form(&weights, self.nearby.quads, &self.rows);
+        let mut trace = tile::trace_of_form(&weights, self.nearby.quads(), &self.rows);
         for (nth, row) in self.rows.iter().enumerate() {
             let read = &row[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)];
-            fingerprint += read.iter().map(|&id| self.nearby.balance(id)).sum::<Fingerprint>();
+            trace.fingerprint += read.iter().map(|&id| self.nearby.balance(id)).sum::<Fingerprint>();
         }
-        logdet += trace;
+        let diagonal =
+            || (0..TARGETS * QUAD).map(|v| weights[v / PANEL * (panels + 1)][v % PANEL][v % PANEL]);
+        let (order, of_pairs) = ((TARGETS * QUAD) as f64, diagonal().tuples().map(|(a, b)| (a * b).ln()));
+        let mut logdet = (trace.value - order) - 2.0 * diagonal().map(f64::ln).sum::<f64>();
         faults::expose(Place::Trace, std::slice::from_mut(&mut logdet));
+        let logdet_again = (trace.again - order) - 2.0 * of_pairs.sum::<f64>();
         Ok(Regression {
             quads: self.members.iter().map(Member::number).collect(),
             weights,
+            kept_in,
+            cost: self.cost(kept_in),
+            trace: trace.value - order,
             logdet,
-            log_pivots: self.bordered.logdet(),
-            fingerprint,
+            logdet_again,
+            fingerprint: trace.fingerprint,
             unexplained,
         })
     }
 
+    /// Rounds the weights to single, if that is expected to add no more than `allowed` to `|F|^2`, and otherwise to
+    /// the sum of two singles.
+    fn round(&self, weights: &mut [Square], allowed: f64) -> Precision {
+        let variances = self.rows.iter().enumerate().flat_map(|(nth, row)| self.nearby.variances(row[nth]));
+        let (variances, rows): (Vec<_>, _) = (variances.collect(), weights.as_flattened_mut());
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                let mut added = [0.0; PANEL];
+                for panel in rows.chunks(variances.len()) {
+                    for (weights, variance) in panel.iter().zip(&variances) {
+                        for (added, &weight) in added.iter_mut().zip(weights) {
+                            *added += variance * (weight - f64::from(weight as f32)).powi(2);
+                        }
+                    }
+                }
+                let is_single = 2.0 * added.iter().sum::<f64>() <= allowed;
+                for weight in rows.as_flattened_mut() {
+                    let [leading, rest] = split(*weight).map(f64::from);
+                    *weight = if is_single { leading } else { leading + rest };
+                }
+                if is_single { Precision::F32 } else { Precision::F64 }
+            },
+        )
+    }
+
+    /// The leading terms. Choosing the predictors is not counted, nor is a factor that was given up.
+    fn cost(&self, kept_in: Precision) -> Regressed {
+        let [order, targets, first] =
+            [self.members.len() * QUAD, TARGETS * QUAD, PANEL].map(|count| count as u64);
+        let (double, working) =
+            (order * order * (first + targets), (order - first).pow(2) * ((order - first) / 3 + targets));
+        let count = |precision, count| match precision {
+            Precision::F32 => ByPrecision { f32: count, ..ByPrecision::default() },
+            _ => ByPrecision { f64: count, ..ByPrecision::default() },
+        };
+        let mut flops = count(self.bordered.precision(), working);
+        flops.f64 += double;
+        Regressed { flops, bytes: count(kept_in, order * targets * kept_in.bytes() as u64) }
+    }
+
     /// Starts on a block, with no predictors.
     fn begin(&mut self, block: usize) {
-        if self.nearby.quads.bytes() > Workspace::MOST_QUAD_BYTES {
-            self.nearby.forget();
-        }
-        self.bordered.reset();
-        let targets = itertools::iproduct!(block * SIBLINGS..(block + 1) * SIBLINGS, 1..QUADS_IN_PANEL as u8);
-        self.members = targets.map(|(cell, quad)| self.nearby.member(cell as u32, quad)).collect();
+        self.nearby.make_room();
+        self.bordered.reset(Precision::F32);
+        let targets = itertools::iproduct!(1..QUADS_IN_PANEL as u8, block * SIBLINGS..(block + 1) * SIBLINGS);
+        self.members = targets.map(|(quad, cell)| self.nearby.member(cell as u32, quad)).collect();
         self.rows = vec![Vec::new(); TARGETS];
     }
 
@@ -94,12 +159,20 @@ impl<'a> Regressor<'a> {
         self.rows.push(row);
     }
 
-    /// Takes the new predictors into the factor. Returns the log-determinant of what they leave.
-    pub(super) fn factor(&mut self) -> Result<f64, Pivot> {
+    /// Takes the new predictors into the factor, and sketches the residuals. If single precision fails, or would use
+    /// too much of the block's `budget`, the factor is made again in double.
+    pub(super) fn factor(&mut self, budget: f64) -> Result<(), Pivot> {
         for (nth, (&member, row)) in self.members.iter().zip(&mut self.rows).enumerate() {
             self.nearby.extend(member, row, &self.members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
         }
-        self.bordered.extend(self.nearby.quads, &self.rows)?;
-        Ok(self.bordered.logdet())
+        loop {
+            let extended = self.bordered.extend(self.nearby.quads(), &self.rows);
+            let sketched = extended.map(|()| self.bordered.sketch(&mut self.sketch));
+            let will_do = sketched.is_ok() && self.sketch.rounding <= ROUNDING_SHARE * budget;
+            if will_do || self.bordered.precision() == Precision::F64 {
+                return sketched;
+            }
+            self.bordered.reset(Precision::F64);
+        }
     }
 }

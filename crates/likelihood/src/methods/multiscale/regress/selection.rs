@@ -2,10 +2,11 @@
 //!
 //! No rule of distance finds them: on uneven sites the best that we tried was a thousand times less accurate.
 //! So the predictors grow from the block outwards. Each round takes in the *candidates* that covary most with
-//! what is still unexplained, until all of them together would explain less than the budget.
+//! what is still unexplained, until all of them together would explain less than the budget. The neighbours of a
+//! predictor that proves useful become candidates in turn. `journal/regressions.md` has what each constant costs.
 
-use geometry::SIBLINGS;
-use rustc_hash::FxHashSet;
+use geometry::{Level, SIBLINGS};
+use rustc_hash::FxHashMap;
 use tile::{Pivot, QUAD, QUADS_IN_PANEL, Quad, QuadId};
 
 use super::nearby::Member;
@@ -13,142 +14,228 @@ use super::regression::{Regressor, TARGETS};
 use super::workspace::MOST_PREDICTORS;
 
 /// The smooth quads of neighbours that are taken in unasked.
-const NEAREST: usize = 24;
-/// Likewise of their details. More take as long, and on uneven sites leave a wider and less certain bound.
-const NEAREST_DETAILS: usize = 16;
+const NEAREST: usize = 16;
+/// Likewise of their details.
+const NEAREST_DETAILS: usize = 12;
 /// The most quads that a round takes in. More would be chosen less well, and fewer take more rounds.
-const ROUND: usize = 12;
+const ROUND: usize = 16;
 /// The quads of a usual regression. The gains in sight are less of the whole in one that is larger.
 const USUAL: f64 = 112.0;
+/// Candidates come from at most this many blocks, which bounds the memory of their covariances.
+const MOST_BLOCKS: usize = 256;
 
 // These are in budgets.
 
 /// What a round aims to leave.
 const AIM: f64 = 0.5;
-/// A candidate that would gain less is dropped.
+/// A candidate that would gain less is dropped, until another predictor has it for a neighbour.
 const NEGLIGIBLE: f64 = 0.01;
-/// What lies behind a predictor that gained less is not looked at.
-const WORTH_FOLLOWING: f64 = 0.15;
+/// The neighbours of a predictor that gained less are not looked at. Their covariances are most of the cost.
+const WORTH_FOLLOWING: f64 = 0.3;
+/// Nor are the details of its own cell, if it gained less than this.
+const WORTH_REFINING: f64 = 0.05;
 
 struct Candidate {
     member: Member,
     /// Its covariances with the members so far.
     row: Vec<QuadId>,
+    /// Given the predictor that led to it.
     variances: [f64; QUAD],
-    /// What it would take off `|F|^2` if it were independent of the members and of the other candidates.
+    /// What it would take off `|F|^2` if it were independent of the other members and candidates.
     gain: f64,
 }
 
 struct Selection<'r, 'a> {
     regressor: &'r mut Regressor<'a>,
-    neighbours: &'a [Box<[u32]>],
+    cells: &'a Level,
     /// The block's first cell. Details of cells before it, and all smooth variables, are earlier than its own.
     first: u32,
     candidates: Vec<Candidate>,
-    /// The cells whose smooth variables have been candidates.
-    met: FxHashSet<u32>,
+    /// By block, a [bit](place) for each quad that is a member or a candidate.
+    met: FxHashMap<u32, u16>,
 }
 
 /// Takes a block's predictors into its factor. Returns a guess at what they leave of `|F|^2`.
 pub(super) fn select(regressor: &mut Regressor, block: usize, budget: f64) -> Result<f64, Pivot> {
     let (cells, first) = (regressor.nearby.cells(), (block * SIBLINGS) as u32);
-    let (neighbours, candidates, met) = (&cells.neighbours[..], Vec::new(), FxHashSet::default());
-    let mut selection = Selection { regressor, neighbours, first, candidates, met };
+    let met = FxHashMap::from_iter([(block as u32, u16::MAX)]);
+    let mut selection = Selection { regressor, cells, first, candidates: Vec::new(), met };
     selection.admit_nearest();
-    // What every block misses of a long-range field adds up in a few directions, which the check must fear.
-    cells.landmarks[block].iter().for_each(|&cell| selection.meet(cell));
     selection.grow(budget)
 }
 
 impl Selection<'_, '_> {
     /// The block's own smooth variables, those of its neighbours, and then the details of those.
     fn admit_nearest(&mut self) {
-        (self.first..).take(SIBLINGS).for_each(|cell| self.meet(cell));
-        self.admit(SIBLINGS, 0.0);
-        self.admit(whole_panels(self.candidates.len().min(NEAREST)), 0.0);
-        self.candidates.sort_by_key(|candidate| candidate.member.quad == 0);
+        for cell in (self.first..).take(SIBLINGS) {
+            let member = self.regressor.nearby.member(cell, 0);
+            self.regressor.push(member, Vec::new());
+        }
+        (TARGETS..TARGETS + SIBLINGS).for_each(|nth| self.meet_neighbours(self.regressor.members[nth]));
+        // The quads of a mixed block go from the lowest degree to the highest.
+        let cells = self.cells;
+        let degree =
+            |it: &Candidate| if cells.is_mixed(it.member.cell as usize) { place(it.member).1 } else { 0 };
+        self.candidates.sort_by_key(degree);
+        self.admit(whole_panels(self.candidates.len().min(NEAREST)));
+        for nth in TARGETS + SIBLINGS..self.regressor.members.len() {
+            self.meet_details(self.regressor.members[nth]);
+        }
+        self.candidates.sort_by_key(|candidate| (candidate.member.quad == 0, degree(candidate)));
         let details = self.candidates.partition_point(|candidate| candidate.member.quad > 0);
-        self.admit(whole_panels(details.min(NEAREST_DETAILS)), 0.0);
+        self.admit(whole_panels(details.min(NEAREST_DETAILS)));
     }
 
-    fn grow(&mut self, budget: f64) -> Result<f64, Pivot> {
+    fn grow(&mut self, whole_budget: f64) -> Result<f64, Pivot> {
         // Gains are guesses. Each round shows how far to trust them.
-        let (mut logdet, mut expected, mut trust) = (0.0, 0.0, 2.0);
+        let (mut judged, mut expected, mut trust) = (TARGETS + SIBLINGS, 0.0, 2.0);
         loop {
-            let before = std::mem::replace(&mut logdet, self.regressor.factor()?);
+            self.regressor.factor(whole_budget)?;
+            let members = self.regressor.members.len();
+            let budget = whole_budget * USUAL / members as f64;
+            let gained: f64 = (judged..members).map(|nth| self.follow(nth, budget)).sum();
             if expected > 0.0 {
-                trust = (2.0 * (before - logdet) / expected).clamp(0.3, 30.0);
+                trust = (gained / expected).clamp(0.3, 30.0);
             }
+            self.fill_panel();
             let unexplained = trust * self.weigh_candidates();
-            let budget = budget * USUAL / self.regressor.members.len() as f64;
             let wanted = self.candidates.iter().scan(unexplained, |left, candidate| {
                 let is_wanted = *left > AIM * budget;
                 *left -= trust * candidate.gain;
                 is_wanted.then_some(())
             });
             let wanted = wanted.take(ROUND).count().next_multiple_of(QUADS_IN_PANEL);
-            let room = TARGETS + MOST_PREDICTORS - self.regressor.members.len();
-            let count = whole_panels(wanted.min(room).min(self.candidates.len()));
+            let count =
+                whole_panels(wanted.min(TARGETS + MOST_PREDICTORS - members).min(self.candidates.len()));
             if unexplained <= budget || count == 0 {
                 return Ok(unexplained);
             }
-            expected = self.candidates[..count].iter().map(|candidate| candidate.gain).sum();
+            (judged, expected) = (members, self.candidates[..count].iter().map(|it| it.gain).sum());
             let kept =
                 self.candidates.partition_point(|candidate| trust * candidate.gain > NEGLIGIBLE * budget);
-            self.candidates.truncate(kept.max(count));
-            self.admit(count, WORTH_FOLLOWING * budget / trust);
-        }
-    }
-
-    /// Makes predictors of the first candidates, and candidates of what lies behind those that gain at `least` this.
-    fn admit(&mut self, count: usize, least: f64) {
-        for Candidate { member, row, gain, .. } in self.candidates.drain(..count).collect::<Vec<_>>() {
-            self.regressor.push(member, row);
-            if member.quad == 0 && gain >= least {
-                self.neighbours[member.cell as usize].iter().for_each(|&cell| self.meet(cell));
-                if member.cell < self.first {
-                    (1..QUADS_IN_PANEL as u8).for_each(|quad| self.propose(member.cell, quad));
-                }
+            for Candidate { member, .. } in self.candidates.drain(kept.max(count)..) {
+                let (block, bit) = place(member);
+                self.met.entry(block).and_modify(|bits| *bits &= !(1 << bit));
             }
+            self.admit(count);
         }
     }
 
-    fn meet(&mut self, cell: u32) {
-        if self.met.insert(cell) {
-            self.propose(cell, 0);
+    /// Makes predictors of the first candidates.
+    fn admit(&mut self, count: usize) {
+        for Candidate { member, row, .. } in self.candidates.drain(..count) {
+            self.regressor.push(member, row);
         }
     }
 
-    fn propose(&mut self, cell: u32, quad: u8) {
+    /// Makes candidates of what lies behind the `nth` member, if it was useful. Returns what it took off `|F|^2`.
+    fn follow(&mut self, nth: usize, budget: f64) -> f64 {
+        let member = self.regressor.members[nth];
+        let gain = 2.0 * self.regressor.sketch.gains[nth * QUAD..][..QUAD].iter().sum::<f64>();
+        if member.quad == 0 && gain > WORTH_FOLLOWING * budget {
+            self.meet_neighbours(member);
+        }
+        if gain > WORTH_REFINING * budget {
+            self.meet_details(member);
+        }
+        gain
+    }
+
+    fn meet_neighbours(&mut self, of: Member) {
+        let cells = self.cells;
+        for &cell in cells.neighbours[cells.support(of.cell as usize)].iter().flatten() {
+            self.meet(cell, 1, of);
+        }
+    }
+
+    /// All at once: on uneven sites the last quad may be the one that holds a site next to the block.
+    fn meet_details(&mut self, of: Member) {
+        if of.cell < self.first {
+            self.meet(of.cell, QUADS_IN_PANEL, of);
+        }
+    }
+
+    /// Predictors come in whole panels. So a last few candidates are joined by others that are near in the order.
+    fn fill_panel(&mut self) {
+        let (own, count) = (self.regressor.members[TARGETS], self.cells.rotations.len() as u32);
+        let mut others = itertools::interleave((0..self.first).rev(), self.first + SIBLINGS as u32..count);
+        while (1..QUADS_IN_PANEL).contains(&self.candidates.len())
+            && let Some(cell) = others.next()
+        {
+            self.meet(cell, if cell < self.first { QUADS_IN_PANEL } else { 1 }, own);
+        }
+    }
+
+    /// Makes candidates of the first `quads` of a cell, or of all cells of its block if that is mixed.
+    fn meet(&mut self, cell: u32, quads: usize, by: Member) {
+        let (block, support) = (cell / SIBLINGS as u32, self.cells.support(cell as usize));
+        if self.met.len() == MOST_BLOCKS && !self.met.contains_key(&block) {
+            return;
+        }
+        let of_support = ((1 << support.len()) - 1) << (support.start % SIBLINGS);
+        let (met, wanted) = (
+            self.met.entry(block).or_default(),
+            (0..quads).map(|k| of_support << (k * SIBLINGS)).sum::<u16>(),
+        );
+        let mut new = wanted & !*met;
+        *met |= wanted;
+        while new != 0 {
+            let (bit, cells) = (new.trailing_zeros(), SIBLINGS as u32);
+            self.propose(block * cells + bit % cells, (bit / cells) as u8, by);
+            new &= new - 1;
+        }
+    }
+
+    fn propose(&mut self, cell: u32, quad: u8, by: Member) {
         let nearby = &mut self.regressor.nearby;
-        let member = nearby.member(cell, quad);
-        let own = nearby.between(member, member);
-        let own = nearby.quads.get(own);
-        let variances = std::array::from_fn(|v| own[v][v].abs().max(f64::MIN_POSITIVE));
-        self.candidates.push(Candidate { member, row: Vec::new(), variances, gain: 0.0 });
+        let (member, by) = (nearby.member(cell, quad), nearby.member(by.cell, 0));
+        let ids = [nearby.between(member, member), nearby.between(member, by), nearby.between(by, by)];
+        let variances = conditional_variances(ids.map(|id| nearby.quads().get(id)));
+        let row = Vec::with_capacity(USUAL as usize);
+        self.candidates.push(Candidate { member, row, variances, gain: 0.0 });
     }
 
     /// Sorts the candidates, the best first, and returns the sum of their gains.
     fn weigh_candidates(&mut self) -> f64 {
-        let Regressor { nearby, bordered, members, .. } = &mut *self.regressor;
-        // Four sums of the standardized residuals, with scrambled signs, stand for them all.
-        let mut weights = vec![Quad::default(); members.len()];
-        for (target, four) in weights[..TARGETS].as_flattened_mut().iter_mut().enumerate() {
-            let signs = (target as u64 + 1).pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
-            *four = std::array::from_fn(|sum| (signs >> sum & 1) as f64 - 0.5);
-        }
-        bordered.express_four(&mut weights);
-        let mut rest = &mut self.candidates[..];
-        while let Some(Candidate { member, row, variances, gain }) = rest.split_off_first_mut() {
+        let Regressor { nearby, sketch, members, .. } = &mut *self.regressor;
+        for Candidate { member, row, .. } in &mut self.candidates {
             nearby.extend(*member, row, members);
-            let squares =
-                nearby.quads.squared_product(row, &weights, rest.first().map_or(&[], |next| &next.row));
-            *gain =
-                2.0 * squares.iter().zip(variances).map(|(square, variance)| square / *variance).sum::<f64>();
+        }
+        let mut rest = &mut self.candidates[..];
+        while let Some(Candidate { row, variances, gain, .. }) = rest.split_off_first_mut() {
+            let covariances =
+                nearby.quads().times(row, &sketch.weights, rest.first().map_or(&[], |next| &next.row));
+            let shares =
+                covariances.iter().zip(variances).map(|(sums, variance)| tile::dot(sums, sums) / *variance);
+            *gain = 2.0 * shares.sum::<f64>();
         }
         self.candidates.sort_by(|a, b| b.gain.total_cmp(&a.gain));
         self.candidates.iter().map(|candidate| candidate.gain).sum()
     }
+}
+
+/// A member's block, and its place there: the smooth quads of the four cells come first.
+fn place(member: Member) -> (u32, u32) {
+    let cells = SIBLINGS as u32;
+    (member.cell / cells, u32::from(member.quad) * cells + member.cell % cells)
+}
+
+/// Of one quad given another, from the covariances of the one, of the two, and of the other.
+fn conditional_variances([own, mut across, mut given]: [Quad; 3]) -> [f64; QUAD] {
+    let mut variances: [f64; QUAD] = std::array::from_fn(|v| own[v][v]);
+    for k in 0..QUAD {
+        let (column, covariances) = (given[k], across[k]);
+        let inverse = if column[k] > 0.0 { column[k].recip() } else { 0.0 };
+        for v in 0..QUAD {
+            variances[v] -= covariances[v] * covariances[v] * inverse;
+            for later in k + 1..QUAD {
+                given[later][v] -= column[v] * column[later] * inverse;
+                across[later][v] -= covariances[v] * column[later] * inverse;
+            }
+        }
+    }
+    // Less than this share is mere rounding.
+    std::array::from_fn(|v| variances[v].max(1e-12 * own[v][v].abs()).max(f64::MIN_POSITIVE))
 }
 
 fn whole_panels(quads: usize) -> usize {

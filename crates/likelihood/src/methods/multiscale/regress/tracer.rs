@@ -12,21 +12,19 @@ pub(crate) struct Tracer<'a>(Nearby<'a>);
 impl<'a> Tracer<'a> {
     /// For a level of the matrix `D`.
     pub fn new(matrix: &'a Matrix, level: usize, workspace: &'a mut Workspace) -> Self {
-        Self(Nearby::new(matrix, level, &mut workspace.quads))
+        Self(Nearby::new(matrix, level, &mut workspace.made))
     }
 
     /// `tr(U' D U)`, for the `quads` and `weights` of a [`Regression`](super::Regression).
     pub fn trace(&mut self, quads: &[u32], weights: &[Square]) -> f64 {
         let (Self(nearby), each) = (self, QUADS_IN_PANEL as u32);
-        if nearby.quads.bytes() > Workspace::MOST_QUAD_BYTES {
-            nearby.forget();
-        }
+        nearby.make_room();
         let members: Vec<_> =
             quads.iter().map(|quad| nearby.member(quad / each, (quad % each) as u8)).collect();
         let mut rows = vec![Vec::new(); members.len()];
         for (nth, (&member, row)) in members.iter().zip(&mut rows).enumerate() {
             nearby.extend(member, row, &members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
         }
-        tile::trace_of_form(weights, nearby.quads, &rows).0
+        tile::trace_of_form(weights, nearby.quads(), &rows).value
     }
 }
