@@ -14,7 +14,7 @@ pub(crate) use self::entries::Entries;
 pub(crate) use self::every_entry::{EveryEntry, Products};
 pub(crate) use self::far_field::{Aim, FarField, Regions};
 pub(crate) use self::forecast::ProductCost;
-pub(crate) use self::spans::{Spans, add, add_squares};
+pub(crate) use self::spans::{Spans, add};
 use crate::graph::{LikelihoodGraph, Tile};
 
 /// One way to multiply by the covariance matrix.

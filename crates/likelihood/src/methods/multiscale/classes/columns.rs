@@ -76,7 +76,7 @@ pub(super) fn announced(summary: &Summary) -> Arc<Patch> {
     patch.clone()
 }
 
-/// The places in a sorted list of the cells that lie in a range.
+/// The places in a sorted list of the cells, or quads, that lie in a range.
 pub(super) fn within(cells: &[u32], range: Range<usize>) -> Range<usize> {
     let place = |bound: usize| cells.partition_point(|&cell| (cell as usize) < bound);
     place(range.start)..place(range.end)

@@ -1,4 +1,4 @@
-//! `X = U [w G]`: what each patch gives to the cells that it reaches, and the sum of those on each span.
+//! `X = U [w G]`: what each patch gives to the quads that it reaches, and the sum of those on each span.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, fin
 use crate::graph::{Class, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::wavelets;
-use crate::operator::{add, add_squares};
+use crate::operator::add;
 
 pub(super) struct OfPatch(pub Arc<Context>);
 
@@ -55,13 +55,17 @@ impl TaskClass<1> for OfPatch {
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, summary: &Summary) -> u64 {
-        doubles(self.0.setup.vectors(), summary.parts().len() * PANEL)
+        doubles(self.0.setup.vectors(), summary.parts().len().div_ceil(QUADS_IN_PANEL) * PANEL)
     }
 
     fn run(&self, node: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
         let (setup, patch) = (&self.0.setup, steps[0].task);
-        let mut product = setup.zeros(patch.cells.len());
-        for Block { places, weights, probes } in blocks(patch, steps[0].operand(0), setup.panels())? {
+        // Of most cells only the smooth quad is reached.
+        let reached: Arc<[u32]> = patch.quads.iter().flatten().copied().sorted_unstable().dedup().collect();
+        let mut product = setup.zeros(reached.len().div_ceil(QUADS_IN_PANEL));
+        let blocks = blocks(patch, steps[0].operand(0), setup.panels())?;
+        for (Block { weights, probes, .. }, quads) in blocks.zip(&patch.quads) {
+            let places = quads.iter().map(|quad| reached.partition_point(|other| other < quad)).collect_vec();
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let sums = product.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
                 for (j, four) in places.chunks(QUADS_IN_PANEL).enumerate() {
@@ -73,7 +77,7 @@ impl TaskClass<1> for OfPatch {
                 }
             }
         }
-        finish(Summary::Parts { parts: patch.cells.clone(), sums: None }, node.keep(product)?)
+        finish(Summary::Parts { parts: reached, sums: None }, node.keep(product)?)
     }
 }
 
@@ -82,8 +86,8 @@ impl TaskClass<1> for OfPatch {
 pub(super) struct OnSpan(pub Arc<Context>);
 
 pub(super) enum Task {
-    /// Add those of these cells that are in the span.
-    Add { level: usize, cells: Arc<[u32]> },
+    /// Add those of these quads that are in the span.
+    Add { level: usize, quads: Arc<[u32]> },
     /// Go from the wavelet basis to the first level.
     Synthesize,
 }
@@ -128,7 +132,7 @@ impl TaskClass<1> for OnSpan {
 
     fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
         let (shape, patches) = (&self.0.shape, self.patches(span));
-        let (level, cells) = match inputs {
+        let (level, quads) = match inputs {
             [] => return Plan::Run(Task::Synthesize),
             [Summary::Parts { parts, .. }] => (shape.level_of(patches.start + step).0, parts.clone()),
             _ => {
@@ -136,13 +140,13 @@ impl TaskClass<1> for OnSpan {
                     (shape.levels_of(span).end, self.above(span).1.start + step - patches.len());
                 let cells =
                     if level == shape.levels { shape.coarse_cells(tile) } else { shape.cells(level, tile) };
-                (level, cells.map(|cell| cell as u32).collect())
+                (level, quads_of(cells).map(|quad| quad as u32).collect())
             }
         };
-        if within(&cells, shape.cells(level, span)).is_empty() {
+        if within(&quads, quads_of(shape.cells(level, span))).is_empty() {
             Plan::Skip
         } else {
-            Plan::Run(Task::Add { level, cells })
+            Plan::Run(Task::Add { level, quads })
         }
     }
 
@@ -156,7 +160,7 @@ impl TaskClass<1> for OnSpan {
         let sums = open.get_or_insert_with(|| setup.zeros(shape.squares_of(span)));
         for step in steps {
             match step.task {
-                Task::Add { level, cells } => self.add(span, *level, cells, step.operand(0), sums),
+                Task::Add { level, quads } => self.add(span, *level, quads, step.operand(0), sums),
                 Task::Synthesize => {
                     return finish(Summary::Something, node.keep(self.synthesize(span, sums))?);
                 }
@@ -182,12 +186,18 @@ impl OnSpan {
         }
     }
 
-    fn add(&self, span: usize, level: usize, cells: &[u32], vectors: &Cast, sums: &mut Dense) {
+    fn add(&self, span: usize, level: usize, quads: &[u32], vectors: &Cast, sums: &mut Dense) {
         let Context { setup, shape, .. } = &*self.0;
-        for (panel, from) in itertools::iproduct!(0..setup.panels(), within(cells, shape.cells(level, span)))
-        {
-            let to = shape.place(level, span, cells[from] as usize);
-            add_squares(&mut sums.squares_mut(panel)[to..], &vectors.squares(panel)[from..=from]);
+        let (own, first) = (quads_of(shape.cells(level, span)), quads_of(shape.places(level, span)).start);
+        for panel in 0..setup.panels() {
+            let sums = sums.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
+            let given = vectors.squares(panel).as_flattened().as_chunks::<QUAD>().0;
+            for from in within(quads, own.clone()) {
+                add(
+                    sums[first + quads[from] as usize - own.start].as_flattened_mut(),
+                    given[from].as_flattened(),
+                );
+            }
         }
     }
 
@@ -207,4 +217,8 @@ impl OnSpan {
         }
         x
     }
+}
+
+fn quads_of(cells: Range<usize>) -> Range<usize> {
+    cells.start * QUADS_IN_PANEL..cells.end * QUADS_IN_PANEL
 }
