@@ -79,11 +79,15 @@ pub(crate) fn choose(
     }
 }
 
+/// The error in twice the log-likelihood that a budget for `|F|^2` stands for, on `n` sites.
+pub(crate) fn allowed(setup: &Setup, n: usize, budget: f64) -> f64 {
+    budget * setup.probes.margin() / 2.0 / (n as f64 / SITES_A_RANK).sqrt()
+}
+
 /// What the far field aims at, if the multiscale method has this budget. A retry tightens both alike.
 pub(crate) fn for_far_field(problem: &Problem, setup: &Setup, budget: f64) -> Aim {
-    let rank = problem.dataset().len() as f64 / SITES_A_RANK;
     Aim {
-        error: FAR_FIELD_SHARE * budget * setup.probes.margin() / 2.0 / rank.sqrt(),
+        error: FAR_FIELD_SHARE * allowed(setup, problem.dataset().len(), budget),
         squared_norm: (1.0 - FAR_FIELD_SHARE) * budget,
     }
 }

@@ -10,6 +10,7 @@ use super::wavelets;
 use crate::check::Term;
 use crate::graph::Failure;
 use crate::operator::Entries;
+use crate::policy::budget::allowed;
 use crate::setup::{DERIVATIVE_SLACK, Setup};
 
 pub(super) struct Context {
@@ -18,6 +19,8 @@ pub(super) struct Context {
     pub shape: Shape,
     /// What the regressions aim to keep `|F|^2` below.
     pub budget: f64,
+    /// The error that this stands for. All matrices of one covariance must be given the same, to expand alike.
+    allowed: f64,
     pub matrix: Matrix,
     /// Those of the setup's derivatives that are generated.
     pub derivatives: Vec<(Term, Matrix)>,
@@ -30,15 +33,28 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64) -> Self {
-        let matrix_of = |covariance: &Arc<covariance::Covariance>, budget| {
+        let allowed = allowed(&setup, shape.n, budget);
+        let matrix_of = |covariance: &Arc<covariance::Covariance>, allowed| {
             let entries = Entries { order: basis.order.clone(), covariance: covariance.clone() };
-            Matrix::new(basis.clone(), entries, &shape, budget)
+            Matrix::new(basis.clone(), entries, &shape, allowed)
         };
-        let matrix = matrix_of(&setup.covariance, budget);
+        let matrix = matrix_of(&setup.covariance, allowed);
         let derivatives =
-            setup.derivatives().map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * budget))).collect();
+            setup.derivatives().map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * allowed))).collect();
         let (identity, exact_matrix, data, has_given_up) = Default::default();
-        Self { setup, basis, shape, budget, matrix, derivatives, identity, exact_matrix, data, has_given_up }
+        Self {
+            setup,
+            basis,
+            shape,
+            budget,
+            allowed,
+            matrix,
+            derivatives,
+            identity,
+            exact_matrix,
+            data,
+            has_given_up,
+        }
     }
 
     /// The matrix, and then its derivatives.
@@ -49,7 +65,7 @@ impl Context {
     /// The matrix with far less rounding, for measuring again.
     pub fn exact_matrix(&self) -> &Matrix {
         self.exact_matrix.get_or_init(|| {
-            Matrix::new(self.basis.clone(), self.matrix.entries.clone(), &self.shape, self.budget)
+            Matrix::new(self.basis.clone(), self.matrix.entries.clone(), &self.shape, self.allowed)
                 .made_exactly(self.setup.precise().cloned())
         })
     }
@@ -57,13 +73,13 @@ impl Context {
     /// The derivative by the nugget: the identity, but for the padding.
     pub fn identity(&self) -> &Matrix {
         self.identity.get_or_init(|| {
-            let (Self { setup, basis, shape, budget, .. }, model) = (self, self.setup.covariance.model());
+            let (Self { setup, basis, shape, allowed, .. }, model) = (self, self.setup.covariance.model());
             let by_nugget = setup.covariance.derivative(model.index("nugget").expect("every model has one"));
             Matrix::new(
                 basis.clone(),
                 Entries { order: basis.order.clone(), covariance: by_nugget.into() },
                 shape,
-                *budget,
+                *allowed,
             )
         })
     }

@@ -1,6 +1,7 @@
 //! What the multiscale method is expected to cost.
 
 use geometry::SIBLINGS;
+use tile::PANEL;
 
 use super::difficulty::{Difficulty, POWER};
 use super::matrix::Matrix;
@@ -13,12 +14,12 @@ use crate::tiled::forecast::{Cost, USUAL_LEGS, sweep_flops};
 
 /// The regressions of a level take as long as this many flops for each of its variables.
 const REGRESSING: f64 = 5.6e6;
-/// They generate the covariances of each variable with about this many others.
-const NEARBY: f64 = 490.0;
-/// A patch also generates them for a halo of this many variables, which its neighbours generate too.
+/// Above the finest level, making and auditing their covariances takes as long as this many more, before the halo.
+const EXPANDING: f64 = 0.8e6;
+/// A patch also makes them for a halo of this many variables, which its neighbours make too.
 const HALO: f64 = 49.0;
-/// Generating an entry and projecting it takes as long as this many flops.
-const GENERATING: f64 = 63.0;
+/// The near pairs that a node's neighbours are sent, for each site, if the gang is so wide that all are.
+const BAND_BYTES: f64 = 1_500.0;
 /// A pass over the matrix waits for its slowest node, which is slower by this share for each doubling of the gang.
 const STRAGGLING: f64 = 0.03;
 /// The regressions wait for their dearest patches too, by this share times the square of the doublings.
@@ -33,8 +34,8 @@ const FACTOR_BYTES: f64 = 6_000.0;
 const DERIVATIVE_BYTES: f64 = 2_000.0;
 /// What the stages' notes take, for each other node.
 const NOTE_SECONDS: f64 = 0.005;
-/// What a node holds for each site besides what is set aside: the dataset, its order, copies and freed pages.
-const UNCOUNTED_BYTES: f64 = 1_400.0;
+/// What a node holds for each site besides what is set aside: the dataset, its order and moments, copies and freed pages.
+const UNCOUNTED_BYTES: f64 = 1_800.0;
 
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.
 pub(crate) fn cost(
@@ -85,10 +86,14 @@ fn vector_bytes(shape: &Shape, vectors: usize) -> f64 {
 /// Besides what the product sends, a node's patches at each level reach into some spans of other nodes.
 fn bytes_moved(shape: &Shape, vectors: usize, product: &ProductCost) -> f64 {
     let copies = product.sent + 1.0;
-    let reaching: usize = (0..shape.levels).map(|level| shape.patches_in(level).min(shape.nodes)).sum();
+    // The spans of the higher tiers are small.
+    let reaching: usize =
+        (0..shape.levels.min(2)).map(|level| shape.patches_in(level).min(shape.nodes)).sum();
     let halos = reaching as f64 * (SPANS_REACHED / shape.spans.count() as f64).min(1.0);
+    let share = shape.cells_in(2) as f64 / shape.nodes as f64;
+    let bands = BAND_BYTES * shape.n as f64 * (HALO / PANEL as f64 / share.sqrt()).min(1.0);
     (1.0 - 1.0 / shape.nodes as f64)
-        * ((copies + halos) * vector_bytes(shape, vectors) + 16.0 * shape.tiling.entries())
+        * ((copies + halos) * vector_bytes(shape, vectors) + bands + 16.0 * shape.tiling.entries())
 }
 
 /// Besides the factor of the coarse matrix.
@@ -105,16 +110,8 @@ fn seconds(
         let (sites, patches) = (SIBLINGS.pow(level as u32) as f64, shape.patches_in(level));
         let size = sizes[level];
         let variables = n / sites / patches as f64;
-        // A lone node keeps what it generates for the upper levels, and takes it off the coarse matrix's work.
-        let is_kept = level > 0 && shape.nodes == 1;
-        let nearby = if is_kept {
-            0.0
-        } else {
-            (NEARBY * size * (1.0 + HALO / variables.sqrt()).powi(2)).min(n / sites)
-        };
-        patches.div_ceil(workers) as f64
-            * variables
-            * (REGRESSING * size.powf(POWER) + GENERATING * nearby * sites * sites)
+        let expanding = if level > 0 { EXPANDING * (1.0 + HALO / variables.sqrt()).powi(2) } else { 0.0 };
+        patches.div_ceil(workers) as f64 * variables * (REGRESSING * size.powf(POWER) + expanding)
     };
     let (regressions, doublings) = ((0..shape.levels).map(regressing).sum::<f64>(), nodes.log2());
     (regressions * (1.0 + UNEVENNESS * doublings * doublings)

@@ -15,27 +15,27 @@ use crate::faults::{self, Place};
 use crate::methods::multiscale::basis::{Basis, detail_variance};
 use crate::operator::Entries;
 
-// An entry's tolerance is the variance of the two cells' details, times the budget for each site, times one of these.
+// An entry's tolerance is the variance of the two cells' details, times the error allowed for each site, times one of these.
 
 /// For the regressions, between cells that are three sides apart. At most one of them is near the block, and has
 /// much weight.
 const REGRESSED: f64 = 1e-3;
 /// The first level has three quarters of all expansions, so it is allowed this many times as much.
-const FIRST_LEVEL: f64 = 10.0;
+const FIRST_LEVEL: f64 = 20.0;
 /// A mixed variable has weight all over its block, so its pairs are nearer than they look.
 const MIXED: f64 = 0.4;
 /// That tolerance grows with the fourth power of the distance, as the weights fall at least as fast, but only this much.
 const MOST_GROWTH: f64 = 1e3;
 /// For the next level, where both may be in the block itself.
-const HANDED_UP: f64 = 1e-3;
+const HANDED_UP: f64 = 2e-3;
 
 /// The coarse matrix's inverse is known only by a loose bound on its norm, so all its entries have one tolerance: this
-/// share of the budget, over a guess at that norm.
-const COARSE: f64 = 1e-4;
+/// share of that error, over a guess at that norm.
+const COARSE: f64 = 2e-4;
 /// The pairs that a level hands up cover a quarter as much of the coarse matrix as those of the level above.
 const COARSE_GROWTH: f64 = 2.0;
 
-/// Whatever the budget, errors stay below this share of the variance of a detail, or they would spoil the regressions.
+/// Whatever is allowed, errors stay below this share of the variance of a detail, or they would spoil the regressions.
 const MOST_ERROR: f64 = 1e-4;
 /// An expansion for the regressions is made again by each patch. One that takes more products than this is kept.
 pub(super) const DEAR: usize = 6_000;
@@ -45,8 +45,8 @@ const MOST_AT_FIRST_LEVEL: usize = 4_200;
 pub(super) struct Far {
     expander: Expander,
     pub moments: Arc<Moments>,
-    /// The budget for `|F|^2`, for each site.
-    budget: f64,
+    /// The error that is allowed, for each site.
+    allowed: f64,
     /// From level 1.
     levels: Vec<Cells>,
 }
@@ -64,10 +64,10 @@ struct Cells {
 
 impl Far {
     /// Nothing if the covariance has no proved bound.
-    pub fn new(basis: &Basis, Entries { order, covariance }: &Entries, budget: f64) -> Option<Self> {
+    pub fn new(basis: &Basis, Entries { order, covariance }: &Entries, allowed: f64) -> Option<Self> {
         let expander = Expander::new(covariance.clone(), covariance.entry_error(&order.sites))?;
         let moments = basis.moments.get_or_init(|| Arc::new(Moments::new(order, &basis.levels))).clone();
-        let (budget, top) = (budget / order.rows.len() as f64, basis.levels.len());
+        let (allowed, top) = (allowed / order.rows.len() as f64, basis.levels.len());
         let cells = |level: usize| 0..order.sites.len() / Hierarchy::sites_in_cell(level);
         let variance = |level: usize, cell: usize| {
             let side = 2.0 * moments.of(level, cell).cuboid.half.into_iter().fold(0.0, f64::max);
@@ -90,12 +90,12 @@ impl Far {
             Cells {
                 deviations: cells(level).map(|cell| variance(level, cell).sqrt()).collect(),
                 allowances: cells(level).map(allowance).collect(),
-                coarse: COARSE * budget / inverse_norm * COARSE_GROWTH.powi((top - level) as i32),
+                coarse: COARSE * allowed / inverse_norm * COARSE_GROWTH.powi((top - level) as i32),
                 most_orders: [own, most],
             }
         };
         let levels = (1..=top).map(level).collect();
-        Some(Self { expander, moments, budget, levels })
+        Some(Self { expander, moments, allowed, levels })
     }
 
     /// Nothing if the cells are too near.
@@ -106,7 +106,7 @@ impl Far {
         let Cells { deviations, allowances, coarse, most_orders } = &self.levels[level - 1];
         let cuboids = [a, b].map(|cell| &self.moments.of(level, cell).cuboid);
         let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
-        let of_details = |share: f64| (share * self.budget).min(most) * deviations[a] * deviations[b];
+        let of_details = |share: f64| (share * self.allowed).min(most) * deviations[a] * deviations[b];
         let tolerance = match purpose {
             Purpose::Own if level < self.levels.len() => {
                 let growth = (self.remoteness(level, [a, b]) / 8.0).powi(2).min(MOST_GROWTH);

@@ -96,9 +96,9 @@ pub(crate) struct Matrix {
 }
 
 impl Matrix {
-    /// The expansions aim to add to the error a small share of what this `budget` for `|F|^2` does.
-    pub(crate) fn new(basis: Arc<Basis>, entries: Entries, shape: &Shape, budget: f64) -> Self {
-        let far = Far::new(&basis, &entries, budget);
+    /// The expansions aim to add about a tenth of the error that is `allowed` in the log-determinant.
+    pub(crate) fn new(basis: Arc<Basis>, entries: Entries, shape: &Shape, allowed: f64) -> Self {
+        let far = Far::new(&basis, &entries, allowed);
         Self {
             identity: new_identity(),
             basis,
