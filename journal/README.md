@@ -12,6 +12,7 @@ first from 6,000 sites.
 | Numerics | |
 |---|---|
 | [check](check.md) | the two bounds, their proofs, the holes that review found, and the second witness to every entry |
+| [rounding](rounding.md) | its worst case, measuring it where that will not do, and a last attempt in double-double |
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |

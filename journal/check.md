@@ -67,7 +67,8 @@ occurs `m` times the error can be `sqrt(m)` times larger.
 | `8 + 4 sqrt(n)` | safe, but refused a scattered case on which two orderings agree to 9e-13 |
 | **`16 + 4 sqrt(m - 1)`**, `m` counted among neighbours in the dataset | chosen; see `accuracy.md` |
 
-This term, unlike the others, is a model and not a proof. The worst case, `u (sum |x|)^2`, would refuse ordinary large problems.
+That term was a model and not a proof, and it failed again on repeated sites. It has been [replaced](#rounding), and so has the allowance for damage
+that is described above: the measured error in `z` is now always charged in full.
 
 ## What is tested
 
@@ -116,12 +117,12 @@ That is three tails where the first check has four, 1.5e-12 an attempt, and the 
 make three such attempts before it gives way to the whole factor.
 
 **The quadratic form** now counts `z'z`, which leaves at most `m |z|^2 / (1 - m)`. Here the correction `w'z` is far above the tolerance,
-so it cannot stand in for the measured damage to `z`, and that is charged in full unless rounding explains it. A mean needs nothing new: `mean-model.md`
+so it cannot stand in for the measured damage to `z`, and that is charged in full. A mean needs nothing new: `mean-model.md`
 uses only these bounds between pairs of vectors.
 
 **Rounding is not damage.** Charging the whole measured error in `z` as if it lined up with the data costs a factor `sqrt(n)`. On the CO2 data with
 no mean (variance 3e5, nugget 10) that alone failed the check of second order. That error was 6 to 23 times `u |x| sqrt(tr inv(Sigma))` on two real
-datasets. Up to 200 times that, it is now taken for rounding, and charged at twice what it would do unaligned. Above, it is charged in full.
+datasets. Up to 200 times that, it was taken for rounding, and charged at twice what it would do unaligned. That too assumed that errors do not line up, and is gone.
 
 ### Faults that the probes cannot see
 
@@ -193,10 +194,26 @@ sites failed on real machines. No test of mine counted the bytes.
 `tests/multiscale_tampering.rs` flips bits in, and narrows, one tile of each of the 17 classes that hold numbers, loses and doubles
 steps, and flips bits in the eight places above. `tests/multiscale.rs` and `tests/schedules.rs` run one to three levels under the simulator.
 
-The allowance for rounding is still a model, and ten times the first in the log-determinant. `test_rounding.py` tries to line roundings
-up against it, on lattices with ranges up to 1e9 times their length: of 70 answers the worst was off by 0.10 of its bound, against long double.
+`test_rounding.py` lines roundings up on lattices and at stations, and `tests/rounding.rs` drives what is measured again and the attempt in double-double.
 
-## The cost of the first check
+## Rounding
 
-About 30% of the CPU at 16,000 sites and more above, half of it generating `Sigma` twice over. `real-mix.md` has an idea for
-using only the lower half.
+[Its own entry](rounding.md) says why it is done this way. Let `u = 2^-53`. The sweeps use `Sigma + E`, where no entry of `E` exceeds `e`. So they see
+`F + A`, with `A = U'EU`, where `U` is the inverse factor. Let `m` bound the eigenvalues of what they see.
+
+**How much `U` magnifies.** No eigenvalue of `Sigma` is below the nugget, so those of `UU'` are at most `P = (1 + m) / (nugget - n e)`. For the part
+`C` of `U` that is a Cholesky factor, `|CC'|` is at most 18.5 times the root mean square of `Cg . Ch`, as for `|A|` in the check of second order; and at most `P`
+times the root of its order. For a regression's column, take the quads in groups with the same `s` sites under them, and let `N` be the sum of `sqrt(s)` times the
+Euclidean norm of each group's weights. Then `N` bounds the 1-norm of its weights on the sites. With
+
+    S = min(n P, n |CC'| + sum N^2)
+
+we have `|A| <= e S`, and `|U'd|^2 <= S` for any `d` with entries up to 1.
+
+**The log-determinant** changes by `tr A`, and by at most `|A| (|F| + |A|) / (1 - m - |A|)` besides. The Cholesky factor's part of `tr A` is at most
+`n e |CC'|`, and a column's at most `e N^2`. In the wavelet basis `e` grows with each rotation. A product with an orthogonal matrix of order `k` is built up from `k`
+partial sums, and each is the product with some of its rows, so no larger in Frobenius norm than the square `B` that is rotated. The `k` products, if they are
+rounded, come to `sqrt(k) |B|`. So the error is at most `(k + sqrt(k)) u |B|`, where `|B|` is at most the diagonal times the root of the number of entries behind it.
+Later rotations keep its norm. That adds 40 `u` to `e` for each level, and 76 more if it is mixed.
+
+**The quadratic for

@@ -10,7 +10,8 @@ and eight mantissa bits are the index, so there is no root or logarithm, and an 
   but any cut-off leaves a slow path that near-duplicate sites or one outlier would hit.
 - Eight values and slopes an octave come from the Matérn's form as a Gamma mixture of Gaussians. All terms are positive and
   whole orders are not special. Bessel's equation gives the Taylor series, and Chebyshev economization shortens it.
-  Nothing is interpolated, so the high coefficients carry no rounding noise.
+  Nothing is interpolated, so the high coefficients carry no rounding noise. Those values [now come](rounding.md) from Bessel's equation
+  in double-double, so that an entry's error can be proved.
 - Against mpmath at 40 digits, on 700 points with smoothness 1e-9 to 10 and distance 1e-60 to 1000 ranges, the worst
   error is 1.2e-16 of the variance (`tests/matern.rs`).
 - Correlations below 1e-30 become zero, so that no product in the factorization is subnormal.
