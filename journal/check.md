@@ -214,6 +214,7 @@ we have `|A| <= e S`, and `|U'd|^2 <= S` for any `d` with entries up to 1.
 `n e |CC'|`, and a column's at most `e N^2`. In the wavelet basis `e` grows with each rotation. A product with an orthogonal matrix of order `k` is built up from `k`
 partial sums, and each is the product with some of its rows, so no larger in Frobenius norm than the square `B` that is rotated. The `k` products, if they are
 rounded, come to `sqrt(k) |B|`. So the error is at most `(k + sqrt(k)) u |B|`, where `|B|` is at most the diagonal times the root of the number of entries behind it.
-Later rotations keep its norm. That adds 40 `u` to `e` for each level, and 76 more if it is mixed.
+Later rotations keep its norm. That adds 40 `u` to `e` for each level, and 76 more if it is mixed. The sums of a column's trace itself round `k` times on the way
+from any term, and no covariance exceeds the product of two deviations. So they add `k u` times the square of the weights' sizes, each times its variable's deviation.
 
 **The quadratic for

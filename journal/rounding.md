@@ -37,7 +37,7 @@ out, so any guess will do for a start (Miller's method). That solution is `t^nu 
 
 | Grade | Made of | Charged | Worst against mpmath, 700 points |
 |---|---|---|---|
-| ordinary | 256 quartics an octave | 3.9 to 7.0 `u`, below | 1.2e-16 |
+| ordinary | 256 quartics an octave | up to 6.9 `u`, below | 1.2e-16 |
 | `Precise::panel` | 256 polynomials of degree six, a cache line each | 2^-68 = 3.4e-21 | 7.3e-23 |
 | `Precise::full_panel` | 32 Taylor series of 16 terms | 2^-85 = 2.6e-26 | 1.0e-31 |
 
@@ -84,8 +84,6 @@ for those tiles.
 
 The new log-likelihood must lie within the bound of the first, or the attempt counts as damaged. That is the only witness to this stage.
 
-RESULTS
-
 ## The last attempt
 
 If all double fails its check or a pivot, the whole factor is made in double-double, with the same three sweeps and the same bound. One kernel does all
@@ -93,8 +91,6 @@ of it: a panel times a vector, with Ogita, Rump and Oishi's `Dot2`. A tile is 64
 a lost node like any other. The sum of the log-likelihood's terms is in double-double in every method, so a value near zero loses nothing there.
 
 It is not tried above 10,000 sites, nor for a family without a precise form, nor for a gradient. A squared pivot below 1e-24 of the diagonal fails.
-
-ACCURACY
 
 ## Wrong guesses
 

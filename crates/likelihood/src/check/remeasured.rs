@@ -16,13 +16,13 @@ pub(crate) struct Parts(u16);
 impl Parts {
     pub const NONE: Self = Self(0);
     /// The quadratic forms of the data's vectors.
-    pub const FORMS: Self = Self(1 << 1);
+    pub const FORMS: Self = Self(1 << 15);
     /// The trace that goes with the Cholesky factor, whole or coarse.
-    pub const FACTOR: Self = Self(1 << 15);
+    pub const FACTOR: Self = Self(1 << 13);
 
     /// The trace that goes with the regressions of one level.
     pub fn level(level: usize) -> Self {
-        Self(if level == 0 { 1 } else { 2 << level })
+        Self(if level == 0 { 1 << 14 } else { 1 << (13 - level) })
     }
 
     pub fn with(self, other: Self) -> Self {
@@ -103,12 +103,16 @@ impl Checked {
         if !best.passes() {
             return Parts::NONE;
         }
-        // Half of the room is kept for what the measuring will find.
-        let allowed = best.error().midpoint(TOLERANCE * best.loglik.abs());
+        // The probes will find some error in the factor's entries, so half of the room is kept for that.
+        let with_room = best.error().midpoint(TOLERANCE * best.loglik.abs());
+        let will_do = |parts: Parts| {
+            let hoped = Self::hoping(sums, setting, parts);
+            let has_room = !parts.has(Parts::FACTOR) || hoped.error() <= with_room;
+            hoped.passes() && has_room && hoped.suits_kriging(setting)
+        };
         (0..u16::BITS).rev().fold(offered, |parts, bit| {
             let fewer = parts.without(Parts(1 << bit));
-            let will_do = |hoped: Self| hoped.error() <= allowed && hoped.suits_kriging(setting);
-            if fewer != parts && will_do(Self::hoping(sums, setting, fewer)) { fewer } else { parts }
+            if fewer != parts && will_do(fewer) { fewer } else { parts }
         })
     }
 

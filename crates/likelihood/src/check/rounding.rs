@@ -4,6 +4,7 @@
 //! `F + U'EU` where it should see `F`. `journal/rounding.md` derives the bounds below.
 
 use std::array::from_fn;
+use std::ops::AddAssign;
 
 use geometry::{Hierarchy, Level};
 use serde::{Deserialize, Serialize};
@@ -24,10 +25,26 @@ const MIXING_ROUNDINGS: f64 = 2.0 * 38.0;
 pub(crate) struct Sensitivity {
     /// `Ug . Uh` for each pair of different probes, where `U` is the inverse of the Cholesky factor.
     overlaps: Vec<f64>,
-    /// For each level, over its regressions: what each makes of errors of 1 in the entries between sites.
-    regressions: Vec<f64>,
-    /// The same, times the roundoffs that the level's rotations add to such an error.
-    rotations: Vec<f64>,
+    levels: Vec<OfLevel>,
+}
+
+/// Sums over the regressions of one level.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct OfLevel {
+    /// What each makes of errors of 1 in the entries between sites.
+    weights: f64,
+    /// The roundoffs that the rotations add to such an error. They are the same for all.
+    roundings: f64,
+    /// The most by which the rounding of its own sums has moved each one's trace.
+    traces: f64,
+}
+
+impl AddAssign for OfLevel {
+    fn add_assign(&mut self, other: Self) {
+        self.weights += other.weights;
+        self.roundings = self.roundings.max(other.roundings);
+        self.traces += other.traces;
+    }
 }
 
 impl Sensitivity {
@@ -56,8 +73,6 @@ impl Sensitivity {
         members.sort_unstable_by_key(|&(_, quad)| quad);
         let mixed = levels.iter().filter(|level| level.grains.start.is_finite()).count();
         let roundings = levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS;
-        self.regressions.resize(self.regressions.len().max(levels.len()), 0.0);
-        self.rotations.resize(self.regressions.len(), 0.0);
         for panel in weights.as_flattened().chunks(quads.len() * QUAD) {
             let mut norms = [0.0; PANEL];
             for group in members.chunk_by(|a, b| support(a) == support(b)) {
@@ -66,15 +81,22 @@ impl Sensitivity {
                 let sites = (support(&group[0]).len() * Hierarchy::sites_in_cell(level)) as f64;
                 norms = from_fn(|k| norms[k] + (sites * squares[k]).sqrt());
             }
-            self.regressions[level] += tile::dot(&norms, &norms);
-            self.rotations[level] += roundings * tile::dot(&norms, &norms);
+            *self.level(level) += OfLevel { weights: tile::dot(&norms, &norms), roundings, traces: 0.0 };
         }
+    }
+
+    pub fn add_rounding_of_trace(&mut self, level: usize, rounding: f64) {
+        self.level(level).traces += rounding;
     }
 
     pub fn add(&mut self, other: &Self) {
         accumulate(&mut self.overlaps, &other.overlaps);
-        accumulate(&mut self.regressions, &other.regressions);
-        accumulate(&mut self.rotations, &other.rotations);
+        accumulate(&mut self.levels, &other.levels);
+    }
+
+    fn level(&mut self, level: usize) -> &mut OfLevel {
+        self.levels.resize(self.levels.len().max(level + 1), OfLevel::default());
+        &mut self.levels[level]
     }
 
     /// A bound on the Frobenius norm of the inverse of the matrix that has a Cholesky factor.
@@ -102,33 +124,35 @@ pub(super) struct Unseen {
 impl Unseen {
     /// Where the eigenvalues of the `F` that the check saw are at most `seen`.
     pub fn new(sums: &Sums, setting: &Setting, seen: f64) -> Self {
-        let (Sensitivity { regressions, rotations, .. }, remeasured) = (&sums.sensitivity, &sums.remeasured);
+        let (levels, remeasured) = (&sums.sensitivity.levels, &sums.remeasured);
         let (sites, error) = (setting.padded as f64, setting.entry_error);
         // No eigenvalue of the matrix is below the nugget, or the padding's 1. So none of `UU'` is above this.
         let largest = (1.0 + seen) / (setting.nugget.min(1.0) - sites * error).max(0.0);
-        let order = sites / (Hierarchy::sites_in_cell(regressions.len()) / PANEL) as f64;
+        let order = sites / (Hierarchy::sites_in_cell(levels.len()) / PANEL) as f64;
         let inverse_norm = sums.sensitivity.inverse_norm().min(order.sqrt() * largest);
         let roundoff = ROUNDOFF * setting.diagonal.max(1.0);
-        let rotated = |level: usize| error + rotations[level] / regressions[level] * roundoff;
+        let rotated = |level: &OfLevel| error + level.roundings * roundoff;
         // Made again, an entry is rounded once if the family allows, the finest level once, and any other twice.
         let sharpened =
             if setting.measurable.has(Parts::FORMS) { roundoff + setting.precise_error() } else { error };
         let exactly = |level: usize| sharpened + (1 + 2 * level) as f64 * roundoff;
 
-        let levels = (0..regressions.len()).filter(|&level| regressions[level] != 0.0);
-        let of_level = |level| {
-            regressions[level]
-                * if remeasured.parts.has(Parts::level(level)) { exactly(level) } else { rotated(level) }
+        let of_level = |(nth, level): (usize, &OfLevel)| match remeasured.parts.has(Parts::level(nth)) {
+            true => exactly(nth) * level.weights,
+            false => rotated(level) * level.weights + level.traces,
         };
-        let in_regressions: f64 = levels.clone().map(of_level).sum();
+        let in_regressions: f64 = levels.iter().enumerate().map(of_level).sum();
         // This bounds `|U'd|^2` for entries of `d` up to 1, and `|U'EU|` for entries of `E` up to 1.
-        let gain = (sites * largest).min(sites * inverse_norm + regressions.iter().sum::<f64>());
+        let gain = (sites * largest)
+            .min(sites * inverse_norm + levels.iter().map(|level| level.weights).sum::<f64>());
         let (mut norm, whitened) = (error * gain, error * gain.sqrt());
         let (shift, in_factor) = match remeasured.of_factor() {
-            None => (0.0, levels.map(rotated).fold(error, f64::max) * sites * inverse_norm),
+            None => (0.0, levels.last().map_or(error, rotated) * sites * inverse_norm),
             Some(measured) => {
-                let rest = levels.map(exactly).fold(setting.precise_error(), f64::max) * sites * inverse_norm;
-                if regressions.is_empty() {
+                let rest = levels.len().checked_sub(1).map_or(setting.precise_error(), exactly)
+                    * sites
+                    * inverse_norm;
+                if levels.is_empty() {
                     norm = norm.min(measured.norm + rest);
                 }
                 (measured.trace, measured.trace_error + rest)

@@ -17,6 +17,8 @@ pub struct Trace {
     /// The same but for rounding, added up in another order. It also takes on whatever the products miss of their
     /// checksums, times the most that this could move the trace. So no one fault spoils both alike.
     pub again: f64,
+    /// A bound on what the rounding of its sums did to the trace, if `A` is a covariance matrix.
+    pub rounding: f64,
     /// Of the squares of `A` that were read, which are those on and below the diagonal.
     pub fingerprint: Fingerprint,
 }
@@ -42,6 +44,7 @@ impl Job for Form<'_> {
         let Self { u, quads, rows } = self;
         let (panels, mut fingerprint) = (rows.len() / QUADS_IN_PANEL, Fingerprint::default());
         let (mut scratch, mut by_lane, mut again) = (Scratch::zeros::<Square>(panels), [0.0; PANEL], 0.0);
+        let mut reaches = vec![[0.0; PANEL]; u.len() / panels];
         let mut totals = vec![[0.0; PANEL]; panels];
         for u in u.chunks(panels) {
             for (total, lanes) in totals.as_flattened_mut().iter_mut().zip(u.as_flattened()) {
@@ -61,14 +64,17 @@ impl Job for Form<'_> {
                     }
                 }
             }
+            let deviations: [f64; PANEL] = std::array::from_fn(|v| lower[i][v][v].abs().sqrt());
             lower[i].as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);
             let Aligned([sums, dots, sizes]) = &mut Aligned([BLANK; 3]);
-            for u in u.chunks(panels) {
+            let mut of_panel = [0.0; PANEL];
+            for (u, reach) in u.chunks(panels).zip(&mut reaches) {
                 let Aligned(product) = &mut Aligned(BLANK);
                 multiply::<I, true>(isa, (product, 1.0), &u[..=i], (lower, 1), &mut Ahead::default());
                 for (v, (product, u)) in product.iter().zip(&u[i]).enumerate() {
                     for lane in 0..PANEL {
-                        by_lane[lane] += product[lane] * u[lane];
+                        of_panel[lane] += product[lane] * u[lane];
+                        reach[lane] += deviations[v] * u[lane].abs();
                     }
                     // Or the compiler would share the loads and the products between the two sums.
                     let (product, u) = std::hint::black_box((product, u));
@@ -79,13 +85,18 @@ impl Job for Form<'_> {
                     }
                 }
             }
+            add_scaled(&mut by_lane, &of_panel, 1.0);
             for v in 0..PANEL {
                 let checksum = (checksums[0][v] + checksums[1][v]) + (checksums[2][v] + checksums[3][v]);
                 let missed = (checksum - folded(sums[v], |a, b| a + b)).abs();
                 again += folded(dots[v], |a, b| a + b) + 2.0 * missed * folded(sizes[v], larger);
             }
         }
-        Trace { value: 2.0 * by_lane.iter().sum::<f64>(), again: 2.0 * again, fingerprint }
+        // No entry exceeds the product of two deviations, and no term goes through more roundings than this.
+        let roundings = ((PANEL + 1) * panels + PANEL * (reaches.len() + 2)) as f64;
+        let rounding =
+            roundings * f64::EPSILON / 2.0 * crate::dot(reaches.as_flattened(), reaches.as_flattened());
+        Trace { value: 2.0 * by_lane.iter().sum::<f64>(), again: 2.0 * again, rounding, fingerprint }
     }
 }
 

@@ -80,6 +80,7 @@ impl TaskClass<1> for Patches {
                 sums.moments.add_known_trace(regression.trace);
                 sums.by_weights += regression.logdet;
                 sums.by_checksums += regression.logdet_again;
+                sums.sensitivity.add_rounding_of_trace(level, regression.rounding);
                 sums.unmatched += regression.fingerprint;
                 quads.push(regression.quads);
             }

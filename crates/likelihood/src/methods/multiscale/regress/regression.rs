@@ -36,6 +36,8 @@ pub(crate) struct Regression {
     pub logdet: f64,
     /// The same but for rounding, from the trace's [second witness](tile::Trace::again).
     pub logdet_again: f64,
+    /// The most by which the rounding of its own sums has moved the trace.
+    pub rounding: f64,
     /// Of the entries behind each quad that the trace read, if nothing has gone wrong since they were generated.
     pub fingerprint: Fingerprint,
     /// A guess at its share of `|F|^2`.
@@ -98,6 +100,7 @@ impl<'a> Regressor<'a> {
             trace: trace.value - order,
             logdet,
             logdet_again,
+            rounding: trace.rounding,
             fingerprint: trace.fingerprint,
             unexplained,
         })
