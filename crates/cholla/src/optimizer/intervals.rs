@@ -8,17 +8,19 @@ use covariance::Model;
 use tile::dot;
 
 use super::quadratic::{Quadratic, Room};
-use super::scoring::corrected;
+use super::scoring::{corrected, longest};
 use super::space::{Point, Space, moved};
 use crate::api::Error;
 
-const MOST_EVALUATIONS: usize = 15;
-/// The longest step along an axis, at first.
+const MOST_EVALUATIONS: usize = 25;
+/// The longest step along an axis.
 const RADIUS: f64 = 2.0;
 /// A step that is shorter, in squared standard errors, is the last, and is taken without an evaluation.
 const LAST_STEP: f64 = 0.01;
-/// A point that falls this much further below the floor than the last one is not stepped from.
-const FAR_BELOW: f64 = 50.0;
+/// A point whose log-likelihood is this much below what was expected halves the trust region.
+const SURPRISE: f64 = 1.0;
+/// One that is this much below is not stepped from either.
+const SHOCK: f64 = 20.0;
 
 /// The search for one end of one interval.
 #[derive(Clone, Debug)]
@@ -31,6 +33,10 @@ pub struct End {
     evaluations: usize,
     /// The last point that was stepped from.
     last: Point,
+    /// That step, its Lagrange multiplier, and the log-likelihood expected at its end.
+    step: Vec<f64>,
+    tilt: f64,
+    expected: f64,
     pub state: State,
 }
 
@@ -51,60 +57,74 @@ impl End {
     /// For the parameter of an `axis`, where the log-likelihood has fallen by `drop` from the `peak`.
     pub fn new(space: &Space, peak: &Point, axis: usize, side: f64, drop: f64) -> Self {
         let (floor, last) = (peak.value.loglik - drop, peak.clone());
-        let mut end = Self { axis, side, floor, radius: RADIUS, evaluations: 0, last, state: State::Lost };
-        end.state = end.step(space, &peak.local);
+        let (evaluations, step, tilt, expected) = Default::default();
+        let mut end = Self { axis, side, floor, radius: RADIUS, evaluations, last, step, tilt, expected, state: State::Lost };
+        end.state = end.plan(space, &peak.local);
         end
     }
 
     /// Takes the outcome of what it wanted to try.
     pub fn tell(&mut self, space: &Space, outcome: Result<Point, Error>) {
         self.evaluations += 1;
-        let lowest = self.floor.min(self.last.value.loglik) - FAR_BELOW;
-        let model = match outcome {
-            Ok(point) if point.value.loglik > lowest => {
-                let model = corrected(&point, &self.last);
-                self.last = point;
-                model
-            }
-            _ => {
-                self.radius /= 3.0;
-                self.last.local.clone()
-            }
-        };
-        self.state = self.step(space, &model);
+        let point = outcome.ok().filter(|point| point.value.loglik > self.expected - SHOCK);
+        let is_as_expected = point.as_ref().is_some_and(|point| point.value.loglik > self.expected - SURPRISE);
+        self.radius = if is_as_expected { RADIUS.min(1.5 * self.radius) } else { longest(&self.step) / 2.0 };
+        let mut model = self.last.local.clone();
+        if let Some(point) = point {
+            // What bends is the Lagrangian: the parameter is itself curved in the coordinates.
+            let curvature = corrected(&self.tilted(space, &point), &self.tilted(space, &self.last)).curvature;
+            (model, self.last) = (Quadratic { curvature, gradient: point.local.gradient.clone() }, point);
+        }
+        self.state = self.plan(space, &model);
     }
 
-    fn step(&self, space: &Space, model: &Quadratic) -> State {
-        let (x, parameter) = (&self.last.x, space.parameters()[self.axis]);
-        let needed = self.floor - self.last.value.loglik;
+    /// The direction in which the parameter moves fastest towards this end.
+    fn outward(&self, space: &Space, x: &[f64]) -> Vec<f64> {
+        let slopes: Vec<_> = space.jacobian(x).iter().map(|row| row[space.parameters()[self.axis]]).collect();
+        let length = dot(&slopes, &slopes).sqrt();
+        slopes.iter().map(|slope| self.side * slope / length).collect()
+    }
+
+    fn tilted(&self, space: &Space, point: &Point) -> Point {
+        let mut point = point.clone();
+        point.local.gradient = moved(&point.local.gradient, &self.outward(space, &point.x), self.tilt);
+        point
+    }
+
+    fn plan(&mut self, space: &Space, model: &Quadratic) -> State {
+        let (x, needed) = (&self.last.x, self.floor - self.last.value.loglik);
         if needed <= 0.0 && space.bound(x, self.axis) == Some(self.side) {
             return State::Open;
         }
-        let outward: Vec<_> = space.jacobian(x).iter().map(|row| self.side * row[parameter]).collect();
-        let step = furthest(model, &outward, needed, &space.room(x, self.radius));
-        let next = space.model(&moved(x, &step, 1.0));
-        let is_on_floor = (model.gain(&step) - needed).abs() < LAST_STEP;
-        if is_on_floor && model.squared_length(&step) < LAST_STEP && self.evaluations > 0 {
-            State::Found(next.values()[parameter])
-        } else if self.evaluations < MOST_EVALUATIONS && next.validate().is_ok() {
-            State::Try(next)
-        } else {
-            State::Lost
+        let outward = self.outward(space, x);
+        let (whole, _) = furthest(model, &outward, needed, &space.room(x, RADIUS));
+        let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP;
+        if is_on_floor && model.squared_length(&whole) < LAST_STEP && self.evaluations > 0 {
+            return State::Found(space.model(&moved(x, &whole, 1.0)).values()[space.parameters()[self.axis]]);
         }
+        // A step that turns back has overshot.
+        if model.product(&whole, &self.step) < 0.0 {
+            self.radius = self.radius.min(longest(&self.step) / 2.0);
+        }
+        (self.step, self.tilt) = furthest(model, &outward, needed, &space.room(x, self.radius));
+        self.expected = self.last.value.loglik + model.gain(&self.step);
+        let next = space.model(&moved(x, &self.step, 1.0));
+        if self.evaluations < MOST_EVALUATIONS && next.validate().is_ok() { State::Try(next) } else { State::Lost }
     }
 }
 
 /// The step that goes furthest `outward` and still gains what is `needed`; or the best step, if none gains that much.
-/// It is the best step of the model tilted by a Lagrange multiplier, whose logarithm is found by bisection.
-fn furthest(model: &Quadratic, outward: &[f64], needed: f64, room: &Room) -> Vec<f64> {
-    let length = dot(outward, outward).sqrt();
-    let step = |log_tilt: f64| {
-        let gradient = moved(&model.gradient, outward, libm::exp(log_tilt) / length);
+/// It is the best step of the model tilted by a Lagrange multiplier, which is found by bisection and returned too.
+fn furthest(model: &Quadratic, outward: &[f64], needed: f64, room: &Room) -> (Vec<f64>, f64) {
+    let step = |tilt: f64| {
+        let gradient = moved(&model.gradient, outward, tilt);
         Quadratic { gradient, curvature: model.curvature.clone() }.best_step(room)
     };
     let halve = |(low, high): (f64, f64), _| {
-        let middle = (low + high) / 2.0;
+        let middle = (low * high).sqrt();
         if model.gain(&step(middle)) > needed { (middle, high) } else { (low, middle) }
     };
-    step((0..40).fold((-15.0, 15.0), halve).0)
+    let tilt = (0..40).fold((1e-6, 1e6), halve).0;
+    // If the room ends first, the multiplier says nothing.
+    (step(tilt), if tilt < 1e5 { tilt } else { 0.0 })
 }

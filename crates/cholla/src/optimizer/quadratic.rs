@@ -25,7 +25,12 @@ impl Quadratic {
 
     /// In standard errors.
     pub fn squared_length(&self, step: &[f64]) -> f64 {
-        dot(&self.times(step), step)
+        self.product(step, step)
+    }
+
+    /// The inner product that goes with that length.
+    pub fn product(&self, a: &[f64], b: &[f64]) -> f64 {
+        dot(&self.times(a), b)
     }
 
     fn times(&self, step: &[f64]) -> Vec<f64> {

@@ -76,7 +76,12 @@ impl Climb {
         self.next = match outcome {
             Ok(value) => {
                 let factor = self.space.scale.best_factor(&value.model, value.quadratic);
-                self.after(self.space.point(self.space.scale.times(value, factor)))
+                let value = self.space.scale.times(value, factor);
+                if self.best.as_ref().is_none_or(|best| value.loglik > best.value.loglik) {
+                    self.space.centre_on(&value.model);
+                    self.best = self.best.take().map(|best| self.space.point(best.value));
+                }
+                self.after(self.space.point(value))
             }
             Err(error) => {
                 self.refusals.push(error);
@@ -164,6 +169,7 @@ pub fn corrected(point: &Point, other: &Point) -> Quadratic {
     model
 }
 
-fn longest(step: &[f64]) -> f64 {
+/// Along any one axis.
+pub fn longest(step: &[f64]) -> f64 {
     step.iter().fold(0.0, |most, along| along.abs().max(most))
 }

@@ -1,9 +1,9 @@
 //! The coordinates that the optimizer moves in, chosen to make the likelihood nearly quadratic.
 //!
-//! The data pin down the field's spectral density at the scale of the sites' spacing, almost regardless of the other
+//! The data pin down the field's spectral density at the finest scale that they resolve, almost regardless of the other
 //! parameters, whereas the variance bends along a narrow ridge with them. So the coordinates are the logarithm of that
 //! density (the *amplitude*), that of the range, each shape parameter on its own scale, and the logarithm of the
-//! nugget over the density (the *noise*).
+//! nugget over the density (the *noise*). The finest scale is the sites' spacing, or where noise drowns the field.
 //!
 //! `libm` gives the same bits on every machine, which the platform's functions do not.
 
@@ -23,6 +23,8 @@ const LOG_SHAPE_WEIGHT: f64 = 2.0;
 const PLAIN_SHAPE_LENGTH: f64 = 4.0;
 /// Added under the noise's logarithm, so that no noise is a few steps away and not at infinity.
 const NOISE_OFFSET: f64 = 0.1;
+/// On evenly scattered sites, the field is as strong as the nugget at the frequency where the noise is this.
+const DROWNING_NOISE: f64 = 11.0;
 const FIRST_NOISE: f64 = 0.5;
 const MOST_LOG_NOISE: f64 = 30.0;
 /// The least nugget over variance that is tried, which keeps the matrix positive definite.
@@ -40,6 +42,8 @@ pub struct Space {
     pub scale: Scale,
     axes: Vec<Axis>,
     spacing: f64,
+    /// The square of the frequency at which the density is taken, in units of one over two spacings. At most 1.
+    pivot: f64,
 }
 
 /// The coordinate that stands for one free parameter.
@@ -89,7 +93,7 @@ impl Space {
         guess.validate().map_err(invalid)?;
 
         let scale = Scale::new(options, scales.sites);
-        let mut space = Self { guess, scale, axes: Vec::new(), spacing: scales.spacing };
+        let mut space = Self { guess, scale, axes: Vec::new(), spacing: scales.spacing, pivot: 1.0 };
         if fixed.get("nugget").or(start.get("nugget")).is_none() {
             space.guess = guess.with("nugget", FIRST_NOISE * guess.variance() * space.noise_unit(&guess));
         }
@@ -110,6 +114,13 @@ impl Space {
             space.axes.push(Axis { parameter, role, lower, upper });
         }
         Ok(space)
+    }
+
+    /// Suits the coordinates to the neighbourhood of a model. Earlier coordinates then mean nothing.
+    pub fn centre_on(&mut self, model: &Model) {
+        let (smoothness, square) = self.spectrum(model);
+        let at_zero = DROWNING_NOISE * smoothness * square * model.variance() / model.nugget();
+        self.pivot = ((pow(at_zero, 1.0 / (smoothness + 1.0)) - 1.0) / square).clamp(0.0, 1.0);
     }
 
     /// The place in the model of each axis's parameter. These are all that are not fixed.
@@ -200,13 +211,16 @@ impl Space {
         Point { x, value, local }
     }
 
-    /// The spectral density in the plane of the Matérn that is most like the model, over its variance and up to a
-    /// constant, at the frequency of two spacings.
+    /// The smoothness of the Matérn that is most like the model, and the square of its range in units of two spacings.
+    fn spectrum(&self, model: &Model) -> (f64, f64) {
+        let range = model.range() / (2.0 * self.spacing);
+        (model.family().smoothness(model.shape()), range * range)
+    }
+
+    /// That Matérn's spectral density in the plane at the pivot, over its variance and up to a constant.
     fn density(&self, model: &Model) -> f64 {
-        let smoothness = model.family().smoothness(model.shape());
-        let frequency = model.range() / (2.0 * self.spacing);
-        let square = frequency * frequency;
-        (smoothness * square * pow(1.0 + square, -(smoothness + 1.0))).max(1e-200)
+        let (smoothness, square) = self.spectrum(model);
+        (smoothness * square * pow(1.0 + square * self.pivot, -(smoothness + 1.0))).max(1e-200)
     }
 
     /// The nugget over the variance that a noise of one adds.
