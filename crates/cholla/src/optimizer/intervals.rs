@@ -58,7 +58,18 @@ impl End {
     pub fn new(space: &Space, peak: &Point, axis: usize, side: f64, drop: f64) -> Self {
         let (floor, last) = (peak.value.loglik - drop, peak.clone());
         let (evaluations, step, tilt, expected) = Default::default();
-        let mut end = Self { axis, side, floor, radius: RADIUS, evaluations, last, step, tilt, expected, state: State::Lost };
+        let mut end = Self {
+            axis,
+            side,
+            floor,
+            radius: RADIUS,
+            evaluations,
+            last,
+            step,
+            tilt,
+            expected,
+            state: State::Lost,
+        };
         end.state = end.plan(space, &peak.local);
         end
     }
@@ -67,12 +78,15 @@ impl End {
     pub fn tell(&mut self, space: &Space, outcome: Result<Point, Error>) {
         self.evaluations += 1;
         let point = outcome.ok().filter(|point| point.value.loglik > self.expected - SHOCK);
-        let is_as_expected = point.as_ref().is_some_and(|point| point.value.loglik > self.expected - SURPRISE);
+        let is_as_expected =
+            point.as_ref().is_some_and(|point| point.value.loglik > self.expected - SURPRISE);
         self.radius = if is_as_expected { RADIUS.min(1.5 * self.radius) } else { longest(&self.step) / 2.0 };
         let mut model = self.last.local.clone();
         if let Some(point) = point {
             // What bends is the Lagrangian: the parameter is itself curved in the coordinates.
-            let curvature = corrected(&self.tilted(space, &point), &self.tilted(space, &self.last)).curvature;
+            let curvature =
+                corrected(point.local.clone(), &self.tilted(space, &point), &self.tilted(space, &self.last))
+                    .curvature;
             (model, self.last) = (Quadratic { curvature, gradient: point.local.gradient.clone() }, point);
         }
         self.state = self.plan(space, &model);
@@ -109,7 +123,11 @@ impl End {
         (self.step, self.tilt) = furthest(model, &outward, needed, &space.room(x, self.radius));
         self.expected = self.last.value.loglik + model.gain(&self.step);
         let next = space.model(&moved(x, &self.step, 1.0));
-        if self.evaluations < MOST_EVALUATIONS && next.validate().is_ok() { State::Try(next) } else { State::Lost }
+        if self.evaluations < MOST_EVALUATIONS && next.validate().is_ok() {
+            State::Try(next)
+        } else {
+            State::Lost
+        }
     }
 }
 

@@ -39,9 +39,16 @@ impl Quadratic {
 
     /// Multiplies the curvature along `step` by `factor`, and keeps that of the directions conjugate to it.
     pub fn stiffen(&mut self, step: &[f64], factor: f64) {
-        let (image, length) = (self.times(step), self.squared_length(step));
-        for (row, a) in self.curvature.iter_mut().zip(&image) {
-            row.iter_mut().zip(&image).for_each(|(entry, b)| *entry += (factor - 1.0) * a * b / length);
+        self.update(step, &self.times(step).iter().map(|entry| factor * entry).collect::<Vec<_>>());
+    }
+
+    /// The BFGS update, after which the gradient falls by `change` over `step`.
+    pub fn update(&mut self, step: &[f64], change: &[f64]) {
+        for (vector, sign) in [(self.times(step), -1.0), (change.to_vec(), 1.0)] {
+            let weight = sign / dot(&vector, step);
+            for (row, a) in self.curvature.iter_mut().zip(&vector) {
+                row.iter_mut().zip(&vector).for_each(|(entry, b)| *entry += weight * a * b);
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Safeguarded Fisher scoring: the climb to the maximum of one space. See `journal/scoring.md`.
 //!
 //! Each step maximizes a quadratic model within the bounds and a trust region. The model's curvature is Fisher's
-//! information, corrected along the last step by what the gradient did there. The climb ends when the model
+//! information, corrected by what the gradient did on the last few steps. The climb ends when the model
 //! predicts too little gain.
 
 use covariance::Model;
@@ -18,6 +18,10 @@ const RADIUS: (f64, f64) = (1.5, 6.0);
 const MOST_CORRECTION: f64 = 8.0;
 /// A step that is shorter, in squared standard errors, shows more of the gradient's errors than of the curvature.
 const SHORTEST_SECANT: f64 = 1e-3;
+/// Within this many squared standard errors, the log-likelihood is taken to be a quadratic.
+const NEAR: f64 = 16.0;
+/// How many earlier points correct the curvature.
+const MEMORY: usize = 5;
 /// So many refusals mean a wall, which it is dear to creep up to.
 const MOST_REFUSALS: usize = 6;
 /// So many steps in a row that gain nothing mean that the model is no guide.
@@ -33,6 +37,8 @@ pub struct Climb {
     /// It ends when the predicted gain in log-likelihood is below this.
     tolerance: f64,
     best: Option<Point>,
+    /// The last few values, oldest first.
+    seen: Vec<Value>,
     radius: f64,
     /// Steps since the best point was found.
     setbacks: usize,
@@ -54,7 +60,17 @@ pub enum Next {
 impl Climb {
     pub fn new(space: Space, start: Model, tolerance: f64) -> Self {
         let (best, refusals, next) = (None, Vec::new(), Next::Try(start));
-        Self { space, start, tolerance, best, radius: RADIUS.0, setbacks: 0, refusals, next }
+        Self {
+            space,
+            start,
+            tolerance,
+            best,
+            seen: Vec::new(),
+            radius: RADIUS.0,
+            setbacks: 0,
+            refusals,
+            next,
+        }
     }
 
     pub fn next(&self) -> &Next {
@@ -81,6 +97,8 @@ impl Climb {
                     self.space.centre_on(&value.model);
                     self.best = self.best.take().map(|best| self.space.point(best.value));
                 }
+                self.seen.drain(..self.seen.len().saturating_sub(MEMORY));
+                self.seen.push(value.clone());
                 self.after(self.space.point(value))
             }
             Err(error) => {
@@ -99,28 +117,36 @@ impl Climb {
                 self.radius = self.radius.max(2.0 * length).min(RADIUS.1);
             }
             self.setbacks = 0;
-            return self.step_from(corrected(&point, &best), point);
+            return self.step_from(self.model_at(&point), point);
         }
         self.setbacks += 1;
+        if is_near(&best, &point) && self.setbacks <= 2 {
+            return self.step_from(self.model_at(&best), best);
+        }
         // A straight step leaves a curved ridge. The point may then be lower, and yet be one step from a higher one.
-        let model = corrected(&point, &best);
+        let model = self.model_at(&point);
         let back = model.best_step(&self.space.room(&point.x, length / 2.0));
         let is_beside_ridge = self.setbacks == 1 && gained + model.gain(&back) > best.local.gain(&step) / 4.0;
         let slope = dot(&best.local.gradient, &step);
         // The peak of the parabola through both values.
         let share = slope / (2.0 * (slope - gained));
-        if slope * share / 2.0 < self.tolerance && length > 0.0 {
-            let model = corrected(&best, &point);
-            if let peak @ Next::Peak(_) = self.step_from(model, best.clone()) {
-                return peak;
-            }
-        }
         let next = match is_beside_ridge {
             true => Next::Try(self.space.model(&moved(&point.x, &back, 1.0))),
             false => self.backtrack(&best, &step, if share > 0.1 { share } else { 0.1 }),
         };
         self.best = Some(best);
         next
+    }
+
+    /// As [`corrected`], by each near point in turn, or by the last other one if none is near.
+    fn model_at(&self, point: &Point) -> Quadratic {
+        let others = self.seen.iter().filter(|value| value.model != point.value.model);
+        let (mut near, mut far): (Vec<_>, Vec<_>) =
+            others.map(|value| self.space.point(value.clone())).partition(|other| is_near(point, other));
+        if near.is_empty() {
+            near.extend(far.pop());
+        }
+        near.iter().fold(point.local.clone(), |model, other| corrected(model, point, other))
     }
 
     fn step_from(&mut self, model: Quadratic, point: Point) -> Next {
@@ -157,16 +183,28 @@ impl Climb {
     }
 }
 
-/// The model at `point`, with its curvature towards `other` as their gradients show it. Where the covariance does not
-/// suit the data, or hardly shows in them, Fisher's information can be far from the true curvature.
-pub fn corrected(point: &Point, other: &Point) -> Quadratic {
-    let (step, mut model) = (moved(&point.x, &other.x, -1.0), point.local.clone());
-    let seen = dot(&other.local.gradient, &step) - dot(&point.local.gradient, &step);
-    let expected = (model.squared_length(&step) + other.local.squared_length(&step)) / 2.0;
-    if model.squared_length(&step) > SHORTEST_SECANT {
-        model.stiffen(&step, (seen / expected).clamp(1.0 / MOST_CORRECTION, MOST_CORRECTION));
+/// Corrects a model at `point` by the change in the gradient from `other`. Where the covariance does not suit the data,
+/// or hardly shows in them, Fisher's information can be far from the true curvature. From a near point the whole change
+/// is believed, and from a far one only its part along the step.
+pub fn corrected(mut model: Quadratic, point: &Point, other: &Point) -> Quadratic {
+    let step = moved(&point.x, &other.x, -1.0);
+    let change = moved(&other.local.gradient, &point.local.gradient, -1.0);
+    let expected = (point.local.squared_length(&step) + other.local.squared_length(&step)) / 2.0;
+    let (ratio, believed) = (dot(&change, &step) / expected, 1.0 / MOST_CORRECTION..=MOST_CORRECTION);
+    if model.squared_length(&step) <= SHORTEST_SECANT {
+        return model;
+    } else if is_near(point, other) && believed.contains(&ratio) {
+        model.update(&step, &change);
+    } else {
+        let wanted = ratio.clamp(*believed.start(), *believed.end()) * point.local.squared_length(&step);
+        model.stiffen(&step, wanted / model.squared_length(&step));
     }
     model
+}
+
+fn is_near(a: &Point, b: &Point) -> bool {
+    let step = moved(&a.x, &b.x, -1.0);
+    a.local.squared_length(&step).max(b.local.squared_length(&step)) < NEAR && longest(&step) < RADIUS.0 / 3.0
 }
 
 /// Along any one axis.
