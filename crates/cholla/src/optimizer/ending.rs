@@ -105,7 +105,7 @@ impl Ending {
         let both_ends = |axis| [-1.0, 1.0].map(|side| End::new(space, best, axis, side, drop));
         self.ends = options.intervals.iter().filter_map(axis).flat_map(both_ends).collect();
         self.test = hypothesis(options, scales).ok().filter(|_| !options.test.is_empty()).map(|mut space| {
-            space.centre_on(&best.value.model);
+            space.centre_on(&best.value);
             let start = space.nearest(&best.value.model);
             (Climb::new(space, start, TOLERANCE), 0)
         });

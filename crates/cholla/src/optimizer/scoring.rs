@@ -16,6 +16,8 @@ use crate::api::Error;
 const RADIUS: (f64, f64) = (1.5, 6.0);
 /// The curvature seen along a step is believed only within this factor of Fisher's.
 const MOST_CORRECTION: f64 = 8.0;
+/// A far point may make the next step at most twice as long, as the log-likelihood need not be concave between them.
+const LEAST_FROM_AFAR: f64 = 0.5;
 /// A step that is shorter, in squared standard errors, shows more of the gradient's errors than of the curvature.
 const SHORTEST_SECANT: f64 = 1e-3;
 /// Within this many squared standard errors, the log-likelihood is taken to be a quadratic.
@@ -25,7 +27,7 @@ const MEMORY: usize = 5;
 /// So many refusals mean a wall, which it is dear to creep up to.
 const MOST_REFUSALS: usize = 6;
 /// So many steps in a row that gain nothing mean that the model is no guide.
-const MOST_SETBACKS: usize = 5;
+const MOST_SETBACKS: usize = 7;
 /// Where to try when the start is refused: these shares of the way to the plain guess, with this factor on its nugget.
 const RETREATS: [(f64, f64); 3] = [(0.25, 1.0), (1.0, 1.0), (1.0, 1e3)];
 
@@ -94,7 +96,7 @@ impl Climb {
                 let factor = self.space.scale.best_factor(&value.model, value.quadratic);
                 let value = self.space.scale.times(value, factor);
                 if self.best.as_ref().is_none_or(|best| value.loglik > best.value.loglik) {
-                    self.space.centre_on(&value.model);
+                    self.space.centre_on(&value);
                     self.best = self.best.take().map(|best| self.space.point(best.value));
                 }
                 self.seen.drain(..self.seen.len().saturating_sub(MEMORY));
@@ -123,16 +125,19 @@ impl Climb {
         if is_near(&best, &point) && self.setbacks <= 2 {
             return self.step_from(self.model_at(&best), best);
         }
-        // A straight step leaves a curved ridge. The point may then be lower, and yet be one step from a higher one.
-        let model = self.model_at(&point);
-        let back = model.best_step(&self.space.room(&point.x, length / 2.0));
-        let is_beside_ridge = self.setbacks == 1 && gained + model.gain(&back) > best.local.gain(&step) / 4.0;
-        let slope = dot(&best.local.gradient, &step);
-        // The peak of the parabola through both values.
-        let share = slope / (2.0 * (slope - gained));
-        let next = match is_beside_ridge {
-            true => Next::Try(self.space.model(&moved(&point.x, &back, 1.0))),
-            false => self.backtrack(&best, &step, if share > 0.1 { share } else { 0.1 }),
+        let next = if self.setbacks > 1 {
+            // The last point may not have been on a line of ascent. Plain scoring is.
+            let step = best.local.best_step(&self.space.room(&best.x, self.radius));
+            self.backtrack(&best, &step, (1..self.setbacks).fold(1.0, |share, _| share / 3.0))
+        } else {
+            // A straight step leaves a curved ridge. The point may then be lower, and yet one step from a higher one.
+            let back = point.local.best_step(&self.space.room(&point.x, length / 2.0));
+            let slope = dot(&best.local.gradient, &step);
+            match gained + point.local.gain(&back) > best.local.gain(&step) / 4.0 {
+                true => self.attempt(&moved(&point.x, &back, 1.0)),
+                // To the peak of the parabola through both values.
+                false => self.backtrack(&best, &step, f64::max(0.1, slope / (2.0 * (slope - gained)))),
+            }
         };
         self.best = Some(best);
         next
@@ -193,13 +198,22 @@ pub fn corrected(mut model: Quadratic, point: &Point, other: &Point) -> Quadrati
     let (ratio, believed) = (dot(&change, &step) / expected, 1.0 / MOST_CORRECTION..=MOST_CORRECTION);
     if model.squared_length(&step) <= SHORTEST_SECANT {
         return model;
-    } else if is_near(point, other) && believed.contains(&ratio) {
+    } else if is_near(point, other) && believed.contains(&ratio) && is_plausible(&point.local, &step, &change)
+    {
         model.update(&step, &change);
     } else {
-        let wanted = ratio.clamp(*believed.start(), *believed.end()) * point.local.squared_length(&step);
+        let least = if is_near(point, other) { *believed.start() } else { LEAST_FROM_AFAR };
+        let wanted = ratio.clamp(least, MOST_CORRECTION) * point.local.squared_length(&step);
         model.stiffen(&step, wanted / model.squared_length(&step));
     }
     model
+}
+
+/// Whether a curvature within the believed factor of this one could give that change. Across a narrow ridge that
+/// bends, the gradient changes by far more.
+fn is_plausible(model: &Quadratic, step: &[f64], change: &[f64]) -> bool {
+    let whitened = model.factor(&Vec::from_iter(0..step.len())).map(|factor| factor.forward(change.to_vec()));
+    whitened.is_some_and(|it| dot(&it, &it) < MOST_CORRECTION * dot(change, step))
 }
 
 fn is_near(a: &Point, b: &Point) -> bool {

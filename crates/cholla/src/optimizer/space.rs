@@ -3,7 +3,7 @@
 //! The data pin down the field's spectral density at the finest scale that they resolve, almost regardless of the other
 //! parameters, whereas the variance bends along a narrow ridge with them. So the coordinates are the logarithm of that
 //! density (the *amplitude*), that of the range, each shape parameter on its own scale, and the logarithm of the
-//! nugget over the density (the *noise*). The finest scale is the sites' spacing, or where noise drowns the field.
+//! nugget plus an offset. The finest scale and the offset are [chosen afresh](Space::centre_on) at each best point.
 //!
 //! `libm` gives the same bits on every machine, which the platform's functions do not.
 
@@ -21,12 +21,12 @@ const LONGEST_RANGE: f64 = 1e6;
 const LOG_SHAPE_WEIGHT: f64 = 2.0;
 /// The length of the axis of a shape that is searched on its own scale.
 const PLAIN_SHAPE_LENGTH: f64 = 4.0;
-/// Added under the noise's logarithm, so that no noise is a few steps away and not at infinity.
-const NOISE_OFFSET: f64 = 0.1;
-/// On evenly scattered sites, the field is as strong as the nugget at the frequency where the noise is this.
+/// On evenly scattered sites, the field is as strong as the nugget where that is this many times the density.
 const DROWNING_NOISE: f64 = 11.0;
+/// The first guess at the nugget, in the same units. The first offset is a fifth of it.
 const FIRST_NOISE: f64 = 0.5;
-const MOST_LOG_NOISE: f64 = 30.0;
+/// The offset is at least this share of the nugget, so that no nugget is a few steps away and not at infinity.
+const LEAST_OFFSET: f64 = 0.01;
 /// The least nugget over variance that is tried, which keeps the matrix positive definite.
 const LEAST_RATIO: f64 = 1e-8;
 /// Within the domain of a variance, with room for an evaluation at another scale.
@@ -53,6 +53,7 @@ struct Axis {
     parameter: usize,
     /// A shape's interval is stretched to hold the start.
     role: Role,
+    /// For the nugget, this is the logarithm of the offset.
     lower: f64,
     upper: f64,
 }
@@ -94,8 +95,9 @@ impl Space {
 
         let scale = Scale::new(options, scales.sites);
         let mut space = Self { guess, scale, axes: Vec::new(), spacing: scales.spacing, pivot: 1.0 };
+        let nugget = guess.variance() * (FIRST_NOISE * space.density(&guess)).max(10.0 * LEAST_RATIO);
         if fixed.get("nugget").or(start.get("nugget")).is_none() {
-            space.guess = guess.with("nugget", FIRST_NOISE * guess.variance() * space.noise_unit(&guess));
+            space.guess = guess.with("nugget", nugget);
         }
         let all = guess.parameters().zip(guess.values()).enumerate();
         for (parameter, (its, &value)) in all.filter(|(_, (its, _))| fixed.get(its.name).is_none()) {
@@ -109,15 +111,24 @@ impl Space {
                     let it = Search { least: it.least.min(value), most: it.most.max(value), ..it };
                     (Role::Shape(it), [it.least, it.most].map(|end| weight(it) * it.transform.forward(end)))
                 }
-                Role::Nugget => (its.role, [log(NOISE_OFFSET), MOST_LOG_NOISE]),
+                Role::Nugget => (its.role, [log(nugget / 5.0), f64::INFINITY]),
             };
             space.axes.push(Axis { parameter, role, lower, upper });
         }
         Ok(space)
     }
 
-    /// Suits the coordinates to the neighbourhood of a model. Earlier coordinates then mean nothing.
-    pub fn centre_on(&mut self, model: &Model) {
+    /// Suits the coordinates to the neighbourhood of a value. Earlier coordinates then mean nothing.
+    ///
+    /// The finest scale is that of the sites' spacing, or where the nugget drowns the field. The nugget plus its offset
+    /// is `tr Q / tr Q^2`, for the inverse matrix `Q`: the variance of those contrasts that tell about the nugget.
+    pub fn centre_on(&mut self, Value { model, gradient, .. }: &Value) {
+        if let Some(axis) = self.axes.iter_mut().find(|axis| axis.role == Role::Nugget) {
+            let at = gradient.parameters.iter().position(|&it| it == axis.parameter).expect("it is free");
+            let offset = gradient.of_logdet[at] / (2.0 * gradient.information[at][at]) - excess(model);
+            let offset = offset.max(LEAST_OFFSET * model.nugget()).min(model.variance() + model.nugget());
+            axis.lower = log(offset);
+        }
         let (smoothness, square) = self.spectrum(model);
         let at_zero = DROWNING_NOISE * smoothness * square * model.variance() / model.nugget();
         self.pivot = ((pow(at_zero, 1.0 / (smoothness + 1.0)) - 1.0) / square).clamp(0.0, 1.0);
@@ -141,8 +152,8 @@ impl Space {
                 Role::Range => exp(x),
                 Role::Shape(it) => it.transform.inverse(x / weight(it)).clamp(it.least, it.most),
                 Role::Nugget => {
-                    let noise = NOISE_OFFSET * libm::expm1(x - axis.lower).max(0.0);
-                    (model.variance() * (LEAST_RATIO + noise * self.noise_unit(&model))).min(VARIANCES.1)
+                    let excess = exp(axis.lower) * libm::expm1(x - axis.lower).max(0.0);
+                    (LEAST_RATIO * model.variance() + excess).min(VARIANCES.1)
                 }
             };
         }
@@ -157,9 +168,7 @@ impl Space {
                 Role::Variance => log(value * self.density(model)),
                 Role::Range => log(value),
                 Role::Shape(it) => weight(it) * it.transform.forward(value),
-                Role::Nugget => {
-                    log(NOISE_OFFSET + (value / model.variance() - LEAST_RATIO) / self.noise_unit(model))
-                }
+                Role::Nugget => axis.lower + libm::log1p(excess(model).max(0.0) / exp(axis.lower)),
             };
             x.max(axis.lower).min(axis.upper)
         };
@@ -223,11 +232,6 @@ impl Space {
         (smoothness * square * pow(1.0 + square * self.pivot, -(smoothness + 1.0))).max(1e-200)
     }
 
-    /// The nugget over the variance that a noise of one adds.
-    fn noise_unit(&self, model: &Model) -> f64 {
-        self.density(model) + LEAST_RATIO / NOISE_OFFSET
-    }
-
     /// Which bound of an axis `x` is on: -1 for the lower, 1 for the upper, or neither.
     pub fn bound(&self, x: &[f64], axis: usize) -> Option<f64> {
         const ROUNDING: f64 = 1e-12;
@@ -242,8 +246,7 @@ impl Space {
             let meaning = match axis.role {
                 Role::Range if is_low => ": the sites look uncorrelated",
                 Role::Range => ": the data may have a trend or an offset",
-                Role::Nugget if is_low => ": the data show no measurement error, or repeat rows",
-                Role::Nugget => ": the data look like pure noise",
+                Role::Nugget => ": the data show no measurement error, or repeat rows",
                 Role::Variance | Role::Shape(_) => "",
             };
             let (name, end) =
@@ -252,6 +255,11 @@ impl Space {
         };
         self.axes.iter().enumerate().filter_map(warning).collect()
     }
+}
+
+/// Of the nugget over the least that is tried.
+fn excess(model: &Model) -> f64 {
+    model.nugget() - LEAST_RATIO * model.variance()
 }
 
 /// `x + share * step`.
