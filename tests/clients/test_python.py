@@ -163,6 +163,13 @@ def test_the_wheel_brings_its_program_and_a_killed_session_leaves_nothing(run, t
     wait_until(lambda: not any(scratch.iterdir()), "the cluster to vanish")
 
 
+def test_either_product_can_be_asked_for(survey, fit, connection):
+    for product in "every_entry", "far_field":
+        options = {"method": "multiscale", "product": product, "cluster": connection}
+        evaluation = cholla.Model(survey, covariates=["height", "slope"], **options).evaluate(fit.parameters)
+        assert evaluation.report["product"] == product and evaluation.loglik == pytest.approx(fit.loglik, rel=2e-8)
+
+
 def test_either_method_gives_the_same_fit_which_predicts_after_it_is_deleted(survey, fit, connection):
     model = cholla.Model(survey, covariates=["height", "slope"], method="multiscale", cluster=connection)
     evaluation = model.evaluate(fit.parameters)

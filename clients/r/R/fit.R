@@ -26,6 +26,8 @@
 #' @param precision Both keep the log-likelihood to 1e-8, but `"double"` suits finite differences better.
 #' @param method What to try first, `"cholesky"` or `"multiscale"`; by default the latter for a large dataset. Both keep
 #'   the log-likelihood to 1e-8. Prediction and `precision = "double"` always use the whole Cholesky factor.
+#' @param product How the multiscale method's check multiplies by the covariance matrix, `"far_field"` or
+#'   `"every_entry"`; by default the cheaper. The latter interpolates nothing, and takes time quadratic in the sites.
 #' @param covariance The field's covariance, by a name that `cholla covariances` lists at the shell.
 #' @param cluster See [cholla_connect()].
 #' @param progress Show how the work advances.
@@ -39,7 +41,8 @@
 cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE, fixed = NULL, start = NULL,
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
-                   information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL) {
+                   information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
+                   product = NULL) {
   model <- new_model(formula, data, coords, geographic, reml, crs)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
@@ -48,7 +51,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     fixed = some_parameters(fixed, covariance), start = some_parameters(start, covariance),
     standard_errors = standard_errors, max_evaluations = max_evaluations, precision = match.arg(precision),
     method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),
-    level = level, test = some_parameters(test, covariance)
+    level = level, test = some_parameters(test, covariance), product = as_product(product)
   )
   fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = optimize))
   fit <- follow(cluster, fit, progress)
@@ -82,6 +85,8 @@ cholla_delete <- function(object, cluster = NULL) {
 }
 
 as_method <- function(method) if (!is.null(method)) match.arg(method, c("cholesky", "multiscale"))
+
+as_product <- function(product) if (!is.null(product)) match.arg(product, c("far_field", "every_entry"))
 
 follow <- function(cluster, fit, progress) {
   path <- paste0("/v1/fits/", fit$id)

@@ -20,8 +20,9 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' @export
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
-                              covariance = "matern", crs = NULL) {
+                              covariance = "matern", crs = NULL, product = NULL) {
   method <- as_method(method)
+  product <- as_product(product)
   precision <- match.arg(precision)
   model <- new_model(formula, data, coords, geographic, reml, crs)
   if (is.null(cluster)) cluster <- default_cluster()
@@ -33,7 +34,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
     requests <- lapply(inside, function(row) {
       list(
         covariance = covariance$name, parameters = as.list(points[row, ]), mean = model[["mean"]],
-        precision = precision, method = method, gradient = gradient
+        precision = precision, method = method, product = product, gradient = gradient
       )
     })
     value <- function(evaluation) {

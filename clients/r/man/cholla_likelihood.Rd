@@ -14,7 +14,8 @@ cholla_likelihood(
   cluster = NULL,
   method = NULL,
   covariance = "matern",
-  crs = NULL
+  crs = NULL,
+  product = NULL
 )
 }
 \arguments{
@@ -36,6 +37,9 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 
 \item{method}{What to try first, \code{"cholesky"} or \code{"multiscale"}; by default the latter for a large dataset. Both keep
 the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always use the whole Cholesky factor.}
+
+\item{product}{How the multiscale method's check multiplies by the covariance matrix, \code{"far_field"} or
+\code{"every_entry"}; by default the cheaper. The latter interpolates nothing, and takes time quadratic in the sites.}
 
 \item{covariance}{The field's covariance, by a name that \verb{cholla covariances} lists at the shell.}
 

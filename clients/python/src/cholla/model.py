@@ -20,7 +20,7 @@ from .data import Data, choose_terms, prepare
 from .fit import Fit
 from .placement import Placement, Ticket
 from .prediction import Prediction
-from .records import Estimates, Evaluation, Information, Method, Precision
+from .records import Estimates, Evaluation, Information, Method, Precision, Product
 from .series import progress_bar
 from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic
 from .sources import Source, Table
@@ -46,6 +46,7 @@ class Spec:
     precision: Precision
     method: Method | None
     dropped: int
+    product: Product | None = None
 
 
 class Model:
@@ -67,6 +68,8 @@ class Model:
         precision: Both keep the log-likelihood to 1e-8, but "double" suits finite differences better.
         method: What to try first; by default "multiscale" for a large dataset. Both keep the log-likelihood to 1e-8.
             Prediction and `precision="double"` always use "cholesky", the whole factor, which is much slower there.
+        product: How the multiscale method's check multiplies by the covariance matrix; by default the cheaper.
+            "every_entry" interpolates nothing, and takes time quadratic in the sites.
         cluster: By default the one in $CHOLLA_SERVER, or else one started on this machine.
     """
 
@@ -85,6 +88,7 @@ class Model:
         reml: bool = False,
         precision: Precision = "mixed",
         method: Method | None = None,
+        product: Product | None = None,
         cluster: Cluster | None = None,
     ) -> None:
         source = sources.read(data)
@@ -94,7 +98,8 @@ class Model:
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}")
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
         value, dropped = terms.response[0] if value is None else value, len(source.frame) - len(prepared.frame)
-        self._set_up(prepared, Spec(value, listed, intercept, described, reml, precision, method, dropped), cluster)
+        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product)
+        self._set_up(prepared, spec, cluster)
 
     @classmethod
     def _assemble(cls, data: Data, spec: Spec, cluster: Cluster | None) -> Self:
@@ -110,7 +115,7 @@ class Model:
             data.axes.geographic,
             data.axes.crs,
         )
-        self.reml, self.precision, self.method = spec.reml, spec.precision, spec.method
+        self.reml, self.precision, self.method, self.product = spec.reml, spec.precision, spec.method, spec.product
         self.covariance = Covariance(spec.covariance)
         self.coefficient_names = ["intercept"] * data.terms.intercept + data.covariates
         mean = {"intercept": data.terms.intercept, "covariates": data.sent_covariates, "reml": spec.reml}
@@ -280,6 +285,7 @@ class Model:
             "max_evaluations": max_evaluations,
             "precision": self.precision,
             "method": self.method,
+            "product": self.product,
         }
         return str(self.cluster.request("POST", "/v1/fits", {"dataset": self.dataset, "optimize": optimize})["id"])
 
@@ -375,7 +381,7 @@ class Model:
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
         point = {"covariance": self.covariance.name, "parameters": self.covariance.parameters(parameters)._asdict()}
-        return {**point, "precision": precision, "method": self.method, **self._mean}
+        return {**point, "precision": precision, "method": self.method, "product": self.product, **self._mean}
 
 
 def _raise_if_failed(json: Any) -> Any:

@@ -9,6 +9,7 @@ import pandas as pd
 from .covariance import Parameters
 
 Method: TypeAlias = Literal["cholesky", "multiscale"]
+Product: TypeAlias = Literal["every_entry", "far_field"]
 Information: TypeAlias = Literal["expected", "observed"]
 Precision: TypeAlias = Literal["mixed", "double"]
 
