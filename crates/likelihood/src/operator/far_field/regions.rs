@@ -10,7 +10,7 @@ use crate::request::Product;
 use crate::setup::Setup;
 
 /// A region has at least about this many sites, unless that makes fewer than [`FEWEST_REGIONS`].
-const SMALL_REGION: usize = 1_500;
+const SMALL_REGION: usize = 3_000;
 /// Beyond this many regions they grow, up to [`LARGE_REGION`] sites, as each costs every node some messages.
 const USUAL_REGIONS: usize = 64;
 const LARGE_REGION: usize = 16_384;
