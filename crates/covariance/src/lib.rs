@@ -11,7 +11,7 @@ mod parameter;
 pub mod simulate;
 mod small_factor;
 
-pub use family::{FAMILIES, Family, PowerLaw};
+pub use family::{BranchCut, FAMILIES, Family};
 pub use generator::{Covariance, Precise};
 pub use mean::{Design, MAX_COVARIATES, Mean, MeanError};
 pub use model::{Model, ModelError};

@@ -75,7 +75,7 @@ fn draw(rng: &mut impl Rng, is_spherical: bool) -> (Sites, f64) {
 #[test]
 fn no_error_exceeds_its_bound() {
     let (mut rng, mut ratios) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
-    for case in 0..3_000 {
+    for case in 0..std::env::var("CHOLLA_CASES").map_or(3_000, |count| count.parse().unwrap()) {
         let (sites, size) = draw(&mut rng, case % 2 == 0);
         let range = size * 10f64.powf(rng.random_range(-0.5..3.0));
         let model = Model::matern(1.0, range, 10f64.powf(rng.random_range(-1.0..1.0)), 0.1);

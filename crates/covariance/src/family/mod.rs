@@ -24,13 +24,15 @@ families! {
     matern::Matern,
 }
 
-/// `factor * t^exponent`.
+/// Bounds on a correlation as a function of a complex `t`.
 #[derive(Clone, Copy, Debug)]
-pub struct PowerLaw {
+pub struct BranchCut {
     /// Positive.
-    pub factor: f64,
-    /// Likewise.
     pub exponent: f64,
+    /// On the negative numbers, the imaginary part is at most this times `|t|^exponent`.
+    pub imaginary: f64,
+    /// Everywhere, the size is at most this times `(1 + |t|)^(exponent / 2)`.
+    pub size: f64,
 }
 
 /// A family of isotropic correlation functions.
@@ -90,11 +92,10 @@ pub trait Family: Sync {
         None
     }
 
-    /// If the correlation is analytic in `t` but for a cut along the negative numbers, a power of `|t|` that bounds
-    /// its imaginary part there. Far from zero it must nowhere grow faster than that power.
+    /// If the correlation is analytic in `t` but for a cut along the negative numbers, bounds on it there and elsewhere.
     ///
-    /// It sharpens the bound that the Gaussians give, so that the far field needs about a third less work.
-    fn along_cut(&self, _shape: &[f64]) -> Option<PowerLaw> {
+    /// They sharpen the bound that the Gaussians give, so that the far field needs about a third less work.
+    fn branch_cut(&self, _shape: &[f64]) -> Option<BranchCut> {
         None
     }
 

@@ -18,7 +18,7 @@ pub(crate) use precise::{Expand, Expansions};
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
 use tile::{Dense, PANEL};
 
-use crate::{Model, PowerLaw};
+use crate::{BranchCut, Model};
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
@@ -86,12 +86,12 @@ impl Covariance {
         Some(factor.abs() * model.family().gaussian_weight(&self.profile, in_ranges)?)
     }
 
-    /// What the [family says](crate::Family::along_cut) of the covariance, as a function of `(distance / range)^2`.
+    /// What the [family says](crate::Family::branch_cut) of the covariance, as a function of `(distance / range)^2`.
     /// Nothing for a derivative.
-    pub fn along_cut(&self) -> Option<PowerLaw> {
+    pub fn branch_cut(&self) -> Option<BranchCut> {
         let Profile { model, factor, curve, .. } = self.profile;
-        let law = model.family().along_cut(model.shape()).filter(|_| curve == Curve::Correlation)?;
-        Some(PowerLaw { factor: factor * law.factor, ..law })
+        let cut = model.family().branch_cut(model.shape()).filter(|_| curve == Curve::Correlation)?;
+        Some(BranchCut { imaginary: factor * cut.imaginary, size: factor * cut.size, ..cut })
     }
 
     fn of(profile: Profile) -> Self {

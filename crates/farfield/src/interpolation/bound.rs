@@ -1,7 +1,7 @@
 //! A proved bound on the error of interpolating a covariance between two frames. `journal/far-field.md` derives it.
 //!
 //! The covariance is a mixture of Gaussians, so its error along one side is at most the sum of their weights times
-//! [their errors](super::gaussians). On a straight side its [branch cut](super::cut) often gives less. The sides are interpolated one after another, and each magnifies the errors of
+//! [their errors](super::gaussians). Its [branch cut](super::cut) often gives less. The sides are interpolated one after another, and each magnifies the errors of
 //! the later ones by at most its Lebesgue constant. Rounding is not included.
 
 use std::sync::OnceLock;
@@ -82,10 +82,13 @@ impl ErrorBound {
     /// without any, taken at its sites.
     pub fn error(&self, [(a, of_a), (b, of_b)]: [(&Frame, Option<Orders>); 2]) -> f64 {
         let (gap, mut magnified, mut total) = (a.gap(b), 1.0, 0.0);
-        for (sides, orders) in [(a.sides(b), of_a), (b.sides(a), of_b)] {
-            for (side, order) in sides.into_iter().zip(orders.into_iter().flatten()) {
+        for (frames, orders) in [([a, b], of_a), ([b, a], of_b)] {
+            for ((axis, side), order) in
+                frames[0].sides(frames[1]).into_iter().enumerate().zip(orders.into_iter().flatten())
+            {
                 if side.half > 0.0 {
-                    total += magnified * self.by_order(side, gap).nth(order - 1).unwrap_or(f64::INFINITY);
+                    total += magnified
+                        * self.by_order(frames, (axis, side), gap).nth(order - 1).unwrap_or(f64::INFINITY);
                     magnified *= rule(order).lebesgue;
                 }
             }
@@ -104,16 +107,17 @@ impl ErrorBound {
         let with_length = |frame: usize| sides[frame].iter().filter(|side| side.half > 0.0).count();
         let mut left: usize = (0..2).filter(|&frame| orders[frame].is_some()).map(with_length).sum();
         let (mut magnified, mut total) = (1.0, 0.0);
-        for (sides, orders) in sides.iter().zip(&mut orders) {
-            for (&side, order) in sides.iter().zip(orders.iter_mut().flatten()) {
+        for ((frames, sides), orders) in [[a, b], [b, a]].into_iter().zip(sides).zip(&mut orders) {
+            for ((axis, side), order) in sides.into_iter().enumerate().zip(orders.iter_mut().flatten()) {
                 if side.half == 0.0 {
                     *order = 1;
                     continue;
                 }
                 let share = (tolerance - total) / left as f64 / magnified;
                 let error;
-                (*order, error) =
-                    (1..=*order).zip(self.by_order(side, gap)).find(|&(_, error)| error <= share)?;
+                (*order, error) = (1..=*order)
+                    .zip(self.by_order(frames, (axis, side), gap))
+                    .find(|&(_, error)| error <= share)?;
                 total += magnified * error;
                 (magnified, left) = (magnified * rule(*order).lebesgue, left - 1);
             }
@@ -123,8 +127,7 @@ impl ErrorBound {
 
     /// The error of interpolating along one straight side that is this far from the other point, by its order.
     pub(crate) fn along(&self, half: f64, gap: f64) -> Option<impl Fn(usize) -> f64> {
-        self.decay(Side { half, angle: 0.0, apart: None }, gap)
-            .map(|decay| move |order: usize| decay.0[order - 1])
+        self.decay(Side { half, angle: 0.0 }, gap).map(|decay| move |order: usize| decay.0[order - 1])
     }
 
     /// A quick and rather low guess at the nodes that [`Self::choose`] would give the first frame.
@@ -137,14 +140,18 @@ impl ErrorBound {
     }
 
     /// The error along one side, for each order from 1.
-    fn by_order(&self, side: Side, gap: f64) -> impl Iterator<Item = f64> {
+    fn by_order(
+        &self,
+        [own, other]: [&Frame; 2],
+        (axis, side): (usize, Side),
+        gap: f64,
+    ) -> impl Iterator<Item = f64> {
         let by_gaussians = self.decay(side, gap).map_or(&[f64::INFINITY; MAX_ORDER], |decay| &decay.0);
-        let mut by_cut =
-            self.cut.as_ref().zip(side.apart).and_then(|(cut, apart)| cut.errors(side.half, apart));
-        let other = move |error: &f64| {
+        let mut by_cut = self.cut.as_ref().and_then(|cut| cut.errors(side, own.singularity(other, axis)));
+        let lesser = move |error: &f64| {
             by_cut.as_mut().and_then(Iterator::next).map_or(*error, |it| error.min(SLACK * it))
         };
-        by_gaussians.iter().map(other)
+        by_gaussians.iter().map(lesser)
     }
 
     /// Nothing if the side is so many ranges long, or so few, that its Gaussians are not among the bins.

@@ -1,34 +1,48 @@
-//! A sharper bound on the error along a straight side, for a covariance whose only singularity is a branch cut.
+//! A sharper bound on the error along a side, for a covariance whose only singularity is a branch cut.
 //!
 //! Let the side run from -1 to 1, and let the other point be `x` along it and `y` across. As a function of a complex
 //! point `t` of the side, the covariance is cut where `t = x + i sqrt(y^2 + k^2)`, and in the mirror image. By
 //! Hermite's formula the error is at most `2 / pi` times the integral over one cut of its imaginary part, divided by
 //! `|T_p(t)|` and by the distance to the side. The Bernstein parameter `rho` of `t` grows from the tip of the cut at
 //! least as `sqrt(1 + k^2 / q)`, with `q = x^2 + y^2 + 1/2`. So for a power law the integral is a Beta function.
+//!
+//! On a circle the same holds for angles. But the covariance is periodic there, and grows exponentially with the
+//! imaginary part. So the contour is closed on an ellipse, which adds a far smaller term.
 
 use std::f64::consts::PI;
 
-use covariance::{Covariance, PowerLaw};
+use covariance::{BranchCut, Covariance};
+use geometry::EARTH_RADIUS_KM;
 
 use super::chebyshev::MAX_ORDER;
+use super::frame::Side;
 
 /// Nearer than this to the side, the bound is of no use.
 const LEAST_RHO: f64 = 1.5;
+/// On a circle, that ellipse reaches this angle from the side's middle.
+const REACH: f64 = 1.5;
+/// Within it, `2 cosh` grows by at most this many times what the square of its argument does.
+const STRETCH: f64 = 1.42;
+/// And no squared distance is larger in size than this many squared radii.
+const FURTHEST: f64 = 10.8;
 
 /// What depends on the covariance alone.
 pub(super) struct Cut {
     exponent: f64,
     range: f64,
+    /// On the size of the covariance within that ellipse.
+    size: f64,
     /// For each order from 1: the integral's factor if `sqrt(y^2 + k^2)` is bounded below by `k`, and if by `y`.
     factors: [[f64; 2]; MAX_ORDER],
 }
 
 impl Cut {
     pub fn new(covariance: &Covariance) -> Option<Self> {
-        let PowerLaw { factor, exponent } = covariance.along_cut()?;
+        let (BranchCut { exponent, imaginary, size }, range) =
+            (covariance.branch_cut()?, covariance.model().range());
         let of_order = |order: f64| {
             // `|T_p|` is at least `(rho^p - rho^-p) / 2`.
-            let scale = 2.0 / PI * factor / (1.0 - libm::pow(LEAST_RHO, -2.0 * order));
+            let scale = 2.0 / PI * imaginary / (1.0 - libm::pow(LEAST_RHO, -2.0 * order));
             [exponent + 0.5, exponent + 1.0].map(|power| match order / 2.0 - power {
                 rest if rest > 0.0 => {
                     scale * libm::exp(libm::lgamma(power) + libm::lgamma(rest) - libm::lgamma(order / 2.0))
@@ -37,22 +51,26 @@ impl Cut {
             })
         };
         let factors = std::array::from_fn(|index| of_order(index as f64 + 1.0));
-        Some(Self { exponent, range: covariance.model().range(), factors })
+        let size = size * libm::pow(1.0 + FURTHEST * (EARTH_RADIUS_KM / range).powi(2), exponent / 2.0);
+        Some(Self { exponent, range, size, factors })
     }
 
-    /// The error for each order from 1, if no other point is nearer to the side's middle than `along` and `across`.
-    pub fn errors(&self, half: f64, [along, across]: [f64; 2]) -> Option<impl Iterator<Item = f64>> {
-        let (x, y) = (along / half, across / half);
+    /// The error for each order from 1, if no other point is nearer to the side's middle than `x` and `y`.
+    pub fn errors(&self, Side { half, angle }: Side, [x, y]: [f64; 2]) -> Option<impl Iterator<Item = f64>> {
         let to = |end: f64| (end * end + y * y).sqrt();
         let major = (to(x - 1.0) + to(x + 1.0)) / 2.0;
         let (rho, q) = (major + (major * major - 1.0).sqrt(), x * x + y * y + 0.5);
-        let in_ranges = (q * (half / self.range).powi(2)).max(f64::MIN_POSITIVE);
+        if !(LEAST_RHO..1e100).contains(&rho) || angle > REACH / 2.0 {
+            return None;
+        }
+        // The ellipse's major axis is 2 or more, so its `rho` is over 1.8 times that.
+        let (stretch, mut closing) = if angle == 0.0 { (1.0, 0.0) } else { (STRETCH, 4.4 * self.size) };
+        let in_ranges = (stretch * q * (half / self.range).powi(2)).max(f64::MIN_POSITIVE);
         let mut size = libm::pow(in_ranges, self.exponent) * q.sqrt() / to((x - 1.0).max(0.0));
-        let (decay, sideways) = (1.0 / rho, q.sqrt() / y);
-        let error = move |[by_k, by_y]: &[f64; 2]| {
-            size = (size * decay).max(1e-150);
-            size * by_k.min(by_y * sideways)
-        };
-        (LEAST_RHO..1e100).contains(&rho).then(|| self.factors.iter().map(error))
+        let (decay, closing_decay, sideways) = (1.0 / rho, angle / (1.8 * REACH), q.sqrt() / y);
+        Some(self.factors.iter().map(move |[by_k, by_y]| {
+            (size, closing) = ((size * decay).max(1e-150), (closing * closing_decay).max(1e-150));
+            size * by_k.min(by_y * sideways) + closing
+        }))
     }
 }

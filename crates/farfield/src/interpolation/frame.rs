@@ -28,8 +28,6 @@ pub(super) struct Side {
     pub half: f64,
     /// Half the angle of its arc, in radians. Zero if it is straight.
     pub angle: f64,
-    /// If it is straight: no point of the other frame is nearer to its middle than this, along it and across it.
-    pub apart: Option<[f64; 2]>,
 }
 
 impl Frame {
@@ -139,19 +137,51 @@ impl Frame {
 
     pub(super) fn sides(&self, other: &Self) -> [Side; 3] {
         let (Some([_, own]), Some([_, its])) = (self.circles, other.circles) else {
-            let squares = [0, 1, 2].map(|axis| self.apart(other, axis).powi(2));
-            return [0, 1, 2].map(|axis| {
-                let along = (self.between(other, axis) - other.half[axis]).max(0.0);
-                let across = (squares[(axis + 1) % 3] + squares[(axis + 2) % 3]).sqrt();
-                Side { half: self.half[axis] * (1.0 + SLACK), angle: 0.0, apart: Some([along, across]) }
-            });
+            return self.half.map(|half| Side { half: half * (1.0 + SLACK), angle: 0.0 });
         };
         // A complex longitude moves the squared distance in proportion to the radii of both points' circles.
         let radii = [(own * own.max(its)).sqrt(), EARTH_RADIUS_KM, 0.0];
         [0, 1, 2].map(|axis| {
             let angle = self.half[axis].to_radians() * (1.0 + SLACK);
-            Side { half: radii[axis] * angle, angle, apart: None }
+            Side { half: radii[axis] * angle, angle }
         })
+    }
+
+    /// In halves of one side: how far at least from its middle, along it and across it, lies the complex point that is
+    /// at no distance from some point of the other frame.
+    pub(super) fn singularity(&self, other: &Self, axis: usize) -> [f64; 2] {
+        let along = (self.between(other, axis) - other.half[axis]).max(0.0);
+        let apart = |turn: usize| self.apart(other, (axis + turn) % 3);
+        let place = match (self.circles, other.circles) {
+            (Some([_, own]), Some([_, its])) if axis == 0 => {
+                let half_chord = EARTH_RADIUS_KM * libm::sin(apart(1).to_radians() / 2.0);
+                [along, 2.0 * libm::asinh(half_chord / (own * its).sqrt()).to_degrees()]
+            }
+            (Some(_), Some([least, _])) => {
+                let furthest = self.offset(0, other.centre[0]).abs() + self.half[0] + other.half[0];
+                if furthest > 80.0 {
+                    return [0.0; 2];
+                }
+                // In the plane of a meridian, a point of another longitude lies nearer to its pole.
+                let poleward = |lat: f64| {
+                    let (sin, cos) = libm::sincos(lat.to_radians());
+                    libm::atan2(sin, cos * libm::cos(furthest.to_radians())).to_degrees()
+                };
+                let [south, north] = [-1.0, 1.0].map(|way| other.centre[1] + way * other.half[1]);
+                let nearest = if self.centre[1] < south {
+                    south.min(poleward(south))
+                } else {
+                    north.max(poleward(north))
+                };
+                // It is no further off than the point itself, and those latitudes are rounded.
+                let beyond =
+                    (nearest - self.centre[1]) * (other.centre[1] - self.centre[1]).signum() - 90.0 * SLACK;
+                let across = least / EARTH_RADIUS_KM * libm::sin(apart(2).to_radians());
+                [beyond.min(along).max(0.0), across.to_degrees()]
+            }
+            _ => [along, (apart(1).powi(2) + apart(2).powi(2)).sqrt()],
+        };
+        place.map(|length| length * (1.0 - SLACK) / self.half[axis])
     }
 
     /// At most the distance between the centres along an axis of the chart.

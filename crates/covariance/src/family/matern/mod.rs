@@ -10,7 +10,7 @@ use std::f64::consts::{E, TAU};
 use mixture::Mixture;
 use tile::Twofold;
 
-use super::{Family, PowerLaw};
+use super::{BranchCut, Family};
 use crate::generator::{Expand, Octave, Profile, ROUNDOFF};
 use crate::{Domain, Parameter, Role, Search, Transform};
 
@@ -68,10 +68,11 @@ impl Family for Matern {
     }
 
     /// At `t = -k^2` the imaginary part is `pi (k/2)^nu J_nu(k) / Gamma(nu)`, and `|J_nu(k)| <= (k/2)^nu / Gamma(nu + 1)`.
-    fn along_cut(&self, shape: &[f64]) -> Option<PowerLaw> {
+    /// At `t = z^2` the correlation is `exp(-z)` times the mean of `(1 + 2z / u)^(nu - 1/2)` for `u ~ Gamma(2 nu)`.
+    fn branch_cut(&self, shape: &[f64]) -> Option<BranchCut> {
         let nu = order(shape);
-        let factor = std::f64::consts::PI * libm::pow(0.25, nu) / libm::tgamma(nu) / libm::tgamma(nu + 1.0);
-        Some(PowerLaw { factor, exponent: nu })
+        let imaginary = std::f64::consts::PI * libm::pow(0.25, nu) / libm::tgamma(nu) / libm::tgamma(nu + 1.0);
+        Some(BranchCut { exponent: nu, imaginary, size: libm::pow(3.0, nu + 1.0) })
     }
 
     fn tabulate(&self, profile: &Profile, start: Twofold) -> Option<Box<Octave>> {
