@@ -61,7 +61,7 @@ fn main() {
         error / tolerance,
         (sum(|it| it.squares) / n as f64).sqrt() / tolerance,
         sum(|it| it.norms) / regions as f64 / tolerance,
-        sum(|it| it.weights[0]) / n as f64,
+        sum(|it| it.weights[0]) / n as f64 / covariance.entry_error(&sites),
     );
     if errors.len() == n {
         let form: f64 = errors.iter().map(|(x, error)| *x * error).sum();

@@ -41,13 +41,13 @@ fn shares_of_the_bounds(seed: u64, sites: usize) -> [f64; 3] {
     product.iter().for_each(|(_, errors)| all.add(errors));
     let (n, weight, length) = (x.len() as f64, all.weights[vectors - 1].sqrt(), dot(&errors, &errors).sqrt());
     // The reference's entries are rounded too.
-    let rounding = entry_error * (all.gain.sqrt() * weight + n * n.sqrt());
+    let rounding = all.gain.sqrt() * weight + entry_error * n * n.sqrt();
     let form: f64 = product.iter().map(|(y, errors)| errors.norms * (y.len() / vectors) as f64).sum();
     [
         length / (all.norms * n.sqrt() + rounding),
-        dot(&x, &errors).abs() / (form + entry_error * (weight * weight + n * n)),
+        dot(&x, &errors).abs() / (form + weight * weight + entry_error * n * n),
         // For random signs, the length is about the Frobenius norm.
-        length / (all.squares.sqrt() + entry_error * (all.magnified.sqrt() + n * n.sqrt())),
+        length / (all.squares.sqrt() + n * all.magnified + entry_error * n * n.sqrt()),
     ]
 }
 

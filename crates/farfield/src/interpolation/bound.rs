@@ -4,6 +4,7 @@
 //! [their errors](super::gaussians). Its [branch cut](super::cut) often gives less. The sides are interpolated one after another, and each magnifies the errors of
 //! the later ones by at most its Lebesgue constant. Rounding is not included.
 
+use std::f64::consts::E;
 use std::sync::OnceLock;
 
 use covariance::Covariance;
@@ -28,6 +29,8 @@ pub struct ErrorBound {
     weights: Vec<f64>,
     /// For each bin, the weight of it and all before it, and of it and all after it.
     tails: Vec<[f64; 2]>,
+    /// For each bin, the steepest slope that the Gaussians of all before it can have together.
+    slopes: Vec<f64>,
     /// By squared gap, from the inverse of the last bin's rate on.
     largest: Box<[OnceLock<f64>]>,
     /// By the bin of the first class of Gaussians, and then by angle.
@@ -52,7 +55,11 @@ impl ErrorBound {
             tails[bin][0] = tails[bin - 1][0] + weights[bin];
             tails[BINS - 1 - bin][1] = tails[BINS - bin][1] + weights[BINS - 1 - bin];
         }
+        let steepest = |bin: usize| weights[bin] * (2.0 * edge(first, bin + 1) / E).sqrt();
+        let slopes =
+            (0..BINS).scan(0.0, |sum, bin| Some(std::mem::replace(sum, *sum + steepest(bin)))).collect();
         Some(Self {
+            slopes,
             first,
             weights,
             tails,
@@ -76,6 +83,24 @@ impl ErrorBound {
             };
             SLACK * (0..BINS).map(term).sum::<f64>()
         })
+    }
+
+    /// The most that rounding the places of the nodes adds to the error of an entry, if these frames have nodes.
+    pub(crate) fn misplacement<'a>(&self, frames: impl Iterator<Item = &'a Frame>, gap: f64) -> f64 {
+        // A Gaussian's slope is at most `sqrt(2 rate / e)`, and at most `2 / e` over the distance.
+        let bin = (-2 * libm::ilogb(gap * gap).clamp(f64::MIN_EXP, f64::MAX_EXP) - self.first)
+            .clamp(0, BINS as i32 - 1) as usize;
+        let slope = self.slopes[bin] + self.tails[bin][1] * 2.0 / E / gap;
+        // One side's points are moved to the other's centre, which rounds numbers as large as their distance plus
+        // both half diagonals.
+        let (mut moves, mut lengths) = (0.0, 0.0);
+        for frame in frames {
+            let (of_move, of_node) = frame.roundings();
+            let half_diagonal = frame.half_sides().iter().map(|half| half * half).sum::<f64>().sqrt();
+            (moves, lengths) = (of_move, lengths + (of_move + of_node) * half_diagonal);
+        }
+        let of_lengths = if lengths == 0.0 { 0.0 } else { lengths * slope };
+        f64::EPSILON / 2.0 * (moves * self.tails[0][1] * 2.0 / E + of_lengths)
     }
 
     /// The most by which a covariance between two frames is off, when each is interpolated with these orders or,

@@ -135,6 +135,11 @@ impl Frame {
         (self.in_units(axis, self.offset(axis, inner.centre[axis])), self.in_units(axis, inner.half[axis]))
     }
 
+    /// How often a point is rounded as it is moved to another centre, and a node as it is made.
+    pub(super) fn roundings(&self) -> (f64, f64) {
+        if self.circles.is_some() { (3.0, 8.0) } else { (2.0, 2.0) }
+    }
+
     pub(super) fn sides(&self, other: &Self) -> [Side; 3] {
         let (Some([_, own]), Some([_, its])) = (self.circles, other.circles) else {
             return self.half.map(|half| Side { half: half * (1.0 + SLACK), angle: 0.0 });

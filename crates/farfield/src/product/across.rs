@@ -37,7 +37,7 @@ struct Grid<'a> {
     weights: Weights<'a>,
     /// Nothing on a side whose products are another task's.
     values: Option<Doubles>,
-    /// The sum, over its pairs so far, of the points of the other side over its own.
+    /// The sum, over its pairs so far, of the error of an entry times the points of the other side over its own.
     ratios: f64,
 }
 
@@ -68,6 +68,8 @@ impl Grid<'_> {
 pub(super) struct Across<'a> {
     pub tree: &'a Tree,
     pub covariance: &'a Covariance,
+    /// Of an entry between sites.
+    pub entry_error: f64,
     pub width: usize,
     pub watch: Watch<'a>,
 }
@@ -81,16 +83,20 @@ impl<'a> Across<'a> {
         is_own: impl Fn(usize) -> bool,
         mut close: impl FnMut(Side, Doubles, &[f64]),
     ) {
-        let pairs = pairs.iter().filter(|pair| !pair.is_dropped).map(|pair| pair.sides);
+        let pairs = pairs.iter().filter(|pair| !pair.is_dropped);
         let (mut uses, mut grids) = (FxHashMap::<Side, usize>::default(), FxHashMap::default());
-        pairs.clone().flatten().for_each(|side| *uses.entry(side).or_default() += 1);
+        pairs.clone().flat_map(|pair| pair.sides).for_each(|side| *uses.entry(side).or_default() += 1);
         let mut multiplier = Multiplier::new(self.width);
-        for sides in pairs {
+        for &Pair { sides, misplacement, .. } in pairs {
             let open = |side: Side| self.open(side, weights(side), is_own(side.0));
             let mut both = sides.map(|side| grids.remove(&side).unwrap_or_else(|| open(side)));
             // A block on the diagonal has two grids for one side.
             let is_diagonal = sides[0] == sides[1];
             self.block(&mut both, is_diagonal, &mut multiplier);
+            let ratio = both[1].weights().len() as f64 / both[0].weights().len() as f64;
+            let error = (self.entry_error + misplacement) * if is_diagonal { 0.5 } else { 1.0 };
+            both[0].ratios += error * ratio;
+            both[1].ratios += error / ratio;
             for (side, mut grid) in sides.into_iter().zip(both) {
                 let left = uses.get_mut(&side).expect("every side was counted");
                 *left -= 1;
@@ -116,9 +122,6 @@ impl<'a> Across<'a> {
 
     fn block(&self, [first, second]: &mut [Grid; 2], is_diagonal: bool, multiplier: &mut Multiplier) {
         let [a, b] = [&first, &second].map(|grid| grid.weights().len() / self.width);
-        let share = if is_diagonal { 0.5 } else { 1.0 };
-        first.ratios += share * b as f64 / a as f64;
-        second.ratios += share * a as f64 / b as f64;
         // Rows are padded to whole panels, and columns are not.
         let is_turned = a.next_multiple_of(PANEL) * b > a * b.next_multiple_of(PANEL);
         let [rows, columns] = if is_turned { [second, first] } else { [first, second] };

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::plan::{Pair, Side, points};
 use crate::{Tree, lebesgue};
 
-/// Bounds on `E`, the true matrix less the operator, for the rows of one region.
+/// Bounds on `E`, the true matrix less the operator in exact arithmetic, and on rounding, for the rows of one region.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Errors {
     /// At least the sum of the norms of the blocks of `E` that any one site is in. If this is `d`, then
@@ -14,11 +14,10 @@ pub struct Errors {
     pub norms: f64,
     /// At least the sum of the squares of the entries of `E`.
     pub squares: f64,
-    /// Let no generated entry be off by more than `e`. Then `e^2` times this is at least the sum of the squares of
-    /// what that does to the interpolated blocks.
+    /// The most by which the rounding of generated entries moves an entry of an interpolated block.
     pub magnified: f64,
-    /// For each vector. If these add up to `a` and `b` over all regions, such entries move the bilinear form of two
-    /// vectors by at most `e sqrt(a b)`.
+    /// For each vector. If these add up to `a` and `b` over all regions, the rounding of generated entries moves the
+    /// bilinear form of two vectors by at most `sqrt(a b)`.
     pub weights: Vec<f64>,
     /// The `weights` of any vector add up to at most its squared length times the largest of these.
     pub gain: f64,
@@ -30,6 +29,7 @@ impl Errors {
         tree: &Tree,
         region: usize,
         pairs: impl Iterator<Item = &'a Pair>,
+        entry_error: f64,
         weights: Vec<f64>,
     ) -> Option<Self> {
         let (mut errors, mut entries) = (Self { weights, ..Self::default() }, 0);
@@ -37,20 +37,22 @@ impl Errors {
         let magnification = |(_, orders): Side| orders.map_or(1.0, lebesgue);
         // For each cluster, its terms of the norms and of the gain.
         let mut terms = FxHashMap::<usize, [f64; 2]>::default();
-        for &Pair { sides: [a, b], error, is_dropped } in pairs {
+        for &Pair { sides: [a, b], error, misplacement, is_dropped } in pairs {
+            let rounding = entry_error + misplacement;
             let ways = [[a, b], [b, a]].into_iter().take(if a == b { 1 } else { 2 });
             for [own, other] in ways.filter(|[own, _]| tree.clusters[own.0].regions.contains(&region)) {
                 let count = size(own).min(tree.rows(region).len()) * size(other);
                 entries += count;
                 errors.squares += count as f64 * error * error;
                 if own.1.or(other.1).is_some() {
-                    errors.magnified += count as f64 * (magnification(own) * magnification(other)).powi(2);
+                    errors.magnified =
+                        errors.magnified.max(rounding * magnification(own) * magnification(other));
                 }
                 let [norms, gain] = terms.entry(own.0).or_default();
                 *norms += error * (size(own) as f64 * size(other) as f64).sqrt();
                 if !is_dropped {
                     let ratio = points(tree, other) as f64 / points(tree, own) as f64;
-                    *gain += ratio * magnification(own).powi(2) * size(own) as f64;
+                    *gain += rounding * ratio * magnification(own).powi(2) * size(own) as f64;
                 }
             }
         }
@@ -62,12 +64,12 @@ impl Errors {
         (entries == tree.rows(region).len() * tree.sites().len()).then_some(errors)
     }
 
-    /// Takes in those of another region. Of the `norms` and the `gain` the larger is kept.
+    /// Takes in those of another region. The `squares` and the `weights` add up, and of the rest the larger is kept.
     pub fn add(&mut self, other: &Self) {
         self.norms = self.norms.max(other.norms);
         self.gain = self.gain.max(other.gain);
         self.squares += other.squares;
-        self.magnified += other.magnified;
+        self.magnified = self.magnified.max(other.magnified);
         self.weights.resize(self.weights.len().max(other.weights.len()), 0.0);
         super::add(&mut self.weights, &other.weights);
     }

@@ -244,7 +244,7 @@ impl Operator {
                 &mut y[self.numbers_of(part)],
             );
         });
-        Some((y, Errors::of(tree, region, near.iter().chain(&self.far), norms)?))
+        Some((y, Errors::of(tree, region, near.iter().chain(&self.far), self.entry_error(), norms)?))
     }
 
     /// Both regions of a block plan it, and get the same pairs.
@@ -280,8 +280,18 @@ impl Operator {
         rows.start * self.width..rows.end * self.width
     }
 
+    fn entry_error(&self) -> f64 {
+        self.covariance.entry_error(self.tree.sites())
+    }
+
     fn across<'a>(&'a self, watch: Watch<'a>) -> Across<'a> {
-        Across { tree: &self.tree, covariance: &self.covariance, width: self.width, watch }
+        Across {
+            tree: &self.tree,
+            covariance: &self.covariance,
+            entry_error: self.entry_error(),
+            width: self.width,
+            watch,
+        }
     }
 }
 

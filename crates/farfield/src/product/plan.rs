@@ -30,6 +30,8 @@ pub(super) struct Pair {
     pub sides: [Side; 2],
     /// A bound on the error of each entry.
     pub error: f64,
+    /// A bound on what the rounding of its nodes adds to the error of each generated entry.
+    pub misplacement: f64,
     /// Whether the entries are so small that they count as zero.
     pub is_dropped: bool,
 }
@@ -111,7 +113,12 @@ impl Planner<'_> {
         if let Some(pair) = self.dropped(clusters) {
             return pair;
         }
-        let direct = Pair { sides: clusters.map(|cluster| (cluster, None)), error: 0.0, is_dropped: false };
+        let direct = Pair {
+            sides: clusters.map(|cluster| (cluster, None)),
+            error: 0.0,
+            misplacement: 0.0,
+            is_dropped: false,
+        };
         let mut wanted = self.may_interpolate(clusters);
         while let Some(pair) = self.interpolated(clusters, wanted) {
             // A side that has fewer sites than nodes is better taken at its sites, which lowers the other's orders.
@@ -156,7 +163,12 @@ impl Planner<'_> {
     /// Never a block on the diagonal, which has the nugget.
     fn dropped(&self, clusters: [usize; 2]) -> Option<Pair> {
         let error = self.bound.largest(self.gap(clusters));
-        let pair = Pair { sides: clusters.map(|cluster| (cluster, None)), error, is_dropped: true };
+        let pair = Pair {
+            sides: clusters.map(|cluster| (cluster, None)),
+            error,
+            misplacement: 0.0,
+            is_dropped: true,
+        };
         (clusters[0] != clusters[1] && error <= self.entry_tolerance(clusters)).then_some(pair)
     }
 
@@ -171,7 +183,13 @@ impl Planner<'_> {
             .map(|side| (&self.tree.clusters[clusters[side]].frame, wanted[side].then_some([MAX_ORDER; 3])));
         let (orders, error) = self.bound.choose(frames, self.entry_tolerance(clusters))?;
         let sides = [0, 1].map(|side| (clusters[side], orders[order[side]]));
-        Some(Pair { sides, error, is_dropped: false })
+        let with_nodes = frames.iter().filter(|side| side.1.is_some()).map(|side| side.0);
+        Some(Pair {
+            sides,
+            error,
+            misplacement: self.bound.misplacement(with_nodes, self.gap(clusters)),
+            is_dropped: false,
+        })
     }
 
     /// The halves of a block, unless they are unlikely to cost less.

@@ -8,14 +8,13 @@ use serde::{Deserialize, Serialize};
 use tile::{Strided, add_matrix_product, dot};
 
 use super::grams::Direction;
-use super::{Grams, PROBES, Setting, accumulate};
+use super::{Grams, PROBES, Sensitivity, Setting, accumulate};
 
-/// `|UU'|` is at most this many times the root mean square of `Ug . Uh`, but for a chance that counts for nothing.
-pub(crate) const INVERSE_MARGIN: f64 = 37.0;
-/// An entry between nodes is off by at most this many times the error of one between sites, as the nodes' places
-/// are rounded too.
-const AT_NODES: f64 = 4.0;
-
+/// With this many probes, `|UU'|` is at most this many times the root mean square of `Ug . Uh`, but for a chance
+/// that counts for nothing. Further probes are not used.
+const OVERLAPPING: [(usize, f64); 2] = [(PROBES, 37.0), (62, INVERSE_MARGIN)];
+/// That margin for the usual probes.
+pub(crate) const INVERSE_MARGIN: f64 = 8.6;
 /// The two products are compared in groups of this many sites.
 const GROUP: usize = 1_024;
 
@@ -32,21 +31,27 @@ pub(crate) struct FarFieldSums {
     witness: Vec<f64>,
     /// `Ug . d`, for each of the data's vectors and each of the first [`PROBES`] probes.
     skews: Vec<f64>,
-    /// `Ug . Uh`, for pairs of those probes.
+    /// `Ug . Uh`, for pairs of the [`OVERLAPPING`] probes.
     overlaps: Vec<f64>,
 }
 
 impl FarFieldSums {
     /// Over one region. `X` has a row of `width` for each site: first the data's vectors, for each of which the site
-    /// has one of the `differences`, and then the probes.
-    pub fn measure((x, width): (&[f64], usize), differences: &[f64], errors: [Errors; 2]) -> Self {
+    /// has one of the `differences`, and then the `probes`.
+    pub fn measure(
+        (x, width): (&[f64], usize),
+        probes: usize,
+        differences: &[f64],
+        errors: [Errors; 2],
+    ) -> Self {
         let data = differences.len() / (x.len() / width);
         let products = |left: &[f64], stride: usize, count: usize, x: &[f64]| {
             let mut products = vec![0.0; count * width];
             add_matrix_product(&mut products, Strided::by_rows(left, stride).transposed(), x, width);
             products
         };
-        let gram = products(x, width, data + PROBES, x);
+        let (overlapping, _) = OVERLAPPING[usize::from(probes >= OVERLAPPING[1].0)];
+        let gram = products(x, width, data + overlapping, x);
         let (mut skews, mut witness) = (Vec::new(), Vec::new());
         for (x, differences) in x.chunks(GROUP * width).zip(differences.chunks(GROUP * data)) {
             let more = products(differences, data, data, x);
@@ -60,7 +65,7 @@ impl FarFieldSums {
             forms: (0..data).map(|a| errors[1].norms * gram[a * width + a]).collect(),
             differences: (0..data).map(squares).collect(),
             skews: skews.chunks(width).flat_map(|row| &row[data..data + PROBES]).copied().collect(),
-            overlaps: (data..data + PROBES).flat_map(|a| &gram[a * width..][data..a]).copied().collect(),
+            overlaps: (data..data + overlapping).flat_map(|a| &gram[a * width..][data..a]).copied().collect(),
             witness,
             errors,
         }
@@ -81,24 +86,21 @@ impl FarFieldSums {
     }
 
     /// If the eigenvalues of the `F` that the probes saw are at most `seen`.
-    pub(super) fn bounds(
-        &self,
-        &Setting { padded, nugget, entry_error, .. }: &Setting,
-        seen: f64,
-    ) -> FarFieldBounds {
-        let [rough, fine] = &self.errors;
-        let rough_norm = rough.squares.sqrt() + AT_NODES * entry_error * rough.magnified.sqrt();
+    pub(super) fn bounds(&self, sensitivity: &Sensitivity, setting: &Setting, seen: f64) -> FarFieldBounds {
+        let ([rough, fine], sites, pairs) = (&self.errors, setting.padded as f64, self.overlaps.len());
+        let (_, margin) = OVERLAPPING[usize::from(pairs > PROBES * PROBES)];
+        let frobenius = margin * (dot(&self.overlaps, &self.overlaps) / pairs as f64).sqrt();
         // No eigenvalue of the matrix is below the nugget, or the padding's 1.
-        let by_nugget = (1.0 + seen) / (nugget.min(1.0) - rough_norm - padded as f64 * entry_error).max(0.0);
-        let by_probes =
-            INVERSE_MARGIN * (dot(&self.overlaps, &self.overlaps) / self.overlaps.len() as f64).sqrt();
-        let inverse = by_nugget.min(by_probes);
+        let least = setting.nugget.min(1.0) - rough.norms - sites * setting.entry_error.max(rough.magnified);
+        let largest = frobenius.min((1.0 + seen) / least.max(0.0));
+        let interpolated = (largest * rough.squares.sqrt()).min(frobenius * rough.norms);
+        let rounded = rough.magnified * (sites * largest).min(sensitivity.gain(sites));
         let roots = |squares: &[f64]| squares.iter().map(|square| square.sqrt()).collect();
         FarFieldBounds {
-            norm: inverse * rough_norm,
-            factor: inverse.sqrt(),
+            norm: interpolated + rounded,
+            factor: largest.sqrt(),
             fine_norm: fine.norms,
-            entry_gain: entry_error * fine.gain.sqrt(),
+            entry_gain: fine.gain.sqrt(),
             forms: roots(&self.forms),
             differences: roots(&self.differences),
             witness: self.witness.clone(),
@@ -136,7 +138,7 @@ impl FarFieldBounds {
         along(a, &self.forms) * along(b, &self.forms) + witness / 2.0
     }
 
-    /// Errors in the generated entries move `x_a' Sigma x_b` by at most the largest, times this for `a` and for `b`.
+    /// Errors in the generated entries move `x_a' Sigma x_b` by at most this for `a`, times this for `b`.
     pub fn weight(&self, direction: &Direction) -> f64 {
         along(direction, &self.weights)
     }
@@ -156,15 +158,13 @@ fn along(direction: &Direction, norms: &[f64]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::check::probes::tests::log_chance_of_overlap;
 
     /// As for the margin on `|F^2|` in `journal/check.md`, with `exp(-38)` in place of `exp(-28.3)`.
     #[test]
     fn the_margin_has_the_stated_confidence() {
-        let (half, theta) = (PROBES as f64 / 2.0, 42.0);
-        let points = || (-30_000..6_000).map(|step| (f64::from(step) / 1e3).exp());
-        let density = |x: f64| x.powf(half / 2.0) * (-x / 2.0).exp();
-        let weighted = points().map(|x| density(x) * (1.0 + 2.0 * theta * x).powf(-half / 2.0));
-        let mean = weighted.sum::<f64>() / points().map(density).sum::<f64>();
-        assert!(theta * (half / INVERSE_MARGIN).powi(2) + mean.ln() <= -38.0);
+        for ((probes, margin), theta) in OVERLAPPING.into_iter().zip([42.0, 1.0]) {
+            assert!(log_chance_of_overlap(probes, margin, theta) <= -38.0);
+        }
     }
 }

@@ -183,7 +183,7 @@ impl Defects {
             grams.replace_quadratic(&sums.remeasured.forms, second_order.is_some());
         }
         let seen = second_order.as_ref().map_or(NORM_MARGIN * defect, |f| f.largest);
-        let far_field = sums.far_field.as_ref().map(|far| far.bounds(setting, seen));
+        let far_field = sums.far_field.as_ref().map(|far| far.bounds(&sums.sensitivity, setting, seen));
         let interpolated = far_field.as_ref().map_or(0.0, |far| far.norm);
         let seen = seen + interpolated;
         let unseen = Unseen::new(sums, setting, seen);
@@ -248,16 +248,14 @@ impl Defects {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
         let norms = self.absolute(a) * self.absolute(b);
         let far_field = self.far_field.as_ref().filter(|_| self.precise_error.is_none());
-        let (interpolated, norms) =
-            far_field.map_or((0.0, norms), |far| (far.form(a, b), far.weight(a) * far.weight(b)));
+        let (interpolated, entries) = far_field
+            .map_or((0.0, self.entry_error * norms), |far| (far.form(a, b), far.weight(a) * far.weight(b)));
         let first_order = match self.precise_error {
             Some(error) => error * norms,
             // The error in `z` is measured, and is taken to line up with the data.
             None => {
                 let length = both_ways(|a, b| a.z_error * b.quadratic.hi.abs().sqrt());
-                self.entry_error * norms
-                    + length
-                    + self.sum_error * both_ways(|a, b| a.reach.whitened * b.residual)
+                entries + length + self.sum_error * both_ways(|a, b| a.reach.whitened * b.residual)
             }
         };
         let (slack_a, slack_b) = (self.slack(a), self.slack(b));
@@ -353,6 +351,14 @@ impl Checked {
 
     pub fn error(&self) -> f64 {
         self.factor_error + self.rounding_error
+    }
+
+    /// About how much of the [factor's error](Self::factor_error) a product by every entry would not have.
+    pub fn far_field_error(&self) -> f64 {
+        let of = |far: &FarFieldBounds| {
+            (far.norm * self.defects.size + far.form(&self.residual, &self.residual)) / 2.0
+        };
+        self.defects.far_field.as_ref().map_or(0.0, of)
     }
 
     /// False for anything that is not a number.

@@ -39,22 +39,28 @@ impl Probes {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
+
+    /// Bounds the chance that a matrix's norm exceeds this margin, by Markov's inequality at `theta`.
+    pub fn log_chance_of_overlap(probes: usize, margin: f64, theta: f64) -> f64 {
+        let half = probes as f64 / 2.0;
+        // The density of a chi-squared with `half` degrees of freedom, over even steps in its logarithm.
+        let points = || (-30_000..6_000).map(|step| (f64::from(step) / 1e3).exp());
+        let density = |x: f64| x.powf(half / 2.0) * (-x / 2.0).exp();
+        let mean = points().map(|x| density(x) * (1.0 + 2.0 * theta * x).powf(-half / 2.0)).sum::<f64>()
+            / points().map(density).sum::<f64>();
+        theta * (half / margin).powi(2) + mean.ln()
+    }
 
     #[test]
     fn the_margins_have_the_stated_confidence() {
         // Three tails of exp(-t) each. The names are those of `journal/check.md`.
         for (probes, theta) in Probes::ALL.into_iter().zip([10.5, 0.43, 0.05]) {
-            let (t, s, half) = (28.3, probes.count as f64, probes.count as f64 / 2.0);
+            let (t, s) = (28.3, probes.count as f64);
             assert!(2.0 * (t / s).sqrt() <= probes.mean_margin);
             assert!(s * (2.0 / (2.0 + probes.least_margin.powi(2))).ln() <= -t);
-            // The density of a chi-squared with `half` degrees of freedom, over even steps in its logarithm.
-            let points = || (-30_000..6_000).map(|step| (f64::from(step) / 1e3).exp());
-            let density = |x: f64| x.powf(half / 2.0) * (-x / 2.0).exp();
-            let mean = points().map(|x| density(x) * (1.0 + 2.0 * theta * x).powf(-half / 2.0)).sum::<f64>()
-                / points().map(density).sum::<f64>();
-            assert!(theta * (half / probes.overlap_margin).powi(2) + mean.ln() <= -t);
+            assert!(log_chance_of_overlap(probes.count, probes.overlap_margin, theta) <= -t);
         }
     }
 }

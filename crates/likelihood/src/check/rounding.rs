@@ -99,6 +99,11 @@ impl Sensitivity {
         &mut self.levels[level]
     }
 
+    /// A bound on `|U'EU|` for any `E` on this many sites whose entries are at most 1.
+    pub(super) fn gain(&self, sites: f64) -> f64 {
+        sites * self.inverse_norm() + self.levels.iter().map(|level| level.weights).sum::<f64>()
+    }
+
     /// A bound on the Frobenius norm of the inverse of the matrix that has a Cholesky factor.
     fn inverse_norm(&self) -> f64 {
         let squares: f64 = self.overlaps.iter().map(|overlap| overlap * overlap).sum();

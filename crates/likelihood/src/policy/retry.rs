@@ -9,7 +9,7 @@ use crate::graph::{Failure, Tally};
 use crate::methods::extended;
 use crate::problem::Ordered;
 use crate::report::{Reason, Retry};
-use crate::request::Method;
+use crate::request::{Method, Product};
 
 /// Attempts that miss the tolerance before a method gives way: multiscale to the whole factor, and that to all double.
 const INACCURATE_ATTEMPTS: usize = 3;
@@ -65,7 +65,14 @@ impl Failed<'_> {
             return self.last_resort(reason, refusal);
         }
         let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
-        self.tightened(AIM * allowed / checked.factor_error, reason, checked)
+        // A smaller budget tightens the far field too, but only down to its rounding.
+        let far_field_is_stuck =
+            !self.attempt.retries.is_empty() && checked.far_field_error() > AIM * allowed;
+        let mut verdict = self.tightened(AIM * allowed / checked.factor_error, reason, checked);
+        if let (Verdict::Again(next), true) = (&mut verdict, far_field_is_stuck) {
+            next.request.product.get_or_insert(Product::EveryEntry);
+        }
+        verdict
     }
 
     /// The bound on a prediction's variance was `excess` times too wide.

@@ -236,7 +236,12 @@ impl TaskClass<2> for Products {
                 DerivativeSums::of_region(term, x, &y, self.0[matrix].vectors, fine_errors.norms);
             return announce(Summary::of_sums(Sums { derivatives, ..Sums::default() }));
         }
-        let sums = FarFieldSums::measure(x, &differences, [rough_errors, fine_errors]);
+        let sums = FarFieldSums::measure(
+            x,
+            self.0[matrix].vectors[0] - data,
+            &differences,
+            [rough_errors, fine_errors],
+        );
         carry(node, Summary::of_sums(Sums { far_field: Some(sums), ..Sums::default() }), &[&y])
     }
 }

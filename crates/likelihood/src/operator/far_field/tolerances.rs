@@ -20,7 +20,9 @@ const FROBENIUS: f64 = 0.2;
 /// The two products of `x` differ, group by group, by about this many of the rough one's tolerances, times `|x|^2`.
 const WITNESS: f64 = 2e-5;
 /// Below this the rounding of the entries is by far the larger error.
-const FINEST: f64 = 2e-14;
+const FINEST: f64 = 5e-15;
+/// The two tolerances differ by at least this factor, so that the operators have different nodes.
+const APART: f64 = 16.0;
 /// Nothing is gained above this.
 const ROUGHEST: f64 = 1e-4;
 
@@ -61,12 +63,12 @@ impl Tolerances {
     fn choose(&self, Sizes([quadratic, squares, fourths]): &Sizes) -> [f64; 2] {
         let (n, share) = (self.0.places.sites() as f64, self.0.aim.error / 3.0);
         // If the model fits, `x^2` at a site is about the diagonal of the inverse there.
-        let from_probes = INVERSE_MARGIN * fourths.sqrt() * n / quadratic.abs();
-        let inverse = (1.0 / self.0.setup.covariance.model().nugget()).min(from_probes);
+        let inverse_norm = INVERSE_MARGIN * fourths.sqrt() * n / quadratic.abs();
+        let by_nugget = FROBENIUS * n.sqrt() / self.0.setup.covariance.model().nugget();
         // An error in `F` counts as its product with `|F|`.
-        let for_probes = share / self.0.aim.squared_norm.sqrt() / (inverse * FROBENIUS * n.sqrt());
-        let rough = ROUGHEST.min(for_probes).min(share / (WITNESS * squares)).max(FINEST);
-        [rough, (share / (BLOCKS_A_SITE * squares)).min(rough).max(FINEST)]
+        let for_probes = share / self.0.aim.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
+        let rough = ROUGHEST.min(for_probes).min(share / (WITNESS * squares)).max(APART * FINEST);
+        [rough, (rough / APART).min(share / (BLOCKS_A_SITE * squares)).max(FINEST)]
     }
 }
 
