@@ -122,3 +122,18 @@ fn interpolating_through_an_inner_frame_adds_no_error() {
         }
     }
 }
+
+/// A leaf of the tree can hold the edge of a town and some outliers, and be near other parts of that town.
+#[test]
+fn outliers_among_the_sites_of_one_side_cost_no_digits() {
+    let covariance = Covariance::new(&Model::matern(1.0, 3.0, 1.5, 0.0));
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let [town, mut edge] = [0.0, 5.0].map(|x| scatter(&mut rng, [x, 0.0, 0.0], [0.5, 0.0, 0.0]));
+    edge[5..].iter_mut().for_each(|site| site[0] *= 1e9);
+    let orders = Some([16, 1, 1]);
+    for (sides, orders) in [([&town, &edge], [orders, None]), ([&edge, &town], [None, orders])] {
+        let sites = Sites::from_points(sides.into_iter().flatten().copied().collect::<Vec<_>>());
+        assert!(worst_error(&covariance, &sites, orders) < 1e-14);
+        assert!(worst_error(&covariance, &sites, [None; 2]) < 1e-15);
+    }
+}
