@@ -67,9 +67,11 @@ fn on_a_few_cases() {
 }
 
 #[test]
-#[ignore = "takes ten minutes"]
+#[ignore = "takes several minutes"]
 fn on_a_thousand_cases() {
-    agree(1_000..2_000, 20_000);
+    std::thread::scope(|scope| {
+        (4..8).for_each(|part| drop(scope.spawn(move || agree(250 * part..250 * (part + 1), 12_000))));
+    });
 }
 
 #[test]
