@@ -11,6 +11,7 @@ use std::time::Instant;
 use covariance::{Covariance, Model};
 use farfield::{ErrorBound, Operator, Tree};
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 use tile::{Doubles, PANEL};
 
 #[global_allocator]
@@ -43,13 +44,12 @@ fn main() {
     let first = |vectors: &[f64]| vectors.iter().step_by(width).copied().collect::<Vec<_>>();
     let (x, sites) = (x.iter().flat_map(|x| first(x)).collect::<Vec<_>>(), common::in_order(&sites, &tree));
     let y: Vec<_> = product.iter().flat_map(|region| first(&region.0)).collect();
-    let rows = (0..n).step_by((n / PANEL / panels).max(1) * PANEL);
-    let errors: Vec<_> = rows
-        .flat_map(|row| {
-            common::by_every_entry(&covariance, &sites, row, &x).into_iter().zip(&y[row..]).zip(&x[row..])
-        })
-        .map(|((exact, y), x)| (x, exact - y))
-        .collect();
+    let rows: Vec<_> = (0..n).step_by((n / PANEL / panels).max(1) * PANEL).collect();
+    let of_panel = |&row: &usize| {
+        let exact = common::by_every_entry(&covariance, &sites, row, &x).into_iter();
+        exact.zip(&y[row..]).zip(&x[row..]).map(|((exact, y), x)| (x, exact - y)).collect::<Vec<_>>()
+    };
+    let errors: Vec<_> = rows.par_iter().flat_map(of_panel).collect();
     let error = (errors.iter().map(|it| it.1 * it.1).sum::<f64>() / errors.len() as f64).sqrt();
     let sum = |part: fn(&farfield::Errors) -> f64| product.iter().map(|region| part(&region.1)).sum::<f64>();
     let bound = ErrorBound::new(&covariance).expect("a Matérn");

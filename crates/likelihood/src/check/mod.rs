@@ -353,12 +353,10 @@ impl Checked {
         self.factor_error + self.rounding_error
     }
 
-    /// About how much of the [factor's error](Self::factor_error) a product by every entry would not have.
-    pub fn far_field_error(&self) -> f64 {
-        let of = |far: &FarFieldBounds| {
-            (far.norm * self.defects.size + far.form(&self.residual, &self.residual)) / 2.0
-        };
-        self.defects.far_field.as_ref().map_or(0.0, of)
+    /// About how much of the factor's error, and of the rounding's, a product by every entry would not have.
+    pub fn far_field_errors(&self) -> [f64; 2] {
+        let (Some(far), along) = (&self.defects.far_field, &self.residual) else { return [0.0; 2] };
+        [(far.norm * self.defects.size + far.form(along, along)) / 2.0, far.slack(along) * along.residual]
     }
 
     /// False for anything that is not a number.

@@ -64,15 +64,18 @@ impl Failed<'_> {
             let refusal = refusal(checked, self.order.rows.len());
             return self.last_resort(reason, refusal);
         }
-        let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
         // A smaller budget tightens the far field too, but only down to its rounding.
-        let far_field_is_stuck =
-            !self.attempt.retries.is_empty() && checked.far_field_error() > AIM * allowed;
-        let mut verdict = self.tightened(AIM * allowed / checked.factor_error, reason, checked);
-        if let (Verdict::Again(next), true) = (&mut verdict, far_field_is_stuck) {
-            next.request.product.get_or_insert(Product::EveryEntry);
+        let [is_rough, is_rounded] =
+            checked.far_field_errors().map(|error| error > AIM * TOLERANCE * checked.loglik.abs());
+        if self.attempt.request.product.is_none()
+            && (is_rounded || is_rough && !self.attempt.retries.is_empty())
+        {
+            let mut next = self.next(reason);
+            next.request.product = Some(Product::EveryEntry);
+            return Verdict::Again(next);
         }
-        verdict
+        let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
+        self.tightened(AIM * allowed / checked.factor_error, reason, checked)
     }
 
     /// The bound on a prediction's variance was `excess` times too wide.
