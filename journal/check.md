@@ -189,6 +189,8 @@ sites failed on real machines. No test of mine counted the bytes.
 - A fingerprint is certain to show one flipped bit. Several faults could cancel in it, and so would two entries that changed places.
 - A product that is made again after its node is lost is not held against the fingerprint that was first announced. That takes two faults at once.
 
+A product by the [far field](far-field.md#faults) has no fingerprints. A second operator is its witness.
+
 ### What is tested
 
 `tests/multiscale_tampering.rs` flips bits in, and narrows, one tile of each of the 17 classes that hold numbers, loses and doubles

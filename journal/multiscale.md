@@ -123,6 +123,4 @@ The whole factor may not fit where this method does, so the optimizer now goes r
 - *Regressions in single.* The trace is taken from the finished weights, so it would be sound. But a cell's mean has a thousand times
   its conditional variance, and by our estimate the rounding would use up the budget. So this method is all in double, and its
   only other precision is *nothing*.
-- *Interpolating the far entries* in the two passes. It would make the whole nearly linear, and gain perhaps five times at 800,000 sites.
-  The check would then rest on an error bound for the interpolation, and no longer on the entries themselves.
 - *Fifteen probes.* They would halve the products, and need about seven times the accuracy.
