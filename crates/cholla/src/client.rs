@@ -30,6 +30,8 @@ const FIRST_ANSWER: Duration = Duration::from_secs(5);
 const DOWNLOAD_START: Duration = Duration::from_secs(600);
 /// The slowest upload that is waited for.
 const BYTES_A_SECOND: u64 = 250_000;
+/// The bytes of a file that are fetched at once.
+const PIECE: usize = 4 << 20;
 const PAUSE: Duration = Duration::from_millis(200);
 /// How many nodes to know of, if the caller named fewer.
 const SERVERS: usize = 5;
@@ -125,6 +127,22 @@ impl Client {
     /// The datasets that this token may see.
     pub async fn datasets(&mut self) -> Result<api::Datasets, Error> {
         self.get("/v1/datasets").await
+    }
+
+    /// A dataset's file. It is fetched in pieces, so a node that fails costs only one of them.
+    pub async fn content(&mut self, id: &str) -> Result<Vec<u8>, Error> {
+        let (mut file, bytes) = (Vec::new(), |status, body: &[u8]| match status {
+            200 => Ok(body.to_vec()),
+            _ => decode(status, body),
+        });
+        loop {
+            let path = format!("/v1/datasets/{id}/content?from={}&bytes={PIECE}", file.len());
+            let piece = self.insist(Request::new(Method::GET, &path, Bytes::new()), bytes).await?;
+            file.extend_from_slice(&piece);
+            if piece.len() < PIECE {
+                return Ok(file);
+            }
+        }
     }
 
     /// Deletes a dataset.

@@ -5,6 +5,7 @@
 //! | `interpolation` | a [`Frame`] round some sites, its nodes, and the [`ErrorBound`] between two frames     |
 //! | `tree`          | the [`Tree`] of frames, and its *regions*, into which the work is cut                  |
 //! | `product`       | the [`Operator`]: a covariance matrix times vectors, in time linear in the sites       |
+//! | `treecode`      | the [`Treecode`]: the covariances of new sites with the data, times vectors            |
 //!
 //! Orders and bounds have the same bits on every CPU, because nodes that never compare notes must agree on them.
 
@@ -12,8 +13,10 @@ mod difference;
 mod interpolation;
 mod product;
 mod tree;
+mod treecode;
 
 pub use difference::{Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
 pub use product::{Contents, Errors, Operator, Package, Packing, Watch, Watched};
 pub use tree::Tree;
+pub use treecode::{Sources, Treecode};

@@ -7,5 +7,5 @@ mod order;
 mod sites;
 
 pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS, Source, Table};
-pub use order::{Hierarchy, Level, SIBLINGS, curve_order, tile_order};
+pub use order::{Half, Hierarchy, Level, SIBLINGS, curve_order, halving_order, tile_order};
 pub use sites::{Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_squared_distance};

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tile::Cast;
+
 use crate::check::{Checked, Parts, Setting, Sums};
 use crate::graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use crate::methods::Factor;
@@ -11,6 +13,7 @@ use crate::methods::whole::Whole;
 use crate::policy::retry::Failed;
 use crate::policy::{Answer, Attempt, Layout, Refusal, Verdict, budget};
 use crate::problem::Problem;
+use crate::queries::map::Mapping;
 use crate::queries::{Coefficients, Gradient, Kriging, Targets};
 use crate::report::{Reason, Report};
 use crate::request::Product;
@@ -36,6 +39,8 @@ pub struct Evaluation {
     targets: Option<Arc<Targets>>,
     /// Unless the factor kriges by itself.
     kriging: Option<Kriging>,
+    /// If predictions are by regressions, and not by sweeps.
+    mapping: Option<Arc<Mapping>>,
 }
 
 impl Evaluation {
@@ -74,11 +79,14 @@ impl Evaluation {
                 Box::new(Extended::new(problem, setup.clone(), tiling, new_sites))
             }
         };
+        let setting = setting(&attempt, &setup, &*factor);
+        let mapping = || Arc::new(Mapping::new(problem, setup.clone(), setting, gang.nodes, targets.clone()));
+        let mapping = attempt.maps().then(mapping);
+        let targets = targets.filter(|_| mapping.is_none());
         let kriging = targets.clone().filter(|_| !matches!(layout, Layout::Extended(_))).map(|targets| {
             Kriging { setup: setup.clone(), order: factor.order().clone(), tiling: factor.tiling(), targets }
         });
-        let setting = setting(&attempt, &setup, &*factor);
-        Ok(Self { attempt, setup, budget, factor, setting, targets, kriging })
+        Ok(Self { attempt, setup, budget, factor, setting, targets, kriging, mapping })
     }
 
     /// Builds the graph for one node, whose caches it holds.
@@ -87,6 +95,10 @@ impl Evaluation {
         let mut graph = LikelihoodGraph::new(nodes);
         let mut measured = self.factor.add_to(&mut graph);
         measured.extend(self.kriging.iter().flat_map(|kriging| kriging.add_to(&mut graph)));
+        if let Some(mapping) = &self.mapping {
+            let solutions = self.factor.add_solutions(&mut graph);
+            mapping.add_to(&mut graph, self.factor.order(), solutions);
+        }
         let setting = self.setting;
         let decide = Box::new(move |sums: &Sums| Checked::worth_remeasuring(sums, &setting));
         ending::add_to(&mut graph, nodes, measured, decide);
@@ -105,7 +117,11 @@ impl Evaluation {
 
     /// The receive budget below which one task's inputs may not fit.
     pub fn least_receive_bytes(&self) -> u64 {
-        self.factor.least_receive_bytes().max(self.kriging.as_ref().map_or(0, Kriging::least_receive_bytes))
+        let swept = self.kriging.as_ref().map_or(0, Kriging::least_receive_bytes);
+        self.factor
+            .least_receive_bytes()
+            .max(swept)
+            .max(self.mapping.as_deref().map_or(0, Mapping::batch_bytes))
     }
 
     /// Judges what the graph's last tile says.
@@ -113,13 +129,13 @@ impl Evaluation {
         let mut spent = self.attempt.spent.clone();
         spent.add(&ending.tally);
         match &ending.sums {
-            Ok(sums) if sums.unmatched.0 == 0 => self.judge(sums, spent),
+            Ok(sums) if sums.unmatched.0 == 0 => self.judge(sums, ending.map.as_ref(), spent),
             Ok(_) => self.failed(spent).stopped(Failure::Damaged),
             &Err(failure) => self.failed(spent).stopped(failure),
         }
     }
 
-    fn judge(&self, sums: &Sums, spent: Tally) -> Verdict {
+    fn judge(&self, sums: &Sums, map: Option<&Cast>, spent: Tally) -> Verdict {
         let (request, setup) = (&self.attempt.request, &self.setup);
         let checked = Checked::new(sums, &self.setting);
         if !checked.passes() {
@@ -132,6 +148,10 @@ impl Evaluation {
                 return self.failed(spent).unpredictable(&checked, excess);
             }
             predicted => predicted.map(|(prediction, _)| prediction),
+        };
+        let prediction = match self.mapping.as_ref().map(|mapping| mapping.prediction(map?.carried())) {
+            Some(None) => return Verdict::Refused(Refusal::Unpredictable),
+            mapped => mapped.flatten().or(prediction),
         };
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
@@ -183,7 +203,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor) -> Setting {
         doublings: setup.doublings(),
         log_volume: setup.design.log_volume(),
         restricted: attempt.request.restricted,
-        predicts: attempt.request.predict.is_some(),
+        predicts: attempt.sweeps_new_sites(),
         forms_are_dear: false,
         measurable: if model.family().expansions().is_some() { Parts::FORMS } else { Parts::NONE },
     })

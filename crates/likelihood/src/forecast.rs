@@ -11,6 +11,7 @@ use crate::methods::multiscale::{self, Difficulty, Multiscale};
 use crate::methods::{extended, whole};
 use crate::policy::{Attempt, Layout, Refusal, budget};
 use crate::problem::Problem;
+use crate::queries::map::with_map;
 use crate::request::Method;
 use crate::tiled::forecast::Cost;
 use crate::tiled::{Machine, grid};
@@ -87,11 +88,11 @@ impl<'a> Forecast<'a> {
         let (request, denser) = (&self.attempt.request, self.attempt.memory_factor);
         let vectors = 1 + request.mean.terms() + self.attempt.probes().count;
         let layout = self.attempt.layout(self.n, nodes);
+        let targets = request.targets(self.n);
+        let swept = if self.attempt.maps() { 0 } else { targets };
         let cost = match layout {
-            Layout::Whole(tiling) => {
-                whole::forecast::cost(&tiling, self.machine, vectors, request.new_sites(), denser)
-            }
-            Layout::Extended(tiling) => extended::cost(&tiling, self.machine, vectors, request.new_sites()),
+            Layout::Whole(tiling) => whole::forecast::cost(&tiling, self.machine, vectors, swept, denser),
+            Layout::Extended(tiling) => extended::cost(&tiling, self.machine, vectors, swept),
             Layout::Multiscale(shape) => multiscale::forecast::cost(
                 &shape,
                 self.machine,
@@ -100,6 +101,11 @@ impl<'a> Forecast<'a> {
                 self.difficulty,
                 request.product,
             ),
+        };
+        let cost = if targets > swept {
+            with_map(cost, [self.n, targets, vectors], nodes, self.machine)
+        } else {
+            cost
         };
         match layout {
             _ if request.gradient.is_empty() => cost,

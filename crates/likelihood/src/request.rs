@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use covariance::{Mean, Model, Role};
-use geometry::Columns;
+use geometry::{Columns, Dataset};
 use serde::{Deserialize, Serialize};
 
 /// Which precisions an evaluation may use.
@@ -34,6 +34,23 @@ pub enum Product {
     FarField,
 }
 
+/// What is predicted at.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Places {
+    /// The new sites that the request lists, if any.
+    #[default]
+    Listed,
+    /// The rows of another dataset. Each node [supplies](crate::Attempt::with_new_sites) them to its own attempt.
+    Stored {
+        /// The caller's name for it.
+        dataset: u64,
+        /// Its rows.
+        rows: usize,
+    },
+    /// Each site of the data, from all the others.
+    LeftOut,
+}
+
 /// One evaluation, as submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -41,7 +58,7 @@ pub struct Request {
     pub model: Model,
     /// Which precisions may be used.
     pub precision: Mode,
-    /// What to try first; chosen automatically if not given. All double and prediction are always by Cholesky.
+    /// What to try first; chosen automatically if not given. All double is always by Cholesky.
     pub method: Option<Method>,
     /// The multiscale method's product; the cheaper if not given. The whole factor's is always by every entry.
     pub product: Option<Product>,
@@ -55,6 +72,8 @@ pub struct Request {
     pub restricted: bool,
     /// New sites to predict at: up to [`MAX_NEW_SITES`](crate::MAX_NEW_SITES).
     pub predict: Option<Arc<Columns>>,
+    /// Whether to predict elsewhere instead.
+    pub places: Places,
     /// The parameters to differentiate by, as places in the model.
     pub gradient: Vec<usize>,
 }
@@ -73,6 +92,7 @@ impl Request {
             mean,
             restricted: false,
             predict: None,
+            places: Places::Listed,
             gradient: Vec::new(),
         }
     }
@@ -87,7 +107,17 @@ impl Request {
             .filter(move |&index| matches!(roles[index], Role::Range | Role::Shape(_)))
     }
 
-    pub(crate) fn new_sites(&self) -> usize {
-        self.predict.as_ref().map_or(0, |columns| columns.rows())
+    /// The columns that new sites must have, to go with this dataset.
+    pub fn columns_of_new_sites(&self, dataset: &Dataset) -> Vec<String> {
+        [dataset.axes(), self.mean.covariates.clone()].concat()
+    }
+
+    /// How many predictions are asked for, if the data has `n` sites.
+    pub(crate) fn targets(&self, n: usize) -> usize {
+        match self.places {
+            Places::Listed => self.predict.as_ref().map_or(0, |columns| columns.rows()),
+            Places::Stored { rows, .. } => rows,
+            Places::LeftOut => n,
+        }
     }
 }

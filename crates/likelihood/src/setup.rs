@@ -141,7 +141,12 @@ impl Setup {
 
     /// An entry of one of the data's vectors. The first is scaled to go with the matrix. Padding has zeros.
     pub fn value(&self, order: &Ordered, vector: usize, site: usize) -> f64 {
-        let entry = order.rows.get(site).map_or(0.0, |&row| self.design.vectors()[vector][row as usize]);
+        order.rows.get(site).map_or(0.0, |&row| self.value_in_row(vector, row))
+    }
+
+    /// The same, by the row of the dataset.
+    pub fn value_in_row(&self, vector: usize, row: u32) -> f64 {
+        let entry = self.design.vectors()[vector][row as usize];
         if vector == 0 { entry / self.unit() } else { entry }
     }
 

@@ -118,6 +118,16 @@ impl Dense {
         Self { shape, buffer }
     }
 
+    /// As [`Self::carrying_numbers`], for this many numbers that are yet to be written.
+    pub fn carrying_zeros(count: usize) -> Self {
+        Self::zeros(STRIP, count.div_ceil(STRIP).max(1).next_multiple_of(STRIP))
+    }
+
+    /// The numbers of such a tile, and then some zeros.
+    pub fn carried_mut(&mut self) -> &mut [f64] {
+        self.buffer.entries_mut()
+    }
+
     /// The squares of one panel.
     pub fn squares(&self, panel: usize) -> &[Square] {
         &self.buffer.entries()[self.shape.squares_of(panel)]

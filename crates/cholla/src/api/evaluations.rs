@@ -55,8 +55,8 @@ pub struct NewEvaluation {
     /// Mixed unless told otherwise.
     #[serde(default)]
     pub precision: Precision,
-    /// What to try first. Unless given, it is multiscale for a large dataset with no `tile`. All double and
-    /// prediction are always by Cholesky.
+    /// What to try first. Unless given, it is multiscale for a large dataset with no `tile`. All double is
+    /// always by Cholesky.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub method: Option<Method>,
     /// For the multiscale method; the cheaper unless given. Cholesky always takes every entry.
@@ -78,6 +78,12 @@ pub struct NewEvaluation {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<std::collections::BTreeMap<String, Vec<f64>>>)]
     pub predict: Option<NewSites>,
+    /// Or the id of a dataset whose rows are the new sites, however many. Its values are not read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predict_at: Option<String>,
+    /// Or predict each measurement from all the others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub leave_one_out: bool,
     /// Also find the gradient and Fisher's information.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient: Option<GradientBy>,
@@ -97,6 +103,8 @@ impl NewEvaluation {
             trace: false,
             mean,
             predict: None,
+            predict_at: None,
+            leave_one_out: false,
             gradient: None,
         }
     }

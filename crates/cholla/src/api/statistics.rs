@@ -105,9 +105,16 @@ pub type NewSites = BTreeMap<String, Vec<f64>>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Prediction {
     /// The best linear unbiased predictor.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mean: Vec<f64>,
-    /// Its mean squared error for the field. Add the nugget for a new measurement.
+    /// Its mean squared error for the field. Add the nugget for a new measurement. With `leave_one_out` it is
+    /// that of the measurement already.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub variance: Vec<f64>,
+    /// Unless the sites were listed in `predict`, those two are columns of a CSV file instead. This is its id among
+    /// your datasets, for `GET /v1/datasets/{id}/content`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
     /// No mean is further than this from the exact one.
     pub mean_error_bound: f64,
     /// No variance is further than this from the exact one.

@@ -5,6 +5,7 @@ mod backup;
 mod covariances;
 mod data;
 mod datasets;
+mod destination;
 mod evaluation;
 mod fit;
 mod given;
@@ -57,7 +58,7 @@ enum Command {
     Fit(fit::Options),
     /// Evaluate one log-likelihood
     Loglik(loglik::Options),
-    /// Krige at new sites or on a grid, to CSV and as a map; always by the whole Cholesky factor
+    /// Krige at new sites or on a grid, to CSV and as a map
     Predict(predict::Options),
     /// Forecast the time, traffic and memory of one evaluation
     Plan(plan::Options),

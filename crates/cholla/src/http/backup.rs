@@ -2,14 +2,13 @@
 
 use axum::body::Body;
 use axum::extract::State;
-use futures_util::stream;
 use ledger::DatasetId;
 use tokio_util::io::ReaderStream;
 
 use super::app::App;
+use super::datasets::Piece;
 use super::extract::{Bearer, Path, require_operator};
 use crate::api::Error;
-use crate::node::blocking;
 
 const CHUNK: usize = 256 << 10;
 
@@ -31,13 +30,5 @@ pub async fn copy_dataset(
     Path(id): Path<DatasetId>,
 ) -> Result<Body, Error> {
     require_operator(&caller)?;
-    let dataset = app.node.ledger.dataset(&caller, id).await?;
-    let content = app.node.datasets.read(&dataset).await?.content;
-    let chunks = stream::try_unfold((content, 0), async |(content, offset)| {
-        let (chunk, content) = blocking(move || (content.chunk(offset), content)).await;
-        let chunk = chunk?;
-        let end = offset + chunk.len() as u64;
-        std::io::Result::Ok((end > offset).then_some((chunk, (content, end))))
-    });
-    Ok(Body::from_stream(chunks))
+    super::datasets::stream(&app, &caller, id, Piece::default()).await
 }

@@ -3,12 +3,14 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use ledger::DatasetId;
+use futures_util::stream;
+use ledger::{Caller, DatasetId};
+use serde::Deserialize;
 
 use super::app::App;
 use super::body::{Arriving, mebibytes};
 use super::errors::Reply;
-use super::extract::{Bearer, Key, Path};
+use super::extract::{Bearer, Key, Path, Query};
 use crate::api::{Code, Dataset, Datasets, Error, StoredDataset};
 use crate::node::blocking;
 use crate::node::datasets::{LARGEST_FILE, MOST_WITHOUT_A_DISK};
@@ -47,6 +49,42 @@ pub async fn upload(
 pub async fn list_datasets(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Datasets> {
     let _turn = app.listings.take(&caller, 1).await?;
     Ok(Json(Datasets { datasets: app.node.ledger.datasets(&caller).await?.into_iter().map(show).collect() }))
+}
+
+#[derive(Default, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Piece {
+    /// The first byte to send.
+    from: Option<u64>,
+    /// The most bytes to send. Fewer come only at the end of the file.
+    bytes: Option<u64>,
+}
+
+/// A dataset's file or a piece of it: as it was uploaded, or as an evaluation stored its predictions.
+#[utoipa::path(get, path = "/v1/datasets/{id}/content", tag = "datasets", params(("id" = String, Path), Piece),
+    responses((status = OK, content_type = "application/octet-stream")))]
+pub async fn content(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<DatasetId>,
+    Query(piece): Query<Piece>,
+) -> Result<Body, Error> {
+    stream(&app, &caller, id, piece).await
+}
+
+pub async fn stream(app: &App, caller: &Caller, id: DatasetId, piece: Piece) -> Result<Body, Error> {
+    let dataset = app.node.ledger.dataset(caller, id).await?;
+    let content = app.node.datasets.read(&dataset).await?.content;
+    let from = piece.from.unwrap_or(0).min(dataset.size);
+    let end = from + piece.bytes.unwrap_or(u64::MAX).min(dataset.size - from);
+    let chunks = stream::try_unfold((content, from), move |(content, offset)| async move {
+        let (chunk, content) = blocking(move || (content.chunk(offset), content)).await;
+        let mut chunk = chunk?;
+        chunk.truncate((end - offset) as usize);
+        let next = offset + chunk.len() as u64;
+        std::io::Result::Ok((next > offset).then_some((chunk, (content, next))))
+    });
+    Ok(Body::from_stream(chunks))
 }
 
 /// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.

@@ -29,7 +29,12 @@ pub async fn submit(
     Document(request): Document<NewEvaluation, LONGEST_REQUEST>,
 ) -> Reply<Evaluation> {
     let fit = app.node.ledger.fit(&caller, id, Duration::ZERO).await?;
-    let submission = records::submission(&request, fit.n, app.node.machine)?;
+    let predict_at = match request.predict_at.as_ref().map(|id| id.parse()) {
+        Some(Ok(id)) => Some(app.node.ledger.dataset(&caller, id).await?),
+        Some(Err(_)) => return Err(api::invalid("`predict_at` must be the id of a dataset")),
+        None => None,
+    };
+    let submission = records::submission(&request, fit.n, predict_at.as_ref(), app.node.machine)?;
     let (ledger, asked) = (&app.node.ledger, submission.request.clone());
     let evaluation = match (ledger.submit(&caller, key.clone(), id, submission).await, key) {
         // The ledger compares bytes, and an earlier release may have written the same request differently.

@@ -42,6 +42,7 @@ fn router() -> Router<App> {
     let (router, document) = OpenApiRouter::with_openapi(openapi::outline())
         .routes(routes!(datasets::upload, datasets::list_datasets))
         .routes(routes!(datasets::delete_dataset))
+        .routes(routes!(datasets::content))
         .routes(routes!(covariances::list_covariances))
         .routes(routes!(covariances::describe_covariance))
         .routes(routes!(fits::open_fit, fits::list_fits))

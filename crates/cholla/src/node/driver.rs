@@ -142,7 +142,7 @@ impl Driver<'_> {
         let gradient = Some(GradientBy::Some(self.free.clone()));
         let request =
             NewEvaluation { method, product, tile, gradient, ..NewEvaluation::new(&model, mean, precision) };
-        let mut submission = records::submission(&request, self.drive.dataset.n, self.node.machine)?;
+        let mut submission = records::submission(&request, self.drive.dataset.n, None, self.node.machine)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;
         Ok(persist(|| self.node.ledger.submit(&self.drive.caller, None, self.drive.fit, submission.clone()))

@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
-use ledger::{Assignments, Dataset, Digest, FitId, Run, RunId};
-use likelihood::{Allowance, Problem, Verdict};
+use geometry::Columns;
+use ledger::{Assignments, Dataset, DatasetId, Digest, FitId, Run, RunId};
+use likelihood::{Allowance, Attempt, Places, Problem, Request, Verdict};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::evaluating::Evaluating;
-use super::{Node, driver, records};
+use super::{Node, driver, maps, records};
 use crate::api;
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
@@ -24,10 +25,14 @@ const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
     let mut assignments = node.ledger.assignments();
     let (loaded, mut problems) = mpsc::channel(16);
+    let (located, mut new_sites) = mpsc::channel(16);
     let mut duties = Duties {
         node: node.clone(),
         problems: HashMap::new(),
         loaded,
+        new_sites: HashMap::new(),
+        located,
+        locating: Tasks(HashMap::new()),
         loads: Tasks(HashMap::new()),
         repairs: Tasks(HashMap::new()),
         drivers: Tasks(HashMap::new()),
@@ -41,6 +46,10 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
                 changed = assignments.changed() => if changed.is_ok() { break } else { return },
                 Some((hash, problem)) = problems.recv() => {
                     duties.problems.insert(hash, problem);
+                    break;
+                }
+                Some((run, columns)) = new_sites.recv() => {
+                    duties.new_sites.insert(run, columns);
                     break;
                 }
                 event = events.recv() => match event {
@@ -60,6 +69,10 @@ struct Duties {
     problems: HashMap<Digest, Arc<Problem>>,
     loaded: mpsc::Sender<(Digest, Arc<Problem>)>,
     loads: Tasks<Digest>,
+    /// Of the current runs that take theirs from a dataset.
+    new_sites: HashMap<RunId, Arc<Columns>>,
+    located: mpsc::Sender<(RunId, Arc<Columns>)>,
+    locating: Tasks<RunId>,
     repairs: Tasks<Digest>,
     drivers: Tasks<FitId>,
 }
@@ -69,20 +82,32 @@ impl Duties {
     fn reconcile(&mut self, assigned: &Assignments) {
         let node = &self.node;
         let mut before = std::mem::take(&mut self.problems);
-        let (mut duties, mut missing) = (Vec::new(), Vec::new());
+        let (mut duties, mut missing, mut unlocated) = (Vec::new(), Vec::new(), Vec::new());
+        self.new_sites.retain(|&id, _| assigned.runs.iter().any(|run| run.run == id));
         for run in &assigned.runs {
             let hash = run.dataset.hash;
             let known = self.problems.get(&hash).cloned().or_else(|| before.remove(&hash));
             match known.or_else(|| node.datasets.cached(&hash)) {
                 Some(problem) => {
                     self.problems.insert(hash, problem.clone());
-                    duties.extend(duty(node, run, problem));
+                    let Some(attempt) = attempt(node, run) else { continue };
+                    match (attempt.request().places, self.new_sites.get(&run.run)) {
+                        (Places::Stored { dataset, .. }, None) => {
+                            let wanted = (run.clone(), problem, attempt.request().clone(), dataset);
+                            unlocated.push((run.run, locate(node.clone(), wanted, self.located.clone())));
+                        }
+                        (_, Some(sites)) => {
+                            duties.push(duty(node, run, problem, attempt.with_new_sites(sites.clone())))
+                        }
+                        (_, None) => duties.push(duty(node, run, problem, attempt)),
+                    }
                 }
                 None => missing.push((hash, load(node.clone(), hash, self.loaded.clone()))),
             }
         }
         node.executor.reconcile(duties);
         self.loads.keep(missing);
+        self.locating.keep(unlocated);
         self.repairs
             .keep(assigned.fetches.iter().map(|wanted| (wanted.hash, repair(node.clone(), wanted.hash))));
         self.drivers
@@ -106,14 +131,19 @@ impl<K: Eq + Hash> Tasks<K> {
     }
 }
 
-fn duty(node: &Node, run: &Run, problem: Arc<Problem>) -> Option<Duty<Evaluating>> {
-    let Some(attempt) = records::attempt(&run.attempt) else {
+/// Nothing if another build stored it. The run is then started afresh.
+fn attempt(node: &Node, run: &Run) -> Option<Attempt> {
+    let attempt = records::attempt(&run.attempt);
+    if attempt.is_none() {
         match records::start_afresh(run, node.machine) {
             Ok(again) => hand_in(node, run.run, again),
             Err(error) => refuse(node, run.run, &error),
         }
-        return None;
-    };
+    }
+    attempt
+}
+
+fn duty(node: &Node, run: &Run, problem: Arc<Problem>, attempt: Attempt) -> Duty<Evaluating> {
     let &Run { run: id, owner, fit, lost, memory, bf16, .. } = run;
     let pool = node.pool.clone();
     let prepare = move |place| {
@@ -121,7 +151,7 @@ fn duty(node: &Node, run: &Run, problem: Arc<Problem>) -> Option<Duty<Evaluating
             Evaluating::new(&problem, attempt.clone(), bf16, Allowance::new(pool.clone(), memory), place);
         program.map_err(|why| Box::new(Verdict::Refused(why)))
     };
-    Some(Duty { run: id, owner, job: fit, gang: run.gang.to_vec(), lost, prepare: Arc::new(prepare) })
+    Duty { run: id, owner, job: fit, gang: run.gang.to_vec(), lost, prepare: Arc::new(prepare) }
 }
 
 /// Fetches and parses a dataset, and refuses the runs that have waited too long for it.
@@ -146,6 +176,39 @@ async fn load(node: Arc<Node>, hash: Digest, loaded: mpsc::Sender<(Digest, Arc<P
         }
         sleep(FETCH_PAUSE).await;
     }
+}
+
+/// Fetches and parses a run's new sites.
+async fn locate(
+    node: Arc<Node>,
+    (run, problem, request, dataset): (Run, Arc<Problem>, Request, DatasetId),
+    located: mpsc::Sender<(RunId, Arc<Columns>)>,
+) {
+    let read = || maps::new_sites(&node, (&run, &problem), &request, dataset);
+    if let Some(columns) = persevere(&node, run.run, read).await {
+        drop(located.send((run.run, columns)).await);
+    }
+}
+
+/// Tries something that a run needs until it succeeds. If it fails for good or for too long, the run is refused.
+async fn persevere<T, F>(node: &Node, run: RunId, step: impl Fn() -> F) -> Option<T>
+where
+    F: Future<Output = Result<T, api::Error>>,
+{
+    let started = Instant::now();
+    while node.ledger.assignments().borrow().runs.iter().any(|mine| mine.run == run) {
+        match step().await {
+            Ok(done) => return Some(done),
+            Err(error) if error.retryable && started.elapsed() <= node.dataset_patience => {
+                sleep(FETCH_PAUSE).await
+            }
+            Err(error) => {
+                refuse(node, run, &error);
+                break;
+            }
+        }
+    }
+    None
 }
 
 /// Makes the copy that the ledger wants here. Stopped when it is no longer wanted.
@@ -189,9 +252,8 @@ fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
 }
 
 async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
-    let n =
-        node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).map(|run| run.dataset.n);
-    let Some(n) = n else { return };
+    let assigned = node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).cloned();
+    let Some(assigned) = assigned else { return };
     if let Verdict::Again(next) = &verdict
         && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
     {
@@ -201,13 +263,24 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             _ => tracing::info!(run, ?method, %reason, "trying again"),
         }
     }
-    let mut location = None;
+    let mut apart = records::Apart::default();
     if let Verdict::Answer(answer) = &mut verdict
         && let Some(timeline) = answer.trace.take()
     {
-        location = Some(node.traces.keep(run, timeline).await);
+        apart.trace = Some(node.traces.keep(run, timeline).await);
     }
-    if let Err(error) = node.ledger.report(run, records::verdict(verdict, n, node.machine, location)).await {
+    if let Verdict::Answer(answer) = &mut verdict
+        && let Some(prediction) = &mut answer.prediction
+        && records::attempt(&assigned.attempt).is_some_and(|it| it.request().places != Places::Listed)
+    {
+        let rows = Arc::new(prediction.take_rows());
+        let Some(file) = persevere(&node, run, || maps::store(&node, &assigned, rows.clone())).await else {
+            return;
+        };
+        apart.map = Some(file);
+    }
+    let verdict = records::verdict(verdict, assigned.dataset.n, node.machine, apart);
+    if let Err(error) = node.ledger.report(run, verdict).await {
         tracing::debug!(run, %error, "a verdict was not recorded");
     }
 }

@@ -9,6 +9,7 @@ mod error;
 pub(crate) mod evaluating;
 mod host;
 pub(crate) mod inquiries;
+mod maps;
 mod options;
 mod parts;
 pub(crate) mod records;

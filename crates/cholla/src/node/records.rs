@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use geometry::Columns;
-use ledger::{Demand, Submission};
-use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Product, Request, Verdict};
+use ledger::{DatasetId, Demand, Submission};
+use likelihood::{
+    Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request, Verdict,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +55,13 @@ pub struct Saved {
     pub trace: Option<Location>,
 }
 
+/// Where the parts of an answer are that are too large for the ledger.
+#[derive(Default)]
+pub struct Apart {
+    pub trace: Option<Location>,
+    pub map: Option<DatasetId>,
+}
+
 pub fn encode(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("the keys of records are strings").into()
 }
@@ -80,11 +89,11 @@ fn attempt_mark() -> &'static [u8] {
 /// Replaces an attempt that another build stored by this build's first attempt at the same request.
 pub fn start_afresh(run: &ledger::Run, machine: Machine) -> Result<ledger::Verdict, api::Error> {
     let asked: Asked = decode(&run.request)?;
-    if asked.new_sites.is_some() {
+    if asked.new_sites.is_some() || asked.request.predict_at.is_some() {
         let message = "the cluster was upgraded before this prediction was finished; submit it again";
         return Err(api::Error::new(Code::Unavailable, message));
     }
-    let Submission { attempt, demand, .. } = submission(&asked.request, run.dataset.n, machine)?;
+    let Submission { attempt, demand, .. } = submission(&asked.request, run.dataset.n, None, machine)?;
     Ok(ledger::Verdict::Again { attempt, demand })
 }
 
@@ -141,8 +150,13 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
     Err(api::invalid(message))
 }
 
-/// Checks a request on `n` sites, and prices its first attempt.
-pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result<Submission, api::Error> {
+/// Checks a request on `n` sites, and prices its first attempt. `predict_at` is the dataset that it names as such.
+pub fn submission(
+    request: &NewEvaluation,
+    n: usize,
+    predict_at: Option<&ledger::Dataset>,
+    machine: Machine,
+) -> Result<Submission, api::Error> {
     let &NewEvaluation { precision, method, tile, nodes, trace, ref mean, ref predict, .. } = request;
     let model = request.model()?;
     check_tile(tile, n)?;
@@ -154,10 +168,28 @@ pub fn submission(request: &NewEvaluation, n: usize, machine: Machine) -> Result
     mean.validate(n).map_err(api::invalid)?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
     let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
+    let places = match (&predict, predict_at, request.leave_one_out) {
+        (_, None, false) => Places::Listed,
+        (None, Some(sites), false) => Places::Stored { dataset: sites.id, rows: sites.n },
+        (None, None, true) => Places::LeftOut,
+        _ => return Err(api::invalid("give only one of `predict`, `predict_at` and `leave_one_out`")),
+    };
     let product = request.product.map(Product::from);
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
     let first = Attempt::first(
-        Request { model, precision, method, product, tile, trace, mean, restricted, predict, gradient },
+        Request {
+            model,
+            precision,
+            method,
+            product,
+            tile,
+            trace,
+            mean,
+            restricted,
+            predict,
+            places,
+            gradient,
+        },
         n,
     );
     let (attempt, demand) = price(&first, n, machine);
@@ -180,7 +212,7 @@ fn check_new_sites(columns: &api::NewSites, mean: &covariance::Mean) -> Result<A
         return Ok(Arc::new(columns));
     }
     let message = format!(
-        "`predict` must have the coordinates of 1 to {MAX_NEW_SITES} sites; submit more as several evaluations"
+        "`predict` must have the coordinates of 1 to {MAX_NEW_SITES} sites; upload more as a dataset, for `predict_at`"
     );
     Err(api::invalid(message))
 }
@@ -197,9 +229,9 @@ fn price(attempt: &Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes, efficient_nodes, work })
 }
 
-pub fn verdict(verdict: Verdict, n: usize, machine: Machine, trace: Option<Location>) -> ledger::Verdict {
+pub fn verdict(verdict: Verdict, n: usize, machine: Machine, apart: Apart) -> ledger::Verdict {
     match verdict {
-        Verdict::Answer(answer) => ledger::Verdict::Answer(encode(&saved(answer, trace))),
+        Verdict::Answer(answer) => ledger::Verdict::Answer(encode(&saved(answer, apart))),
         Verdict::Again(attempt) => {
             let (attempt, demand) = price(&attempt, n, machine);
             ledger::Verdict::Again { attempt, demand }
@@ -214,7 +246,7 @@ pub fn refusal(error: &api::Error) -> ledger::Verdict {
     ledger::Verdict::Refused { code: error.code.to_string(), message: error.message.clone() }
 }
 
-fn saved(answer: likelihood::Answer, trace: Option<Location>) -> Saved {
+fn saved(answer: likelihood::Answer, Apart { trace, map }: Apart) -> Saved {
     let report = report(&answer);
     let likelihood::Answer {
         loglik, logdet, quadratic, error_bound, coefficients, prediction, gradient, ..
@@ -223,7 +255,13 @@ fn saved(answer: likelihood::Answer, trace: Option<Location>) -> Saved {
     let coefficients = coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance));
     let prediction = prediction.map(|it| {
         let likelihood::Prediction { mean, variance, mean_error_bound, variance_error_bound } = it;
-        api::Prediction { mean, variance, mean_error_bound, variance_error_bound }
+        api::Prediction {
+            mean,
+            variance,
+            file: map.map(|id| id.to_string()),
+            mean_error_bound,
+            variance_error_bound,
+        }
     });
     Saved {
         loglik,

@@ -155,8 +155,9 @@ impl Covariance {
         Dense::from_panels(rows.1.len(), cols.1.len(), self.panels_between(rows, cols))
     }
 
+    /// Writes any panel of [those](Self::between).
     #[inline]
-    fn panels_between(
+    pub fn panels_between(
         &self,
         (row_sites, rows): (&Sites, Range<usize>),
         (col_sites, cols): (&Sites, Range<usize>),

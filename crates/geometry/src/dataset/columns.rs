@@ -5,7 +5,7 @@ use std::io::BufRead;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DataError, Domain, Table, measurement};
+use super::{DataError, Domain, Source, Table, measurement};
 
 /// Named columns of numbers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -14,6 +14,15 @@ pub struct Columns(pub BTreeMap<String, Vec<f64>>);
 impl Columns {
     /// Reads these columns of a plain or gzipped CSV file.
     pub fn from_csv(bytes: &[u8], names: &[String]) -> Result<Self, DataError> {
+        Self::parse(bytes, names)
+    }
+
+    /// The same, from a file that need not be in memory.
+    pub fn read(source: &dyn Source, names: &[String]) -> Result<Self, DataError> {
+        Self::parse(source.open(), names)
+    }
+
+    fn parse(bytes: impl BufRead, names: &[String]) -> Result<Self, DataError> {
         let columns = Self(names.iter().cloned().zip(read(bytes, names)?).collect());
         if columns.rows() == 0 { Err(DataError::NoRows) } else { Ok(columns) }
     }

@@ -7,11 +7,13 @@
 
 mod basis;
 mod bisection;
+mod halving;
 mod hierarchy;
 mod maximin;
 mod neighbours;
 
 use bisection::{Site, bisect, cut};
+pub use halving::{Half, halving_order};
 pub use hierarchy::{Hierarchy, Level, SIBLINGS};
 
 use crate::Sites;

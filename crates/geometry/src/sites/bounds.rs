@@ -28,7 +28,8 @@ impl Bounds {
         squared_distance([0, 1, 2].map(|axis| gap(axis).max(0.0)), [0.0; 3])
     }
 
-    pub(crate) fn joined(&self, other: &Self) -> Self {
+    /// The smallest box round both.
+    pub fn joined(&self, other: &Self) -> Self {
         Self::of([self.low, self.high, other.low, other.high].into_iter())
     }
 
@@ -41,7 +42,8 @@ impl Bounds {
         [0, 1, 2].map(|axis| (self.high[axis] - self.low[axis]).max(0.0))
     }
 
-    pub(crate) fn diagonal(&self) -> f64 {
+    /// No two of its points are further apart.
+    pub fn diagonal(&self) -> f64 {
         squared_distance(self.sides(), [0.0; 3]).sqrt()
     }
 

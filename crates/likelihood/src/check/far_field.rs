@@ -99,6 +99,8 @@ impl FarFieldSums {
         FarFieldBounds {
             norm: interpolated + rounded,
             factor: largest.sqrt(),
+            rough_norm: rough.norms,
+            rough_entry: rough.magnified,
             fine_norm: fine.norms,
             entry_gain: fine.gain.sqrt(),
             forms: roots(&self.forms),
@@ -115,7 +117,11 @@ pub(super) struct FarFieldBounds {
     /// On `|U'RU|`.
     pub norm: f64,
     /// On the largest singular value of `U`.
-    factor: f64,
+    pub factor: f64,
+    /// On the eigenvalues of `R`, but for rounding.
+    pub rough_norm: f64,
+    /// On what rounding adds to an entry of `R`.
+    pub rough_entry: f64,
     /// On the eigenvalues of `E`.
     fine_norm: f64,
     /// Errors in the generated entries move `Sigma x` by at most this times the [weight](Self::weight) of `x`.

@@ -11,6 +11,7 @@ mod kriging;
 mod measure;
 mod moments;
 mod probes;
+mod regressed;
 mod remeasured;
 mod rounding;
 
@@ -27,6 +28,7 @@ pub(crate) use self::grams::{Direction, Grams};
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 pub(crate) use self::moments::Moments;
 pub(crate) use self::probes::Probes;
+pub(crate) use self::regressed::{Estimate, Judge, Regressed};
 pub(crate) use self::remeasured::{Parts, Remeasured};
 pub(crate) use self::rounding::Sensitivity;
 use self::rounding::Unseen;

@@ -43,6 +43,10 @@ impl LikelihoodGraph {
         Self { nodes, classes: std::array::from_fn(|_| None), durations: Vec::new(), after_total: Vec::new() }
     }
 
+    pub(super) fn has(&self, class: Class) -> bool {
+        self.classes[class as usize].is_some()
+    }
+
     pub(crate) fn add<const N: usize, C: TaskClass<N>>(&mut self, class: C) {
         let earlier = self.classes[C::CLASS as usize].replace(Arc::new(Erased(class)));
         assert!(earlier.is_none(), "{:?} is defined twice", C::CLASS);

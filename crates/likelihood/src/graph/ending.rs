@@ -17,7 +17,7 @@ use super::tile::{Class, Tile};
 use crate::check::{Parts, Sums};
 
 /// Where the total and the result live.
-const FIRST_NODE: Home = Home { node: 0, strand: 0 };
+pub(crate) const FIRST_NODE: Home = Home { node: 0, strand: 0 };
 
 /// Says from the check's sums which parts are to be measured again.
 pub(crate) type Decide = Box<dyn Fn(&Sums) -> Parts + Send + Sync>;
@@ -27,8 +27,9 @@ pub(crate) fn add_to(graph: &mut LikelihoodGraph, nodes: usize, measured: Vec<Ti
     let remeasured = [Class::Total.at([])].into_iter().chain(graph.after_total.drain(..)).collect();
     graph.add(Total::<false> { measured, decide: Some(decide) });
     graph.add(Total::<true> { measured: remeasured, decide: None });
-    graph.add(Counters { nodes });
-    graph.add(Outcome { nodes });
+    let last = if graph.has(Class::Map) { Class::Map } else { Class::Remeasured };
+    graph.add(Counters { nodes, last: last.at([]) });
+    graph.add(Outcome { nodes, last: last.at([]) });
 }
 
 /// The check's sums over all sites. Step `k` adds those of the `k`th measured tile.
@@ -55,7 +56,7 @@ impl<const SECOND: bool> TaskClass<0> for Total<SECOND> {
     }
 
     fn rank(&self, []: [usize; 0]) -> u64 {
-        if SECOND { Stage::Verdict.start() } else { Stage::End.start() }
+        if SECOND { Stage::Remeasured.start() } else { Stage::End.start() }
     }
 
     fn steps(&self, []: [usize; 0]) -> usize {
@@ -94,9 +95,10 @@ impl<const SECOND: bool> TaskClass<0> for Total<SECOND> {
     }
 }
 
-/// One node's counters, read once the total is known.
+/// One node's counters, read once the `last` tile of the work is finished.
 struct Counters {
     nodes: usize,
+    last: Tile,
 }
 
 impl TaskClass<1> for Counters {
@@ -127,7 +129,7 @@ impl TaskClass<1> for Counters {
     }
 
     fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
-        inputs([Class::Remeasured.at([])])
+        inputs([self.last])
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
@@ -143,9 +145,11 @@ impl TaskClass<1> for Counters {
     }
 }
 
-/// The graph's goal. Step 0 takes the total, and step `1 + k` the counters of node `k`.
+/// The graph's goal. Step 0 takes the total, step 1 the map if that is the `last` tile, and step `2 + k` the counters of
+/// node `k`.
 struct Outcome {
     nodes: usize,
+    last: Tile,
 }
 
 impl TaskClass<0> for Outcome {
@@ -172,15 +176,23 @@ impl TaskClass<0> for Outcome {
     }
 
     fn steps(&self, []: [usize; 0]) -> usize {
-        1 + self.nodes
+        2 + self.nodes
     }
 
     fn inputs(&self, []: [usize; 0], step: usize) -> Inputs {
-        inputs([step.checked_sub(1).map_or(Class::Remeasured.at([]), |node| Class::Tally.at([node]))])
+        inputs([match step {
+            0 => Class::Remeasured.at([]),
+            1 => self.last,
+            _ => Class::Tally.at([step - 2]),
+        }])
     }
 
     fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Summary> {
-        Plan::RunOn(inputs[0].clone(), Reads::new())
+        match inputs[0] {
+            Summary::Nothing => Plan::Skip,
+            Summary::Something => Plan::Run(Summary::Something),
+            summary => Plan::RunOn(summary.clone(), Reads::new()),
+        }
     }
 
     fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
@@ -188,15 +200,16 @@ impl TaskClass<0> for Outcome {
     }
 
     fn run(&self, _: &Node, []: [usize; 0], ending: &mut Option<Ending>, steps: &[Step<Summary>]) -> Ran {
-        let start = |sums| Some(Ending { sums, tally: Tally::default() });
+        let start = |sums| Some(Ending { sums, tally: Tally::default(), map: None });
         for step in steps {
             match (step.task, &mut *ending) {
                 (Summary::Sums(sums), _) => *ending = start(Ok(sums.clone())),
                 (&Summary::Failed(failure), _) => *ending = start(Err(failure)),
+                (Summary::Something, Some(ending)) => ending.map = Some(step.operand(0).clone()),
                 (Summary::Tally(tally), Some(ending)) => ending.tally.add(tally),
-                _ => unreachable!("the ending reads the total, and then counters"),
+                _ => unreachable!("the ending reads the total, the map, and then counters"),
             }
-            if let Some(ending) = ending.take_if(|_| step.index == self.nodes) {
+            if let Some(ending) = ending.take_if(|_| step.index == self.nodes + 1) {
                 return announce(Summary::Ending(Arc::new(ending)));
             }
         }

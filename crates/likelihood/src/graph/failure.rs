@@ -16,6 +16,8 @@ pub enum Failure {
     Squeezed,
     /// The multiscale method cannot do: a block needs too many predictors, or a regression is singular.
     Crowded,
+    /// Some targets of a map have predictors whose covariance matrix is singular in double.
+    Unpredictable,
     /// A tile is not what it was when it was finished, has not taken each of its steps once, or was
     /// made from wrong entries.
     Damaged,

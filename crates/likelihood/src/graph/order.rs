@@ -24,6 +24,9 @@ pub(crate) enum Stage {
     DerivativeForm,
     End,
     Remeasure,
+    Remeasured,
+    Solutions,
+    Map,
     Verdict,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tile::{Precision, QUADS_IN_PANEL};
+use tile::{Cast, Precision, QUADS_IN_PANEL};
 
 use super::failure::Failure;
 use super::tally::Tally;
@@ -126,4 +126,7 @@ impl Patch {
 pub struct Ending {
     pub(crate) sums: Result<Arc<Sums>, Failure>,
     pub(crate) tally: Tally,
+    /// The `Map` tile, if there is one. It is too large to be announced, and only its own node gives the verdict.
+    #[serde(skip)]
+    pub(crate) map: Option<Cast>,
 }

@@ -93,6 +93,9 @@ classes! {
     EntryErrors [i] "check" "the errors of the entries in tile row {i}";
     Retrace [patch] "check" "the second trace of patch {patch}";
     Remeasured [] "ending" "the check's sums, with what was measured again";
+    Solutions [node] "krige" "the solutions on all sites, for node {node}";
+    MapBatch [batch] "krige" "batch {batch} of the map";
+    Map [] "krige" "the map";
     Tally [node] "ending" "the counters of node {node}";
     Ending [] "ending" "the result";
 }

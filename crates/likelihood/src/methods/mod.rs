@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crate::check::Setting;
 use crate::graph::{LikelihoodGraph, Tile};
+use crate::operator::Solution;
 use crate::problem::Ordered;
 use crate::tiled::Tiling;
 
@@ -16,6 +17,9 @@ pub(crate) trait Factor: Send + Sync {
     /// Adds the task classes that factor the matrix, solve with the data and check the result, with caches for one
     /// node. Returns the tiles that have a part of the check's sums.
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile>;
+
+    /// After that, adds what else it takes to have `X` and `Sigma X` on all sites, and lists their tiles.
+    fn add_solutions(&self, graph: &mut LikelihoodGraph) -> Vec<Solution>;
 
     /// Fills in what the check must know of this method: how its sums round, and what it can measure again.
     fn complete(&self, setting: Setting) -> Setting;

@@ -10,6 +10,8 @@ mod forecast;
 mod forms;
 mod spans;
 
+use std::ops::Range;
+
 pub(crate) use self::entries::Entries;
 pub(crate) use self::every_entry::{EveryEntry, Products};
 pub(crate) use self::far_field::{Aim, FarField, Regions};
@@ -27,4 +29,13 @@ pub(crate) trait Operator: Send + Sync {
 
     /// The tiles that add up to `Sigma X` on a span. Some may come to nothing.
     fn terms(&self, span: usize) -> Vec<Tile>;
+}
+
+/// A tile that has a vector to a row, and a column for each of some sites in the factor's order.
+#[derive(Clone)]
+pub(crate) struct Solution {
+    pub tile: Tile,
+    pub sites: Range<usize>,
+    /// Whether it is a term of `Sigma X`, and not `X`.
+    pub is_image: bool,
 }

@@ -1,6 +1,9 @@
 //! How to try for a request this time.
 
+use std::sync::Arc;
+
 use covariance::MeanError;
+use geometry::Columns;
 use serde::{Deserialize, Serialize};
 
 use crate::check::Probes;
@@ -9,7 +12,7 @@ use crate::methods::multiscale::Shape;
 use crate::methods::{extended, whole};
 use crate::problem::Problem;
 use crate::report::Retry;
-use crate::request::{Method, Mode, Request};
+use crate::request::{Method, Mode, Places, Request};
 use crate::setup::Setup;
 use crate::tiled::{Arithmetic, Tiling};
 
@@ -69,7 +72,7 @@ impl Attempt {
             Mode::Double => Budget::AllDouble,
         };
         let method = match request.method {
-            _ if budget == Budget::AllDouble || request.predict.is_some() => Method::Cholesky,
+            _ if budget == Budget::AllDouble => Method::Cholesky,
             Some(method) => method,
             None if n >= FEWEST_FOR_MULTISCALE && request.tile.is_none() => Method::Multiscale,
             None => Method::Cholesky,
@@ -83,6 +86,23 @@ impl Attempt {
             spent: Tally::default(),
             overrides: Overrides::default(),
         }
+    }
+
+    /// With the rows of the dataset that the request [names](Places::Stored).
+    pub fn with_new_sites(mut self, columns: Arc<Columns>) -> Self {
+        self.request.predict = Some(columns);
+        self
+    }
+
+    /// Whether it predicts by sweeps with the whole factor. That is the more accurate way, but suits only a few sites.
+    pub(crate) fn sweeps_new_sites(&self) -> bool {
+        let Request { predict, places, .. } = &self.request;
+        self.method == Method::Cholesky && *places == Places::Listed && predict.is_some()
+    }
+
+    /// Whether it predicts by [regressions](crate::queries::map) instead.
+    pub(crate) fn maps(&self) -> bool {
+        !self.sweeps_new_sites() && self.request.targets(1) > 0
     }
 
     /// Gives a small problem the levels of a large one, for the simulator.

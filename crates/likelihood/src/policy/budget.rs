@@ -70,7 +70,7 @@ pub(crate) fn choose(
         }
         Layout::Extended(_) => Ok(0.0),
         Layout::Whole(tiling) => {
-            let predicts = attempt.request.predict.is_some();
+            let predicts = attempt.sweeps_new_sites();
             let budget = |Guess { size, .. }| {
                 Ok(for_each_tile(tiling, n * size.min(MOST_SIZE), pilot.precision()?, predicts))
             };

@@ -9,7 +9,7 @@ use crate::graph::{Failure, Tally};
 use crate::methods::extended;
 use crate::problem::Ordered;
 use crate::report::{Reason, Retry};
-use crate::request::{Method, Product};
+use crate::request::{Method, Places, Product};
 
 /// Attempts that miss the tolerance before a method gives way: multiscale to the whole factor, and that to all double.
 const INACCURATE_ATTEMPTS: usize = 3;
@@ -53,6 +53,7 @@ impl Failed<'_> {
                 self.last_resort(Reason::Pivot, Refusal::NotPositiveDefinite { row })
             }
             Failure::Pivot { .. } => self.give_way(Reason::Pivot, None),
+            Failure::Unpredictable => Verdict::Refused(Refusal::Unpredictable),
             Failure::Crowded => self.give_way(Reason::Crowded, None),
         }
     }
@@ -131,8 +132,9 @@ impl Failed<'_> {
         let Attempt { request, budget, .. } = self.attempt;
         let is_possible =
             request.model.family().expansions().is_some() && self.order.rows.len() <= extended::MOST_SITES;
-        // There is no gradient in double-double.
+        // There is no gradient in double-double, and no map.
         if !is_possible
+            || self.attempt.maps()
             || !request.gradient.is_empty()
             || *budget == Budget::Extended
             || otherwise == Refusal::Overflow
@@ -163,6 +165,7 @@ impl Failed<'_> {
     /// The same again, with new probes.
     fn next(self, reason: Reason) -> Attempt {
         let mut next = self.attempt.clone();
+        next.request.predict.take_if(|_| next.request.places != Places::Listed);
         next.retries.push(Retry { method: next.method, reason });
         Attempt {
             spent: Tally {

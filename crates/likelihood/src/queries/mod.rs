@@ -4,6 +4,7 @@ mod coefficients;
 mod gradient;
 mod information;
 mod kriging;
+pub(crate) mod map;
 mod prediction;
 
 pub use self::coefficients::Coefficients;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::check::{Checked, Sums};
 use crate::setup::Setup;
 
-/// The most new sites that one evaluation predicts at.
+/// The most new sites that a request may list. More are stored as a dataset.
 pub const MAX_NEW_SITES: usize = 4096;
 
 /// Kriging at new sites.
@@ -15,12 +15,27 @@ pub const MAX_NEW_SITES: usize = 4096;
 pub struct Prediction {
     /// The best linear unbiased predictor at each.
     pub mean: Vec<f64>,
-    /// Its mean squared error for the field, without the nugget.
+    /// Its mean squared error for the field, without the nugget. For a site that is left out, that of its measurement.
     pub variance: Vec<f64>,
     /// A bound on the absolute error of every mean.
     pub mean_error_bound: f64,
     /// The same of every variance.
     pub variance_error_bound: f64,
+}
+
+impl Prediction {
+    /// Leaves only the bounds.
+    pub fn take_rows(&mut self) -> Self {
+        let Self { mean_error_bound, variance_error_bound, .. } = *self;
+        std::mem::replace(self, Self { mean_error_bound, variance_error_bound, ..Self::default() })
+    }
+
+    pub(super) fn push(&mut self, mean: f64, variance: f64, [mean_error, variance_error]: [f64; 2]) {
+        self.mean.push(mean);
+        self.variance.push(variance);
+        self.mean_error_bound = self.mean_error_bound.max(mean_error);
+        self.variance_error_bound = self.variance_error_bound.max(variance_error);
+    }
 }
 
 /// New sites, ready to predict at.
@@ -35,23 +50,25 @@ impl Targets {
         Ok(Self { sites: dataset.locate(columns)?, trend: design.extend(columns)? })
     }
 
+    /// What the data's vectors would be at a new site whose value is zero.
+    pub fn trend(&self, setup: &Setup, site: usize) -> Vec<f64> {
+        let mut trend: Vec<f64> = self.trend.iter().map(|vector| vector[site]).collect();
+        trend[0] /= setup.unit();
+        trend
+    }
+
     /// The predictions, and the worst ratio of an error to what is allowed.
     pub fn predict(&self, setup: &Setup, checked: &Checked, sums: &Sums) -> (Prediction, f64) {
         let (unit, sill) = (setup.unit(), setup.covariance.at_squared_distance(0.0));
         let (mut all, mut excess) = (Prediction::default(), 0.0_f64);
         for (index, site) in sums.kriged.iter().enumerate() {
-            let mut trend: Vec<f64> = self.trend.iter().map(|vector| vector[index]).collect();
-            trend[0] /= unit;
-            let one = checked.predict(site, &trend, sill);
+            let one = checked.predict(site, &self.trend(setup, index), sill);
             let [mean, mean_error] = [one.mean, one.mean_error].map(|scaled| scaled * unit);
             let [variance, variance_error] =
                 [one.variance, one.variance_error].map(|scaled| scaled * unit * unit);
             let is_number = (mean + mean_error + variance + variance_error).is_finite();
             excess = excess.max(if is_number { one.excess } else { f64::INFINITY });
-            all.mean.push(mean);
-            all.variance.push(variance);
-            all.mean_error_bound = all.mean_error_bound.max(mean_error);
-            all.variance_error_bound = all.variance_error_bound.max(variance_error);
+            all.push(mean, variance, [mean_error, variance_error]);
         }
         (all, excess)
     }

@@ -158,10 +158,10 @@ fn subtract<'a>(
 }
 
 /// A block of `Y = A X`, whose probes are draws from the model. A last step reads that block of `X`.
-struct Drawn<S> {
-    tiling: Tiling,
-    vectors: usize,
-    system: S,
+pub(crate) struct Drawn<S> {
+    pub tiling: Tiling,
+    pub vectors: usize,
+    pub system: S,
 }
 
 impl<S: Differentiable> TaskClass<1> for Drawn<S> {

@@ -1,27 +1,22 @@
-//! `cholla predict`: kriging, as one evaluation for every few thousand new sites.
+//! `cholla predict`: kriging at new sites, as one evaluation.
 
 mod map;
 mod places;
+pub mod request;
 
-use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use covariance::Model;
 use serde::Serialize;
 
 use self::places::Places;
-use super::evaluation::Pending;
+use super::destination::Destination;
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::session::{ClusterOptions, Interrupts, Session};
-use super::{cannot, invalid, progress};
-use crate::api::{self, Code, Error, NewEvaluation, Parameters, Prediction};
-use crate::client::Client;
-
-/// Evaluations that are submitted and not yet collected.
-const IN_FLIGHT: usize = 8;
+use super::{cannot, invalid};
+use crate::api::{self, Error, NewEvaluation, Parameters, Prediction};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -44,6 +39,10 @@ pub struct Options {
     /// The arithmetic; double gives tighter bounds on the variances
     #[arg(long, value_enum, default_value_t)]
     precision: api::Precision,
+
+    /// What to try first [default: multiscale for a large dataset]
+    #[arg(long, value_enum)]
+    method: Option<api::Method>,
 
     #[command(flatten)]
     cluster: ClusterOptions,
@@ -69,31 +68,31 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     if options.map.is_some() && places.axes.len() > 2 {
         return Err(invalid("a map needs sites in a plane or on the sphere; drop --map").into());
     }
-    // A path that cannot be written should not wait for the computation to show it.
-    for path in options.out.iter().chain(&options.map) {
-        File::options().create(true).append(true).open(path).map_err(unwritable(path))?;
-    }
+    let [out, map] =
+        [&options.out, &options.map].map(|path| path.as_deref().map(Destination::new).transpose());
+    let (out, map) = (out?, map?);
 
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
     let fit = session.open_fit(&mut interrupts, None).await?.id;
-    let request = NewEvaluation::new(&model, mean, options.precision);
-    let outcome =
-        session.attend(&mut interrupts, async |client| krige(client, &fit, &request, &places).await).await;
+    let request =
+        NewEvaluation { method: options.method, ..NewEvaluation::new(&model, mean, options.precision) };
+    let krige = async |client: &mut _| {
+        let request = request::at(client, &places.columns, request).await?;
+        request::predict(client, &fit, request).await
+    };
+    let outcome = session.attend(&mut interrupts, krige).await;
     if outcome.is_err() {
         session.withdraw(&fit).await;
     }
-    Ok(options.present(&model, &places, outcome?, output)?)
+    let all = outcome?;
+    out.map_or(Ok(()), |out| out.write(|file| write_csv(file, &places, &all)))?;
+    map.map_or(Ok(()), |map| map.write(|file| map::draw(file, &places, &all)))?;
+    Ok(options.present(&model, &places, all, output)?)
 }
 
 impl Options {
     fn present(&self, model: &Model, places: &Places, all: Prediction, output: Output) -> Result<(), Error> {
-        if let Some(path) = &self.out {
-            File::create(path).and_then(|file| write_csv(file, places, &all)).map_err(unwritable(path))?;
-        }
-        if let Some(path) = &self.map {
-            File::create(path).and_then(|file| map::draw(file, places, &all)).map_err(unwritable(path))?;
-        }
         let Prediction { mean_error_bound, variance_error_bound, .. } = all;
         let (sites, (low, high)) = (all.mean.len(), places::extent(&all.mean));
         let text = format!(
@@ -117,32 +116,6 @@ impl Options {
     }
 }
 
-/// Submits the places in chunks, several at a time, and joins the answers in order.
-async fn krige(
-    client: &mut Client,
-    fit: &str,
-    request: &NewEvaluation,
-    places: &Places,
-) -> Result<Prediction, Error> {
-    let chunks = places.columns.rows().div_ceil(places.chunk_length());
-    let chunk = |index| NewEvaluation { predict: Some(places.chunk(index)), ..request.clone() };
-    let (bar, mut all, mut submitted) = (progress::bar(), Prediction::default(), VecDeque::new());
-    for index in 0..chunks {
-        for ahead in index + submitted.len()..chunks.min(index + IN_FLIGHT) {
-            submitted.push_back(Pending::submit(client, fit, chunk(ahead)).await?);
-        }
-        let pending = submitted.pop_front().expect("just submitted");
-        let evaluation = pending.finish(client, &bar, |share| (index as f64 + share) / chunks as f64).await?;
-        let missing = || Error::new(Code::Internal, "the cluster gave no prediction; upgrade its nodes");
-        let part = evaluation.prediction.ok_or_else(|| evaluation.error.unwrap_or_else(missing))?;
-        all.mean.extend(part.mean);
-        all.variance.extend(part.variance);
-        all.mean_error_bound = all.mean_error_bound.max(part.mean_error_bound);
-        all.variance_error_bound = all.variance_error_bound.max(part.variance_error_bound);
-    }
-    Ok(all)
-}
-
 fn write_csv(file: impl Write, places: &Places, all: &Prediction) -> std::io::Result<()> {
     let mut file = BufWriter::new(file);
     writeln!(file, "{},mean,variance", places.labels.join(","))?;
@@ -153,8 +126,4 @@ fn write_csv(file: impl Write, places: &Places, all: &Prediction) -> std::io::Re
         writeln!(file, "{mean:?},{variance:?}")?;
     }
     file.flush()
-}
-
-fn unwritable(path: &Path) -> impl FnOnce(std::io::Error) -> Error {
-    cannot(format!("write {}", path.display()))
 }

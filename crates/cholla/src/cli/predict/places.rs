@@ -3,14 +3,10 @@
 use std::path::PathBuf;
 
 use geometry::{Columns, MAX_ROWS};
-use likelihood::MAX_NEW_SITES;
 
-use crate::api::{Error, NewSites};
+use crate::api::Error;
 use crate::cli::data::Data;
 use crate::cli::invalid;
-
-/// Coordinates and covariates in one request, which the ledger limits to 1 MiB.
-const MOST_NUMBERS: usize = 27 * 4096;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -89,16 +85,6 @@ impl Places {
 
     pub fn coordinates(&self, axis: usize) -> &[f64] {
         &self.columns.0[&self.axes[axis]]
-    }
-
-    /// How many sites one evaluation takes.
-    pub fn chunk_length(&self) -> usize {
-        MAX_NEW_SITES.min(MOST_NUMBERS / self.columns.0.len())
-    }
-
-    pub fn chunk(&self, index: usize) -> NewSites {
-        let rows = index * self.chunk_length()..self.columns.rows().min((index + 1) * self.chunk_length());
-        self.columns.0.iter().map(|(name, column)| (name.clone(), column[rows.clone()].to_vec())).collect()
     }
 }
 

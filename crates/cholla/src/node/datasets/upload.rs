@@ -28,13 +28,32 @@ impl Datasets {
         key: Option<String>,
         csv: Verified,
     ) -> Result<Dataset, api::Error> {
-        let (hash, size) = (csv.hash, csv.content.size());
-        self.ledger.may_upload(caller, hash, size).await?;
-        let file = self.files.adopt(csv.clone()).await;
+        let file = self.admit(caller, csv.clone()).await?;
         let n =
             self.scan(&caller.owner, move || geometry::Dataset::check(&csv)).await.map_err(api::invalid)?;
+        self.record(caller, key, &file, n).await
+    }
+
+    /// Likewise for a table of results with `n` rows, which need not have sites.
+    pub async fn store(&self, caller: &Caller, csv: Verified, n: usize) -> Result<Dataset, api::Error> {
+        self.record(caller, None, &self.admit(caller, csv).await?, n).await
+    }
+
+    async fn admit(&self, caller: &Caller, csv: Verified) -> Result<File, api::Error> {
+        self.ledger.may_upload(caller, csv.hash, csv.content.size()).await?;
+        Ok(self.files.adopt(csv).await)
+    }
+
+    async fn record(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        file: &File,
+        n: usize,
+    ) -> Result<Dataset, api::Error> {
+        let (hash, size) = (file.verified.hash, file.verified.content.size());
         let era = self.ledger.expect_upload(hash).await?;
-        let holders = self.replicate(&file).await?;
+        let holders = self.replicate(file).await?;
         let upload = Upload { hash, n, size, holders, era };
         Ok(self.ledger.record_dataset(caller, key, upload).await?)
     }

@@ -28,6 +28,7 @@ use tile::{PANEL, TwofoldColumn};
 use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
+use crate::operator::Solution;
 use crate::problem::{Ordered, Problem};
 use crate::setup::Setup;
 use crate::tiled::forecast::Cost;
@@ -127,6 +128,10 @@ impl Factor for Extended {
             measured.extend(kriging::add_to(graph, self, sites));
         }
         measured
+    }
+
+    fn add_solutions(&self, _: &mut LikelihoodGraph) -> Vec<Solution> {
+        unreachable!("no attempt at a map is made in double-double")
     }
 
     fn order(&self) -> &Arc<Ordered> {

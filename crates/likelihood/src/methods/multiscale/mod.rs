@@ -28,8 +28,8 @@ pub(crate) use self::shape::Shape;
 use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::class::doubles;
-use crate::graph::{LikelihoodGraph, Stage, Tile};
-use crate::operator::{Aim, EveryEntry, FarField, Products, Regions};
+use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
+use crate::operator::{Aim, Entries, EveryEntry, FarField, Operator, Products, Regions, Solution};
 use crate::problem::{Ordered, Problem};
 use crate::request::Product;
 use crate::setup::Setup;
@@ -74,6 +74,17 @@ impl Multiscale {
         Difficulty::of(&self.context())
     }
 
+    fn operator(&self) -> Box<dyn Operator> {
+        let Self { setup, basis, shape, .. } = self;
+        let entries = Entries { order: basis.order.clone(), covariance: setup.covariance.clone() };
+        match &self.far_field {
+            Some(far_field) => Box::new(far_field.clone()),
+            None => {
+                Box::new(EveryEntry { products: Products::new(shape.spans), setup: setup.clone(), entries })
+            }
+        }
+    }
+
     fn context(&self) -> Context {
         Context::new(self.setup.clone(), self.basis.clone(), self.shape, self.budget)
     }
@@ -82,18 +93,23 @@ impl Multiscale {
 impl Factor for Multiscale {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
         let context = Arc::new(self.context());
-        let operator = EveryEntry {
-            products: Products::new(self.shape.spans),
-            setup: self.setup.clone(),
-            entries: context.matrix.entries.clone(),
-        };
         graph.expect([
             (Stage::Regress, 0.48),
             (Stage::Coarse, 0.02),
             (Stage::Product, 0.45),
             (Stage::PatchCheck, 0.05),
         ]);
-        classes::add_to(graph, &context, self.far_field.as_ref().map_or(&operator, |far| far))
+        classes::add_to(graph, &context, &*self.operator())
+    }
+
+    fn add_solutions(&self, _: &mut LikelihoodGraph) -> Vec<Solution> {
+        let (spans, operator) = (self.shape.spans, self.operator());
+        let of_span = |span| {
+            let terms = operator.terms(span).into_iter().map(|tile| (tile, true));
+            let tiles = terms.chain([(Class::Probes.at([span]), false)]);
+            tiles.map(move |(tile, is_image)| Solution { tile, sites: spans.range(span), is_image })
+        };
+        (0..spans.count()).flat_map(of_span).collect()
     }
 
     /// No task has more variables than it reads sites. The traces can be measured again in any family.

@@ -16,6 +16,7 @@ use self::scouting::Scouting;
 use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
+use crate::operator::Solution;
 use crate::problem::{Ordered, Problem};
 use crate::remeasure::{EntryErrors, Forms};
 use crate::setup::Setup;
@@ -77,6 +78,23 @@ impl Factor for Whole {
             ));
         }
         measured
+    }
+
+    fn add_solutions(&self, graph: &mut LikelihoodGraph) -> Vec<Solution> {
+        let Generated { setup, tiling, .. } = &self.matrix;
+        if setup.gradient.is_empty() {
+            graph.add(inverse::Drawn {
+                tiling: *tiling,
+                vectors: setup.vectors(),
+                system: self.matrix.clone(),
+            });
+        }
+        let block = |(t, class): (usize, Class)| Solution {
+            tile: class.at([t]),
+            sites: tiling.rows(t),
+            is_image: class == Class::Drawn,
+        };
+        itertools::iproduct!(0..tiling.tiles(), [Class::Back, Class::Drawn]).map(block).collect()
     }
 
     /// Kriging adds up a tile row at a time.

@@ -1,0 +1,238 @@
+//! The covariances of new sites with the data, times vectors on the data.
+//!
+//! Both sets of sites are in [halving order](geometry::halving_order), so a range of sites is a box and its halves are
+//! smaller boxes. A pair of boxes is interpolated if the proved error is small enough, and is cut in two otherwise.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use covariance::Covariance;
+use geometry::{Half, Sites};
+use tile::{PANEL, Strided, add_matrix_product};
+
+use crate::{ErrorBound, Frame, Orders, Points, lebesgue, rank};
+
+/// The nodes along the longest side of a box.
+const ORDER: f64 = 17.0;
+/// A box with at most this many sites is taken at its sites.
+const LEAF: usize = 384;
+/// Sums over sites are taken in runs of this length, which limits their rounding.
+const RUN: usize = 512;
+
+/// The sites of the data, with the moments of one set of vectors. These are made when they are first needed.
+pub struct Treecode {
+    sites: Arc<Sites>,
+    covariance: Arc<Covariance>,
+    bound: Option<ErrorBound>,
+    /// By [`Half::index`].
+    boxes: Vec<OnceLock<Grid>>,
+    moments: Vec<OnceLock<Vec<f64>>>,
+}
+
+/// The vectors on the data's sites, and the accuracy that is wanted of their product.
+#[derive(Clone, Copy)]
+pub struct Sources<'a> {
+    /// A row for each site. A treecode must always be given the same numbers.
+    pub x: &'a [f64],
+    /// The length of a row.
+    pub width: usize,
+    /// On the Euclidean norm of the errors of one new site's covariances with one box.
+    pub tolerance: f64,
+    /// The most by which a generated entry is off.
+    pub entry_error: f64,
+}
+
+/// A frame with its nodes.
+struct Grid {
+    frame: Frame,
+    /// Nothing if the frame has fewer sites than it would have nodes.
+    orders: Option<Orders>,
+}
+
+impl Grid {
+    fn new(sites: &Sites, range: Range<usize>) -> Self {
+        let frame = Frame::around(sites, range.clone());
+        let longest = frame.half_sides().into_iter().fold(0.0, f64::max);
+        // The error falls by about this factor for each order, at a distance of one long side.
+        let rate = |half: f64| libm::log(1.0 + 4.8 * longest / half);
+        let order = |half| if half > 0.0 { (ORDER * rate(longest) / rate(half)).ceil() as usize } else { 1 };
+        let orders = frame.half_sides().map(|half| order(half).max(1));
+        Self { frame, orders: (range.len() > LEAF.max(rank(orders))).then_some(orders) }
+    }
+
+    fn longest(&self) -> f64 {
+        self.frame.half_sides().into_iter().fold(0.0, f64::max)
+    }
+}
+
+/// One product under way.
+struct Walk<'a> {
+    treecode: &'a Treecode,
+    sources: Sources<'a>,
+    targets: &'a Sites,
+    /// Callers with different turns make the moments in different orders, and so seldom wait for each other.
+    turn: usize,
+}
+
+/// How the boxes of the data are taken by one box of new sites.
+#[derive(Default)]
+struct Taken {
+    /// With the orders of each, unless it is taken at its sites.
+    boxes: Vec<(Half, Option<Orders>)>,
+    /// Those that are left to the halves of the new sites.
+    deferred: Vec<Half>,
+    /// The sum of the squared errors of one new site's covariances with all that were not deferred.
+    squares: f64,
+}
+
+impl Treecode {
+    /// The `sites` must be in halving order. A family without an [`ErrorBound`] is multiplied by every entry.
+    pub fn new(sites: Arc<Sites>, covariance: Arc<Covariance>) -> Self {
+        let count = 4 * sites.len().div_ceil(LEAF).next_power_of_two();
+        Self {
+            bound: ErrorBound::new(&covariance),
+            boxes: (0..count).map(|_| OnceLock::new()).collect(),
+            moments: (0..count).map(|_| OnceLock::new()).collect(),
+            sites,
+            covariance,
+        }
+    }
+
+    /// A row of products for each of some new sites, and a bound on the Euclidean norm of the errors in any one site's
+    /// covariances. That bound includes rounding. The `turn` changes no bit of the result.
+    pub fn multiply(&self, sources: Sources, targets: &Sites, part: Half, turn: usize) -> (Vec<f64>, f64) {
+        let mut y = vec![0.0; part.count() * sources.width];
+        let walk = Walk { treecode: self, sources, targets, turn };
+        let squares = walk.descend(part, vec![Half::whole(self.sites.len())], &mut y);
+        (y, squares.sqrt())
+    }
+
+    fn grid(&self, part: Half) -> &Grid {
+        self.boxes[part.index].get_or_init(|| Grid::new(&self.sites, part.range()))
+    }
+}
+
+impl Walk<'_> {
+    /// Adds to `y` the product with these boxes of the data. Returns the squared error.
+    fn descend(&self, part: Half, candidates: Vec<Half>, y: &mut [f64]) -> f64 {
+        let (grid, width) = (Grid::new(self.targets, part.range()), self.sources.width);
+        let is_leaf = part.count() <= LEAF;
+        let mut taken = Taken::default();
+        match grid.orders {
+            None if !is_leaf => taken.deferred = candidates,
+            _ => candidates.into_iter().for_each(|source| self.take(&grid, source, &mut taken)),
+        }
+        let first = self.turn.wrapping_mul(7_919) % taken.boxes.len().max(1);
+        for &(source, orders) in taken.boxes[first..].iter().chain(&taken.boxes[..first]) {
+            orders.inspect(|&orders| _ = self.moments(source, orders));
+        }
+        if let Some(orders) = grid.orders {
+            let (nodes, mut values) = (grid.frame.nodes(orders), vec![0.0; rank(orders) * width]);
+            taken.boxes.iter().for_each(|&source| self.add_at_points(&nodes, source, &mut values));
+            let lagrange = grid.frame.lagrange(self.targets, part.range(), orders);
+            add_matrix_product(y, Strided::by_rows(&lagrange, rank(orders)), &values, width);
+        } else {
+            let points = Points::of_sites(self.targets, part.range());
+            for &source in &taken.boxes {
+                match source {
+                    (source, None) => self.add_between_sites(part, source, y),
+                    _ => self.add_at_points(&points, source, y),
+                }
+            }
+        }
+        if taken.deferred.is_empty() {
+            return taken.squares;
+        }
+        let [low, high] = part.halves();
+        let (first, second) = y.split_at_mut(low.count() * width);
+        let of_low = self.descend(low, taken.deferred.clone(), first);
+        taken.squares + of_low.max(self.descend(high, taken.deferred, second))
+    }
+
+    fn take(&self, target: &Grid, source: Half, taken: &mut Taken) {
+        let (Treecode { bound, sites, covariance, .. }, count) = (self.treecode, source.count() as f64);
+        let (grid, tolerance) = (self.treecode.grid(source), self.sources.tolerance / count.sqrt());
+        let gap = grid.frame.gap(&target.frame);
+        let largest = bound.as_ref().map_or(f64::INFINITY, |bound| bound.largest(gap));
+        if largest <= tolerance {
+            taken.squares += count * largest * largest;
+            return;
+        }
+        let is_direct = grid.orders.or(target.orders).is_none();
+        let error = match bound {
+            _ if is_direct && source.count() <= LEAF => 0.0,
+            Some(bound) if !is_direct && gap > 0.0 => {
+                bound.error([(&grid.frame, grid.orders), (&target.frame, target.orders)])
+            }
+            _ => f64::INFINITY,
+        };
+        if error <= tolerance {
+            // The longest chain of additions: within a run, over the runs, over the boxes, and within both grids.
+            let terms =
+                RUN + 4 * (sites.len() / LEAF) + [grid, target].iter().map(|it| rounds(it)).sum::<usize>();
+            let sums = terms as f64 * f64::EPSILON / 2.0 * covariance.at_squared_distance(0.0);
+            let gain: f64 = [grid, target].iter().map(|it| it.orders.map_or(1.0, lebesgue)).product();
+            let with_nodes = [grid, target].into_iter().filter(|it| it.orders.is_some()).map(|it| &it.frame);
+            let misplaced =
+                bound.as_ref().filter(|_| !is_direct).map_or(0.0, |it| it.misplacement(with_nodes, gap));
+            taken.squares += count * (error + gain * (self.sources.entry_error + misplaced + sums)).powi(2);
+            taken.boxes.push((source, grid.orders));
+        } else if source.count() > LEAF && (target.orders.is_none() || grid.longest() > target.longest()) {
+            source.halves().into_iter().for_each(|half| self.take(target, half, taken));
+        } else {
+            taken.deferred.push(source);
+        }
+    }
+
+    /// The vectors of a box, brought to its nodes.
+    fn moments(&self, source: Half, orders: Orders) -> &[f64] {
+        self.treecode.moments[source.index].get_or_init(|| {
+            let (frame, width) = (&self.treecode.grid(source).frame, self.sources.width);
+            let (mut moments, mut of_run) =
+                (vec![0.0; rank(orders) * width], vec![0.0; rank(orders) * width]);
+            for first in source.range().step_by(RUN) {
+                let run = first..source.range().end.min(first + RUN);
+                let lagrange = frame.lagrange(&self.treecode.sites, run.clone(), orders);
+                let weights = Strided::by_rows(&lagrange, rank(orders)).transposed();
+                add_matrix_product(&mut of_run, weights, self.rows(run), width);
+                moments.iter_mut().zip(&mut of_run).for_each(|(sum, more)| *sum += std::mem::take(more));
+            }
+            moments
+        })
+    }
+
+    fn add_at_points(&self, points: &Points, (source, orders): (Half, Option<Orders>), y: &mut [f64]) {
+        let (columns, x) = match orders {
+            Some(orders) => (self.treecode.grid(source).frame.nodes(orders), self.moments(source, orders)),
+            None => (Points::of_sites(&self.treecode.sites, source.range()), self.rows(source.range())),
+        };
+        self.add_product(points.panels(&columns, &self.treecode.covariance), x, y);
+    }
+
+    /// From the sites' own coordinates, since a new site may be very near one of the data.
+    fn add_between_sites(&self, part: Half, source: Half, y: &mut [f64]) {
+        let Treecode { sites, covariance, .. } = self.treecode;
+        let panels = covariance.panels_between((self.targets, part.range()), (sites, source.range()));
+        self.add_product(panels, self.rows(source.range()), y);
+    }
+
+    fn add_product(&self, fill: impl Fn(usize, &mut [[f64; PANEL]]), x: &[f64], y: &mut [f64]) {
+        let width = self.sources.width;
+        let (mut panel, mut product) = (vec![[0.0; PANEL]; x.len() / width], vec![0.0; PANEL * width]);
+        for (index, y) in y.chunks_mut(PANEL * width).enumerate() {
+            fill(index, &mut panel);
+            let entries = Strided::by_rows(panel.as_flattened(), PANEL).transposed();
+            add_matrix_product(&mut product[..y.len()], entries, x, width);
+            y.iter_mut().zip(&mut product).for_each(|(sum, more)| *sum += std::mem::take(more));
+        }
+    }
+
+    fn rows(&self, sites: Range<usize>) -> &[f64] {
+        &self.sources.x[sites.start * self.sources.width..sites.end * self.sources.width]
+    }
+}
+
+/// The roundings that a box adds to a term: those of a sum over its nodes or sites, and of its Lagrange weights.
+fn rounds(grid: &Grid) -> usize {
+    grid.orders.map_or(LEAF, |orders| rank(orders) + 8 * orders.iter().sum::<usize>())
+}

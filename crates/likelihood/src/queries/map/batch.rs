@@ -1,0 +1,227 @@
+//! The predictions at one batch of targets.
+
+use std::sync::{Arc, OnceLock};
+
+use farfield::{Sources, Treecode};
+use geometry::Half;
+use ptg::{Form, Home};
+use tile::{Dense, Precision};
+
+use super::Mapping;
+use super::predictors::{Predictors, flops};
+use super::regression::{Group, Regression};
+use crate::check::{Checked, Estimate, Judge, Regressed};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs, whole};
+use crate::graph::{Class, Failure, Stage, Summary};
+
+/// Predictors are added until the bound on every variance's excess is within this share of the variance.
+const TOLERANCE: f64 = 0.01;
+/// For that purpose no variance is less than this share of the field's.
+const LEAST_VARIANCE: f64 = 1e-7;
+/// A small map is given about this many flops whatever the tolerance, as nobody waits for them.
+const FREE_FLOPS: f64 = 5e10;
+/// A regression takes at most this many flops for each target, and for [`MORE_TARGETS`] more.
+const MOST_FLOPS: f64 = 1e8;
+const MORE_TARGETS: usize = 30;
+/// A group is halved if it has more targets than this,
+const MOST_TARGETS: usize = 512;
+/// or more first predictors than this.
+const MOST_AT_FIRST: usize = 400;
+/// The treecode aims to move a mean by at most this share of a standard error, for each box.
+const INTERPOLATED: f64 = 1e-5;
+
+pub(super) struct Batches {
+    mapping: Arc<Mapping>,
+    treecode: Treecode,
+    sizes: OnceLock<Sizes>,
+}
+
+/// What is taken once from all of `X`.
+struct Sizes {
+    /// The largest 1-norm of a probe's column.
+    absolute: f64,
+    /// For the treecode. It does not depend on the probes.
+    tolerance: f64,
+}
+
+/// One batch under way.
+struct Batch<'a> {
+    mapping: &'a Mapping,
+    judge: Judge<'a>,
+    part: Half,
+    /// `Sigma X - [v 0]`.
+    residuals: &'a [f64],
+    /// `c'X` for each target.
+    products: &'a [f64],
+    /// A bound on the Euclidean norm of the errors of any `c` in that.
+    slip: f64,
+}
+
+impl Batches {
+    pub fn new(mapping: Arc<Mapping>) -> Self {
+        let treecode = Treecode::new(mapping.data.sites.clone(), mapping.setup.covariance.clone());
+        Self { mapping, treecode, sizes: OnceLock::new() }
+    }
+
+    fn sizes(&self, x: &[f64], checked: &Checked) -> &Sizes {
+        self.sizes.get_or_init(|| {
+            let (Mapping { setup, setting, .. }, width) = (&*self.mapping, self.mapping.width());
+            let mut norms = vec![0.0; width];
+            x.chunks(width).for_each(|row| norms.iter_mut().zip(row).for_each(|(sum, x)| *sum += x.abs()));
+            // If the model fits, this is about the diagonal of the inverse.
+            let precision = checked.residual.solution.powi(2) / checked.residual.quadratic.hi;
+            let tolerance = INTERPOLATED / (precision.max(1.0) * (setting.sites as f64).sqrt());
+            let absolute = norms[setup.data_vectors()..].iter().copied().fold(0.0, f64::max);
+            Sizes { absolute, tolerance: tolerance.max(1e-13) }
+        })
+    }
+}
+
+impl TaskClass<1> for Batches {
+    type Task = Checked;
+    type State = ();
+
+    const CLASS: Class = Class::MapBatch;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.mapping.batches()).map(|batch| [batch])
+    }
+
+    fn home(&self, [batch]: [usize; 1]) -> Home {
+        Mapping::home_on(batch % self.mapping.working_nodes())
+    }
+
+    fn rank(&self, [batch]: [usize; 1]) -> u64 {
+        Stage::Map.rank(batch, 0, 0)
+    }
+
+    fn progress(&self, [batch]: [usize; 1]) -> f64 {
+        batch as f64 / self.mapping.batches() as f64
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Solutions.at([self.home(at).node]), Class::Remeasured.at([])])
+    }
+
+    fn plan(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Checked> {
+        let solutions = whole([Class::Solutions.at([self.home(at).node])]);
+        self.mapping
+            .checked(inputs[1])
+            .map_or(Plan::Conclude(Summary::Nothing), |it| Plan::RunOn(it, solutions))
+    }
+
+    fn last_reader(&self, _: [usize; 1]) -> u64 {
+        Stage::Map.end()
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        self.mapping.batch_bytes()
+    }
+
+    fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Checked>]) -> Ran {
+        let (mapping, checked) = (&*self.mapping, steps[0].task);
+        let (Mapping { setup, setting, .. }, width, part) = (mapping, mapping.width(), mapping.batch(index));
+        let (x, residuals) = steps[0].operand(0).carried().split_at(setting.sites * width);
+        let &Sizes { absolute, tolerance } = self.sizes(x, checked);
+        let (products, slip) = match mapping.new_sites() {
+            Some(sites) => {
+                let sources = Sources { x, width, tolerance, entry_error: mapping.entry_error };
+                self.treecode.multiply(sources, sites, part, index)
+            }
+            None => (x[part.range().start * width..part.range().end * width].to_vec(), 0.0),
+        };
+        let judge = Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
+        let mut rows = Vec::with_capacity(part.count() * mapping.columns());
+        Batch { mapping, judge, part, residuals, products: &products, slip }.predict(part, &mut rows)?;
+        finish(Summary::Something, node.keep(Dense::carrying_numbers(&[&rows]))?)
+    }
+}
+
+impl Batch<'_> {
+    /// Appends a row for each target of a part, which is first cut into groups.
+    fn predict(&self, part: Half, rows: &mut Vec<f64>) -> Result<(), Failure> {
+        let Some(predictors) = self.first_predictors(part) else {
+            return part.halves().into_iter().try_for_each(|half| self.predict(half, rows));
+        };
+        let (regression, gaps) = self.regress(part, predictors)?;
+        let Mapping { setup, setting, entry_error, .. } = self.mapping;
+        for (nth, (target, gaps)) in part.range().zip(gaps.chunks(self.mapping.width())).enumerate() {
+            let site = Regressed {
+                gaps: &gaps[..setup.vectors()],
+                explained: regression.explained[nth],
+                rounding: regression.rounding(nth, *entry_error, setting.diagonal),
+                slip: self.slip,
+                length: regression.length[nth],
+                absolute: regression.absolute[nth],
+            };
+            let estimate = match self.mapping.trend(target) {
+                Some(trend) => Some(self.judge.new_site(&site, &trend, self.mapping.sill())),
+                None => self.judge.left_out(&site),
+            };
+            let unit = setup.unit();
+            rows.extend(estimate.map_or(super::UNDETERMINED, |it| {
+                let Estimate { mean, variance, mean_error, variance_error } = it;
+                [mean * unit, variance * unit * unit, mean_error * unit, variance_error * unit * unit]
+            }));
+        }
+        Ok(())
+    }
+
+    /// Nothing if the part is too large for one group.
+    fn first_predictors(&self, part: Half) -> Option<Predictors> {
+        let Mapping { data, targets, setting, .. } = self.mapping;
+        if part.count() > MOST_TARGETS {
+            return None;
+        } else if flops(setting.sites, setting.sites, part.count()) <= 2.0 * self.free_flops(part) {
+            return Some(Predictors::all(data));
+        }
+        let left_out = self.mapping.new_sites().is_none().then_some(part);
+        let most = if part.count() > 1 { MOST_AT_FIRST } else { usize::MAX };
+        Predictors::around(data, &targets.bounds(part), left_out, most)
+    }
+
+    fn free_flops(&self, part: Half) -> f64 {
+        (FREE_FLOPS * part.count() as f64 / self.mapping.targets.rows.len() as f64).min(FREE_FLOPS / 4.0)
+    }
+
+    /// Refines the predictors until they will do. The probes say only when to stop, so they stay independent of the
+    /// weights that they judge. Returns the [gaps](Regressed::gaps) too.
+    fn regress(&self, part: Half, mut predictors: Predictors) -> Result<(Regression, Vec<f64>), Failure> {
+        let (Mapping { setup, data, setting, .. }, width) = (self.mapping, self.mapping.width());
+        let group = Group { new_sites: self.mapping.new_sites(), part };
+        let products = &self.products[(part.range().start - self.part.range().start) * width..];
+        let mut best = None;
+        while let Some(regression) = Regression::new(&setup.covariance, data, predictors, group) {
+            let mut gaps = regression.predict(self.residuals, width);
+            gaps.iter_mut().zip(products).for_each(|(gap, product)| *gap = product - *gap);
+            let scales: Vec<_> =
+                regression.explained.iter().map(|&explained| self.scale(explained)).collect();
+            let excesses =
+                gaps.chunks(width).map(|gaps| self.judge.measured_excess(&gaps[..setup.vectors()]));
+            let will_do = excesses.zip(&scales).all(|(excess, scale)| excess <= TOLERANCE * scale);
+            // The next regression takes about three times as long, and all before it half as much again.
+            let free = self.free_flops(part) / 4.5;
+            let most = if will_do {
+                free
+            } else {
+                free.max(MOST_FLOPS * (part.count() + MORE_TARGETS) as f64 / 3.0)
+            };
+            let next = (regression.predictors.flops(part.count()) < most)
+                .then(|| regression.predictors.refined(&regression.uses(&scales, setting.nugget)));
+            best = Some((regression, gaps));
+            let Some(Some(next)) = next else { break };
+            predictors = next;
+        }
+        best.ok_or(Failure::Unpredictable)
+    }
+
+    /// What a target's excess is measured against: its variance, or for a site that is left out its precision.
+    fn scale(&self, explained: f64) -> f64 {
+        let sill = self.mapping.sill();
+        self.mapping.new_sites().map_or(explained, |_| (sill - explained).max(LEAST_VARIANCE * sill))
+    }
+}

@@ -1,0 +1,171 @@
+//! Predictions at any number of targets from one checked factor, by either method. See `journal/maps.md`.
+//!
+//! A *target* is a new site, or a site of the data that is left out. A group of targets is regressed on a few hundred
+//! means of the data. That gives variances that are never too small. The factor's solution `x` corrects the means, and
+//! its probes measure by how much the variances are too large.
+//!
+//! | class       | a step for each            | reads                           | holds                               |
+//! |-------------|----------------------------|---------------------------------|-------------------------------------|
+//! | `Solutions` | tile of `X` or `Sigma X`   | the check's sums, and that tile | both on all sites, for one node     |
+//! | `MapBatch`  |                            | its node's `Solutions`          | a row of numbers for each target    |
+//! | `Map`       | batch                      | that batch                      | all rows, for the graph's last tile |
+
+mod batch;
+mod collected;
+mod predictors;
+mod regression;
+mod solutions;
+
+use std::sync::Arc;
+
+use geometry::{Half, Sites};
+use ptg::Home;
+use tile::STRIP;
+
+use self::predictors::Boxes;
+use super::prediction::{Prediction, Targets};
+use crate::check::{Checked, Setting};
+use crate::graph::class::doubles;
+use crate::graph::{LikelihoodGraph, Stage, Summary};
+use crate::operator::Solution;
+use crate::problem::{Ordered, Problem};
+use crate::setup::Setup;
+use crate::tiled::Machine;
+use crate::tiled::forecast::Cost;
+
+/// A target's row has its mean, its variance, and the bounds on their errors.
+const ESTIMATES: usize = 4;
+/// The row of a site that is left out, if the other sites do not determine the coefficients of the mean.
+const UNDETERMINED: [f64; ESTIMATES] = [0.0, f64::INFINITY, 0.0, 0.0];
+/// There are about this many batches, if each then has between the fewest and the most targets.
+const BATCHES: usize = 128;
+const FEWEST_IN_BATCH: usize = 256;
+const MOST_IN_BATCH: usize = 4_096;
+/// A target takes about as long as this many flops.
+const FLOPS_A_TARGET: f64 = 6e6;
+
+/// What the task classes share.
+pub(crate) struct Mapping {
+    setup: Arc<Setup>,
+    setting: Setting,
+    nodes: usize,
+    data: Arc<Boxes>,
+    targets: Arc<Boxes>,
+    /// Unless the targets are the data's own sites.
+    new: Option<Arc<Targets>>,
+    /// The data's values, if they are the targets.
+    values: Vec<f64>,
+    /// The most by which a covariance of any two sites is off, new or old.
+    entry_error: f64,
+}
+
+impl Mapping {
+    /// Without `new` sites, each site of the data is left out in turn.
+    pub fn new(
+        problem: &Problem,
+        setup: Arc<Setup>,
+        setting: Setting,
+        nodes: usize,
+        new: Option<Arc<Targets>>,
+    ) -> Self {
+        let data = Boxes::of_data(problem);
+        let targets = new.as_ref().map_or_else(|| data.clone(), |new| Arc::new(Boxes::new(&new.sites)));
+        let entry_error = setting.entry_error.max(setup.covariance.entry_error(&targets.sites));
+        let values = if new.is_none() { problem.dataset().values().to_vec() } else { Vec::new() };
+        Self { setup, setting, nodes, data, targets, new, values, entry_error }
+    }
+
+    /// For a factor that takes the sites in this `order`, and has these `parts` of its solutions.
+    pub fn add_to(self: &Arc<Self>, graph: &mut LikelihoodGraph, order: &Ordered, parts: Vec<Solution>) {
+        let mut of_row = vec![0; self.data.rows.len()];
+        self.data.rows.iter().zip(0..).for_each(|(&row, place)| of_row[row as usize] = place);
+        let places = order.rows.iter().map(|&row| of_row[row as usize]).collect();
+        graph.add(solutions::Solutions { mapping: self.clone(), parts, places });
+        graph.add(batch::Batches::new(self.clone()));
+        graph.add(collected::Collected(self.clone()));
+        graph.expect([(Stage::Map, self.targets.rows.len() as f64 / self.data.rows.len() as f64)]);
+    }
+
+    /// From the numbers of the `Map` tile. Nothing unless they are all numbers.
+    pub fn prediction(&self, rows: &[f64]) -> Option<Prediction> {
+        let mut all = Prediction::default();
+        for (index, row) in rows.chunks(self.columns()).take(self.targets.rows.len()).enumerate() {
+            let (&[mean, variance, mean_error, variance_error], _) = row.split_first_chunk()?;
+            if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
+                return None;
+            }
+            let mean = if self.new.is_some() { mean } else { self.values[index] + mean };
+            all.push(mean, variance, [mean_error + f64::EPSILON * mean.abs(), variance_error]);
+        }
+        Some(all)
+    }
+
+    /// The check, if its total says that it has passed. Otherwise there is nothing to predict from.
+    fn checked(&self, total: &Summary) -> Option<Checked> {
+        Some(Checked::new(total.sums()?, &self.setting)).filter(Checked::passes)
+    }
+
+    fn new_sites(&self) -> Option<&Sites> {
+        self.new.as_ref().map(|_| &*self.targets.sites)
+    }
+
+    /// See [`Targets::trend`].
+    fn trend(&self, target: usize) -> Option<Vec<f64>> {
+        Some(self.new.as_ref()?.trend(&self.setup, self.targets.rows[target] as usize))
+    }
+
+    fn sill(&self) -> f64 {
+        self.setup.covariance.at_squared_distance(0.0)
+    }
+
+    /// The numbers in a site's row of `X`.
+    fn width(&self) -> usize {
+        self.setup.vectors().next_multiple_of(8)
+    }
+
+    /// The numbers in a target's row.
+    fn columns(&self) -> usize {
+        ESTIMATES
+    }
+
+    fn batches(&self) -> usize {
+        let count = self.targets.rows.len();
+        count.div_ceil(2 * (count / BATCHES).clamp(FEWEST_IN_BATCH, MOST_IN_BATCH / 2)).next_power_of_two()
+    }
+
+    fn batch(&self, index: usize) -> Half {
+        self.targets.whole().part(self.batches().ilog2(), index)
+    }
+
+    /// The most that a batch's tile takes.
+    pub fn batch_bytes(&self) -> u64 {
+        let numbers = self.columns() * self.targets.rows.len().div_ceil(self.batches());
+        doubles(STRIP, numbers.div_ceil(STRIP))
+    }
+
+    fn working_nodes(&self) -> usize {
+        self.nodes.min(self.batches())
+    }
+
+    /// One strand for all, so that a node's batches stay with its `Solutions` if it is lost.
+    fn home_on(node: usize) -> Home {
+        Home { node, strand: node }
+    }
+}
+
+/// Adds to the `cost` of a factor what predicting at this many `targets` takes.
+pub(crate) fn with_map(
+    cost: Cost,
+    [sites, targets, vectors]: [usize; 3],
+    nodes: usize,
+    machine: Machine,
+) -> Cost {
+    let (copy, rows) = ((16 * sites * (vectors + 8)) as f64, (8 * ESTIMATES * targets) as f64);
+    Cost {
+        seconds: cost.seconds
+            + FLOPS_A_TARGET * targets as f64 / (machine.flops * (nodes * machine.threads) as f64),
+        bytes_moved: cost.bytes_moved + copy * (nodes - 1) as f64,
+        bytes: cost.bytes + rows,
+        bytes_per_node: cost.bytes_per_node + copy + rows,
+    }
+}

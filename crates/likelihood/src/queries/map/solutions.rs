@@ -1,0 +1,97 @@
+//! A node's copy of `X` and of `Sigma X - [v 0]` on all the sites, which every batch of targets reads.
+
+use std::sync::Arc;
+
+use ptg::{Form, Home};
+use tile::{Cast, Dense, Precision};
+
+use super::Mapping;
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs};
+use crate::graph::{Class, Stage, Summary};
+use crate::operator::Solution;
+
+/// A step for each [`Solution`]. The tile has a row for each site in halving order, first for `X` and then for the rest.
+pub(super) struct Solutions {
+    pub mapping: Arc<Mapping>,
+    pub parts: Vec<Solution>,
+    /// Where each site of the factor's order is in the halving order.
+    pub places: Vec<u32>,
+}
+
+impl TaskClass<1> for Solutions {
+    type Task = ();
+    type State = Option<Dense>;
+
+    const CLASS: Class = Class::Solutions;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.mapping.working_nodes()).map(|node| [node])
+    }
+
+    fn home(&self, [node]: [usize; 1]) -> Home {
+        Mapping::home_on(node)
+    }
+
+    fn rank(&self, [node]: [usize; 1]) -> u64 {
+        Stage::Solutions.rank(0, 0, node)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        self.parts.len() + 2
+    }
+
+    fn inputs(&self, _: [usize; 1], step: usize) -> Inputs {
+        let part = |nth: usize| self.parts.get(nth).map(|part| part.tile);
+        inputs(step.checked_sub(1).map_or(Some(Class::Remeasured.at([])), part))
+    }
+
+    fn plan(&self, _: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<()> {
+        match inputs {
+            [total] if step == 0 && self.mapping.checked(total).is_none() => Plan::Conclude(Summary::Nothing),
+            _ if step == 0 => Plan::Skip,
+            [Summary::Nothing] => Plan::Skip,
+            _ => Plan::Run(()),
+        }
+    }
+
+    /// It never travels: its readers live where it does.
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, node: &Node, _: [usize; 1], open: &mut Self::State, steps: &[Step<()>]) -> Ran {
+        let Mapping { setup, data, .. } = &*self.mapping;
+        let (width, half) = (self.mapping.width(), self.places.len() * self.mapping.width());
+        let mut tile = match open.take() {
+            Some(tile) => tile,
+            None => {
+                node.memory.take(2 * (half * size_of::<f64>()) as u64)?;
+                Dense::carrying_zeros(2 * half)
+            }
+        };
+        for step in steps {
+            let (x, residuals) = tile.carried_mut().split_at_mut(half);
+            let Some(part) = self.parts.get(step.index - 1) else {
+                for (residuals, &row) in residuals.chunks_mut(width).zip(&data.rows) {
+                    (0..setup.data_vectors()).for_each(|nth| residuals[nth] -= setup.value_in_row(nth, row));
+                }
+                return finish(Summary::Something, tile.into());
+            };
+            self.add(part, step.operand(0), if part.is_image { residuals } else { x });
+        }
+        *open = Some(tile);
+        Ok(None)
+    }
+}
+
+impl Solutions {
+    fn add(&self, part: &Solution, vectors: &Cast, rows: &mut [f64]) {
+        let (width, places) = (self.mapping.width(), self.places.iter().skip(part.sites.start));
+        let vectors = vectors.to_dense();
+        for (p, panel) in vectors.panels().enumerate() {
+            for (column, &place) in panel.iter().zip(places.clone()).take(part.sites.len()) {
+                crate::operator::add(&mut rows[place as usize * width..][p * tile::PANEL..width], column);
+            }
+        }
+    }
+}
