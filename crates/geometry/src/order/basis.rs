@@ -12,6 +12,9 @@ pub(super) const MOST_DEGREE: usize = 7;
 /// Offsets are measured in this many radii of the cell. What the sites see of a distant field is a series in their
 /// offsets over its distance, so a low power matters more than a high one, even along a thin axis.
 const RADII: f64 = 2.0;
+/// The degrees that the smooth variables have room for count this many times more for each step down. A detail that
+/// saw the slope across a thin layer would depend on all of the layer.
+const LOW_DEGREES_FIRST: f64 = 64.0;
 
 /// The moments of `N` variables: their products with each monomial up to a degree. Higher powers count for less.
 ///
@@ -39,6 +42,11 @@ pub(super) fn moments<const N: usize, const W: usize>(
             let monomial = xs[x] * ys[y] * zs[z];
             moments[first..][..W].iter_mut().zip(weights).for_each(|(sum, weight)| *sum += weight * monomial);
         }
+    }
+    let low = if N == PANEL { 1 } else { 2 };
+    for (moments, &(x, y, z)) in moments.iter_mut().zip(&exponents) {
+        let factor: f64 = (x + y + z..=low).map(|_| LOW_DEGREES_FIRST).product();
+        moments.iter_mut().for_each(|moment| *moment *= factor);
     }
     moments
 }
