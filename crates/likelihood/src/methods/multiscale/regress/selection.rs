@@ -188,7 +188,7 @@ impl Selection<'_, '_> {
 
     fn propose(&mut self, cell: u32, quad: u8, by: Member) {
         let nearby = &mut self.regressor.nearby;
-        let (member, by) = (nearby.member(cell, quad), nearby.member(by.cell, 0));
+        let member = nearby.member(cell, quad);
         let ids = [nearby.between(member, member), nearby.between(member, by), nearby.between(by, by)];
         let variances = conditional_variances(ids.map(|id| nearby.quads().get(id)));
         let row = Vec::with_capacity(USUAL as usize);
