@@ -15,6 +15,7 @@ first from 6,000 sites.
 | [rounding](rounding.md) | its worst case, measuring it where that will not do, and a last attempt in double-double |
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
 | [far-field](far-field.md) | the product in linear time: two bounds on interpolation, two operators, and the argument against faults |
+| [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [exact](exact.md) | references to 30 digits and by Fourier transform, and a search for the largest error over bound |

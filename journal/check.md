@@ -144,6 +144,8 @@ trace is taken from the finished weights. Every other number behind the answer n
 | The trace is added up wrongly | The regressions' pivots give the same sum. The difference is added to the bound. |
 | A rotation goes bad in the dataset's cache | Each is tested for orthogonality after its use |
 
+The products have since ceased to stand witness to the regressions and the coarse matrix: see [upper-levels](upper-levels.md#faults).
+
 **The last six were open for a while.** I had reckoned that a wrong entry might pass at ten times the tolerance, and had not thought of the
 trace's own sum or of the rotations. Then I flipped one bit at a time inside the tasks, 54 times in each place (760 sites, bounds of about 2.5e-9):
 

@@ -93,9 +93,7 @@ impl Expansion {
 
     /// A hash of all that the meaning of a moment depends on.
     pub fn checksum(&self) -> u64 {
-        let (axes, costs) =
-            (self.axes.map(|axis| axis as f64), self.monomials.costs().map(|cost| cost as f64));
-        tile::checksum(&[axes, costs, [self.unit; 3]])
+        tile::checksum(&[tile::checksum(&self.axes), self.unit.to_bits(), self.monomials.checksum()])
     }
 
     /// Of sixteen sites from `first` on, each by itself, of which those from `end` on count for nothing.

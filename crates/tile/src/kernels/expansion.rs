@@ -12,7 +12,7 @@ use bytemuck::{Pod, Zeroable};
 use super::family::{Family, Job};
 use super::quads::{QUAD, QUADS_IN_PANEL, Quad};
 use super::simd::{Isa, Solving, Vector};
-use crate::{Aligned, BLANK, PANEL, Square};
+use crate::{Aligned, BLANK, PANEL, Square, checksum};
 
 /// The most nodes along an axis, and one more than the highest degree.
 pub const MOST_ORDER: usize = PANEL;
@@ -39,6 +39,8 @@ pub struct Monomials {
     signs: Vec<f64>,
     /// How many have a degree below each number.
     below: [usize; MOST_ORDER + 1],
+    /// The most by which the degrees within a group differ.
+    overrun: usize,
     /// See [`Self::products`].
     products: [usize; MOST_ORDER + 1],
 }
@@ -59,7 +61,16 @@ impl Monomials {
         let products = std::array::from_fn(|order| {
             (0..order).map(|degree| (below[degree + 1] - below[degree]) * below[order - degree]).sum()
         });
-        Self { costs, exponents, offsets, signs, below, products }
+        let degree = |&[i, j, k]: &[usize; 3]| i + j * costs[1] + k * costs[2];
+        let spread = |group: &[[usize; 3]]| degree(&group[group.len() - 1]) - degree(&group[0]);
+        let overrun = exponents.chunks(GROUP).map(spread).max().unwrap_or(0);
+        Self { costs, exponents, offsets, signs, below, overrun, products }
+    }
+
+    /// A hash of all that a fit and a translation read.
+    pub fn checksum(&self) -> u64 {
+        let Self { costs, offsets, signs, below, overrun, .. } = self;
+        checksum(&[checksum(costs), checksum(offsets), checksum(signs), checksum(below), *overrun as u64])
     }
 
     /// Those of a degree below `order`.
@@ -130,9 +141,8 @@ pub struct Polynomial {
     spare: Vec<Lanes>,
     /// Between zeros, the sizes of the coefficients of each degree in the last two coordinates.
     skewed: Vec<[Lanes; 3]>,
-    /// `g`, which is zero but for the lines that are `written`.
+    /// `g`, and zeros as far beyond it as a translation reads. Every fit writes both, so no fault outlives one.
     coefficients: Vec<f64>,
-    written: Vec<usize>,
     order: usize,
     constant: f64,
 }
@@ -145,7 +155,6 @@ impl Default for Polynomial {
             spare,
             skewed: vec![[ZEROS; 3]; MOST_ORDER + 1],
             coefficients: vec![0.0; STRIDE.pow(3)],
-            written: Vec::new(),
             order: 0,
             constant: 0.0,
         }
@@ -161,8 +170,16 @@ impl Polynomial {
 
     /// Interpolates the values, and keeps the lowest order that drops at most `tolerance`, or else `most_order`.
     pub fn fit(&mut self, monomials: &Monomials, axes: [Axis; 3], tolerance: f64, most_order: usize) -> Fit {
-        let (costs, orders) = (monomials.costs, [axes[1].order, axes[2].order]);
-        Family::current().run(Fitting { polynomial: self, costs, axes, orders, tolerance, most_order })
+        let (Monomials { costs, overrun, .. }, orders) = (monomials, [axes[1].order, axes[2].order]);
+        Family::current().run(Fitting {
+            polynomial: self,
+            costs: *costs,
+            overrun: *overrun,
+            axes,
+            orders,
+            tolerance,
+            most_order,
+        })
     }
 
     /// Writes the covariances of two cells' variables as [`rotate`](super::quads::rotate) does, or if there is room
@@ -184,6 +201,7 @@ impl Polynomial {
 struct Fitting<'a> {
     polynomial: &'a mut Polynomial,
     costs: [usize; 3],
+    overrun: usize,
     axes: [Axis<'a>; 3],
     /// Of the last two axes.
     orders: [usize; 2],
@@ -280,7 +298,7 @@ impl Fitting<'_> {
     /// Writes `g` from the Chebyshev coefficients of a degree below `order`.
     #[inline(always)]
     fn convert<I: Isa>(&mut self, isa: I, order: usize) {
-        let Polynomial { lines: work, coefficients, written, .. } = &mut *self.polynomial;
+        let Polynomial { lines: work, coefficients, .. } = &mut *self.polynomial;
         let ([second, third], [_, by_second, by_third], Aligned(powers)) =
             (self.orders, self.costs, &POWERS.0);
         let (mut scales, mut inverses) = ([[1.0; MOST_ORDER]; 3], [0.0; 3]);
@@ -307,8 +325,14 @@ impl Fitting<'_> {
                 [plane[j]] = combine(isa, (*count - j).div_ceil(2), |t| &plane[j + 2 * t].0, weight, [1.0]);
             }
         }
-        while let Some(at) = written.pop() {
-            coefficients[at..][..PANEL].copy_from_slice(&ZEROS.0);
+        let mut k = 0;
+        while k * by_third < order + self.overrun {
+            let mut j = 0;
+            while j * by_second + k * by_third < order + self.overrun {
+                coefficients[STRIDE * (j + STRIDE * k)..][..STRIDE].copy_from_slice(&[0.0; STRIDE]);
+                j += 1;
+            }
+            k += 1;
         }
         for k in 0..third {
             for j in 0..counts[k] {
@@ -320,7 +344,6 @@ impl Fitting<'_> {
                 let [Lanes(line)] =
                     combine(isa, terms, line, |t, _| powers[k + 2 * t][k], [scales[1][j] * scales[2][k]]);
                 coefficients[at..][..PANEL].copy_from_slice(&product(isa, &line, &scales[0]));
-                written.push(at);
             }
         }
     }

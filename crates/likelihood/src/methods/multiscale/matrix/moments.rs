@@ -26,13 +26,15 @@ struct Builder<'a> {
 
 impl Moments {
     pub fn new(order: &Ordered, levels: &[Level]) -> Self {
-        let expansion = Expansion::new(&order.sites, (1..=levels.len()).map(Hierarchy::sites_in_cell));
-        let (builder, seal) = (Builder { expansion: &expansion, order, levels }, expansion.checksum());
-        let cells = builder.all(|mut multipole| {
+        let [expansion, again] =
+            [(); 2].map(|()| Expansion::new(&order.sites, (1..=levels.len()).map(Hierarchy::sites_in_cell)));
+        let cells = Builder { expansion: &expansion, order, levels }.all(|mut multipole| {
             faults::expose(Place::Moment, bytemuck::cast_slice_mut(&mut multipole.moments));
             multipole
         });
-        let checksums = builder.all(|multipole| multipole.checksum() ^ seal);
+        let seal = again.checksum();
+        let checksums =
+            Builder { expansion: &again, order, levels }.all(|multipole| multipole.checksum() ^ seal);
         Self { expansion, cells, checksums }
     }
 
