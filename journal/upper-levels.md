@@ -34,6 +34,10 @@ Pairs nearer than about three sides are put together from their children's pairs
 power along a thin axis counts for more in the degree. A pair then takes about ten times as long, so on the sphere level 1 is all
 from entries. A family without a proved bound has no far pairs: it makes one pass over all entries, and the audit another.
 
+Where noise dominates, blocks are [mixed](wavelet-basis.md), and a pair of blocks takes all sixteen pairs of cells. More than half of those were
+wanted only for their smooth variables. These are now taken from the next level: kept if they are near, or else expanded once and rotated back.
+That left 40 to 80% of the expansions at level 1, on four cases.
+
 ## The bound
 
 An expansion returns `e`, such that its error has a Frobenius norm of at most `e` times the sites in a cell. That is what an error of `e` in every

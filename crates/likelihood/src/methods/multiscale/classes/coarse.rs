@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, Square, TwofoldColumn};
+use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, TwofoldColumn};
 
 use super::band::gathered;
 use crate::check::{Grams, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Failure, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
+use crate::methods::multiscale::matrix::transposed;
 use crate::remeasure::Exactly;
 use crate::tiled::probing::System;
 use crate::tiled::{Source, Tiling};
@@ -156,8 +157,4 @@ impl Exactly for Coarse {
         let columns = itertools::iproduct!(rows, columns).flat_map(square);
         columns.map(|hi| TwofoldColumn { hi, lo: [0.0; PANEL] }).collect()
     }
-}
-
-fn transposed(square: &Square) -> Square {
-    std::array::from_fn(|c| std::array::from_fn(|r| square[r][c]))
 }

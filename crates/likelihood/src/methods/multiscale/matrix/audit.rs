@@ -10,10 +10,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Mutex, PoisonError};
 
 use bytemuck::{Pod, Zeroable};
-use geometry::SIBLINGS;
+use geometry::{Hierarchy, SIBLINGS};
 use rustc_hash::FxHashMap;
 use tile::{Aligned, BLANK, BlockBasis, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, Square};
 
+use super::mixed::UNDOING_ERROR;
 use super::store::tables;
 use super::table::Table;
 use super::{Extent, Matrix, Purpose};
@@ -21,7 +22,7 @@ use crate::graph::Failure;
 use crate::methods::multiscale::shape::Shape;
 
 /// A rotation is made orthogonal to a few roundings.
-const ORTHOGONALITY: f64 = 1e-14;
+pub(super) const ORTHOGONALITY: f64 = 1e-14;
 
 /// What a second generation says of a pair of cells.
 #[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
@@ -48,9 +49,9 @@ impl Witness {
         self.sources[quad.min(1)]
     }
 
-    /// The sum of those over all quads.
+    /// The sum of those over all quads, with the second counted twice.
     pub fn whole(&self) -> Fingerprint {
-        self.sources[0] + Wrapping(PANEL as u64 - 1) * self.sources[1]
+        self.sources[0] + Wrapping(PANEL as u64) * self.sources[1]
     }
 }
 
@@ -60,6 +61,8 @@ pub(super) struct Witnessed {
     pairs: Vec<Table<(Witness, bool)>>,
     /// For pairs of blocks of the finest level, the fingerprint of the entries between each two of their cells.
     entries: Table<Box<[Fingerprint; PANEL]>>,
+    /// By level from 1, for near pairs of mixed blocks below it. A band's may be from a node that rounds otherwise.
+    unrotated: Vec<Table<Witness>>,
     /// By level and block: whether its basis or its moments were used since they were last checked.
     is_used: Vec<Vec<AtomicBool>>,
     used: Mutex<Vec<(usize, usize)>>,
@@ -73,6 +76,7 @@ impl Witnessed {
         Self {
             pairs,
             entries,
+            unrotated: tables(shape),
             is_used: (0..=shape.levels).map(flags).collect(),
             used: Mutex::default(),
             is_damaged: false.into(),
@@ -109,24 +113,32 @@ impl Matrix {
         blocks: impl Iterator<Item = (Vec<usize>, Vec<f64>)>,
     ) -> Audit {
         let (basis, mut audit) = (&self.levels()[level], Audit::default());
-        let (mut known, mut witnesses) =
-            (vec![0u32; cells.len() * (cells.len() + 1) / 2], vec![Witness::default()]);
-        let mut mixed = FxHashMap::default();
-        // By the places of two cells, the later first.
-        let mut witness = |[a, b]: [usize; 2]| {
-            let known = &mut known[a * (a + 1) / 2 + b];
+        let mut known = vec![0u32; cells.len() * (cells.len() + 1) / 2];
+        // Each with whether it is only to the smooth quads. All the cells of two mixed blocks share one.
+        let (mut witnesses, mut mixed) = (vec![(Witness::default(), false)], FxHashMap::default());
+        // By the places of two cells, the later first, and for one of their quads.
+        let mut witness = |[a, b]: [usize; 2], quad: usize| {
+            let (known, pair) = (&mut known[a * (a + 1) / 2 + b], [a, b].map(|place| cells[place] as usize));
+            let blocks = pair.map(|cell| cell / SIBLINGS);
             if *known == 0 {
-                let pair = [a, b].map(|place| cells[place] as usize);
-                let blocks = pair.map(|cell| cell / SIBLINGS);
-                *known = witnesses.len() as u32;
-                witnesses.push(match self.is_mixed(level, blocks) {
-                    true => {
-                        *mixed.entry(blocks).or_insert_with(|| self.of_blocks(level, blocks, Purpose::Own))
-                    }
-                    false => self.witness_for(level, pair, (Extent::All, Purpose::Own)),
-                });
+                let mut add = |witness| {
+                    witnesses.push(witness);
+                    witnesses.len() as u32 - 1
+                };
+                *known = match self.is_mixed(level, blocks) {
+                    true => *mixed
+                        .entry(blocks)
+                        .or_insert_with(|| add((self.of_smooth(level, blocks), level > 0))),
+                    false => add((self.witness(level, pair), false)),
+                };
             }
-            witnesses[*known as usize]
+            let (witness, is_partial) = &mut witnesses[*known as usize];
+            if *is_partial && quad > 0 {
+                let details = self.of_blocks(level, blocks, Purpose::Own);
+                (witness.sources[1], witness.error, *is_partial) =
+                    (details.of(1), witness.error + details.error, false);
+            }
+            *witness
         };
         for (places, squares) in blocks {
             for (nth, &row) in places.iter().enumerate() {
@@ -135,8 +147,8 @@ impl Matrix {
                     let (row, column) = if is_transposed { (column, row) } else { (row, column) };
                     let pair = [row / QUADS_IN_PANEL, column / QUADS_IN_PANEL];
                     let quad = column % QUADS_IN_PANEL * QUADS_IN_PANEL + row % QUADS_IN_PANEL;
-                    audit.sources +=
-                        witness(pair).of(quad) + mark(pair.map(|at| cells[at] as usize), quad, is_transposed);
+                    audit.sources += witness(pair, quad).of(quad)
+                        + mark(pair.map(|at| cells[at] as usize), quad, is_transposed);
                 }
             }
             if level == 0 {
@@ -150,8 +162,9 @@ impl Matrix {
                 |group: &[(usize, f64)]| (group[0].0, group.iter().map(|quad| quad.1).sum::<f64>().sqrt());
             let groups: Vec<_> = quads.chunk_by(|a, b| support(a.0) == support(b.0)).map(norm).collect();
             for (nth, &(a, norm)) in groups.iter().enumerate() {
-                let earlier: f64 = groups[..nth].iter().map(|&(b, norm)| witness([a, b]).error * norm).sum();
-                audit.error += norm * (2.0 * earlier + witness([a, a]).error * norm);
+                let earlier: f64 =
+                    groups[..nth].iter().map(|&(b, norm)| witness([a, b], 0).error * norm).sum();
+                audit.error += norm * (2.0 * earlier + witness([a, a], 0).error * norm);
             }
         }
         audit
@@ -201,12 +214,29 @@ impl Matrix {
         witness
     }
 
+    /// To the [smooth quads](Self::smooth_between) of two mixed blocks. At the finest level it is to all their quads.
+    fn of_smooth(&self, level: usize, blocks: [usize; 2]) -> Witness {
+        if level == 0 || self.plan(level + 1, blocks, Purpose::Own).1 {
+            return self.of_blocks(level, blocks, Purpose::NextLevel);
+        }
+        let above = self.witness(level + 1, blocks);
+        Witness::of_all(
+            above.whole(),
+            above.error + UNDOING_ERROR * Hierarchy::sites_in_cell(level + 1) as f64,
+        )
+    }
+
     /// To all that is made of two blocks together: the next level's pair, or their own quads if they are mixed.
     fn of_blocks(&self, level: usize, blocks @ [a, b]: [usize; 2], purpose: Purpose) -> Witness {
         if level == 0 {
             return Witness::of_all(self.entries_between(blocks), 0.0);
         }
         let extent = if self.is_mixed(level, blocks) { Extent::All } else { Extent::Smooth };
+        let kept = (extent == Extent::All && purpose == Purpose::NextLevel)
+            .then(|| &self.witnessed.unrotated[level]);
+        if let Some(witness) = kept.and_then(|kept| kept.with(blocks, |witness| *witness)) {
+            return witness;
+        }
         let (mut sources, mut squares) = (Wrapping(0), 0.0);
         for (r, c) in itertools::iproduct!(0..SIBLINGS, 0..SIBLINGS).filter(|&(r, c)| a != b || r >= c) {
             let child = self.witness_for(level, [a * SIBLINGS + r, b * SIBLINGS + c], (extent, purpose));
@@ -214,7 +244,9 @@ impl Matrix {
             // On the diagonal a child stands for its mirror image too. One on the diagonal is itself made symmetric.
             squares += child.error * child.error * if a == b { 2.0 } else { 1.0 };
         }
-        Witness::of_all(sources, squares.sqrt())
+        let witness = Witness::of_all(sources, squares.sqrt());
+        kept.inspect(|kept| _ = kept.add(blocks, witness, |_, _| ()));
+        witness
     }
 
     /// The fingerprint of the entries between two blocks of the finest level.

@@ -11,6 +11,7 @@
 pub(crate) mod audit;
 pub(crate) mod band;
 mod far;
+mod mixed;
 mod moments;
 mod store;
 mod table;
@@ -22,10 +23,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytemuck::{Pod, Zeroable};
 use covariance::Precise;
 use geometry::{Hierarchy, Level, SIBLINGS};
-use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, PANEL, QUAD, Quad, Square};
+use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
 
 use self::audit::{Witness, Witnessed};
 use self::far::{DEAR, Far};
+pub(crate) use self::mixed::transposed;
 pub(crate) use self::moments::Moments;
 use self::store::Store;
 use super::basis::Basis;
@@ -36,8 +38,6 @@ use crate::operator::Entries;
 /// A rotation is wrong if it misses its sums by more than this many times the sites in its cell. The diagonal is
 /// at most 2, so rounding could in the worst case do more than this, and in practice does under a quarter.
 const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
-/// Likewise for the sites in a block, which has four times as many sums to miss.
-const MIXING_SLACK: f64 = 2.0 * ROTATION_SLACK;
 /// Added to the balance of what is known to be wrong.
 const SPOILT: Fingerprint = Wrapping(0xd1b5_4a32_d192_ed03);
 
@@ -79,6 +79,13 @@ pub(crate) struct Pair {
     pub balances: [Fingerprint; PANEL],
 }
 
+impl Pair {
+    /// The fingerprint of a quad's sources, if the quad has not changed.
+    fn sources(&self, quad: usize) -> Fingerprint {
+        self.balances[quad] + tile::fingerprint(self.quads[quad].as_flattened())
+    }
+}
+
 /// One node's view of the matrix, at every level. The coarse variables count as the level above the top.
 pub(crate) struct Matrix {
     /// Tells it from every other matrix of this process.
@@ -88,6 +95,8 @@ pub(crate) struct Matrix {
     /// Without it all cells are near.
     far: Option<Far>,
     store: Store,
+    /// Near pairs before their rotation, where the level below is mixed.
+    unrotated: Store,
     witnessed: Witnessed,
     /// Whether a rotation is made in double-double, and rounded once.
     rotates_exactly: bool,
@@ -105,6 +114,7 @@ impl Matrix {
             entries,
             far,
             store: Store::new(shape),
+            unrotated: Store::new(shape),
             witnessed: Witnessed::new(shape),
             rotates_exactly: false,
             precise: None,
@@ -135,19 +145,6 @@ impl Matrix {
     #[must_use]
     pub(crate) fn coarse(&self, cells: [usize; 2], square: &mut Square) -> Fingerprint {
         self.square(self.levels().len(), cells, Purpose::Own, square)
-    }
-
-    /// Writes the quads between blocks `a >= b`, as [`tile::rotate_blocks`] does. Returns the balance of each, which
-    /// stands for all the sources between the blocks.
-    pub(crate) fn between_blocks<const N: usize>(
-        &self,
-        level: usize,
-        blocks: [usize; 2],
-        quads: &mut [Quad; N],
-    ) -> [Fingerprint; N] {
-        let (sources, mut balances) = self.mix(level, blocks, Purpose::Own, quads);
-        balances.iter_mut().for_each(|own| *own = sources - *own);
-        balances
     }
 
     fn make(&self, level: usize, cells: [usize; 2], (extent, purpose): (Extent, Purpose), pair: &mut Pair) {
@@ -197,21 +194,24 @@ impl Matrix {
         }
     }
 
-    /// All of a pair, as one square. Returns its balance, for the sources of all its quads.
+    /// All of a pair, as one square. Returns its balance, for the [whole](Witness::whole) of its sources.
     fn square(&self, level: usize, cells: [usize; 2], purpose: Purpose, square: &mut Square) -> Fingerprint {
         let mut pair = Pair::default();
         self.make(level, cells, (Extent::All, purpose), &mut pair);
         place_all(square, &pair.quads);
-        pair.balances.iter().sum()
+        // Sixteen times a fingerprint, level after level, would shift a fault out of it. So one quad counts twice.
+        pair.balances.iter().sum::<Fingerprint>() + pair.sources(1)
     }
 
     /// The smooth part of the covariance of two blocks, which is that of two cells of the next level, and its balance.
     fn assemble(&self, level: usize, blocks @ [a, b]: [usize; 2], square: &mut Square) -> Fingerprint {
         let (mut balance, mut pair) = (Wrapping(0), Pair::default());
         if self.is_mixed(level, blocks) {
-            let (sources, own) = self.mix(level, blocks, Purpose::NextLevel, &mut pair.quads);
+            self.smooth_between(level, blocks, Purpose::NextLevel, &mut pair);
             place_all(square, &pair.quads);
-            balance = sources - own.iter().sum::<Fingerprint>();
+            // Each quad's balance is for all the sources, which the square must count once.
+            balance =
+                pair.balances.iter().sum::<Fingerprint>() - Wrapping(PANEL as u64 - 1) * pair.sources(0);
         } else {
             let Aligned(entries) = &mut Aligned([BLANK; SIBLINGS]);
             for r in 0..SIBLINGS {
@@ -233,50 +233,6 @@ impl Matrix {
         if a == b { balance + mirror(square) } else { balance }
     }
 
-    /// Whether the quads between two blocks must be made [together](Self::between_blocks).
-    pub(crate) fn is_mixed(&self, level: usize, blocks: [usize; 2]) -> bool {
-        blocks.iter().any(|&block| self.levels()[level].mixings[block].is_some())
-    }
-
-    /// Writes the quads between two blocks. Returns the fingerprint of their sources, and that of each.
-    #[inline(never)]
-    fn mix<const N: usize>(
-        &self,
-        level: usize,
-        blocks @ [a, b]: [usize; 2],
-        purpose: Purpose,
-        quads: &mut [Quad; N],
-    ) -> (Fingerprint, [Fingerprint; N]) {
-        let (mut balance, Aligned(squares)) = (Wrapping(0), &mut Aligned([[BLANK; SIBLINGS]; SIBLINGS]));
-        for (r, squares) in squares.iter_mut().enumerate() {
-            let (row, count) = (a * SIBLINGS + r, if a == b { r + 1 } else { SIBLINGS });
-            if level == 0 {
-                self.generate(row, b * SIBLINGS, &mut squares[..count]);
-            }
-            for (c, square) in squares[..count].iter_mut().enumerate().filter(|_| level > 0) {
-                balance += self.square(level, [row, b * SIBLINGS + c], purpose, square);
-            }
-        }
-        for (r, c) in (0..if a == b { SIBLINGS } else { 0 }).flat_map(|r| (0..r).map(move |c| (r, c))) {
-            balance -= tile::fingerprint(squares[r][c].as_flattened());
-            squares[c][r] = std::array::from_fn(|v| squares[r][c].map(|column| column[v]));
-        }
-        let bases = blocks.map(|block| match self.levels()[level].basis(block) {
-            basis if level == 0 => basis,
-            basis => BlockBasis { rotations: &UNROTATED.0, ..basis },
-        });
-        match self.rotates_exactly {
-            true => tile::rotate_blocks_exactly(quads, squares, bases),
-            false => tile::rotate_blocks(quads, squares, bases),
-        }
-        let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
-        faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
-        let review = tile::review_blocks(quads, squares, bases);
-        self.note_use(level, blocks.map(|block| block * SIBLINGS));
-        let is_right = review.gap <= MIXING_SLACK * Hierarchy::sites_in_cell(level + 1) as f64;
-        (balance + review.square + if is_right { Wrapping(0) } else { SPOILT }, review.quads)
-    }
-
     /// The entries between cell `a` of the finest level and the cells from `first` on.
     fn generate(&self, a: usize, first: usize, squares: &mut [Square]) {
         self.entries.generate(a, first, squares);
@@ -286,19 +242,34 @@ impl Matrix {
         faults::expose(Place::Generated, squares.as_flattened_mut().as_flattened_mut());
     }
 
-    /// Rotates the square between two cells, which has this balance. The balances are spoilt unless the quads are
-    /// its rotation.
+    /// That of a cell. The coarse variables have none.
+    fn rotation(&self, level: usize, cell: usize) -> &Square {
+        self.levels().get(level).map_or(&UNROTATED.0[0], |level| &level.rotations[cell])
+    }
+
+    /// Rotates the square between two cells, which is given with its balance.
     #[inline]
     fn rotate(
         &self,
         level: usize,
         cells: [usize; 2],
+        square: (&Square, Fingerprint),
+        extent: Extent,
+        pair: &mut Pair,
+    ) {
+        self.rotate_by(cells.map(|cell| self.rotation(level, cell)), (level, cells), square, extent, pair);
+    }
+
+    /// The balances are spoilt unless the quads are the square's rotation.
+    #[inline]
+    fn rotate_by(
+        &self,
+        [rows, columns]: [&Square; 2],
+        (level, cells): (usize, [usize; 2]),
         (square, balance): (&Square, Fingerprint),
         extent: Extent,
         Pair { quads, balances }: &mut Pair,
     ) {
-        let [rows, columns] =
-            cells.map(|cell| self.levels().get(level).map_or(&UNROTATED.0[0], |it| &it.rotations[cell]));
         let mut settle = |gap: f64, source: Fingerprint, own: &[Fingerprint]| {
             let is_right = gap <= ROTATION_SLACK * Hierarchy::sites_in_cell(level) as f64;
             let sources = balance + source + if is_right { Wrapping(0) } else { SPOILT };

@@ -54,8 +54,9 @@ impl Store {
     pub fn bytes(shape: &Shape, dear: usize) -> usize {
         let of_level = |level| {
             let pairs = room(shape, level).min(dear * room(shape, level).div_ceil(ROW).max(dear));
-            pairs * PAIR_BYTES
-                + (pairs * size_of::<Pair>()).min(if level == 1 { WINDOW_BYTES } else { usize::MAX })
+            // Above a mixed level a pair is kept before its rotation too.
+            let whole = pairs * size_of::<Pair>();
+            pairs * PAIR_BYTES + if level == 1 { whole.min(WINDOW_BYTES) } else { 2 * whole }
         };
         (1..=shape.levels).map(of_level).sum()
     }
