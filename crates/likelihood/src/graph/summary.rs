@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, Precision, QUADS_IN_PANEL};
 
 use super::failure::Failure;
+use super::seal::Seal;
 use super::tally::Tally;
 use crate::check::Sums;
 
@@ -33,6 +34,8 @@ pub enum Summary {
         /// Its part of the check's sums.
         sums: Arc<Sums>,
     },
+    /// A block of the check's solution.
+    Sealed(Seal),
     /// Some columns of a sparse inverse factor.
     Patch(Arc<Patch>),
     /// Covariances between near cells, for other nodes to keep.

@@ -17,7 +17,7 @@ use tile::{Cast, Dense, Original, Precision};
 use super::prediction::Targets;
 use crate::check::{Kriged, PROBES, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
-use crate::graph::{Class, Failure, Held, LikelihoodGraph, Stage, Summary, Tile};
+use crate::graph::{Class, Failure, Held, LikelihoodGraph, Seal, Stage, Summary, Tile};
 use crate::problem::Ordered;
 use crate::setup::Setup;
 use crate::tiled::probing::with_probes;
@@ -97,7 +97,7 @@ impl Sweep for Kriging {
 /// Which sweep's block a step multiplies by.
 pub(crate) enum Task {
     Whitened,
-    Solved,
+    Solved(Seal),
     /// The block had this checksum when it was checked.
     Checked {
         checksum: u64,
@@ -149,7 +149,7 @@ impl TaskClass<1> for Kriging {
 
     fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Task> {
         Plan::Run(match inputs {
-            [_] => Task::Solved,
+            [_] => Task::Solved(Seal::of_last(inputs)),
             &[&Summary::Checksummed { checksum, .. }, _] => Task::Checked { checksum },
             _ => Task::Whitened,
         })
@@ -176,9 +176,10 @@ impl TaskClass<1> for Kriging {
                         *sum += (0..w.cols()).map(|c| w.get(r, c).powi(2)).sum::<f64>();
                     }
                 }
-                Task::Solved => {
+                Task::Solved(seal) => {
                     let covariances = Original::new(self.generate(batch, t), Precision::F64);
                     sums.direct.add_product_transposed(1.0, covariances.whole(), step.operand(0));
+                    seal.check(step.operand(0))?;
                 }
                 Task::Checked { checksum } => {
                     // Nothing else reads Z after the check, so nothing else would notice damage to it.

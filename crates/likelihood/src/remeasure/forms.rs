@@ -10,7 +10,7 @@ use tile::{Cast, Precision, Twofold};
 use super::{if_wanted, report};
 use crate::check::{Parts, Remeasured};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
-use crate::graph::{Class, Failure, Stage, Summary};
+use crate::graph::{Class, Failure, Seal, Stage, Summary};
 use crate::problem::Ordered;
 use crate::setup::Setup;
 
@@ -64,7 +64,8 @@ impl Forms {
 }
 
 impl TaskClass<1> for Forms {
-    type Task = ();
+    /// For each block that the step reads.
+    type Task = Vec<Seal>;
     /// The sums, and how many steps have gone into them.
     type State = (Vec<Twofold>, usize);
 
@@ -95,15 +96,25 @@ impl TaskClass<1> for Forms {
         }
     }
 
-    fn plan(&self, _: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<()> {
-        if step == 0 { if_wanted(Parts::FORMS, inputs[0]) } else { Plan::Run(()) }
+    fn plan(&self, _: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Vec<Seal>> {
+        if step == 0 {
+            if_wanted(Parts::FORMS, inputs[0])
+        } else {
+            Plan::Run(inputs.chunks(1).map(Seal::of_last).collect())
+        }
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, _: &Node, [i]: [usize; 1], (forms, taken): &mut Self::State, steps: &[Step<()>]) -> Ran {
+    fn run(
+        &self,
+        _: &Node,
+        [i]: [usize; 1],
+        (forms, taken): &mut Self::State,
+        steps: &[Step<Vec<Seal>>],
+    ) -> Ran {
         let data = self.setup.data_vectors();
         forms.resize(data * data, Twofold::ZERO);
         for step in steps {
@@ -118,6 +129,7 @@ impl TaskClass<1> for Forms {
             {
                 *form += if i == k { self.on_the_diagonal(i, x, [a, b]) - between } else { between * -2.0 };
             }
+            step.task.iter().enumerate().try_for_each(|(nth, seal)| seal.check(step.operand(nth)))?;
             if step.index + 1 == self.steps([i]) {
                 return report(Remeasured { forms: std::mem::take(forms), ..Remeasured::default() });
             }

@@ -15,7 +15,7 @@ use tile::{Cast, Dense, Original, Precision};
 
 use super::tiling::Tiling;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs};
-use crate::graph::{Class, Failure, Held, LikelihoodGraph, Summary, Tile};
+use crate::graph::{Class, Failure, Held, LikelihoodGraph, Seal, Summary, Tile};
 
 /// A part's eliminations with blocks this near its own are on the critical path.
 const CRITICAL_BAND: usize = 2;
@@ -284,7 +284,7 @@ enum BlockTask {
     Start,
     Gather { checksum: u64 },
     Solve,
-    Measure { checksum: u64 },
+    Measure { checksum: u64, seal: Seal },
 }
 
 impl<S: Sweep> TaskClass<2> for Blocks<S> {
@@ -345,7 +345,7 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
             0 => BlockTask::Start,
             _ if step <= self.0.parts => BlockTask::Gather { checksum },
             _ if step == self.0.parts + 1 => BlockTask::Solve,
-            _ => BlockTask::Measure { checksum },
+            _ => BlockTask::Measure { checksum, seal: Seal::of_last(inputs) },
         })
     }
 
@@ -385,13 +385,16 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
                     if S::FOLLOWS_FACTOR {
                         block.count(t, t, &step.operands[0]);
                     }
-                    if sweep.measured_with(t).is_none() {
+                    if S::IS_BACKWARD {
+                        return Seal::finish(Original::new(block.vectors, Precision::F64));
+                    } else if sweep.measured_with(t).is_none() {
                         return block.finish();
                     }
                     block.log_pivots = (0..l.rows()).map(|d| 2.0 * l.get(d, d).ln()).sum();
                 }
-                BlockTask::Measure { checksum } => {
-                    return sweep.measure(t, Block { checksum, ..block }, step.operands);
+                BlockTask::Measure { checksum, seal } => {
+                    let finished = sweep.measure(t, Block { checksum, ..block }, step.operands);
+                    return seal.check(step.operand(step.operands.len() - 1)).and(finished);
                 }
             }
         }

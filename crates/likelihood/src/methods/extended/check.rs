@@ -9,7 +9,7 @@ use super::rows::{self, Rows, View};
 use super::{BLOCK, Extended};
 use crate::check::{Grams, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs};
-use crate::graph::{Class, Stage, Summary};
+use crate::graph::{Class, Seal, Stage, Summary};
 
 pub(super) struct Products(pub Extended);
 
@@ -82,7 +82,7 @@ pub(super) struct Swept {
 }
 
 impl TaskClass<0> for Check {
-    type Task = ();
+    type Task = Seal;
     type State = Swept;
 
     const CLASS: Class = Class::ExtendedCheck;
@@ -114,21 +114,22 @@ impl TaskClass<0> for Check {
         }
     }
 
-    fn plan(&self, []: [usize; 0], _: usize, _: &[&Summary]) -> Plan<()> {
-        Plan::Run(())
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Seal> {
+        Plan::Run(Seal::of_last(inputs))
     }
 
     fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
         rows::bytes(self.0.setup.vectors(), self.0.width())
     }
 
-    fn run(&self, node: &Node, []: [usize; 0], swept: &mut Swept, steps: &[Step<()>]) -> Ran {
+    fn run(&self, node: &Node, []: [usize; 0], swept: &mut Swept, steps: &[Step<Seal>]) -> Ran {
         let (extended, vectors) = (&self.0, self.0.setup.vectors());
         for step @ &Step { index: t, .. } in steps {
             if t == 0 {
                 swept.z = Rows::zeros(vectors, extended.width());
             } else if t == extended.blocks() {
                 let sums = Arc::new(self.measure(swept, extended.solution(step.operand(0))));
+                step.task.check(step.operand(0))?;
                 let z = node.keep(Rows::tile(&[&swept.z]))?;
                 return finish(Summary::Checksummed { checksum: z.checksum(), sums }, z);
             }

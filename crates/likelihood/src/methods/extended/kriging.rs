@@ -11,7 +11,7 @@ use super::rows::{Rows, View};
 use super::{BLOCK, Extended};
 use crate::check::{Kriged, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
-use crate::graph::{Class, Failure, Held, LikelihoodGraph, Stage, Summary, Tile};
+use crate::graph::{Class, Failure, Held, LikelihoodGraph, Seal, Stage, Summary, Tile};
 
 /// Returns the tiles that have a part of the check's sums.
 pub(super) fn add_to(graph: &mut LikelihoodGraph, extended: &Extended, sites: &Arc<Sites>) -> Vec<Tile> {
@@ -25,8 +25,8 @@ struct Kriging {
 }
 
 impl TaskClass<1> for Kriging {
-    /// In the last step, the checksum that `Z` had when it was checked.
-    type Task = Option<u64>;
+    /// In the last step, the checksum that `Z` had when it was checked, and the seal of `X`.
+    type Task = Option<(u64, Seal)>;
     /// `C`, and `W`.
     type State = [Rows; 2];
 
@@ -55,22 +55,23 @@ impl TaskClass<1> for Kriging {
         }
     }
 
-    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Option<u64>> {
-        Plan::Run(if let &Summary::Checksummed { checksum, .. } = inputs[0] { Some(checksum) } else { None })
+    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let &Summary::Checksummed { checksum, .. } = inputs[0] else { return Plan::Run(None) };
+        Plan::Run(Some((checksum, Seal::of_last(inputs))))
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, _: &Node, [batch]: [usize; 1], [c, w]: &mut [Rows; 2], steps: &[Step<Option<u64>>]) -> Ran {
+    fn run(&self, _: &Node, [batch]: [usize; 1], [c, w]: &mut [Rows; 2], steps: &[Step<Self::Task>]) -> Ran {
         let (extended, new) = (&self.extended, batch * BLOCK..self.sites.len().min((batch + 1) * BLOCK));
         for step @ &Step { index: t, .. } in steps {
             if t == 0 {
                 *c = self.generate(new.clone());
                 w.clone_from(c);
             }
-            let &Some(checksum) = step.task else {
+            let &Some((checksum, seal)) = step.task else {
                 w.solve_forward(extended.columns(t), extended.block(t, step.operand(0)));
                 continue;
             };
@@ -80,10 +81,9 @@ impl TaskClass<1> for Kriging {
             let [z] = View::of(step.operand(0), extended.setup.vectors(), extended.width());
             let panels = c.view().panels().zip(w.view().panels());
             let kriged = panels.flat_map(|(c, w)| self.measure(c, w, z, extended.solution(step.operand(1))));
-            return announce(Summary::of_sums(Sums {
-                kriged: kriged.take(new.len()).collect(),
-                ..Sums::default()
-            }));
+            let kriged = kriged.take(new.len()).collect();
+            seal.check(step.operand(1))?;
+            return announce(Summary::of_sums(Sums { kriged, ..Sums::default() }));
         }
         Ok(None)
     }

@@ -5,8 +5,8 @@ use tile::{Cast, PANEL, Precision};
 
 use super::Extended;
 use super::rows::{self, Rows, View};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs};
-use crate::graph::{Class, Stage, Summary};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
+use crate::graph::{Class, Seal, Stage, Summary};
 
 pub(super) struct Solution(pub Extended);
 
@@ -82,7 +82,7 @@ impl TaskClass<0> for Solution {
                 x.solve_backward(columns, block);
             }
             if step.index + 1 == 2 * blocks {
-                return finish(Summary::Something, node.keep(Rows::tile(&[g, x]))?);
+                return Seal::finish(node.keep(Rows::tile(&[g, x]))?);
             }
         }
         Ok(None)

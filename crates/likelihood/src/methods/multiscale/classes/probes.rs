@@ -9,7 +9,7 @@ use tile::{BLANK, Cast, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PA
 
 use super::columns::{Block, announced, blocks, within};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
-use crate::graph::{Class, Patch, Stage, Summary};
+use crate::graph::{Class, Patch, Seal, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::wavelets;
 use crate::operator::add;
@@ -162,7 +162,7 @@ impl TaskClass<1> for OnSpan {
             match step.task {
                 Task::Add { level, quads } => self.add(span, *level, quads, step.operand(0), sums),
                 Task::Synthesize => {
-                    return finish(Summary::Something, node.keep(self.synthesize(span, sums))?);
+                    return Seal::finish(node.keep(self.synthesize(span, sums))?);
                 }
             }
         }

@@ -7,7 +7,7 @@ use tile::{Dense, Original, PANEL, Precision};
 
 use crate::check::Sums;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
-use crate::graph::{Class, Stage, Summary, Tile};
+use crate::graph::{Class, Seal, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::wavelets;
 
@@ -23,7 +23,7 @@ pub(super) enum Task {
     Add,
     /// Copy the smooth variables out of this span of the tier below.
     Copy(usize),
-    Analyse,
+    Analyse(Seal),
 }
 
 impl TaskClass<1> for Residuals {
@@ -56,7 +56,7 @@ impl TaskClass<1> for Residuals {
     fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
         match inputs {
             [Summary::Nothing] => Plan::Skip,
-            _ if step == self.terms[span].len() => Plan::Run(Task::Analyse),
+            _ if step == self.terms[span].len() => Plan::Run(Task::Analyse(Seal::of_last(inputs))),
             _ => Plan::Run(self.context.shape.spans_under(span).nth(step).map_or(Task::Add, Task::Copy)),
         }
     }
@@ -82,10 +82,10 @@ impl TaskClass<1> for Residuals {
                         product.squares_mut(panel)[to..][..smooth.len()].copy_from_slice(smooth);
                     }
                 }
-                Task::Analyse if level > 0 => {
+                Task::Analyse(_) if level > 0 => {
                     return finish(Summary::Something, node.keep(self.analyse(span, product))?);
                 }
-                Task::Analyse => {
+                Task::Analyse(seal) => {
                     let grams = setup.measure(&basis.order, shape.spans.range(span), step.operand(0));
                     let mut sums = Sums { grams, ..Sums::default() };
                     if !setup.gradient.is_empty() {
@@ -93,6 +93,7 @@ impl TaskClass<1> for Residuals {
                         sums.derivatives =
                             setup.measure_drawn(&basis.order, first, step.operand(0), y.whole());
                     }
+                    seal.check(step.operand(0))?;
                     let sums = Summary::of_sums(sums);
                     self.subtract_data(span, product);
                     return finish(sums, node.keep(self.analyse(span, product))?);

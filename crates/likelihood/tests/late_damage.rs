@@ -1,0 +1,116 @@
+//! A bit that flips while a tile waits in memory spoils only its later readers, so the earlier ones are no witness.
+
+mod common;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use common::{Spy, Trial, attempt, drawn, far_field, multiscale, problem, road};
+use covariance::Model;
+use covariance::simulate::Case;
+use geometry::Columns;
+use itertools::iproduct;
+use likelihood::graph::{Class, Tile};
+use likelihood::{Answer, Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
+use ptg::{Node, Stint};
+use tile::{Original, Precision};
+
+/// A tile, one of its steps, and one of that step's operands.
+type Read = (Tile, u32, usize);
+
+/// Notes every read of a whole tile in double.
+#[derive(Clone, Default)]
+struct Reads(Rc<RefCell<Vec<Read>>>);
+
+impl Spy for Reads {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        for step in &stint.steps {
+            let is_double = |&nth: &usize| matches!(&step.operands[nth], Held::Whole(it) if it.precision() == Precision::F64);
+            let operands = (0..step.operands.len()).filter(is_double);
+            self.0.borrow_mut().extend(operands.map(|nth| (stint.tile, step.index, nth)));
+        }
+    }
+}
+
+/// Flips a bit of the largest entry in the first row, for one read alone. Of `X` that row is the values'.
+#[derive(Clone, Copy, Debug)]
+struct Flip(Read, u32);
+
+impl Spy for Flip {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        let (Self((tile, index, nth), bit), own) = (*self, stint.tile);
+        for step in stint.steps.iter_mut().filter(|step| (own, step.index) == (tile, index)) {
+            let mut numbers = step.operands[nth].numbers().to_dense();
+            let column = (0..numbers.cols()).max_by_key(|&c| numbers.get(0, c).abs().to_bits()).unwrap();
+            numbers.set(0, column, f64::from_bits(numbers.get(0, column).to_bits() ^ 1 << bit));
+            step.operands[nth] = Held::Whole(Arc::new(Original::new(numbers, Precision::F64)));
+        }
+    }
+}
+
+fn agree(ours: &Answer, calm: &Answer) -> bool {
+    let means_agree = ours.prediction.iter().zip(&calm.prediction).all(|(ours, calm)| {
+        let allowed = ours.mean_error_bound + calm.mean_error_bound;
+        ours.mean.iter().zip(&calm.mean).all(|(a, b)| (a - b).abs() <= allowed)
+    });
+    means_agree && (ours.loglik / calm.loglik - 1.0).abs() <= ours.error_bound + calm.error_bound
+}
+
+/// Spoils each operand of the last steps of the first tile of each of these classes.
+fn spoil_the_last_reads(problem: &Problem, attempt: Attempt, classes: &[Class]) {
+    let (trial, reads) = (Trial::on(2), Reads::default());
+    let Verdict::Answer(calm) = trial.run(problem, attempt.clone(), reads.clone()).unwrap().0 else {
+        panic!("it must pass when it is left alone")
+    };
+    let mut by_tile = BTreeMap::<Tile, Vec<Read>>::new();
+    reads.0.take().into_iter().for_each(|read| by_tile.entry(read.0).or_default().push(read));
+    for &class in classes {
+        let (_, reads) = by_tile.iter().find(|(tile, _)| tile.class == class).expect("the class has read");
+        let mut stopped = 0;
+        for (&read, bit) in iproduct!(reads.iter().rev().take(3), [10, 16, 36, 51]) {
+            match trial.run(problem, attempt.clone(), Flip(read, bit)).unwrap().0 {
+                Verdict::Answer(answer) => assert!(agree(&answer, &calm), "{read:?}, bit {bit}: {answer:?}"),
+                _ => stopped += 1,
+            }
+        }
+        assert!(stopped > 0, "{class:?} never mattered, so this shows nothing");
+    }
+}
+
+fn with_new_sites(model: Model) -> Attempt {
+    let column = |step: f64| (0..20).map(|site| (f64::from(site) * step).fract()).collect();
+    let predict = Some(Arc::new(Columns([("x".into(), column(0.618)), ("y".into(), column(0.071))].into())));
+    Attempt::first(Request { tile: Some(48), predict, ..Request::at(model) }, 0)
+}
+
+#[test]
+fn in_the_whole_factor_and_its_kriging() {
+    let attempt = with_new_sites(Case::Medium.model());
+    spoil_the_last_reads(&problem(Case::Medium, 200), attempt, &[Class::Check, Class::Kriged]);
+}
+
+#[test]
+fn in_the_multiscale_method() {
+    let model = Case::Medium.model();
+    for (problem, request) in
+        [(problem(Case::Medium, 500), Request::at(model)), (road(600), far_field(model))]
+    {
+        let attempt = Trial::on(2).last_multiscale_attempt(&problem, multiscale(request, 1, 32));
+        spoil_the_last_reads(&problem, attempt, &[Class::Residual]);
+    }
+}
+
+#[test]
+fn in_forms_that_are_measured_again() {
+    let model = Model::matern(1.0, 0.5, 2.5, 2e-7);
+    spoil_the_last_reads(&drawn(Case::Medium, model, 430), attempt(model, Mode::Double, 64), &[Class::Form]);
+}
+
+#[test]
+fn in_double_double() {
+    let model = Model::matern(1.0, 0.5, 2.5, 1e-10);
+    let classes = [Class::ExtendedCheck, Class::ExtendedKriged];
+    spoil_the_last_reads(&drawn(Case::Medium, model, 100), with_new_sites(model).extended(), &classes);
+}
