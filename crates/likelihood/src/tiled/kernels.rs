@@ -41,7 +41,7 @@ impl Update {
     pub(crate) fn terms<'a>(&'a self, operands: &'a [Held]) -> impl Iterator<Item = Term<'a>> {
         let (row, column) = operands.split_at(self.row_reads);
         // The last column of tiles may be narrower than the rule's.
-        let strips = row[0].numbers().cols().div_ceil(tile::STRIP);
+        let strips = row.first().map_or(0, |tile| tile.numbers().cols().div_ceil(tile::STRIP));
         self.parts.iter().filter(move |part| part.strips.start < strips).map(move |part| Term {
             a: operand(row, part.precision),
             b: operand(column, part.precision),
