@@ -16,6 +16,7 @@ def pytest_addoption(parser):
     group.addoption("--hostile", type=int, default=40, help="how many hostile cases to compare")
     group.addoption("--large-every", type=int, default=25, help="one multiscale case in so many has 1,500 to 8,000 sites")
     group.addoption("--gradient-cases", type=int, default=32, help="how many gradients to compare")
+    group.addoption("--model-cases", type=int, default=32, help="how many cases of the richer models to compare")
     group.addoption("--case-seed", default="1", help="a number, or 'fresh'")
     group.addoption("--data", help="a folder of real data sets (*.csv.gz) to compare as well")
 

@@ -3,6 +3,7 @@
 //! Every result has the same bits on every CPU, because nodes that never compare notes must agree
 //! on the matrix. So elementary functions come from `libm`, not from the platform.
 
+mod extension;
 mod family;
 mod generator;
 mod mean;
@@ -11,6 +12,7 @@ mod parameter;
 pub mod simulate;
 mod small_factor;
 
+pub use extension::Extension;
 pub use family::{BranchCut, FAMILIES, Family};
 pub use generator::{Covariance, Precise};
 pub use mean::{Design, MAX_COVARIATES, Mean, MeanError};

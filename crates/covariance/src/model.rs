@@ -2,19 +2,22 @@
 
 use std::fmt::{self, Debug, Display};
 
+use geometry::{Anisotropy, Metric};
 use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::family::matern::Matern;
-use crate::{Domain, FAMILIES, Family, Parameter, Role};
+use crate::{Domain, Extension, FAMILIES, Family, Parameter, Role};
 
 /// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
 ///
 /// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
-/// family's shape, `nugget`. Values are not checked until [`validate`](Self::validate).
+/// family's shape, `nugget`, and those of any [extensions](Extension). Values are not checked until [`validate`](Self::validate).
 #[derive(Clone, Copy)]
 pub struct Model {
     family: &'static dyn Family,
+    /// Which of [`Extension::ALL`] it has.
+    extensions: [bool; Extension::ALL.len()],
     values: [f64; Model::MOST_PARAMETERS],
 }
 
@@ -22,7 +25,11 @@ pub struct Model {
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ModelError {
     /// No family has this name.
-    #[error("covariance `{0}` is unknown; choose one of {all}", all = FAMILIES.iter().map(|it| it.name()).join(", "))]
+    #[error(
+        "covariance `{0}` is unknown; choose one of {families}, or any of {extensions}, with commas between",
+        families = FAMILIES.iter().map(|it| it.name()).join(", "),
+        extensions = Extension::ALL.map(Extension::name).join(", ")
+    )]
     UnknownFamily(String),
     /// The model has no parameter of this name.
     #[error("the covariance `{}` has no parameter `{name}`; it has {}", model.name(), model.names().join(", "))]
@@ -63,26 +70,91 @@ impl Model {
 
     /// A model of this family with variance 1, range 1, no nugget, and the shape that a search starts from.
     pub fn of(family: &'static dyn Family) -> Self {
-        let mut model = Self { family, values: [0.0; Model::MOST_PARAMETERS] };
+        Self::extended(family, Default::default())
+    }
+
+    fn extended(family: &'static dyn Family, extensions: [bool; Extension::ALL.len()]) -> Self {
+        let mut model = Self { family, extensions, values: [0.0; Model::MOST_PARAMETERS] };
         for (index, parameter) in model.parameters().enumerate() {
             model.values[index] = match parameter.role {
-                Role::Variance | Role::Range => 1.0,
-                Role::Shape(search) => search.start,
                 Role::Nugget => 0.0,
+                role => role.search().map_or(1.0, |search| search.start),
             };
         }
         model
     }
 
-    /// [Such a model](Self::of) of the covariance that users call `name`.
+    /// [Such a model](Self::of) of the covariance that users call `name`: a family, or a list of extensions.
     pub fn named(name: &str) -> Result<Self, ModelError> {
-        let family = FAMILIES.iter().find(|family| family.name() == name);
-        family.map(|&family| Self::of(family)).ok_or_else(|| ModelError::UnknownFamily(name.into()))
+        if let Some(&family) = FAMILIES.iter().find(|family| family.name() == name) {
+            return Ok(Self::of(family));
+        }
+        let mut extensions = [false; Extension::ALL.len()];
+        for part in name.split(',').map(str::trim).filter(|&part| part != Matern.name()) {
+            let known = Extension::ALL.iter().position(|extension| extension.name() == part);
+            extensions[known.ok_or_else(|| ModelError::UnknownFamily(part.into()))?] = true;
+        }
+        Ok(Self::extended(&Matern, extensions))
     }
 
     /// What users call its covariance.
     pub fn name(&self) -> String {
-        self.family.name().into()
+        match self.extensions().map(Extension::name).join(",") {
+            none if none.is_empty() => self.family.name().into(),
+            names => names,
+        }
+    }
+
+    /// A sentence or a few for users.
+    pub fn description(&self) -> String {
+        match self.extensions().map(Extension::description).join(" ") {
+            none if none.is_empty() => self.family.description().into(),
+            sentences => sentences,
+        }
+    }
+
+    /// Whether it has this extension.
+    pub fn has(&self, extension: Extension) -> bool {
+        self.extensions[extension as usize]
+    }
+
+    fn extensions(&self) -> impl Iterator<Item = Extension> + Clone + use<> {
+        Extension::ALL
+            .into_iter()
+            .zip(self.extensions)
+            .filter_map(|(extension, has)| has.then_some(extension))
+    }
+
+    /// The independent fields that it is the sum of, each with no extension. The first has the nugget.
+    pub fn fields(&self) -> impl Iterator<Item = Self> + use<> {
+        let (first, rest) = self.values.split_at(self.family.shape().len() + 3);
+        let second = self.has(Extension::Nested).then(|| Self::matern(rest[0], rest[1], rest[2], 0.0));
+        [Self::of(self.family).with_values(first)].into_iter().chain(second)
+    }
+
+    /// Which of those the parameter at `index` belongs to, and its place there. One of the metric belongs to no field,
+    /// and gets a number beyond theirs.
+    pub fn field_of(&self, index: usize) -> (usize, usize) {
+        match index.checked_sub(self.family.shape().len() + 3) {
+            None => (0, index),
+            Some(place) if place < 3 && self.has(Extension::Nested) => (1, place),
+            Some(_) => (2, 0),
+        }
+    }
+
+    /// How rows are to be placed, so that the fields depend only on their distance.
+    pub fn metric(&self) -> Metric {
+        let value = |name| self.index(name).ok().map(|index| self.values[index]);
+        let reach = |field: Self| field.range() * field.family.reach(field.shape()).sqrt();
+        Metric {
+            anisotropy: value("ratio").zip(value("angle")).map(|(ratio, angle)| Anisotropy { ratio, angle }),
+            speed: value("time_range").map(|lag| [self.range(), lag]),
+            // Rounded up to a power of sixteen, so that nearby models place replicates alike.
+            reach: libm::scalbn(
+                1.0,
+                (libm::ilogb(self.fields().map(reach).fold(0.0, f64::max)) | 3).saturating_add(1),
+            ),
+        }
     }
 
     /// Its family.
@@ -96,6 +168,12 @@ impl Model {
             .into_iter()
             .chain(self.family.shape())
             .chain([&Parameter::NUGGET])
+            .chain(self.extensions().flat_map(Extension::parameters))
+    }
+
+    /// The role of the parameter at `index`.
+    pub fn role(&self, index: usize) -> Role {
+        self.parameters().nth(index).expect("such a parameter").role
     }
 
     /// The names of its parameters, in order.
@@ -105,10 +183,15 @@ impl Model {
 
     /// The values of its parameters, in order.
     pub fn values(&self) -> &[f64] {
-        &self.values[..self.family.shape().len() + 3]
+        &self.values[..self.parameters().count()]
     }
 
-    /// The variance of the field, without the nugget.
+    /// The variance of all its fields together, without the nugget.
+    pub fn sill(&self) -> f64 {
+        self.fields().map(|field| field.variance()).sum()
+    }
+
+    /// The variance of its first field.
     pub fn variance(&self) -> f64 {
         self.values[0]
     }
@@ -130,9 +213,10 @@ impl Model {
 
     /// A change in the parameter at `index` that moves the covariance by about the variance.
     pub fn unit(&self, index: usize) -> f64 {
-        match self.parameters().nth(index).expect("such a parameter").role {
-            Role::Variance | Role::Nugget => self.variance(),
-            Role::Range => self.range(),
+        match self.role(index) {
+            Role::Nugget => self.variance(),
+            Role::Variance | Role::Range | Role::Ratio(_) | Role::TimeRange => self.values[index],
+            Role::Angle(_) => self.metric().anisotropy.map_or(1.0, |it| it.ratio).to_degrees(),
             Role::Shape(_) => 1.0,
         }
     }
@@ -179,7 +263,7 @@ impl Model {
         self
     }
 
-    /// The model whose covariance matrix is `factor` times this one's.
+    /// The model whose covariance matrix is `factor` times this one's, but for any known noise.
     pub fn scaled(mut self, factor: f64) -> Self {
         for (parameter, value) in self.parameters().zip(&mut self.values) {
             if matches!(parameter.role, Role::Variance | Role::Nugget) {
@@ -212,7 +296,8 @@ impl Model {
 
 impl PartialEq for Model {
     fn eq(&self, other: &Self) -> bool {
-        self.family.name() == other.family.name() && self.values() == other.values()
+        (self.family.name(), self.extensions) == (other.family.name(), other.extensions)
+            && self.values() == other.values()
     }
 }
 

@@ -36,6 +36,22 @@ pub enum Role {
     Shape(Search),
     /// The variance of the measurement error, in the squared units of the values.
     Nugget,
+    /// The range across the direction of anisotropy, over that along it.
+    Ratio(Search),
+    /// That direction, in degrees.
+    Angle(Search),
+    /// A scale of time, in the units of the times.
+    TimeRange,
+}
+
+impl Role {
+    /// How to look for the parameter, unless the data suggest that.
+    pub fn search(self) -> Option<Search> {
+        match self {
+            Self::Shape(search) | Self::Ratio(search) | Self::Angle(search) => Some(search),
+            Self::Variance | Self::Range | Self::Nugget | Self::TimeRange => None,
+        }
+    }
 }
 
 /// How an optimizer looks for a shape parameter. The data suggest all this for the other roles.

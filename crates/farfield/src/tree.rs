@@ -8,7 +8,7 @@ use std::ops::Range;
 use geometry::Sites;
 
 use crate::Frame;
-use crate::interpolation::coordinates;
+use crate::interpolation::{coordinates, margins};
 
 /// A cluster of at most this many sites is not cut.
 const LEAF: usize = 64;
@@ -45,8 +45,11 @@ impl Tree {
         let in_one_turn = |[x, y, z]: [f64; 3]| [if is_spherical && x > 180.0 { x - 360.0 } else { x }, y, z];
         let mut order: Vec<Site> =
             (0..count).map(|index| in_one_turn(coordinates(sites, index))).zip(0..).collect();
+        assert!(!sites.has_fourth(), "a frame has three axes");
+        let margins = margins(sites, 0..count);
         let cluster = |order: &[Site], sites: Range<usize>, regions, parent| {
-            let frame = Frame::of(order[sites.clone()].iter().map(|site| site.0), is_spherical);
+            let frame =
+                Frame::of(order[sites.clone()].iter().map(|site| site.0), is_spherical).widened(margins);
             Cluster { sites, frame, parent, children: None, regions }
         };
         let mut clusters = vec![cluster(&order, 0..count, 0..regions, None); 2];

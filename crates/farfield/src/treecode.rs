@@ -50,14 +50,16 @@ struct Grid {
 }
 
 impl Grid {
-    fn new(sites: &Sites, range: Range<usize>) -> Self {
+    /// Nothing is interpolated if these sites, or the `others` that they meet, have a fourth coordinate.
+    fn new(sites: &Sites, range: Range<usize>, others: &Sites) -> Self {
         let frame = Frame::around(sites, range.clone());
         let longest = frame.half_sides().into_iter().fold(0.0, f64::max);
         // The error falls by about this factor for each order, at a distance of one long side.
         let rate = |half: f64| libm::log(1.0 + 4.8 * longest / half);
         let order = |half| if half > 0.0 { (ORDER * rate(longest) / rate(half)).ceil() as usize } else { 1 };
         let orders = frame.half_sides().map(|half| order(half).max(1));
-        Self { frame, orders: (range.len() > LEAF.max(rank(orders))).then_some(orders) }
+        let has_nodes = range.len() > LEAF.max(rank(orders)) && !sites.has_fourth() && !others.has_fourth();
+        Self { frame, orders: has_nodes.then_some(orders) }
     }
 
     fn longest(&self) -> f64 {
@@ -99,23 +101,25 @@ impl Treecode {
     }
 
     /// A row of products for each of some new sites, and a bound on the Euclidean norm of the errors in any one site's
-    /// covariances. That bound includes rounding. The `turn` changes no bit of the result.
+    /// covariances. That bound includes rounding. The `turn` changes no bit of the result. The
+    /// `targets` must be the same in every call.
     pub fn multiply(&self, sources: Sources, targets: &Sites, part: Half, turn: usize) -> (Vec<f64>, f64) {
         let mut y = vec![0.0; part.count() * sources.width];
         let walk = Walk { treecode: self, sources, targets, turn };
         let squares = walk.descend(part, vec![Half::whole(self.sites.len())], &mut y);
         (y, squares.sqrt())
     }
-
-    fn grid(&self, part: Half) -> &Grid {
-        self.boxes[part.index].get_or_init(|| Grid::new(&self.sites, part.range()))
-    }
 }
 
 impl Walk<'_> {
+    fn grid(&self, source: Half) -> &Grid {
+        let Treecode { sites, boxes, .. } = self.treecode;
+        boxes[source.index].get_or_init(|| Grid::new(sites, source.range(), self.targets))
+    }
+
     /// Adds to `y` the product with these boxes of the data. Returns the squared error.
     fn descend(&self, part: Half, candidates: Vec<Half>, y: &mut [f64]) -> f64 {
-        let (grid, width) = (Grid::new(self.targets, part.range()), self.sources.width);
+        let (grid, width) = (Grid::new(self.targets, part.range(), &self.treecode.sites), self.sources.width);
         let is_leaf = part.count() <= LEAF;
         let mut taken = Taken::default();
         match grid.orders {
@@ -151,7 +155,7 @@ impl Walk<'_> {
 
     fn take(&self, target: &Grid, source: Half, taken: &mut Taken) {
         let (Treecode { bound, sites, covariance, .. }, count) = (self.treecode, source.count() as f64);
-        let (grid, tolerance) = (self.treecode.grid(source), self.sources.tolerance / count.sqrt());
+        let (grid, tolerance) = (self.grid(source), self.sources.tolerance / count.sqrt());
         let gap = grid.frame.gap(&target.frame);
         let largest = bound.as_ref().map_or(f64::INFINITY, |bound| bound.largest(gap));
         if largest <= tolerance {
@@ -187,7 +191,7 @@ impl Walk<'_> {
     /// The vectors of a box, brought to its nodes.
     fn moments(&self, source: Half, orders: Orders) -> &[f64] {
         self.treecode.moments[source.index].get_or_init(|| {
-            let (frame, width) = (&self.treecode.grid(source).frame, self.sources.width);
+            let (frame, width) = (&self.grid(source).frame, self.sources.width);
             let (mut moments, mut of_run) =
                 (vec![0.0; rank(orders) * width], vec![0.0; rank(orders) * width]);
             for first in source.range().step_by(RUN) {
@@ -203,7 +207,7 @@ impl Walk<'_> {
 
     fn add_at_points(&self, points: &Points, (source, orders): (Half, Option<Orders>), y: &mut [f64]) {
         let (columns, x) = match orders {
-            Some(orders) => (self.treecode.grid(source).frame.nodes(orders), self.moments(source, orders)),
+            Some(orders) => (self.grid(source).frame.nodes(orders), self.moments(source, orders)),
             None => (Points::of_sites(&self.treecode.sites, source.range()), self.rows(source.range())),
         };
         self.add_product(points.panels(&columns, &self.treecode.covariance), x, y);

@@ -3,9 +3,11 @@
 //! Every result has the same bits on every CPU, because nodes that never compare notes must agree on the order.
 
 mod dataset;
+mod marks;
 mod order;
 mod sites;
 
 pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS, Source, Table};
+pub use marks::{Anisotropy, MarkedSites, Marks, Metric, TIME};
 pub use order::{Half, Hierarchy, Level, SIBLINGS, curve_order, halving_order, tile_order};
 pub use sites::{Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_squared_distance};

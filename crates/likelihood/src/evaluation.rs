@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use covariance::Covariance;
+use geometry::Sites;
 use tile::Cast;
 
 use crate::check::{Checked, Parts, Setting, Sums};
@@ -49,6 +51,8 @@ impl Evaluation {
         if attempt.retries.last().is_some_and(|retry| retry.reason == Reason::Damaged) {
             problem.forget();
         }
+        let placed = attempt.placed(problem)?;
+        let problem = placed.as_deref().unwrap_or(problem);
         let mut setup = attempt.setup(problem)?;
         let targets =
             attempt.request.predict.as_ref().map(|new| Targets::new(problem.dataset(), &setup.design, new));
@@ -79,7 +83,7 @@ impl Evaluation {
                 Box::new(Extended::new(problem, setup.clone(), tiling, new_sites))
             }
         };
-        let setting = setting(&attempt, &setup, &*factor);
+        let setting = setting(&attempt, &setup, &*factor, targets.as_deref());
         let mapping = || Arc::new(Mapping::new(problem, setup.clone(), setting, gang.nodes, targets.clone()));
         let mapping = attempt.maps().then(mapping);
         let targets = targets.filter(|_| mapping.is_none());
@@ -191,14 +195,19 @@ impl Evaluation {
     }
 }
 
-fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor) -> Setting {
+fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Option<&Targets>) -> Setting {
     let (model, order) = (setup.covariance.model(), factor.order());
+    let worst = |error: fn(&Covariance, &Sites) -> f64| {
+        let all = [&order.sites].into_iter().chain(targets.map(|targets| &targets.sites));
+        all.map(|sites| error(&setup.covariance, sites)).fold(0.0, f64::max)
+    };
     factor.complete(Setting {
         sites: order.rows.len(),
         padded: order.sites.len(),
-        diagonal: model.variance() + model.nugget(),
-        nugget: model.nugget(),
-        entry_error: setup.covariance.entry_error(&order.sites),
+        diagonal: setup.covariance.largest_diagonal(&order.sites),
+        nugget: setup.least_noise,
+        entry_error: worst(Covariance::entry_error),
+        placement_error: worst(Covariance::placement_error),
         longest_sum: order.sites.len(),
         doublings: setup.doublings(),
         log_volume: setup.design.log_volume(),

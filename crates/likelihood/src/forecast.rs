@@ -121,6 +121,8 @@ impl<'a> Forecast<'a> {
 impl Difficulty {
     /// Takes a few seconds. Nothing if the attempt is by the whole factor, or is likely to give way to that.
     pub fn measure(problem: &Problem, attempt: &Attempt) -> Result<Option<Self>, Refusal> {
+        let placed = attempt.placed(problem)?;
+        let problem = placed.as_deref().unwrap_or(problem);
         let (mut setup, layout) = (attempt.setup(problem)?, attempt.layout(problem.dataset().len(), 1));
         let Layout::Multiscale(shape) = layout else { return Ok(None) };
         let budget = budget::choose(problem, &mut setup, attempt, &layout)?;

@@ -4,11 +4,13 @@ use std::any::{Any, TypeId};
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use covariance::{Design, Mean, MeanError};
-use geometry::{Dataset, Sites};
+use covariance::{Design, Extension, Mean, MeanError, Model};
+use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Sites};
 
 /// How many mean models of one dataset are kept ready.
 const DESIGNS: usize = 4;
+/// The same of placements of its rows. Each takes about as much memory as the dataset itself.
+const PLACEMENTS: usize = 2;
 
 /// The sites, in some order.
 pub(crate) struct Ordered {
@@ -29,20 +31,55 @@ type Slot = Arc<Mutex<Option<Arc<dyn Any + Send + Sync>>>>;
 /// A dataset that is ready to be evaluated on.
 pub struct Problem {
     dataset: Dataset,
-    designs: Mutex<VecDeque<Arc<Design>>>,
+    /// Shared with its placements.
+    designs: Arc<Mutex<VecDeque<Arc<Design>>>>,
+    /// The one made last comes first.
+    placements: Mutex<VecDeque<Placement>>,
     /// One value of each type.
     cache: Mutex<HashMap<TypeId, Slot>>,
+}
+
+/// The same rows, as one model sees them.
+struct Placement {
+    marks: Marks,
+    metric: Metric,
+    marked: Arc<MarkedSites>,
+    problem: Arc<Problem>,
 }
 
 impl Problem {
     /// Cheap: the sites are ordered when first needed.
     pub fn new(dataset: Dataset) -> Self {
-        Self { dataset, designs: Mutex::default(), cache: Mutex::default() }
+        Self { dataset, designs: Arc::default(), placements: Mutex::default(), cache: Mutex::default() }
     }
 
     /// The data, as uploaded.
     pub fn dataset(&self) -> &Dataset {
         &self.dataset
+    }
+
+    /// The problem in which this model depends on distance alone, and whose sites carry any known noise. Nothing if
+    /// that is this one.
+    pub(crate) fn placed(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
+        let (metric, has_time) = (model.metric(), model.has(Extension::Spacetime));
+        let metric = if marks.replicate.is_some() { metric } else { Metric { reach: 0.0, ..metric } };
+        if metric.is_euclidean() && *marks == Marks::default() {
+            return Ok(None);
+        }
+        let mut kept = lock(&self.placements);
+        let alike = || kept.iter().filter(|it| it.marks == *marks && it.metric.speed.is_some() == has_time);
+        if let Some(placement) = alike().find(|it| it.metric == metric) {
+            return Ok(Some(placement.problem.clone()));
+        }
+        let marked = match alike().next() {
+            Some(placement) => placement.marked.clone(),
+            None => Arc::new(MarkedSites::read(&self.dataset, marks, has_time)?),
+        };
+        let dataset = self.dataset.placed(marked.clone(), marks.clone(), metric)?;
+        let problem = Arc::new(Self { designs: self.designs.clone(), ..Self::new(dataset) });
+        kept.push_front(Placement { marks: marks.clone(), metric, marked, problem: problem.clone() });
+        kept.truncate(PLACEMENTS);
+        Ok(Some(problem))
     }
 
     pub(crate) fn design(&self, mean: &Mean) -> Result<Arc<Design>, MeanError> {
@@ -59,6 +96,7 @@ impl Problem {
     /// Drops all that was worked out from the dataset, in case it has been damaged since.
     pub(crate) fn forget(&self) {
         lock(&self.designs).clear();
+        lock(&self.placements).clear();
         lock(&self.cache).clear();
     }
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use covariance::{Mean, Model, Role};
-use geometry::{Columns, Dataset};
+use covariance::{Extension, Mean, Model, Role};
+use geometry::{Columns, Dataset, Marks, TIME};
 use serde::{Deserialize, Serialize};
 
 /// Which precisions an evaluation may use.
@@ -56,6 +56,8 @@ pub enum Places {
 pub struct Request {
     /// Where to evaluate the likelihood.
     pub model: Model,
+    /// The columns with known noise and with replicates.
+    pub marks: Marks,
     /// Which precisions may be used.
     pub precision: Mode,
     /// What to try first; chosen automatically if not given. All double is always by Cholesky.
@@ -84,6 +86,7 @@ impl Request {
         let (precision, mean) = Default::default();
         Self {
             model,
+            marks: Marks::default(),
             precision,
             method: None,
             product: None,
@@ -97,19 +100,21 @@ impl Request {
         }
     }
 
-    /// The parameters of the gradient whose derivatives must be generated. Those by the variance and the nugget follow
-    /// from the matrix itself.
+    /// The parameters of the gradient whose derivatives must be generated. That by the nugget is the identity, and that
+    /// by the variance follows from the matrix itself, unless the matrix has further terms.
     pub(crate) fn generated(&self) -> impl Iterator<Item = usize> {
-        let roles: Vec<_> = self.model.parameters().map(|parameter| parameter.role).collect();
-        self.gradient
-            .iter()
-            .copied()
-            .filter(move |&index| matches!(roles[index], Role::Range | Role::Shape(_)))
+        self.gradient.iter().copied().filter(|&index| match self.model.role(index) {
+            Role::Nugget => false,
+            Role::Variance => self.model.has(Extension::Nested) || self.marks.noise.is_some(),
+            _ => true,
+        })
     }
 
     /// The columns that new sites must have, to go with this dataset.
     pub fn columns_of_new_sites(&self, dataset: &Dataset) -> Vec<String> {
-        [dataset.axes(), self.mean.covariates.clone()].concat()
+        let time = self.model.has(Extension::Spacetime).then(|| TIME.into());
+        let beside = time.into_iter().chain(self.marks.replicate.clone()).collect();
+        [dataset.axes(), beside, self.mean.covariates.clone()].concat()
     }
 
     /// How many predictions are asked for, if the data has `n` sites.

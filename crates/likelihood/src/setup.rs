@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use covariance::{Covariance, Design, Model, Precise};
+use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
-use tile::{Cast, Dense, PANEL};
+use tile::{Cast, Dense, PANEL, Twofold};
 
 use crate::check::{DerivativeSums, Grams, Probes, Term};
 use crate::landmarks::Landmarks;
@@ -23,6 +24,8 @@ const FEWEST_FORM_PROBES: usize = 40;
 pub(crate) struct Setup {
     /// Scaled, see `exponent`.
     pub covariance: Arc<Covariance>,
+    /// The least variance of a measurement error, with the known noise. No eigenvalue of the matrix is below it.
+    pub least_noise: f64,
     pub design: Arc<Design>,
     precise: OnceLock<Option<Arc<Precise>>>,
     /// The parameters that the gradient is by, as places in the model.
@@ -41,14 +44,18 @@ pub(crate) struct Setup {
 
 impl Setup {
     /// For the `nth` attempt. Each gets new probes.
-    pub fn new(model: Model, design: Arc<Design>, method: Method, nth: u32) -> Self {
-        let exponent = ((model.variance() + model.nugget()).log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
+    pub fn new(model: Model, design: Arc<Design>, sites: &Sites, method: Method, nth: u32) -> Self {
+        let noise = sites.noise().unwrap_or_default();
+        let diagonal = model.sill() + model.nugget() + noise.iter().copied().fold(0.0, f64::max);
+        let exponent = (diagonal.log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);
-        let covariance = Arc::new(Covariance::new(&model.scaled(scale * scale)));
+        let covariance = Arc::new(Covariance::scaled(&model, scale * scale));
+        let least = noise.iter().copied().reduce(f64::min).unwrap_or(0.0);
         let seed = model.seed().map(|word| word.wrapping_add(nth.into()).to_le_bytes());
         let seed = seed.as_flattened().try_into().expect("four words");
         let (gradient, by_parameter, generated, landmarks) = Default::default();
         Self {
+            least_noise: covariance.model().nugget() + least * scale * scale,
             covariance,
             design,
             gradient,
@@ -66,6 +73,11 @@ impl Setup {
     /// The same covariance in double-double, if its family has that.
     pub fn precise(&self) -> Option<&Arc<Precise>> {
         self.precise.get_or_init(|| Precise::new(self.covariance.model()).map(Arc::new)).as_ref()
+    }
+
+    /// The variance of the measurement error at one site, without rounding.
+    pub fn noise(&self, sites: &Sites, index: usize) -> Twofold {
+        Twofold::sum_of(self.covariance.model().nugget(), self.covariance.known_noise(sites, index))
     }
 
     /// The matrix was divided by two to this power.
@@ -102,6 +114,11 @@ impl Setup {
     /// The [relative derivative](Covariance::relative_derivative) of the matrix by one of those.
     pub fn derivative(&self, index: usize) -> &Covariance {
         &self.by_parameter[index]
+    }
+
+    /// Whether the derivative by this parameter is among the [generated ones](Self::derivatives).
+    pub fn is_generated(&self, index: usize) -> bool {
+        self.generated.contains(&index)
     }
 
     /// The derivatives whose entries must be [generated](Request::generated).

@@ -1,6 +1,7 @@
 //! Evaluations, as they are asked for and answered.
 
 use covariance::Model;
+use geometry::Marks;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -47,7 +48,7 @@ pub enum Product {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewEvaluation {
-    /// A name from `GET /v1/covariances`; `matern` unless given.
+    /// A name from `GET /v1/covariances`, or several with commas between; `matern` unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub covariance: Option<String>,
     /// Where to evaluate: a value for every parameter of the covariance.
@@ -87,11 +88,22 @@ pub struct NewEvaluation {
     /// Also find the gradient and Fisher's information.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient: Option<GradientBy>,
+    /// A column with a known error variance for each row, which is added to the nugget.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub noise: Option<String>,
+    /// A column of labels. Rows that differ in it are independent, and share the parameters.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicate: Option<String>,
 }
 
 impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
-    pub fn new(model: &Model, mean: Option<Mean>, precision: Precision) -> Self {
+    pub fn new(
+        model: &Model,
+        Marks { noise, replicate }: Marks,
+        mean: Option<Mean>,
+        precision: Precision,
+    ) -> Self {
         Self {
             covariance: covariance_of(model),
             parameters: model.into(),
@@ -106,7 +118,14 @@ impl NewEvaluation {
             predict_at: None,
             leave_one_out: false,
             gradient: None,
+            noise,
+            replicate,
         }
+    }
+
+    /// The columns that it names, beside those of the mean.
+    pub fn marks(&self) -> Marks {
+        Marks { noise: self.noise.clone(), replicate: self.replicate.clone() }
     }
 
     /// Its covariance and parameters, if they are valid.

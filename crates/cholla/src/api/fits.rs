@@ -1,5 +1,6 @@
 //! Fits, and how the cluster is to search.
 
+use geometry::Marks;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,7 +21,7 @@ pub struct NewFit {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Optimize {
-    /// A name from `GET /v1/covariances`; `matern` unless given.
+    /// A name from `GET /v1/covariances`, or several with commas between; `matern` unless given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub covariance: Option<String>,
     /// Where to start; the rest is guessed from the data. The first steps are taken on a quick approximation.
@@ -56,6 +57,19 @@ pub struct Optimize {
     /// Test by the likelihood ratio whether these parameters have these values. That takes a second search.
     #[serde(skip_serializing_if = "Parameters::is_empty")]
     pub test: Parameters,
+    /// A column with a known error variance for each row, which is added to the nugget.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub noise: Option<String>,
+    /// A column of labels. Rows that differ in it are independent, and share the parameters.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicate: Option<String>,
+}
+
+impl Optimize {
+    /// The columns that it names, beside those of the mean.
+    pub fn marks(&self) -> Marks {
+        Marks { noise: self.noise.clone(), replicate: self.replicate.clone() }
+    }
 }
 
 /// Where a fit stands.

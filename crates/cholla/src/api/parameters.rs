@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Bound;
 
-use covariance::{FAMILIES, Model, Role};
+use covariance::{Extension, FAMILIES, Model};
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
@@ -144,9 +144,11 @@ pub struct Limit {
 }
 
 impl Covariances {
-    /// Every family.
+    /// Every family, and then every extension by itself.
     pub fn all() -> Self {
-        Self { covariances: FAMILIES.iter().map(|&family| Covariance::from(&Model::of(family))).collect() }
+        let names = FAMILIES.iter().map(|family| family.name()).chain(Extension::ALL.map(Extension::name));
+        let models = names.map(|name| Model::named(name).expect("the name is on a list"));
+        Self { covariances: models.map(|model| Covariance::from(&model)).collect() }
     }
 }
 
@@ -163,12 +165,8 @@ impl From<&Model> for Covariance {
             domain: parameter.domain.to_string(),
             lower: limit(parameter.domain.lower),
             upper: limit(parameter.domain.upper),
-            start: if let Role::Shape(search) = parameter.role { Some(search.start) } else { None },
+            start: parameter.role.search().map(|search| search.start),
         });
-        Self {
-            name: model.name(),
-            description: model.family().description().into(),
-            parameters: parameters.collect(),
-        }
+        Self { name: model.name(), description: model.description(), parameters: parameters.collect() }
     }
 }

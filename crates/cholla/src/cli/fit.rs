@@ -75,7 +75,8 @@ pub struct Options {
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let terms = options.mean.terms();
-    let data = Data::read(&options.data, &options.columns, &terms)?;
+    let model = api::model_named(options.covariance.covariance.as_deref())?;
+    let data = Data::read(&options.data, &options.columns, &terms, &model)?;
     let optimize = api::Optimize {
         covariance: options.covariance.covariance,
         start: settings(&options.start)?,
@@ -91,10 +92,12 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         intervals: options.intervals,
         level: options.level,
         test: settings(&options.test)?,
+        noise: data.marks.noise.clone(),
+        replicate: data.marks.replicate.clone(),
     };
     // A mistyped name should not wait for a cluster to start.
     let named = optimize.start.iter().chain(optimize.fixed.iter()).chain(optimize.test.iter());
-    api::model_named(optimize.covariance.as_deref())?.with_some(named).map_err(invalid)?;
+    model.with_some(named).map_err(invalid)?;
     // The fit would say this too, but only at its end.
     if let Some(warning) = crate::optimizer::unbounded(&data.dataset, &optimize) {
         output::note(format_args!("warning: {warning}"));

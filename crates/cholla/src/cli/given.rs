@@ -65,7 +65,7 @@ impl GivenOptions {
         }
         let Some(path) = &self.fit else {
             let model = self.parameters.all()?;
-            let data = Data::read(&self.data, &self.columns, &self.mean.terms())?;
+            let data = Data::read(&self.data, &self.columns, &self.mean.terms(), &model)?;
             return Ok(Given { mean: self.mean.mean(&data), model, data });
         };
         if self.mean.any() {
@@ -93,13 +93,14 @@ impl GivenOptions {
             Some(Reading { columns, terms, .. }) => (columns, terms),
             None => (ColumnOptions::default(), Terms { covariates: covariates.clone(), factors: Vec::new() }),
         };
-        let data = Data::read(&self.data, &self.columns.or(columns), &terms)?;
+        let model = parameters.model(covariance.as_deref())?;
+        let data = Data::read(&self.data, &self.columns.or(columns), &terms, &model)?;
         if data.covariates() != covariates {
             let found = data.covariates();
             return Err(invalid(format!(
                 "the fit has the covariates {covariates:?}, but this data gives {found:?}"
             )));
         }
-        Ok(Given { data, model: parameters.model(covariance.as_deref())?, mean: inference.mean })
+        Ok(Given { data, model, mean: inference.mean })
     }
 }

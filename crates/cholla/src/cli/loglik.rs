@@ -48,7 +48,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         nodes: options.gang.or(options.cluster.nodes.map(usize::from)),
         trace: options.trace.is_some(),
         gradient: options.gradient.then_some(api::GradientBy::All(true)),
-        ..api::NewEvaluation::new(&model, mean, precision)
+        ..api::NewEvaluation::new(&model, data.marks.clone(), mean, precision)
     };
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;

@@ -34,8 +34,8 @@ pub struct ParameterOptions {
 
 #[derive(clap::Args)]
 pub struct CovarianceOption {
-    /// One of those that `cholla covariances` lists [default: matern]
-    #[arg(long, value_name = "NAME")]
+    /// One of those that `cholla covariances` lists, or several of nested, anisotropic and spacetime [default: matern]
+    #[arg(long, value_name = "NAME[,NAME]")]
     pub covariance: Option<String>,
 }
 

@@ -14,7 +14,7 @@ use super::{cannot, invalid};
 use crate::api::{Error, Parameters};
 
 #[derive(clap::Args)]
-#[command(allow_negative_numbers = true)]
+#[command(allow_negative_numbers = true, mut_group("ColumnOptions", |group| group.conflicts_with("sites")))]
 pub struct Options {
     /// The benchmark case to start from: medium, strong or cities
     #[arg(long, default_value = "medium")]
@@ -47,6 +47,9 @@ pub struct Options {
 
     #[command(flatten, next_help_heading = "Instead of the case's parameters")]
     parameters: ParameterOptions,
+
+    #[command(flatten)]
+    columns: ColumnOptions,
 }
 
 pub fn run(options: &Options, output: Output) -> Result<(), Error> {
@@ -59,8 +62,9 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         (options.sites.unwrap_or(0), options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let spinner = progress::spinner("drawing the field");
     if let Some(path) = &options.like {
-        let data = Data::read(path, &ColumnOptions::default(), &Terms::default())?;
-        let draws = Vec::from_iter(draws_at(data.dataset.sites(), model, seed).take(options.draws.into()));
+        let data = Data::read(path, &options.columns, &Terms::default(), &model)?;
+        let sites = data.marked.place(&model.metric()).map_err(invalid)?;
+        let draws = Vec::from_iter(draws_at(&sites, model, seed).take(options.draws.into()));
         drop(spinner);
         return print_columns(&draws).map_err(cannot("write the draws"));
     }

@@ -140,8 +140,13 @@ impl Driver<'_> {
     async fn submit(&mut self, model: Model) -> Result<ledger::Evaluation, Halt> {
         let Optimize { precision, method, product, tile, mean, .. } = self.spec.clone();
         let gradient = Some(GradientBy::Some(self.free.clone()));
-        let request =
-            NewEvaluation { method, product, tile, gradient, ..NewEvaluation::new(&model, mean, precision) };
+        let request = NewEvaluation {
+            method,
+            product,
+            tile,
+            gradient,
+            ..NewEvaluation::new(&model, self.spec.marks(), mean, precision)
+        };
         let mut submission = records::submission(&request, self.drive.dataset.n, None, self.node.machine)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;

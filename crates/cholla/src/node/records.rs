@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use geometry::Columns;
+use geometry::{Columns, Marks, TIME};
 use ledger::{DatasetId, Demand, Submission};
 use likelihood::{
     Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request, Verdict,
@@ -167,7 +167,8 @@ pub fn submission(
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(api::invalid)?;
     let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
-    let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean)).transpose()?;
+    let marks = request.marks();
+    let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
     let places = match (&predict, predict_at, request.leave_one_out) {
         (_, None, false) => Places::Listed,
         (None, Some(sites), false) => Places::Stored { dataset: sites.id, rows: sites.n },
@@ -179,6 +180,7 @@ pub fn submission(
     let first = Attempt::first(
         Request {
             model,
+            marks,
             precision,
             method,
             product,
@@ -203,9 +205,16 @@ pub fn submission(
 }
 
 /// Drops the columns that can be of no use. What is missing shows when the dataset is read.
-fn check_new_sites(columns: &api::NewSites, mean: &covariance::Mean) -> Result<Arc<Columns>, api::Error> {
-    let is_used =
-        |name: &String| ["x", "y", "z", "lon", "lat"].contains(&&**name) || mean.covariates.contains(name);
+fn check_new_sites(
+    columns: &api::NewSites,
+    mean: &covariance::Mean,
+    marks: &Marks,
+) -> Result<Arc<Columns>, api::Error> {
+    let is_used = |name: &String| {
+        ["x", "y", "z", "lon", "lat", TIME].contains(&&**name)
+            || marks.replicate.as_ref() == Some(name)
+            || mean.covariates.contains(name)
+    };
     let mut columns = Columns(columns.clone());
     columns.0.retain(|name, _| is_used(name));
     if (1..=MAX_NEW_SITES).contains(&columns.rows()) {

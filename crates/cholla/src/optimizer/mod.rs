@@ -27,7 +27,8 @@ mod value;
 
 use std::collections::VecDeque;
 
-use covariance::Model;
+use covariance::{Extension, Model};
+use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
 
 use self::ending::{Ending, Errand};
@@ -36,7 +37,7 @@ pub use self::scales::unbounded;
 use self::scoring::{Climb, Next};
 use self::space::Space;
 pub use self::value::{Scale, Value};
-use crate::api::{Code, Error, Inference, Mean, Optimize, Parameters, invalid};
+use crate::api::{Code, Error, Inference, Mean, Optimize, Parameters, invalid, model_named};
 
 const DEFAULT_EVALUATIONS: u32 = 150;
 const MOST_EVALUATIONS: u32 = 1000;
@@ -115,7 +116,7 @@ impl Search {
             return Err(invalid(message));
         }
         let design = covariance::Design::new(dataset, &Mean::model(options.mean.as_ref()));
-        let scales = Scales::of(dataset, &design.map_err(invalid)?);
+        let scales = Scales::of(&marked(dataset, options)?, &design.map_err(invalid)?);
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;
         let start = space.nearest(&space.guess);
@@ -189,7 +190,9 @@ impl Search {
         self.budget = self.budget.saturating_sub(1);
         match outcome.as_ref().map_err(|error| error.code) {
             Err(Code::Inaccurate)
-                if query.factor != SECOND_CHANCE && (self.budget > 0 || query.errand.is_some()) =>
+                if query.factor != SECOND_CHANCE
+                    && !self.climb.space.scale.is_rigid
+                    && (self.budget > 0 || query.errand.is_some()) =>
             {
                 return self.asked.push_back(Query { factor: SECOND_CHANCE, ..query });
             }
@@ -206,6 +209,13 @@ impl Search {
 
     /// The factor on the matrix for an evaluation whose log-likelihood would otherwise be about this.
     fn factor_for(&self, loglik: f64) -> f64 {
-        if loglik.abs() < NEAR_ZERO * self.scales.sites as f64 { ASIDE } else { 1.0 }
+        let is_near_zero = loglik.abs() < NEAR_ZERO * self.scales.sites as f64;
+        if is_near_zero && !self.climb.space.scale.is_rigid { ASIDE } else { 1.0 }
     }
+}
+
+/// The dataset's sites, with the further columns that a search with these options reads.
+fn marked(dataset: &geometry::Dataset, options: &Optimize) -> Result<MarkedSites, Error> {
+    let has_time = model_named(options.covariance.as_deref())?.has(Extension::Spacetime);
+    MarkedSites::read(dataset, &options.marks(), has_time).map_err(invalid)
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use covariance::Design;
-use geometry::{Dataset, Sites};
+use geometry::{Dataset, MarkedSites, Sites};
 
 use crate::api::Optimize;
 
@@ -17,16 +17,23 @@ pub struct Scales {
     pub diameter: f64,
     /// The median distance to the nearest other site.
     pub spacing: f64,
+    /// The same two for the times, if the model has any.
+    pub duration: f64,
+    pub time_step: f64,
     /// Of the values, less their mean by ordinary least squares if the model has one.
     pub mean: f64,
     pub mean_square: f64,
 }
 
 impl Scales {
-    pub fn of(dataset: &Dataset, design: &Design) -> Self {
-        let (values, sites) = (&design.vectors()[0], dataset.len() as f64);
+    pub fn of(dataset: &MarkedSites, design: &Design) -> Self {
+        let (values, sites) = (&design.vectors()[0], dataset.sites().len() as f64);
+        let times =
+            Sites::from_points(dataset.times().unwrap_or(&[0.0]).iter().map(|&time| [time, 0.0, 0.0]));
         Self {
-            sites: dataset.len(),
+            sites: values.len(),
+            duration: times.diameter(),
+            time_step: spacing(&times).unwrap_or(1.0),
             diameter: dataset.sites().diameter(),
             spacing: spacing(dataset.sites()).unwrap_or(1.0),
             mean: values.iter().sum::<f64>() / sites,
@@ -47,6 +54,9 @@ impl Scales {
 
 /// Rows that agree exactly are ever likelier as the nugget shrinks, unless other rows at one site differ.
 pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
+    if options.noise.is_some() {
+        return None;
+    }
     let mut first = HashMap::new();
     let mut rows = dataset.sites().points().zip(dataset.values());
     let all_agree = rows.all(|(site, value)| *first.entry(site.map(f64::to_bits)).or_insert(value) == value);

@@ -5,9 +5,14 @@
 //! density (the *amplitude*), that of the range, each shape parameter on its own scale, and the logarithm of the
 //! nugget plus an offset. The finest scale and the offset are [chosen afresh](Space::centre_on) at each best point.
 //!
+//! An anisotropic model has a geometric mean of its ranges in place of each range. Its ratio and angle are the polar
+//! coordinates of a point whose Cartesian ones are searched, as an angle means nothing where the ratio is 1.
+//!
 //! `libm` gives the same bits on every machine, which the platform's functions do not.
 
-use covariance::{Model, Role, Search, Transform};
+use covariance::{Extension, Model, Parameter, Role, Search, Transform};
+use geometry::Anisotropy;
+use itertools::{Itertools, izip};
 use libm::{exp, log, pow};
 
 use super::quadratic::{Quadratic, Room};
@@ -31,6 +36,8 @@ const LEAST_OFFSET: f64 = 0.01;
 const LEAST_RATIO: f64 = 1e-8;
 /// Within the domain of a variance, with room for an evaluation at another scale.
 const VARIANCES: (f64, f64) = (1e-98, 1e98);
+/// A second field's variance is sought within this factor of the values' mean square.
+const SECOND_VARIANCES: f64 = 1e8;
 /// The step of the differences that take a gradient from parameters to coordinates.
 const DIFFERENCE: f64 = 1e-4;
 
@@ -44,6 +51,8 @@ pub struct Space {
     spacing: f64,
     /// The square of the frequency at which the density is taken, in units of one over two spacings. At most 1.
     pivot: f64,
+    /// The axes of the ratio and the angle, if both are free.
+    polar: Option<[usize; 2]>,
 }
 
 /// The coordinate that stands for one free parameter.
@@ -51,7 +60,8 @@ pub struct Space {
 struct Axis {
     /// The parameter's place in the model.
     parameter: usize,
-    /// A shape's interval is stretched to hold the start.
+    /// Only the four roles of a plain model occur: a parameter with any other is searched as a shape is. A shape's
+    /// interval is stretched to hold the start.
     role: Role,
     /// For the nugget, this is the logarithm of the offset.
     lower: f64,
@@ -75,6 +85,27 @@ fn weight(search: Search) -> f64 {
     }
 }
 
+/// The range in a typical direction, over the longest.
+fn typical(model: &Model) -> f64 {
+    model.metric().anisotropy.map_or(1.0, |it| it.ratio.sqrt())
+}
+
+/// A first model, from the scales of the data. Two fields start apart, the second with the longer range.
+fn first_guess(model: Model, scales: &Scales) -> Model {
+    let mut guess = model.with("variance", scales.mean_square).with("range", scales.diameter / 15.0);
+    if model.has(Extension::Nested) {
+        let (half, long) = (scales.mean_square / 2.0, scales.diameter / 5.0);
+        let short = (2.0 * scales.spacing).clamp(long / 100.0, long / 4.0);
+        guess =
+            guess.with("variance", half).with("range", short).with("variance2", half).with("range2", long);
+    }
+    if model.has(Extension::Spacetime) {
+        guess = guess
+            .with("time_range", (scales.duration / 15.0 * scales.time_step).sqrt().max(scales.time_step));
+    }
+    guess
+}
+
 impl Space {
     pub fn new(scales: &Scales, options: &Optimize) -> Result<Self, Error> {
         let (fixed, start) = (&options.fixed, &options.start);
@@ -89,31 +120,52 @@ impl Space {
             ));
         }
         let guess = model_named(options.covariance.as_deref())?;
-        let guess = guess.with("variance", scales.mean_square).with("range", scales.diameter / 15.0);
+        if guess.has(Extension::Spacetime) && scales.duration == 0.0 && fixed.get("time_range").is_none() {
+            return Err(invalid("all rows are at one time, which shows no time_range; drop `spacetime`"));
+        }
+        let guess = first_guess(guess, scales);
         let guess = guess.with_some(start.iter().chain(fixed.iter())).map_err(invalid)?;
         guess.validate().map_err(invalid)?;
 
         let scale = Scale::new(options, scales.sites);
-        let mut space = Self { guess, scale, axes: Vec::new(), spacing: scales.spacing, pivot: 1.0 };
+        let mut space =
+            Self { guess, scale, axes: Vec::new(), spacing: scales.spacing, pivot: 1.0, polar: None };
         let nugget = guess.variance() * (FIRST_NOISE * space.density(&guess)).max(10.0 * LEAST_RATIO);
         if fixed.get("nugget").or(start.get("nugget")).is_none() {
             space.guess = guess.with("nugget", nugget);
         }
         let all = guess.parameters().zip(guess.values()).enumerate();
         for (parameter, (its, &value)) in all.filter(|(_, (its, _))| fixed.get(its.name).is_none()) {
+            let by_logarithm = |least, most| Search { start: value, least, most, transform: Transform::Log };
+            let as_shape = |it: Search| {
+                let it = Search { least: it.least.min(value), most: it.most.max(value), ..it };
+                (Role::Shape(it), [it.least, it.most].map(|end| weight(it) * it.transform.forward(end)))
+            };
             let (role, [lower, upper]) = match its.role {
+                Role::Variance if parameter > 0 => as_shape(by_logarithm(
+                    scales.mean_square / SECOND_VARIANCES,
+                    scales.mean_square * SECOND_VARIANCES,
+                )),
+                Role::TimeRange => {
+                    as_shape(by_logarithm(scales.time_step / 10.0, scales.duration * LONGEST_RANGE))
+                }
                 Role::Variance => (its.role, [f64::NEG_INFINITY, f64::INFINITY]),
                 Role::Range => {
                     let ends = [value.min(scales.spacing / 10.0), value.max(scales.diameter * LONGEST_RANGE)];
                     (its.role, ends.map(log))
                 }
-                Role::Shape(it) => {
-                    let it = Search { least: it.least.min(value), most: it.most.max(value), ..it };
-                    (Role::Shape(it), [it.least, it.most].map(|end| weight(it) * it.transform.forward(end)))
-                }
+                Role::Shape(it) | Role::Ratio(it) | Role::Angle(it) => as_shape(it),
                 Role::Nugget => (its.role, [log(nugget / 5.0), f64::INFINITY]),
             };
             space.axes.push(Axis { parameter, role, lower, upper });
+        }
+        let axis_of = |name| space.axes.iter().position(|axis| guess.index(name) == Ok(axis.parameter));
+        if let (Some(ratio), Some(angle)) = (axis_of("ratio"), axis_of("angle")) {
+            let most = -space.axes[ratio].lower / LOG_SHAPE_WEIGHT;
+            for axis in [ratio, angle] {
+                (space.axes[axis].lower, space.axes[axis].upper) = (-most, most);
+            }
+            space.polar = Some([ratio, angle]);
         }
         Ok(space)
     }
@@ -142,16 +194,26 @@ impl Space {
     /// The model at `x`.
     pub fn model(&self, x: &[f64]) -> Model {
         let mut values = self.guess.values().to_vec();
-        // The density depends on the range and the shape, and the nugget on the variance.
-        let is_scale = |(axis, _): &(&Axis, _)| matches!(axis.role, Role::Variance | Role::Nugget);
-        let pairs = self.axes.iter().zip(x);
-        for (axis, &x) in pairs.clone().filter(|pair| !is_scale(pair)).chain(pairs.filter(is_scale)) {
+        if let Some(axes) = self.polar {
+            let ([a, b], [ratio, angle]) =
+                (axes.map(|axis| x[axis]), axes.map(|axis| self.axes[axis].parameter));
+            values[ratio] = exp(-libm::hypot(a, b));
+            values[angle] = (libm::atan2(b, a).to_degrees() / 2.0).rem_euclid(180.0);
+        }
+        // A range depends on the ratio, the density on the range and the shape, and the nugget on the variance.
+        let others = (0..x.len()).filter(|axis| self.polar.is_none_or(|pair| !pair.contains(axis)));
+        let turn = |&axis: &usize| match self.axes[axis].role {
+            Role::Range => 1,
+            Role::Variance | Role::Nugget => 2,
+            _ => 0,
+        };
+        for (axis, x) in others.sorted_by_key(turn).map(|axis| (&self.axes[axis], x[axis])) {
             let model = self.guess.with_values(&values);
             values[axis.parameter] = match axis.role {
                 Role::Variance => (exp(x) / self.density(&model)).clamp(VARIANCES.0, VARIANCES.1),
-                Role::Range => exp(x),
+                Role::Range => exp(x) / typical(&model),
                 Role::Shape(it) => it.transform.inverse(x / weight(it)).clamp(it.least, it.most),
-                Role::Nugget => {
+                _ => {
                     let excess = exp(axis.lower) * libm::expm1(x - axis.lower).max(0.0);
                     (LEAST_RATIO * model.variance() + excess).min(VARIANCES.1)
                 }
@@ -162,17 +224,23 @@ impl Space {
 
     /// The coordinates of a model, brought within the bounds.
     pub fn coordinates(&self, model: &Model) -> Vec<f64> {
-        let coordinate = |axis: &Axis| {
+        let coordinate = |(nth, axis): (usize, &Axis)| {
             let value = model.values()[axis.parameter];
             let x = match axis.role {
+                _ if self.polar.is_some_and(|pair| pair.contains(&nth)) => {
+                    let Anisotropy { ratio, angle } =
+                        model.metric().anisotropy.expect("it has both parameters");
+                    let (sin, cos) = libm::sincos(2.0 * angle.to_radians());
+                    -log(ratio) * if matches!(model.role(axis.parameter), Role::Ratio(_)) { cos } else { sin }
+                }
                 Role::Variance => log(value * self.density(model)),
-                Role::Range => log(value),
+                Role::Range => log(value * typical(model)),
                 Role::Shape(it) => weight(it) * it.transform.forward(value),
-                Role::Nugget => axis.lower + libm::log1p(excess(model).max(0.0) / exp(axis.lower)),
+                _ => axis.lower + libm::log1p(excess(model).max(0.0) / exp(axis.lower)),
             };
             x.max(axis.lower).min(axis.upper)
         };
-        self.axes.iter().map(coordinate).collect()
+        self.axes.iter().enumerate().map(coordinate).collect()
     }
 
     /// The model here that is most like `other`, which may have other values where this space's are fixed.
@@ -195,12 +263,11 @@ impl Space {
                 x[axis] += by;
                 self.model(&x)
             });
-            above
-                .values()
-                .iter()
-                .zip(below.values())
-                .map(|(above, below)| (above - below) / (up - down))
-                .collect()
+            let slope = |(parameter, above, below): (&Parameter, &f64, &f64)| match parameter.role {
+                Role::Angle(_) => libm::remainder(above - below, 180.0) / (up - down),
+                _ => (above - below) / (up - down),
+            };
+            izip!(above.parameters(), above.values(), below.values()).map(slope).collect()
         };
         self.room(x, DIFFERENCE).into_iter().enumerate().map(along).collect()
     }
@@ -222,7 +289,7 @@ impl Space {
 
     /// The smoothness of the Matérn that is most like the model, and the square of its range in units of two spacings.
     fn spectrum(&self, model: &Model) -> (f64, f64) {
-        let range = model.range() / (2.0 * self.spacing);
+        let range = model.range() * typical(model) / (2.0 * self.spacing);
         (model.family().smoothness(model.shape()), range * range)
     }
 
@@ -243,11 +310,17 @@ impl Space {
     pub fn bounds_met(&self, x: &[f64]) -> Vec<String> {
         let warning = |(nth, axis): (usize, &Axis)| {
             let is_low = self.bound(x, nth)? < 0.0;
+            if self.polar.is_some_and(|pair| pair.contains(&nth)) {
+                return Some(
+                    "the ratio is at its lower bound: the field hardly varies along one direction".into(),
+                );
+            }
             let meaning = match axis.role {
+                Role::Range if self.guess.has(Extension::Nested) => ": one field may be enough",
                 Role::Range if is_low => ": the sites look uncorrelated",
                 Role::Range => ": the data may have a trend or an offset",
                 Role::Nugget => ": the data show no measurement error, or repeat rows",
-                Role::Variance | Role::Shape(_) => "",
+                _ => "",
             };
             let (name, end) =
                 (self.guess.names().nth(axis.parameter)?, if is_low { "lower" } else { "upper" });

@@ -27,7 +27,8 @@ impl Problem {
         let dataset = Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap();
         let (design, restricted) =
             (Design::new(&dataset, &Mean::model(mean)).unwrap(), mean.is_some_and(|it| it.reml));
-        let blocks = Blocks::new(dataset.sites(), &design);
+        let marked = geometry::MarkedSites::at_times(dataset.sites().clone(), None);
+        let blocks = Blocks::new(&marked, &Model::matern(1.0, 1.0, 1.0, 0.0), &design).unwrap();
         let likelihood = blocks.vecchia(1000, restricted, vec![0, 1, 2, 3], &Default::default());
         Self { dataset, likelihood }
     }

@@ -27,23 +27,25 @@ pub struct Value {
 pub struct Scale {
     /// The sites, less the mean's coefficients under REML.
     pub observations: f64,
-    variance: Option<f64>,
-    /// Only one above zero fixes the scale.
-    nugget: Option<f64>,
+    /// The name and value of a fixed variance or nugget. Only one above zero fixes the scale.
+    anchor: Option<(&'static str, f64)>,
+    /// Known noise is not scaled with the model, so then only the matrix itself will do.
+    pub is_rigid: bool,
 }
 
 impl Scale {
     /// For a fit to this many sites.
     pub fn new(options: &Optimize, sites: usize) -> Self {
         let terms = Mean::model(options.mean.as_ref().filter(|mean| mean.reml)).terms();
-        let nugget = options.fixed.get("nugget").filter(|&nugget| nugget > 0.0);
-        Self { observations: sites as f64 - terms as f64, variance: options.fixed.get("variance"), nugget }
+        let fixed = |name| Some((name, options.fixed.get(name).filter(|&value| value > 0.0)?));
+        let anchor = ["variance", "variance2", "nugget"].into_iter().find_map(fixed);
+        Self { observations: sites as f64 - terms as f64, anchor, is_rigid: options.noise.is_some() }
     }
 
     /// The factor that restores a fixed variance or nugget to `model`, if there is one.
     pub(super) fn fixed(&self, model: &Model) -> Option<f64> {
-        let by_variance = self.variance.map(|variance| variance / model.variance());
-        by_variance.or(self.nugget.map(|nugget| nugget / model.nugget()))
+        let restoring = |(name, value)| Some(value / model.values()[model.index(name).ok()?]);
+        self.is_rigid.then_some(1.0).or_else(|| self.anchor.and_then(restoring))
     }
 
     /// The best multiple of an evaluated model that the fit allows, and the log-likelihood there.

@@ -1,5 +1,6 @@
 //! A model's covariance, from a table of polynomials that fills as it is used.
 
+mod directed;
 pub(crate) mod interpolate;
 mod kernel;
 pub(crate) mod octave;
@@ -9,10 +10,11 @@ mod profile;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use directed::Directed;
 use geometry::{PARTS, Sites};
 use kernel::{Kernel, Table};
-use octave::OCTAVE_SHIFT;
 pub(crate) use octave::Octave;
+use octave::{OCTAVE_SHIFT, SUM_ROUNDINGS};
 pub use precise::Precise;
 pub(crate) use precise::{Expand, Expansions};
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
@@ -30,7 +32,15 @@ pub(crate) const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// An entry is a pure function of the squared distance. So the matrix is exactly symmetric, and has
 /// the same bits whichever node, CPU or tile an entry is generated on.
 pub struct Covariance {
-    profile: Profile,
+    model: Model,
+    /// One for each field that has a part in it. It is their sum.
+    profiles: Vec<Profile>,
+    directed: Option<Box<Directed>>,
+    /// Its value for a measurement with itself, without any known noise.
+    diagonal: f64,
+    /// What the [known noise](Sites::noise) is multiplied by.
+    noise_weight: f64,
+    is_derivative: bool,
     /// `None` where a table would not be accurate enough.
     octaves: Box<[OnceLock<Option<Box<Octave>>>; OCTAVES]>,
     table: Table,
@@ -41,7 +51,13 @@ pub struct Covariance {
 impl Covariance {
     /// Prepares the model for parameters that have passed [`Model::validate`].
     pub fn new(model: &Model) -> Self {
-        Self::of(Profile::covariance(*model))
+        Self::scaled(model, 1.0)
+    }
+
+    /// The same for `factor` times the matrix, with its known noise.
+    pub fn scaled(model: &Model, factor: f64) -> Self {
+        let model = model.scaled(factor);
+        Self { noise_weight: factor, ..Self::of(model, model.fields().map(Profile::covariance).collect()) }
     }
 
     /// The derivative of the model's covariance by the parameter at `index` in [`Model::parameters`].
@@ -49,56 +65,105 @@ impl Covariance {
     /// Every method then gives that derivative in place of the covariance. For the Matérn it is good to about 1e-14 of
     /// the variance (over the range, for the range), and for an interpolated family to about 1e-10.
     pub fn derivative(&self, index: usize) -> Self {
-        Self::of(Profile::derivative(self.profile.model, index))
+        self.derivative_times(index, 1.0)
     }
 
     /// As [`Self::derivative`], but times the parameter's [unit](Model::unit). So entries are about as large as those of
     /// the covariance, and one tolerance suits both.
     pub fn relative_derivative(&self, index: usize) -> Self {
-        let (profile, unit) =
-            (Profile::derivative(self.profile.model, index), self.profile.model.unit(index));
-        Self::of(Profile { factor: profile.factor * unit, diagonal: profile.diagonal * unit, ..profile })
+        self.derivative_times(index, self.model.unit(index))
+    }
+
+    fn derivative_times(&self, index: usize, unit: f64) -> Self {
+        let (model, (field, place)) = (self.model, self.model.field_of(index));
+        let profile = match model.fields().nth(field) {
+            Some(field) => Profile::derivative(field, place, unit),
+            None => Profile::zero(model.fields().next().expect("a model has a field")),
+        };
+        let directed = Directed::new(model, index, unit).map(Box::new);
+        Self { directed, is_derivative: true, ..Self::of(model, vec![profile]) }
     }
 
     /// Whether it was made by [`Self::derivative`].
     pub fn is_derivative(&self) -> bool {
-        self.profile.is_derivative
+        self.is_derivative
     }
 
     /// The model that it was prepared for.
     pub fn model(&self) -> &Model {
-        &self.profile.model
+        &self.model
     }
 
     /// A bound on the error of every entry of the covariance among these sites, the rounding of their distances
     /// and of the diagonal included.
     pub fn entry_error(&self, sites: &Sites) -> f64 {
-        let model = self.model();
-        let accuracy = model.family().table_accuracy(model.shape(), sites.distance_roundings());
-        (accuracy * model.variance()).max(ROUNDOFF * self.profile.diagonal)
+        let (model, roundings) = (self.model(), sites.distance_roundings());
+        let of_field =
+            |field: Model| field.variance() * field.family().table_accuracy(field.shape(), roundings);
+        let sums = (model.fields().count() - 1) as f64;
+        let between =
+            model.fields().map(of_field).sum::<f64>() + sums * SUM_ROUNDINGS * ROUNDOFF * model.sill();
+        let additions = 1.0 + sums + f64::from(sites.noise().is_some());
+        (between + self.placement_error(sites)).max(additions * ROUNDOFF * self.largest_diagonal(sites))
+    }
+
+    /// The part of that which comes from the [blur](Sites::blur) of the sites. No precision takes it away.
+    pub fn placement_error(&self, sites: &Sites) -> f64 {
+        // A mixture of Gaussians has `|t f'(t)| <= 1 / e`, and no covariance has more than this.
+        sites.blur() * self.model.sill()
+    }
+
+    /// The known noise of the measurement at one site, which is part of the diagonal.
+    pub fn known_noise(&self, sites: &Sites, index: usize) -> f64 {
+        sites.noise().map_or(0.0, |noise| self.noise_weight * noise[index])
+    }
+
+    /// The nugget plus the mean of the known noise.
+    pub fn usual_noise(&self, sites: &Sites) -> f64 {
+        let known = sites.noise().map_or(0.0, |noise| noise.iter().sum::<f64>() / noise.len() as f64);
+        self.model.nugget() + self.noise_weight * known
+    }
+
+    /// The largest variance of a measurement at these sites.
+    pub fn largest_diagonal(&self, sites: &Sites) -> f64 {
+        self.diagonal
+            + self.noise_weight * sites.noise().unwrap_or_default().iter().copied().fold(0.0, f64::max)
     }
 
     /// If this is a mixture of Gaussians `exp(-rate * distance^2)`, a bound on the total weight, in size, of those
     /// whose rates lie between these two.
     pub fn gaussian_weight(&self, rates: [f64; 2]) -> Option<f64> {
-        let Profile { model, factor, .. } = self.profile;
-        let in_ranges = rates.map(|rate| rate * model.range() * model.range());
-        Some(factor.abs() * model.family().gaussian_weight(&self.profile, in_ranges)?)
+        let of_field = |profile: &Profile| {
+            let Profile { model, factor, .. } = profile;
+            let in_ranges = rates.map(|rate| rate * model.range() * model.range());
+            Some(factor.abs() * model.family().gaussian_weight(profile, in_ranges)?)
+        };
+        self.directed.is_none().then(|| self.profiles.iter().map(of_field).sum())?
     }
 
     /// What the [family says](crate::Family::branch_cut) of the covariance, as a function of `(distance / range)^2`.
-    /// Nothing for a derivative.
+    /// Nothing for a sum of fields, or for a derivative by anything but a variance.
     pub fn branch_cut(&self) -> Option<BranchCut> {
-        let Profile { model, factor, curve, .. } = self.profile;
-        let cut = model.family().branch_cut(model.shape()).filter(|_| curve == Curve::Correlation)?;
+        let Profile { model, factor, curve, .. } = self.profiles[0];
+        let is_plain =
+            curve == Curve::Correlation && self.directed.is_none() && self.model.fields().count() == 1;
+        let cut = model.family().branch_cut(model.shape()).filter(|_| is_plain)?;
         Some(BranchCut { imaginary: factor * cut.imaginary, size: factor * cut.size, ..cut })
     }
 
-    fn of(profile: Profile) -> Self {
+    fn of(model: Model, profiles: Vec<Profile>) -> Self {
+        let ranges = || profiles.iter().map(|profile| profile.model.range());
+        let middle = ranges().reduce(|a, b| a.sqrt() * b.sqrt()).expect("there is a field");
+        let reach = profiles.iter().zip(ranges()).map(|(it, range)| it.reach() * (range / middle).powi(2));
         Self {
-            profile,
+            model,
+            directed: None,
+            diagonal: profiles.iter().map(|profile| profile.diagonal).sum(),
+            noise_weight: 0.0,
+            is_derivative: false,
             octaves: Box::new([const { OnceLock::new() }; OCTAVES]),
-            table: Table::new(profile.model.range(), profile.reach()),
+            table: Table::new(middle, reach.fold(0.0, f64::max)),
+            profiles,
             kernels: std::array::from_fn(|used| Kernel::new(tile::arithmetic(), used)),
         }
     }
@@ -108,7 +173,7 @@ impl Covariance {
     pub fn at_squared_distance(&self, squared_distance: f64) -> f64 {
         match self.octave((squared_distance.to_bits() >> OCTAVE_SHIFT) as usize) {
             Some(octave) => octave.at(squared_distance),
-            None => self.profile.at(squared_distance),
+            None => self.profiles.iter().map(|profile| profile.at(squared_distance)).sum(),
         }
     }
 
@@ -129,7 +194,7 @@ impl Covariance {
         move |p, panel| {
             fill(p, panel);
             let first = rows.start + p * PANEL;
-            self.add_nugget(first..rows.end.min(first + PANEL), cols.clone(), panel);
+            self.add_nugget(sites, first..rows.end.min(first + PANEL), cols.clone(), panel);
         }
     }
 
@@ -140,13 +205,17 @@ impl Covariance {
         for (lanes, part) in rows.iter_mut().zip(&mut columns) {
             (*lanes, *part) = (part[row..].first_chunk().expect("the panel is whole"), &part[cols.clone()]);
         }
-        self.kernels[sites.parts_used()].fill(self, &rows, &columns, panel);
-        self.add_nugget(row..row + PANEL, cols, panel);
+        if self.directed.is_some() || sites.has_fourth() {
+            self.fill_by_gaps((sites, row..row + PANEL), (sites, column), panel);
+        } else {
+            self.kernels[sites.parts_used()].fill(self, &rows, &columns, panel);
+        }
+        self.add_nugget(sites, row..row + PANEL, cols, panel);
     }
 
-    fn add_nugget(&self, rows: Range<usize>, cols: Range<usize>, panel: &mut [[f64; PANEL]]) {
+    fn add_nugget(&self, sites: &Sites, rows: Range<usize>, cols: Range<usize>, panel: &mut [[f64; PANEL]]) {
         for index in rows.start.max(cols.start)..rows.end.min(cols.end) {
-            panel[index - cols.start][index - rows.start] = self.profile.diagonal;
+            panel[index - cols.start][index - rows.start] = self.diagonal + self.known_noise(sites, index);
         }
     }
 
@@ -164,11 +233,22 @@ impl Covariance {
     ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
         let row_parts = row_sites.parts().map(|part| &part[rows.clone()]);
         let columns = col_sites.parts().map(|part| &part[cols.clone()]);
-        self.panels_of_parts(row_parts, columns, row_sites.parts_used().max(col_sites.parts_used()))
+        let fill =
+            self.panels_of_parts(row_parts, columns, row_sites.parts_used().max(col_sites.parts_used()));
+        let has_kernel = self.directed.is_none() && !row_sites.has_fourth() && !col_sites.has_fourth();
+        move |index, panel| match has_kernel {
+            true => fill(index, panel),
+            false => self.fill_by_gaps(
+                (row_sites, rows.start + index * PANEL..rows.end),
+                (col_sites, cols.start),
+                panel,
+            ),
+        }
     }
 
     /// Writes any panel of the covariances between two sets of points, with no nugget. They are given as the
-    /// [parts](Sites::parts) of sites are. Parts from `parts_used` on must be zero.
+    /// [parts](Sites::parts) of sites are. Parts from `parts_used` on must be zero. This will not do for a derivative
+    /// that depends on the direction, which has no [Gaussians](Self::gaussian_weight).
     #[inline]
     pub fn panels_of_parts(
         &self,
@@ -198,12 +278,10 @@ impl Covariance {
 
     /// The octave of squared distances whose biased exponent is `exponent`.
     fn tabulate(&self, exponent: usize) -> Option<Box<Octave>> {
-        if exponent == 0 {
-            Some(Octave::constant(self.profile.at_zero()))
-        } else if let Some(start) = self.profile.start_of_octave(exponent) {
-            self.profile.model.family().tabulate(&self.profile, start)
-        } else {
-            Some(Octave::constant(0.0))
+        let mut sum = self.profiles[0].tabulate(exponent)?;
+        for profile in &self.profiles[1..] {
+            sum.add(&*profile.tabulate(exponent)?);
         }
+        Some(sum)
     }
 }

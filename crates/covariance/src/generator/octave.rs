@@ -3,6 +3,11 @@
 //! The bits of the squared distance are the index: its exponent picks the octave, the top of its
 //! mantissa the piece, and the rest is the argument. No root or logarithm is ever taken.
 
+use tile::Twofold;
+
+/// What summing the tables of two Matérns adds to the error of an entry, in roundoffs of their whole variance. No
+/// coefficient is changed by more than this many times its share of that (`journal/models.md`).
+pub(super) const SUM_ROUNDINGS: f64 = 2.0;
 pub(super) const PIECES: usize = 256;
 pub(super) const OCTAVE_SHIFT: u32 = 52;
 pub(super) const PIECE_SHIFT: u32 = OCTAVE_SHIFT - PIECES.ilog2();
@@ -39,6 +44,18 @@ impl Octave {
             *slot = pieces;
         }
         octave
+    }
+
+    /// Adds another function. Rounding and packing the sums again costs [`SUM_ROUNDINGS`].
+    pub(super) fn add(&mut self, other: &Self) {
+        for (piece, other) in self.0.iter_mut().zip(&other.0) {
+            let [a, b] = [*piece, *other].map(|Piece([constant, linear, square, shared])| {
+                [constant, linear, square, shared, f64::from_bits(shared.to_bits() << CUBIC_BITS), 0.0, 0.0]
+            });
+            let (constant, mut series) = (Twofold::sum_of(a[0], b[0]), std::array::from_fn(|k| a[k] + b[k]));
+            series[0] = constant.lo;
+            *piece = Piece::new(constant.hi, series);
+        }
     }
 
     /// The covariance at a squared distance in this octave. Every kernel gives these same bits.

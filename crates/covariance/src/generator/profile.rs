@@ -1,8 +1,8 @@
-//! The function of distance that a generator tabulates: a model's covariance, or one of its derivatives.
+//! The function of distance that a generator tabulates: one field's covariance, or one of its derivatives.
 
 use tile::Twofold;
 
-use super::octave::OCTAVE_SHIFT;
+use super::octave::{OCTAVE_SHIFT, Octave};
 use crate::{Model, Role};
 
 /// Smaller correlations become zero, which keeps subnormal numbers out of the factorization.
@@ -26,26 +26,36 @@ pub struct Profile {
     pub(crate) curve: Curve,
     pub(crate) factor: f64,
     pub(crate) diagonal: f64,
-    pub(crate) is_derivative: bool,
 }
 
 impl Profile {
     pub(crate) fn covariance(model: Model) -> Self {
         let (factor, diagonal) = (model.variance(), model.variance() + model.nugget());
-        Self { model, curve: Curve::Correlation, factor, diagonal, is_derivative: false }
+        Self { model, curve: Curve::Correlation, factor, diagonal }
     }
 
-    /// The derivative of the covariance by the model's parameter at `index`.
-    pub(super) fn derivative(model: Model, index: usize) -> Self {
+    /// The squared distance times the derivative of the covariance by it.
+    pub(super) fn slope(model: Model) -> Self {
+        Self { model, curve: Curve::Slope, factor: model.variance(), diagonal: 0.0 }
+    }
+
+    /// Zero everywhere.
+    pub(super) fn zero(model: Model) -> Self {
+        Self { model, curve: Curve::Correlation, factor: 0.0, diagonal: 0.0 }
+    }
+
+    /// `unit` times the derivative of the covariance by the field's parameter at `index`.
+    pub(super) fn derivative(model: Model, index: usize, unit: f64) -> Self {
         let is_shape = |parameter: &&crate::Parameter| matches!(parameter.role, Role::Shape(_));
         let shapes_before = model.parameters().take(index).filter(is_shape).count();
-        let (curve, factor, diagonal) = match model.parameters().nth(index).expect("such a parameter").role {
+        let (curve, factor, diagonal) = match model.role(index) {
             Role::Variance => (Curve::Correlation, 1.0, 1.0),
             Role::Range => (Curve::Slope, -2.0 * model.variance() / model.range(), 0.0),
             Role::Shape(_) => (Curve::ByShape(shapes_before), model.variance(), 0.0),
             Role::Nugget => (Curve::Correlation, 0.0, 1.0),
+            Role::Ratio(_) | Role::Angle(_) | Role::TimeRange => unreachable!("a field has no extension"),
         };
-        Self { model, curve, factor, diagonal, is_derivative: true }
+        Self { model, curve, factor: factor * unit, diagonal: diagonal * unit }
     }
 
     /// The value between two measurements at one site.
@@ -71,6 +81,17 @@ impl Profile {
         let rounded = self.in_ranges(square);
         (rounded < self.reach())
             .then(|| if rounded < FLOOR { FLOOR.into() } else { Twofold::from(square) / range / range })
+    }
+
+    /// The octave of squared distances whose biased exponent is `exponent`.
+    pub(super) fn tabulate(&self, exponent: usize) -> Option<Box<Octave>> {
+        if exponent == 0 {
+            Some(Octave::constant(self.at_zero()))
+        } else if let Some(start) = self.start_of_octave(exponent) {
+            self.model.family().tabulate(self, start)
+        } else {
+            Some(Octave::constant(0.0))
+        }
     }
 
     /// The curve at `t`, from the family itself, without the factor.

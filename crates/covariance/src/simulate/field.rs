@@ -13,7 +13,7 @@ use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
 use crate::small_factor::dot_by_fours;
-use crate::{Covariance, Model, SmallFactor};
+use crate::{Covariance, Model, Role, SmallFactor};
 
 const EXACT_SITES: usize = 1000;
 const NEIGHBOURS: usize = 47;
@@ -24,7 +24,11 @@ const JITTER: f64 = 1e-11;
 
 pub(super) fn draw(sites: &Sites, model: &Model, random: &mut impl Rng) -> Vec<f64> {
     // Noisy neighbours screen badly, so the noise is added last.
-    let covariance = Covariance::new(&model.with("variance", 1.0).with("nugget", JITTER));
+    let (sill, mut values) = (model.sill(), model.values().to_vec());
+    let variances = model.parameters().zip(&mut values).filter(|pair| pair.0.role == Role::Variance);
+    variances.for_each(|(_, variance)| *variance /= sill);
+    let covariance = Covariance::new(&model.with_values(&values).with("nugget", JITTER));
+    let (known, sites) = (sites.noise(), &sites.clone().with_noise(None));
     let mut normal = || random.sample::<f64, _>(StandardNormal);
 
     let exact = sites.len().min(EXACT_SITES);
@@ -39,8 +43,9 @@ pub(super) fn draw(sites: &Sites, model: &Model, random: &mut impl Rng) -> Vec<f
         }
     }
 
-    let noise = (model.nugget() - JITTER * model.variance()).max(0.0).sqrt();
-    field.into_iter().map(|value| model.variance().sqrt() * value + noise * normal()).collect()
+    let noise =
+        |site: usize| (model.nugget() + known.map_or(0.0, |all| all[site]) - JITTER * sill).max(0.0).sqrt();
+    field.into_iter().enumerate().map(|(site, value)| sill.sqrt() * value + noise(site) * normal()).collect()
 }
 
 /// A site's distribution, given the values at earlier sites.
@@ -50,10 +55,23 @@ struct Conditional {
 }
 
 fn conditionals(covariance: &Covariance, sites: &Sites, batch: Range<usize>) -> Vec<Conditional> {
-    let points = sites.points().zip(0..batch.end as u32);
+    if sites.has_fourth() {
+        conditionals_by(|site| sites.placed(site).map(|it| it.hi), covariance, sites, batch)
+    } else {
+        conditionals_by(|site| sites.point(site), covariance, sites, batch)
+    }
+}
+
+fn conditionals_by<const N: usize>(
+    point: impl Fn(usize) -> [f64; N] + Sync,
+    covariance: &Covariance,
+    sites: &Sites,
+    batch: Range<usize>,
+) -> Vec<Conditional> {
+    let points = (0..batch.end).map(&point).zip(0..batch.end as u32);
     let tree = RTree::bulk_load(points.map(|(point, site)| GeomWithData::new(point, site)).collect());
     let conditional = |site: usize| {
-        let nearest = tree.nearest_neighbor_iter(sites.point(site)).map(|found| found.data);
+        let nearest = tree.nearest_neighbor_iter(point(site)).map(|found| found.data);
         let mut group: Vec<u32> = nearest.filter(|&other| other < site as u32).take(NEIGHBOURS).collect();
         group.push(site as u32);
         let factor = cholesky(covariance, &sites.select(&group), group.len());

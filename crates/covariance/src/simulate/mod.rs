@@ -5,13 +5,13 @@ mod layout;
 
 use std::io::{self, BufWriter, Write};
 
-use geometry::{MAX_ROWS, Sites};
+use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
 pub use layout::{Case, Layout, UnknownName};
-use rand::SeedableRng;
 use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Model, ModelError};
+use crate::{Extension, Model, ModelError};
 
 /// What to draw. The same request always gives the same sample.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +32,9 @@ pub enum SimulationError {
     /// The model is not valid.
     #[error(transparent)]
     Parameter(#[from] ModelError),
+    /// The model does not suit the layout.
+    #[error(transparent)]
+    Placement(#[from] DataError),
     /// There are no sites, or too many.
     #[error("cannot simulate {0} sites; ask for 1 to {MAX_ROWS}")]
     Size(usize),
@@ -46,13 +49,17 @@ impl Simulation {
         }
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let coordinates = self.layout.scatter(self.sites, &mut random);
-        let mut sample = Sample { layout: self.layout, coordinates, values: Vec::new() };
-        sample.values = field::draw(&sample.sites(), &self.model, &mut random);
+        let has_time = self.model.has(Extension::Spacetime);
+        let times = has_time.then(|| (0..self.sites).map(|_| random.random()).collect());
+        let mut sample = Sample { layout: self.layout, coordinates, times, values: Vec::new() };
+        let placed =
+            MarkedSites::at_times(sample.sites(), sample.times.clone()).place(&self.model.metric())?;
+        sample.values = field::draw(&placed, &self.model, &mut random);
         Ok(sample)
     }
 }
 
-/// Endless draws of a valid model's field plus noise, at sites in any order.
+/// Endless draws of a valid model's field plus noise, at sites in any order, which were placed for it.
 pub fn draws_at(sites: &Sites, model: Model, seed: u64) -> impl Iterator<Item = Vec<f64>> {
     let (mut random, mut order) = (ChaCha8Rng::seed_from_u64(seed), Vec::from_iter(0..sites.len() as u32));
     order.shuffle(&mut random);
@@ -72,6 +79,8 @@ pub struct Sample {
     layout: Layout,
     /// As they are written: degrees on the sphere.
     coordinates: Vec<[f64; 3]>,
+    /// For a model in space and time: uniform from 0 to 1.
+    times: Option<Vec<f64>>,
     values: Vec<f64>,
 }
 
@@ -93,9 +102,10 @@ impl Sample {
     /// Writes CSV that loses no bit. Does its own buffering.
     pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
         let (mut out, axes) = (BufWriter::new(out), self.layout.axes());
-        writeln!(out, "{},value", axes.join(","))?;
-        for (point, value) in self.coordinates.iter().zip(&self.values) {
-            for coordinate in &point[..axes.len()] {
+        let time = self.times.as_ref().map(|_| TIME);
+        writeln!(out, "{},value", [axes, time.as_slice()].concat().join(","))?;
+        for (row, (point, value)) in self.coordinates.iter().zip(&self.values).enumerate() {
+            for coordinate in point[..axes.len()].iter().chain(self.times.as_ref().map(|times| &times[row])) {
                 write!(out, "{coordinate:?},")?;
             }
             writeln!(out, "{value:?}")?;

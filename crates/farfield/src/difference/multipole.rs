@@ -57,6 +57,7 @@ pub struct Expansion {
 impl Expansion {
     /// For sites that come in compact cells of each of these sizes.
     pub fn new(sites: &Sites, sizes: impl Iterator<Item = usize>) -> Self {
+        assert!(!sites.has_fourth(), "an expansion has three axes");
         let mut costs = [MOST_ORDER; 3];
         for size in sizes {
             let cell = |first: usize| (first..sites.len().min(first + size)).map(|site| sites.point(site));

@@ -35,7 +35,7 @@ impl Frame {
     pub fn around(sites: &Sites, range: Range<usize>) -> Self {
         let is_spherical = sites.degrees().is_some();
         let points = || range.clone().map(|index| coordinates(sites, index));
-        let plain = Self::of(points(), is_spherical);
+        let plain = Self::of(points(), is_spherical).widened(margins(sites, range.clone()));
         if !is_spherical || plain.half[0] <= 90.0 {
             return plain;
         }
@@ -59,6 +59,11 @@ impl Frame {
         let (poleward, equatorward) = (low[1].abs().max(high[1].abs()), 0f64.clamp(low[1], high[1]));
         let circles = is_spherical.then(|| [poleward, equatorward].map(|lat| EARTH_RADIUS_KM * cosine(lat)));
         Self { centre, half, circles }
+    }
+
+    /// With so much more on each side.
+    pub(crate) fn widened(self, margins: [f64; 3]) -> Self {
+        Self { half: [0, 1, 2].map(|axis| self.half[axis] + margins[axis]), ..self }
     }
 
     /// Half the length of each side, as a distance.
@@ -107,7 +112,7 @@ impl Frame {
 
     /// Row by row, the weight of each node in the value at each of these sites, which must lie in the frame.
     pub fn lagrange(&self, sites: &Sites, range: Range<usize>, orders: Orders) -> Vec<f64> {
-        basis(range.map(|index| self.unit(coordinates(sites, index))), orders)
+        basis(range.map(|index| self.unit(sites, index)), orders)
     }
 
     /// The same for the nodes of a frame within this one. If none of its orders is less than ours, then
@@ -121,9 +126,10 @@ impl Frame {
         basis(itertools::iproduct!(along(0), along(1), along(2)).map(<[f64; 3]>::from), orders)
     }
 
-    /// A point of the chart, in coordinates that run from -1 to 1 across the frame.
-    pub(crate) fn unit(&self, point: [f64; 3]) -> [f64; 3] {
-        [0, 1, 2].map(|axis| self.in_units(axis, self.offset(axis, point[axis])))
+    /// A site, in coordinates that run from -1 to 1 across the frame.
+    pub(crate) fn unit(&self, sites: &Sites, index: usize) -> [f64; 3] {
+        let (point, lost) = (coordinates(sites, index), remainders(sites, index));
+        [0, 1, 2].map(|axis| self.in_units(axis, self.offset(axis, point[axis]) + lost[axis]))
     }
 
     pub(crate) fn is_before_centre(&self, point: [f64; 3], axis: usize) -> bool {
@@ -214,6 +220,17 @@ impl Frame {
 /// A site as a point of the chart.
 pub(crate) fn coordinates(sites: &Sites, index: usize) -> [f64; 3] {
     sites.degrees().map_or_else(|| sites.point(index), |degrees| [degrees[index][0], degrees[index][1], 0.0])
+}
+
+/// What rounding took from those coordinates, if a model has placed the site.
+fn remainders(sites: &Sites, index: usize) -> [f64; 3] {
+    if sites.degrees().is_some() { [0.0; 3] } else { sites.precise_point(index).map(|it| it.lo) }
+}
+
+/// How far these sites may lie outside the frame round their rounded coordinates.
+pub(crate) fn margins(sites: &Sites, range: Range<usize>) -> [f64; 3] {
+    let widen = |most: [f64; 3], lost: [f64; 3]| [0, 1, 2].map(|axis| most[axis].max(lost[axis].abs()));
+    range.map(|index| remainders(sites, index)).fold([0.0; 3], widen)
 }
 
 fn basis(points: impl Iterator<Item = [f64; 3]>, orders: Orders) -> Vec<f64> {

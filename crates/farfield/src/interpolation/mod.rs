@@ -10,7 +10,7 @@ mod points;
 pub use bound::ErrorBound;
 pub use chebyshev::MAX_ORDER;
 pub use frame::Frame;
-pub(crate) use frame::coordinates;
+pub(crate) use frame::{coordinates, margins};
 pub use points::Points;
 
 /// The number of nodes along each axis of a [`Frame`], from 1 to [`MAX_ORDER`]. Nodes are listed with the last axis

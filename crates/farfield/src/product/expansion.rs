@@ -10,7 +10,6 @@ use geometry::Sites;
 use tile::{Doubles, Strided, add_matrix_product};
 
 use crate::interpolation::chebyshev::rule;
-use crate::interpolation::coordinates;
 use crate::{Frame, Orders, rank};
 
 /// The sites whose polynomials are computed at once.
@@ -91,7 +90,7 @@ impl Expansion {
     fn polynomials(&self, frame: &Frame, sites: &Sites, range: Range<usize>) -> [Vec<[f64; BATCH]>; 2] {
         let mut units = [[0.0; BATCH]; 3];
         for (at, index) in range.enumerate() {
-            [units[0][at], units[1][at], units[2][at]] = frame.unit(coordinates(sites, index));
+            [units[0][at], units[1][at], units[2][at]] = frame.unit(sites, index);
         }
         let along = |axis: usize| {
             let mut terms = vec![[1.0; BATCH]; self.orders[axis]];

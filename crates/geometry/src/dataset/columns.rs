@@ -23,7 +23,7 @@ impl Columns {
     }
 
     fn parse(bytes: impl BufRead, names: &[String]) -> Result<Self, DataError> {
-        let columns = Self(names.iter().cloned().zip(read(bytes, names)?).collect());
+        let columns = Self(names.iter().cloned().zip(read(bytes, names, measurement)?).collect());
         if columns.rows() == 0 { Err(DataError::NoRows) } else { Ok(columns) }
     }
 
@@ -37,7 +37,7 @@ impl Columns {
         self.column_within(name, measurement)
     }
 
-    pub(super) fn column_within(&self, name: &str, domain: Domain) -> Result<&[f64], DataError> {
+    pub(crate) fn column_within(&self, name: &str, domain: Domain) -> Result<&[f64], DataError> {
         let column = self.0.get(name).filter(|column| column.len() == self.rows());
         let column = column.ok_or_else(|| DataError::Incomplete { name: name.into(), rows: self.rows() })?;
         for (&number, row) in column.iter().zip(1..) {
@@ -54,13 +54,17 @@ impl Columns {
     }
 }
 
-pub(super) fn read(bytes: impl BufRead, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
+pub(super) fn read(
+    bytes: impl BufRead,
+    names: &[String],
+    domain: Domain,
+) -> Result<Vec<Vec<f64>>, DataError> {
     let mut table = Table::open(bytes)?;
     let places = names.iter().map(|name| table.find(name)).collect::<Result<Vec<_>, _>>()?;
     let mut columns = vec![Vec::new(); names.len()];
     while !names.is_empty() && table.advance()? {
         for (column, &place) in columns.iter_mut().zip(&places) {
-            column.push(table.number(place, measurement)?);
+            column.push(table.number(place, domain)?);
         }
     }
     Ok(columns)

@@ -19,6 +19,8 @@ pub enum DataError {
     MissingColumn { name: String, header: String },
     #[error("the new sites need a column `{name}` of {rows} numbers; give every coordinate and covariate")]
     Incomplete { name: String, rows: usize },
+    #[error("the ranges or the ratio are out of all proportion to the coordinates; check their units")]
+    OutOfScale,
     #[error("two columns are named `{name}`; rename or remove one")]
     RepeatedColumn { name: String },
     #[error("the header has both `x,y` and `lon,lat`; rename the pair that should not set the distances")]
@@ -69,4 +71,8 @@ pub enum CellProblem {
     Longitude,
     #[error("is not a latitude from -90 to 90 degrees; check whether `lon` and `lat` are swapped")]
     Latitude,
+    #[error("is negative, but this column holds error variances; correct it")]
+    Negative,
+    #[error("is not a replicate that the data has; name one that it has")]
+    UnknownReplicate,
 }

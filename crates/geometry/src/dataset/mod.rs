@@ -12,7 +12,7 @@ pub use columns::Columns;
 pub use error::{CellProblem, DataError};
 pub use table::{MAX_ROWS, Table};
 
-use crate::sites::Sites;
+use crate::{MarkedSites, Marks, Metric, Sites};
 
 /// A plain or gzipped CSV file that can be read any number of times.
 pub trait Source: Debug + Send + Sync {
@@ -34,6 +34,8 @@ pub struct Dataset {
     axes: Axes,
     /// Other columns are parsed only when asked for, so a bad cell in an unused one does no harm.
     source: Arc<dyn Source>,
+    /// How the sites were placed, unless they are as the file has them.
+    placement: Option<(Arc<MarkedSites>, Marks, Metric)>,
 }
 
 impl Dataset {
@@ -49,7 +51,13 @@ impl Dataset {
             points.push(point);
             values.push(value);
         })?;
-        Ok(Self { sites: sites(axes[0].0 == "lon", points), values, axes, source })
+        Ok(Self { sites: sites(axes[0].0 == "lon", points), values, axes, source, placement: None })
+    }
+
+    /// The same rows, [placed](MarkedSites::place) for a model. They were `marked` by reading these `marks`.
+    pub fn placed(&self, marked: Arc<MarkedSites>, marks: Marks, metric: Metric) -> Result<Self, DataError> {
+        let (sites, values, source) = (marked.place(&metric)?, self.values.clone(), self.source.clone());
+        Ok(Self { sites, values, axes: self.axes, source, placement: Some((marked, marks, metric)) })
     }
 
     /// Checks a file as [`read`](Self::read) does, but keeps nothing of it. Returns its number of rows.
@@ -89,19 +97,31 @@ impl Dataset {
         self.axes.iter().map(|(name, _)| (*name).into()).collect()
     }
 
-    /// New sites, from columns with the same coordinates as the dataset's.
+    /// New sites, from columns with the same coordinates as the dataset's. They are placed as its own are.
     pub fn locate(&self, columns: &Columns) -> Result<Sites, DataError> {
         let mut points = vec![[0.0; 3]; columns.rows()];
         for (axis, &(name, domain)) in self.axes.iter().enumerate() {
             let column = columns.column_within(name, domain)?;
             points.iter_mut().zip(column).for_each(|(point, &number)| point[axis] = number);
         }
-        Ok(sites(self.is_geographic(), points))
+        let sites = sites(self.is_geographic(), points);
+        match &self.placement {
+            Some((marked, marks, metric)) => marked.locate((self, marks), sites, columns)?.place(metric),
+            None => Ok(sites),
+        }
     }
 
     /// Parses any columns of the file, such as covariates, in one pass.
     pub fn columns(&self, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
-        columns::read(self.source.open(), names)
+        columns::read(self.source.open(), names, measurement)
+    }
+
+    pub(crate) fn column(&self, name: &str, domain: Domain) -> Result<Vec<f64>, DataError> {
+        Ok(columns::read(self.source.open(), &[name.into()], domain)?.remove(0))
+    }
+
+    pub(crate) fn table(&self) -> Result<Table<'_>, DataError> {
+        Table::open(self.source.open())
     }
 }
 
@@ -149,14 +169,18 @@ fn sites(geographic: bool, points: Vec<[f64; 3]>) -> Sites {
 type Axes = &'static [(&'static str, Domain)];
 
 /// Says what is wrong with a finite number in some column, if anything.
-type Domain = fn(f64) -> Option<CellProblem>;
+pub(crate) type Domain = fn(f64) -> Option<CellProblem>;
 
 fn measurement(number: f64) -> Option<CellProblem> {
     (number.abs() > 1e100).then_some(CellProblem::TooLarge)
 }
 
+pub(crate) fn variance(number: f64) -> Option<CellProblem> {
+    (number < 0.0).then_some(CellProblem::Negative).or_else(|| measurement(number))
+}
+
 /// Within these limits no squared distance overflows or underflows, even in units of the range.
-fn coordinate(number: f64) -> Option<CellProblem> {
+pub(crate) fn coordinate(number: f64) -> Option<CellProblem> {
     if number.abs() > 1e50 {
         return Some(CellProblem::TooLarge);
     }

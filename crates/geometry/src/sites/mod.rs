@@ -1,7 +1,7 @@
 //! Where the measurements were taken.
 
 mod bounds;
-mod sphere;
+pub(crate) mod sphere;
 
 pub use bounds::Bounds;
 pub use sphere::EARTH_RADIUS_KM;
@@ -21,6 +21,10 @@ pub struct Sites {
     parts_used: usize,
     /// On the sphere, longitude and latitude as they were given.
     degrees: Option<Vec<[f64; 2]>>,
+    /// Only sites with both a height and a time have a fourth coordinate.
+    fourth: Option<Vec<Twofold>>,
+    noise: Option<Vec<f64>>,
+    blur: f64,
 }
 
 impl Sites {
@@ -43,11 +47,27 @@ impl Sites {
         Self::from_parts(points.into_iter().map(|[x, y, z]| [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo]))
     }
 
+    /// Sites that a [`Metric`](crate::Metric) has placed, with that [blur](Self::blur).
+    pub(crate) fn from_placed(points: impl Iterator<Item = [Twofold; 4]>, blur: f64) -> Self {
+        let mut fourth = Vec::new();
+        let sites = Self::from_precise_points(points.map(|[x, y, z, last]| {
+            fourth.push(last);
+            [x, y, z]
+        }));
+        Self { fourth: fourth.iter().any(|it| it.hi != 0.0).then_some(fourth), blur, ..sites }
+    }
+
+    /// The same sites with this [known noise](Self::noise).
+    pub fn with_noise(self, noise: Option<Vec<f64>>) -> Self {
+        Self { noise, ..self }
+    }
+
     fn from_parts(sites: impl Iterator<Item = [f64; PARTS]>) -> Self {
         let parts: [Vec<f64>; PARTS] =
             sites.map(<(f64, f64, f64, f64, f64, f64)>::from).collect::<(_, _, _, _, _, _)>().into();
         let suffices = |&used: &usize| parts[used..].iter().flatten().all(|&part| part == 0.0);
-        Self { parts_used: [2, 3].into_iter().find(suffices).unwrap_or(PARTS), parts, degrees: None }
+        let parts_used = [2, 3].into_iter().find(suffices).unwrap_or(PARTS);
+        Self { parts_used, parts, degrees: None, fourth: None, noise: None, blur: 0.0 }
     }
 
     /// The number of sites.
@@ -65,6 +85,33 @@ impl Sites {
         [0, 1, 2].map(|axis| self.parts[axis][index])
     }
 
+    /// The same without rounding.
+    pub fn precise_point(&self, index: usize) -> [Twofold; 3] {
+        [0, 1, 2].map(|axis| Twofold { hi: self.parts[axis][index], lo: self.parts[axis + 3][index] })
+    }
+
+    /// The same with the fourth coordinate, which is zero unless the sites [have one](Self::has_fourth).
+    #[inline(always)]
+    pub fn placed(&self, index: usize) -> [Twofold; 4] {
+        let [x, y, z] = self.precise_point(index);
+        [x, y, z, self.fourth.as_ref().map_or(Twofold::ZERO, |all| all[index])]
+    }
+
+    /// Whether distances take a fourth coordinate. Orders ignore it, and nothing may be interpolated between such sites.
+    pub fn has_fourth(&self) -> bool {
+        self.fourth.is_some()
+    }
+
+    /// The known error variance of the measurement at each site, if there is one.
+    pub fn noise(&self) -> Option<&[f64]> {
+        self.noise.as_deref()
+    }
+
+    /// The most by which placing the sites has changed a squared distance, as a share of it.
+    pub fn blur(&self) -> f64 {
+        self.blur
+    }
+
     /// Every site in turn.
     pub fn points(&self) -> impl ExactSizeIterator<Item = [f64; 3]> + '_ {
         (0..self.len()).map(|index| self.point(index))
@@ -72,9 +119,14 @@ impl Sites {
 
     /// The sites with these indices, in that order.
     pub fn select(&self, indices: &[u32]) -> Self {
-        let degrees = self.degrees().map(|all| indices.iter().map(|&index| all[index as usize]).collect());
         let parts = indices.iter().map(|&index| self.parts().map(|part| part[index as usize]));
-        Self { degrees, ..Self::from_parts(parts) }
+        Self {
+            degrees: self.degrees().map(|all| selected(all, indices)),
+            fourth: self.fourth.as_ref().map(|all| selected(all, indices)),
+            noise: self.noise().map(|all| selected(all, indices)),
+            blur: self.blur,
+            ..Self::from_parts(parts)
+        }
     }
 
     /// The longitude and latitude of every site, if they lie on the sphere.
@@ -89,7 +141,12 @@ impl Sites {
 
     /// The squared distance between two sites, exactly as the covariance sees it.
     pub fn squared_distance(&self, a: usize, b: usize) -> f64 {
-        precise_squared_distance(self.parts().map(|part| part[a]), self.parts().map(|part| part[b]))
+        let square =
+            precise_squared_distance(self.parts().map(|part| part[a]), self.parts().map(|part| part[b]));
+        self.fourth.as_ref().map_or(square, |all| {
+            let gap = (all[a].hi - all[b].hi) + (all[a].lo - all[b].lo);
+            gap.mul_add(gap, square)
+        })
     }
 
     /// The three coordinates of every site, and then what rounding took from each of the three.
@@ -108,11 +165,16 @@ impl Sites {
     /// A gap is rounded once, or twice on the sphere, and squaring doubles that. Each axis adds one more.
     pub fn distance_roundings(&self) -> f64 {
         match self.parts_used {
+            _ if self.has_fourth() => 8.0,
             2 => 4.0,
             3 => 5.0,
             _ => 7.0,
         }
     }
+}
+
+pub(crate) fn selected<T: Copy>(all: &[T], indices: &[u32]) -> Vec<T> {
+    indices.iter().map(|&index| all[index as usize]).collect()
 }
 
 /// The one order of operations that every kernel follows. Symmetric in its arguments, bit for bit.

@@ -28,7 +28,7 @@ pub(super) fn position(lon: f64, lat: f64) -> [TwoFloat; 3] {
 }
 
 /// Reduces in degrees, which is exact, so that longitudes 180 and -180 are one site, as is a pole.
-fn sin_cos(degrees: f64) -> (TwoFloat, TwoFloat) {
+pub(crate) fn sin_cos(degrees: f64) -> (TwoFloat, TwoFloat) {
     let quarters = (degrees / 90.0 + 0.5).floor();
     let angle = degrees - 90.0 * quarters;
     let (square, zero) = (TwoFloat::new_mul(angle, angle), TwoFloat::from(0.0));

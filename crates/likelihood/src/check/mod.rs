@@ -118,10 +118,14 @@ pub(crate) struct Setting {
     pub sites: usize,
     /// With the padding.
     pub padded: usize,
+    /// Its largest entry.
     pub diagonal: f64,
+    /// With the least known noise.
     pub nugget: f64,
     /// The most by which an entry that the sweeps used is off.
     pub entry_error: f64,
+    /// The part of that which is there in any precision.
+    pub placement_error: f64,
     /// The most terms that one task adds up in double. Zero if all sums are in double-double.
     pub longest_sum: usize,
     /// The diagonal was brought near 1 by dividing the matrix by two to this power.
@@ -139,7 +143,7 @@ pub(crate) struct Setting {
 impl Setting {
     /// The most by which an entry is off when something is measured again.
     fn precise_error(&self) -> f64 {
-        self.entry_error.min(Precise::ACCURACY * self.diagonal)
+        self.entry_error.min(Precise::ACCURACY * self.diagonal + self.placement_error)
     }
 
     fn log_scale(&self) -> Twofold {
@@ -386,6 +390,7 @@ pub(crate) mod tests {
         padded: 100,
         diagonal: 1.0,
         nugget: 0.0,
+        placement_error: 0.0,
         entry_error: 4.0 * ROUNDOFF,
         longest_sum: 100,
         doublings: 0,

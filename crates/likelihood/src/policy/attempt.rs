@@ -6,6 +6,7 @@ use covariance::MeanError;
 use geometry::Columns;
 use serde::{Deserialize, Serialize};
 
+use super::Refusal;
 use crate::check::Probes;
 use crate::graph::Tally;
 use crate::methods::multiscale::Shape;
@@ -124,11 +125,19 @@ impl Attempt {
         Self { overrides: Overrides { is_unscouted: true, ..self.overrides }, budget, ..self }
     }
 
-    /// Its scaled matrix, data and probes.
+    /// The problem [placed](Problem::placed) for its model, if that is another one.
+    pub(crate) fn placed(&self, problem: &Problem) -> Result<Option<Arc<Problem>>, Refusal> {
+        problem
+            .placed(&self.request.model, &self.request.marks)
+            .map_err(|why| Refusal::Input(why.to_string()))
+    }
+
+    /// Its scaled matrix, data and probes, on the placed problem.
     pub(crate) fn setup(&self, problem: &Problem) -> Result<Setup, MeanError> {
         Ok(Setup::new(
             self.request.model,
             problem.design(&self.request.mean)?,
+            problem.dataset().sites(),
             self.method,
             self.retries.len() as u32,
         )

@@ -3,15 +3,17 @@
 use super::verdict::Refusal;
 use crate::problem::Problem;
 
-/// The two earliest rows of the dataset that are at one site, if any are.
+/// The two earliest rows of the dataset that are at one site and have no known noise, if any are.
 struct Repeat(Option<[usize; 2]>);
 
 /// For a model with no nugget. It costs a sort, once for each dataset, where a factorization would cost far more.
 pub(super) fn refuse(problem: &Problem) -> Result<(), Refusal> {
     let find = || {
+        let all = problem.dataset().sites();
+        let exact = (0..all.len()).filter(|&row| all.noise().is_none_or(|noise| noise[row] == 0.0));
         // Adding zero makes the two zeros of floating point one.
-        let bits = problem.dataset().sites().points().map(|point| point.map(|it| (it + 0.0).to_bits()));
-        let mut sites: Vec<_> = bits.zip(1..).collect();
+        let bits = |row| all.placed(row).map(|it| [it.hi, it.lo].map(|part| (part + 0.0).to_bits()));
+        let mut sites: Vec<_> = exact.map(|row| (bits(row), row + 1)).collect();
         sites.sort_unstable();
         let repeats =
             sites.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| [pair[0].1, pair[1].1]);

@@ -60,9 +60,9 @@ impl Gradient {
         let roles: Vec<_> = model.parameters().map(|parameter| parameter.role).collect();
         // These are the relative derivatives, whose entries are all about as large as those of the covariance.
         let terms = |index: usize| match roles[index] {
+            _ if setup.is_generated(index) => vec![(Term::By(index), 1.0)],
             Role::Variance => vec![(Term::Covariance, 1.0), (Term::Identity, -model.nugget())],
-            Role::Nugget => vec![(Term::Identity, model.variance())],
-            Role::Range | Role::Shape(_) => vec![(Term::By(index), 1.0)],
+            _ => vec![(Term::Identity, model.variance())],
         };
         let form_of = |&index: &usize| {
             let mut sum = vec![0.0; sums.vectors().pow(2)];

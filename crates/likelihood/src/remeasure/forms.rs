@@ -55,9 +55,12 @@ impl Forms {
     /// The terms of one site each: `2 v'x`, less the nugget's. The padding has variance 1.
     fn on_the_diagonal(&self, i: usize, x: &Cast, [a, b]: [usize; 2]) -> Twofold {
         let term = |(c, site): (usize, usize)| {
-            let own = if site < self.order.rows.len() { self.setup.covariance.model().nugget() } else { 1.0 };
-            (-Twofold::product_of(own, x.get(a, c)) + 2.0 * self.setup.value(&self.order, a, site))
-                * x.get(b, c)
+            let own = if site < self.order.rows.len() {
+                self.setup.noise(&self.order.sites, site)
+            } else {
+                1.0.into()
+            };
+            (-own * x.get(a, c) + 2.0 * self.setup.value(&self.order, a, site)) * x.get(b, c)
         };
         (0..x.cols()).zip(i * self.block..).map(term).sum()
     }

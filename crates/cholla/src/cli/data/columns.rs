@@ -1,6 +1,6 @@
 //! How the user's columns become those that the cluster reads: renamed, without gaps, and with factors expanded.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use covariance::MAX_COVARIATES;
 use geometry::{CellProblem, DataError, Table};
@@ -19,19 +19,53 @@ pub struct Column {
     name: String,
     /// For a factor, in order. The first is the reference, and each other becomes a column of zeros and ones.
     levels: Option<Vec<String>>,
+    /// For labels that are text, the number that stands for each.
+    codes: Option<BTreeMap<String, usize>>,
+    /// Whether its numbers are squared.
+    is_squared: bool,
 }
 
 impl Column {
     pub fn renamed(source: &str, name: &str) -> Self {
-        Self { source: source.into(), name: name.into(), levels: None }
+        Self { source: source.into(), name: name.into(), levels: None, codes: None, is_squared: false }
+    }
+
+    /// Standard deviations, which become variances.
+    pub fn squared(source: &str, name: &str) -> Self {
+        Self { is_squared: true, ..Self::renamed(source, name) }
+    }
+
+    /// Numbers its labels if any is text, as new sites can have only numbers.
+    pub fn code_labels(&mut self, csv: &[u8]) -> Result<(), DataError> {
+        let mut table = Table::open(csv)?;
+        let (place, mut codes, mut has_text) = (table.find(&self.source)?, BTreeMap::new(), false);
+        while table.advance()? {
+            let (cell, next) = (table.measurement(place), codes.len());
+            has_text |= cell.is_err() && !is_gap(&cell);
+            codes.entry(table.text(place).into_owned()).or_insert(next);
+        }
+        self.codes = has_text.then_some(codes);
+        Ok(())
+    }
+
+    /// A cell of a column that is not a factor, as the cluster reads it.
+    fn converted(&self, table: &Table, place: usize) -> Result<String, CellProblem> {
+        match (&self.codes, table.measurement(place)) {
+            (Some(codes), _) => {
+                codes.get(&*table.text(place)).map(usize::to_string).ok_or(CellProblem::UnknownReplicate)
+            }
+            (None, Ok(number)) if self.is_squared && number >= 0.0 => Ok(format!("{:?}", number * number)),
+            (None, _) => Ok(table.text(place).into()),
+        }
     }
 
     /// A covariate. `others` are the coordinates and the value, which it may repeat.
     pub fn covariate(source: &str, is_factor: bool, others: &[Self]) -> Self {
         let is_itself = others.iter().any(|other| other.source == source && other.name == source);
-        let is_reserved = RESERVED.contains(&source) && !is_itself;
+        let is_taken = RESERVED.contains(&source) || others.iter().any(|other| other.name == source);
+        let is_reserved = is_taken && !is_itself;
         let name = if is_reserved && !is_factor { format!("({source})") } else { source.into() };
-        Self { source: source.into(), name, levels: is_factor.then(Vec::new) }
+        Self { levels: is_factor.then(Vec::new), ..Self::renamed(source, &name) }
     }
 
     /// The columns that it becomes.
@@ -44,7 +78,7 @@ impl Column {
 
     /// Whether the cluster can read it as it is.
     pub fn is_unchanged(&self) -> bool {
-        self.levels.is_none() && self.source == self.name
+        self.levels.is_none() && self.codes.is_none() && self.source == self.name
     }
 
     pub fn is_factor(&self) -> bool {
@@ -161,7 +195,15 @@ impl Rows {
             for (column, &place) in columns.iter().zip(places) {
                 let text = table.text(place);
                 let Some(levels) = &column.levels else {
-                    out.write_field(&*text).map_err(invalid)?;
+                    let cell = column.converted(table, place).map_err(|problem| {
+                        invalid(DataError::Cell {
+                            row,
+                            column: column.source.clone(),
+                            text: text.into(),
+                            problem,
+                        })
+                    });
+                    out.write_field(cell?).map_err(invalid)?;
                     continue;
                 };
                 if !levels.iter().any(|level| *level == text) {

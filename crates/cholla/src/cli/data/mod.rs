@@ -6,7 +6,8 @@ mod parquet;
 use std::path::Path;
 
 use bytes::Bytes;
-use geometry::{Columns, Dataset, Table};
+use covariance::{Extension, Model};
+use geometry::{Columns, Dataset, MarkedSites, Marks, TIME, Table};
 use serde::{Deserialize, Serialize};
 
 use self::columns::{Column, Rows, holds_only_text};
@@ -32,6 +33,26 @@ pub struct ColumnOptions {
     #[arg(long, value_name = "COLUMN")]
     value: Option<String>,
 
+    /// The column with the times, for `--covariance spacetime` [default: time]
+    #[arg(long, value_name = "COLUMN")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<String>,
+
+    /// A column with a known error variance for each row, which is added to the nugget
+    #[arg(long, value_name = "COLUMN")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    noise: Option<String>,
+
+    /// The same, from a column of standard deviations
+    #[arg(long, value_name = "COLUMN", conflicts_with = "noise")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    noise_sd: Option<String>,
+
+    /// Rows that differ in this column are independent, and share the parameters
+    #[arg(long, value_name = "COLUMN")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    replicate: Option<String>,
+
     /// Drop the rows that lack a coordinate, the value or a covariate, and say how many
     #[arg(long)]
     drop_missing: bool,
@@ -49,18 +70,31 @@ pub struct Terms {
 pub struct Data {
     pub csv: Bytes,
     pub dataset: Dataset,
+    /// As the cluster names them.
+    pub marks: Marks,
+    /// The sites, with all that the model reads of their rows.
+    pub marked: MarkedSites,
     /// Rows that were left out for their gaps.
     pub dropped: usize,
     axes: Vec<Column>,
+    /// The time and the replicate, which new sites need too.
+    beside: Vec<Column>,
     terms: Vec<Column>,
     drop_missing: bool,
 }
 
 impl Data {
-    pub fn read(path: &Path, options: &ColumnOptions, terms: &Terms) -> Result<Self, Error> {
+    pub fn read(path: &Path, options: &ColumnOptions, terms: &Terms, model: &Model) -> Result<Self, Error> {
         let file = File::open(path)?;
         let mut columns = options.sites_and_value(&file.header)?;
-        let (axes, first_term) = (columns.len() - 1, columns.len());
+        let (axes, has_time) = (columns.len() - 1, model.has(Extension::Spacetime));
+        let [time, replicate, noise] = options.further(has_time)?;
+        let name = |column: &Option<Column>| column.as_ref().map(|column| column.names().remove(0));
+        let marks = Marks { noise: name(&noise), replicate: name(&replicate) };
+        columns.extend([time, replicate].into_iter().flatten());
+        let beside = axes + 1..columns.len();
+        columns.extend(noise);
+        let first_term = columns.len();
         let named = Vec::from_iter(terms.covariates.iter().chain(&terms.factors).map(|name| name.trim()));
         if named.contains(&&*columns[axes].source) {
             let value = &columns[axes].source;
@@ -70,6 +104,9 @@ impl Data {
         }
         let csv =
             file.csv(&Vec::from_iter(columns.iter().map(|it| &*it.source).chain(named.iter().copied())))?;
+        if marks.replicate.is_some() {
+            columns[beside.end - 1].code_labels(&csv).map_err(invalid)?;
+        }
         for name in named {
             let is_declared = terms.factors.iter().any(|factor| factor.trim() == name);
             if !is_declared || !columns[first_term..].iter().any(|column| column.source == name) {
@@ -92,9 +129,21 @@ impl Data {
             rows.write(&csv, &columns)?.into()
         };
         let dataset = Dataset::from_csv(&csv).map_err(|error| rows.locate(error, &columns))?;
-        let (axes, terms) = (columns[..axes].to_vec(), columns[first_term..].to_vec());
-        let data =
-            Self { csv, dataset, dropped: rows.dropped(), axes, terms, drop_missing: options.drop_missing };
+        let marked =
+            MarkedSites::read(&dataset, &marks, has_time).map_err(|error| rows.locate(error, &columns))?;
+        let [axes, beside, terms] =
+            [0..axes, beside, first_term..columns.len()].map(|part| columns[part].to_vec());
+        let data = Self {
+            csv,
+            dataset,
+            marks,
+            marked,
+            dropped: rows.dropped(),
+            axes,
+            beside,
+            terms,
+            drop_missing: options.drop_missing,
+        };
         data.dataset.columns(&data.covariates()).map_err(|error| rows.locate(error, &columns))?;
         Ok(data)
     }
@@ -111,7 +160,7 @@ impl Data {
 
     /// New sites, from a file with the same coordinates and covariates.
     pub fn new_sites(&self, path: &Path) -> Result<Columns, Error> {
-        let (file, columns) = (File::open(path)?, [&self.axes[..], &self.terms].concat());
+        let (file, columns) = (File::open(path)?, [&self.axes[..], &self.beside, &self.terms].concat());
         let csv = file.csv(&Vec::from_iter(columns.iter().map(|column| &*column.source)))?;
         let rows = Rows::find(&csv, &columns, self.drop_missing)?;
         rows.report(&columns).into_iter().for_each(|report| note(format_args!("In the new sites: {report}")));
@@ -124,7 +173,7 @@ impl Data {
     /// New sites from their first two coordinates alone. Fails with the name of any other column that they need.
     pub fn sites_at(&self, coordinates: &[Vec<f64>; 2]) -> Result<Columns, &str> {
         let mut sites = Columns::default();
-        for column in self.axes.iter().chain(&self.terms) {
+        for column in self.axes.iter().chain(&self.beside).chain(&self.terms) {
             let axis =
                 self.axes[..2].iter().position(|axis| axis.source == column.source && !column.is_factor());
             sites.0.insert(column.names().remove(0), coordinates[axis.ok_or(&*column.source)?].clone());
@@ -138,7 +187,29 @@ impl ColumnOptions {
     pub fn or(&self, earlier: Self) -> Self {
         let sites = if self.coordinates.is_empty() && self.lon_lat.is_empty() { &earlier } else { self };
         let value = self.value.clone().or_else(|| earlier.value.clone());
-        Self { value, drop_missing: self.drop_missing || earlier.drop_missing, ..sites.clone() }
+        let errors = if self.noise.is_none() && self.noise_sd.is_none() { &earlier } else { self };
+        Self {
+            value,
+            time: self.time.clone().or_else(|| earlier.time.clone()),
+            noise: errors.noise.clone(),
+            noise_sd: errors.noise_sd.clone(),
+            replicate: self.replicate.clone().or_else(|| earlier.replicate.clone()),
+            drop_missing: self.drop_missing || earlier.drop_missing,
+            ..sites.clone()
+        }
+    }
+
+    /// The time, the replicate and the known noise, if the model has them.
+    fn further(&self, has_time: bool) -> Result<[Option<Column>; 3], Error> {
+        if self.time.is_some() && !has_time {
+            return Err(invalid("only `--covariance spacetime` reads times; add that, or drop --time"));
+        }
+        // The name of a coordinate may stand for another column once those are renamed.
+        let kept = |source: &String| Column::covariate(source.trim(), false, &[]);
+        let squared =
+            self.noise_sd.as_ref().map(|source| Column::squared(source.trim(), &format!("{source}^2")));
+        let time = has_time.then(|| Column::renamed(self.time.as_deref().unwrap_or(TIME).trim(), TIME));
+        Ok([time, self.replicate.as_ref().map(kept), self.noise.as_ref().map(kept).or(squared)])
     }
 
     /// The coordinates, then the value.

@@ -75,8 +75,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
     let fit = session.open_fit(&mut interrupts, None).await?.id;
-    let request =
-        NewEvaluation { method: options.method, ..NewEvaluation::new(&model, mean, options.precision) };
+    let request = NewEvaluation {
+        method: options.method,
+        ..NewEvaluation::new(&model, data.marks.clone(), mean, options.precision)
+    };
     let krige = async |client: &mut _| {
         let request = request::at(client, &places.columns, request).await?;
         request::predict(client, &fit, request).await

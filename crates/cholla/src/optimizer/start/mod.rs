@@ -9,8 +9,8 @@ use rayon::ThreadPoolBuilder;
 use tokio_util::sync::CancellationToken;
 
 use self::vecchia::{Blocks, Vecchia};
-use super::Search;
 use super::scoring::{Climb, Next};
+use super::{Search, marked};
 use crate::api::Mean;
 
 /// One climb on the approximation.
@@ -35,7 +35,8 @@ impl Search {
         let (space, mean) = (&self.climb.space, self.options.mean.as_ref());
         let mut start = space.nearest(&space.guess);
         let Ok(design) = Design::new(dataset, &Mean::model(mean)) else { return start };
-        let blocks = Blocks::new(dataset.sites(), &design);
+        let Ok(marked) = marked(dataset, &self.options) else { return start };
+        let Ok(mut blocks) = Blocks::new(&marked, &start, &design) else { return start };
         let pool = ThreadPoolBuilder::new().num_threads(threads).build().expect("a node can start threads");
         let mut expected = None;
         for round in &ROUNDS {
@@ -45,7 +46,10 @@ impl Search {
                 round.climb(Climb::new(space.clone(), start, round.tolerance), &likelihood)
             });
             (start, expected) = found.map_or((start, expected), |(model, loglik)| (model, Some(loglik)));
-            if blocks.count() <= round.blocks {
+            if !start.metric().is_euclidean() {
+                // The nearest neighbours are others now.
+                blocks = Blocks::new(&marked, &start, &design).unwrap_or(blocks);
+            } else if blocks.count() <= round.blocks {
                 break;
             }
         }

@@ -6,8 +6,8 @@
 use std::f64::consts::{SQRT_2, TAU};
 use std::ops::Range;
 
-use covariance::{Covariance, Design, Model, Role, SmallFactor};
-use geometry::{Bounds, Sites};
+use covariance::{Covariance, Design, Extension, Model, Role, SmallFactor};
+use geometry::{Bounds, DataError, MarkedSites, Metric, Sites};
 use itertools::{Itertools, iproduct};
 use likelihood::Gradient;
 use rayon::prelude::*;
@@ -29,6 +29,8 @@ const SEARCHED: usize = 8;
 /// The sites in blocks, coarse to fine.
 pub struct Blocks<'a> {
     rows: Vec<u32>,
+    marked: MarkedSites,
+    /// As they were placed for one model.
     sites: Sites,
     bounds: Vec<Bounds>,
     design: &'a Design,
@@ -48,7 +50,7 @@ pub struct Vecchia {
 /// One block's density, given its neighbours.
 struct Term {
     /// The neighbours, then the block.
-    sites: Sites,
+    sites: MarkedSites,
     given: usize,
     /// A vector to a row: the mean's basis, and then the residual.
     vectors: Dense,
@@ -57,13 +59,15 @@ struct Term {
 }
 
 impl<'a> Blocks<'a> {
-    pub fn new(sites: &Sites, design: &'a Design) -> Self {
-        let rows = geometry::tile_order(sites, BLOCK);
-        let sites = sites.select(&rows);
-        let mut blocks = Self { rows, sites, bounds: Vec::new(), design };
+    /// Neighbours are those that are nearest under this model.
+    pub fn new(marked: &MarkedSites, model: &Model, design: &'a Design) -> Result<Self, DataError> {
+        let sites = marked.place(&model.metric())?;
+        let rows = geometry::tile_order(&sites, BLOCK);
+        let (marked, sites) = (marked.select(&rows), sites.select(&rows));
+        let mut blocks = Self { rows, marked, sites, bounds: Vec::new(), design };
         let bounds = |block| Bounds::of(blocks.members(block).map(|site| blocks.sites.point(site)));
         blocks.bounds = (0..blocks.rows.len().div_ceil(BLOCK)).map(bounds).collect();
-        blocks
+        Ok(blocks)
     }
 
     pub fn count(&self) -> usize {
@@ -114,7 +118,7 @@ impl<'a> Blocks<'a> {
         let all = self.design.vectors();
         let entry = |r: usize, c: usize| all[(r + 1) % all.len()][self.rows[chosen[c] as usize] as usize];
         let vectors = Dense::from_fn(all.len(), chosen.len(), entry);
-        Term { sites: self.sites.select(&chosen), given, vectors, weight }
+        Term { sites: self.marked.select(&chosen), given, vectors, weight }
     }
 
     /// The `count` sites of the first `among` blocks that are nearest to `block`, and not `taken`.
@@ -171,9 +175,16 @@ impl Sums {
 impl Term {
     /// The density of the block and its neighbours, less that of the neighbours. With `B = inv(L) D inv(L)'` for a
     /// derivative `D`, that leaves the block's rows of `B`, in which the neighbours' columns count twice.
-    fn sums(&self, covariance: &Covariance, derivatives: &[(Role, Covariance)]) -> Option<Sums> {
-        let (size, given, model) = (self.sites.len(), self.given, covariance.model());
-        let mut factor = covariance.tile(&self.sites, 0..size, 0..size);
+    fn sums(
+        &self,
+        metric: &Metric,
+        covariance: &Covariance,
+        derivatives: &[(Role, Covariance)],
+    ) -> Option<Sums> {
+        let sites = self.sites.place(metric).ok()?;
+        let (size, given, model) = (sites.len(), self.given, covariance.model());
+        let has_more_terms = model.has(Extension::Nested) || sites.noise().is_some();
+        let mut factor = covariance.tile(&sites, 0..size, 0..size);
         factor.cholesky().ok()?;
         let logdet = (given..size).map(|d| 2.0 * factor.get(d, d).ln()).sum();
         let (factor, mut whitened) = (Original::from(factor), self.vectors.clone());
@@ -188,16 +199,16 @@ impl Term {
             let mut rows = by_nugget.clone();
             match role {
                 Role::Nugget => {}
-                Role::Variance => {
+                Role::Variance if !has_more_terms => {
                     let entries =
                         rows.panels_mut().flatten().flatten().zip(identity.panels().flatten().flatten());
                     entries
                         .for_each(|(entry, one)| *entry = (one - model.nugget() * *entry) / model.variance());
                 }
-                Role::Range | Role::Shape(_) => {
+                _ => {
                     rows = Dense::product_transposed(
                         inverse.whole(),
-                        Original::from(derivative.tile(&self.sites, 0..size, 0..size)).whole(),
+                        Original::from(derivative.tile(&sites, 0..size, 0..size)).whole(),
                     );
                     rows.solve_transposed(factor.whole());
                 }
@@ -276,8 +287,10 @@ impl Vecchia {
             (Covariance::new(&model), model.parameters().map(|it| it.role).collect_vec());
         let derivatives =
             self.parameters.iter().map(|&index| (roles[index], covariance.derivative(index))).collect_vec();
-        let of_term =
-            |term: &Term| if self.stop.is_cancelled() { None } else { term.sums(&covariance, &derivatives) };
+        let metric = model.metric();
+        let of_term = |term: &Term| {
+            if self.stop.is_cancelled() { None } else { term.sums(&metric, &covariance, &derivatives) }
+        };
         let each: Vec<_> = self.terms.par_iter().map(of_term).collect::<Option<_>>()?;
         // In the terms' order, so that the threads leave no trace in the rounding. The first stands only for itself.
         let mut weighted = self.terms.iter().map(|term| term.weight).zip(each);

@@ -16,7 +16,7 @@ use crate::{Domain, Parameter, Role, Search, Transform};
 
 pub(crate) struct Matern;
 
-const SMOOTHNESS: Parameter = Parameter {
+pub(crate) const SMOOTHNESS: Parameter = Parameter {
     name: "smoothness",
     description: "The order nu. One half gives the exponential covariance.",
     domain: Domain::above(0.0, 10.0),

@@ -16,6 +16,16 @@ pub(super) fn squared((row_sites, rows): Points, (col_sites, cols): Points, pane
         3 => with::<3>(&lanes, columns, panel),
         _ => with::<PARTS>(&lanes, columns, panel),
     }
+    if row_sites.has_fourth() || col_sites.has_fourth() {
+        let lanes = TwofoldColumn::from_fn(|lane| row_sites.placed((rows.start + lane).min(rows.end - 1))[3]);
+        for (column, site) in panel.iter_mut().zip(cols) {
+            let other = col_sites.placed(site)[3];
+            for lane in 0..PANEL {
+                let gap = lanes.get(lane) - other;
+                column.set(lane, column.get(lane) + gap * gap);
+            }
+        }
+    }
 }
 
 /// For sites that are zero after `USED` parts.

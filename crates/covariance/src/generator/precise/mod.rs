@@ -41,7 +41,8 @@ type Points<'a> = (&'a Sites, Range<usize>);
 ///
 /// An entry has the same bits on every CPU, and whichever of its two sites is the row.
 pub struct Precise {
-    profile: Profile,
+    /// One for each field.
+    profiles: Vec<Profile>,
     expand: Expand,
     octaves: Box<[OnceLock<Box<Tables>>; OCTAVES]>,
 }
@@ -63,15 +64,15 @@ impl Precise {
     pub fn new(model: &Model) -> Option<Self> {
         let octaves = || Box::new([const { OnceLock::new() }; OCTAVES]);
         model.family().expansions().map(|expand| Self {
-            profile: Profile::covariance(*model),
+            profiles: model.fields().map(Profile::covariance).collect(),
             expand,
             octaves: octaves(),
         })
     }
 
-    /// The variance of a measurement, with the nugget.
+    /// The variance of a measurement, with the nugget but without any known noise.
     pub fn diagonal(&self) -> Twofold {
-        Twofold::sum_of(self.profile.model.variance(), self.profile.model.nugget())
+        self.profiles.iter().map(|it| Twofold::sum_of(it.model.variance(), it.model.nugget())).sum()
     }
 
     /// Writes the covariances of up to [`PANEL`] `rows` with each of `cols`. Rows beyond those repeat the last.
@@ -149,13 +150,18 @@ impl Precise {
 
     #[cold]
     fn tabulate(&self, exponent: usize) -> Box<Tables> {
-        let model = &self.profile.model;
         let mut expansions = [[Twofold::default(); TERMS]; EXPANSIONS];
-        if exponent == 0 {
-            expansions.iter_mut().for_each(|series| series[0] = model.variance().into());
-        } else if let Some(start) = self.profile.start_of_octave(exponent) {
-            let given = (self.expand)(model.shape(), start);
-            expansions = given.map(|series| series.map(|term| term * model.variance()));
+        for profile in &self.profiles {
+            let (model, terms) = (&profile.model, expansions.as_flattened_mut());
+            if exponent == 0 {
+                terms.iter_mut().step_by(TERMS).for_each(|constant| *constant += model.variance());
+            } else if let Some(start) = profile.start_of_octave(exponent) {
+                let given = (self.expand)(model.shape(), start);
+                terms
+                    .iter_mut()
+                    .zip(given.as_flattened())
+                    .for_each(|(sum, &term)| *sum += term * model.variance());
+            }
         }
         let pieces = std::array::from_fn(|piece| {
             let index = piece * EXPANSIONS / PIECES;

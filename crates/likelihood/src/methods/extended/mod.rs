@@ -111,7 +111,8 @@ impl Extended {
             if row >= rows.len() {
                 panel.iter_mut().for_each(|column| column.set(row, 0.0.into()));
             }
-            panel[first + row].set(row, if row < rows.len() { self.precise.diagonal() } else { 1.0.into() });
+            let own = || self.precise.diagonal() + self.setup.covariance.known_noise(sites, first + row);
+            panel[first + row].set(row, if row < rows.len() { own() } else { 1.0.into() });
         }
     }
 }
@@ -152,7 +153,7 @@ impl Factor for Extended {
 
     fn complete(&self, setting: Setting) -> Setting {
         Setting {
-            entry_error: Precise::FULL_ACCURACY * setting.diagonal,
+            entry_error: Precise::FULL_ACCURACY * setting.diagonal + setting.placement_error,
             longest_sum: 0,
             measurable: Parts::NONE,
             ..setting

@@ -35,7 +35,8 @@ struct Kept(Mutex<VecDeque<Arc<Basis>>>);
 
 impl Basis {
     pub fn of(problem: &Problem, covariance: &Covariance, levels: usize) -> Arc<Self> {
-        let grains: Vec<_> = (0..levels).map(|level| widest_noisy_grain(covariance, level)).collect();
+        let noise = covariance.usual_noise(problem.dataset().sites());
+        let grains: Vec<_> = (0..levels).map(|level| widest_noisy_grain(covariance, noise, level)).collect();
         let will_do = |basis: &Arc<Self>| {
             basis.levels.len() == levels
                 && basis.levels.iter().zip(&grains).all(|(level, grain)| level.grains.contains(grain))
@@ -70,11 +71,11 @@ pub(super) fn detail_variance(covariance: &Covariance, grain: f64) -> f64 {
 }
 
 /// The widest spacing of a level's smooth variables at which noise still outweighs the field's details.
-fn widest_noisy_grain(covariance: &Covariance, level: usize) -> f64 {
-    let model = covariance.model();
-    let noise = model.nugget() / SIBLINGS.pow(level as u32 + 1) as f64;
+fn widest_noisy_grain(covariance: &Covariance, noise: f64, level: usize) -> f64 {
+    let range = covariance.model().fields().map(|field| field.range()).fold(0.0, f64::max);
+    let noise = noise / SIBLINGS.pow(level as u32 + 1) as f64;
     // From a power of two near the range, so that the steps do not move with it.
-    let widest = 4.0 * f64::from_bits(model.range().to_bits() >> 52 << 52);
+    let widest = 4.0 * f64::from_bits(range.to_bits() >> 52 << 52);
     let grains = std::iter::successors(Some(widest), |grain| Some(grain / 2.0)).take(40);
     let mut grains = grains.flat_map(|grain| [grain, grain / GRAIN_STEP]);
     grains.find(|&grain| detail_variance(covariance, grain).abs() < MOST_SIGNAL * noise).unwrap_or(-1.0)

@@ -87,7 +87,8 @@ impl Exactly for Generated {
             precise.panel((sites, first..rows.end.min(first + PANEL)), (sites, cols.clone()), panel);
         }
         for d in (0..cols.len()).filter(|_| i == k) {
-            tile[d / PANEL * cols.len() + d].set(d % PANEL, precise.diagonal());
+            let noise = self.setup.covariance.known_noise(sites, cols.start + d);
+            tile[d / PANEL * cols.len() + d].set(d % PANEL, precise.diagonal() + noise);
         }
         tile
     }

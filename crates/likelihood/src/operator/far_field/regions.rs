@@ -41,10 +41,11 @@ impl Regions {
     }
 
     /// The product that was asked for, or else the one that takes less by a count of entries. A covariance
-    /// without an error bound is always multiplied by every entry.
+    /// without an error bound, or among sites with four coordinates, is always multiplied by every entry.
     pub fn choose(problem: &Problem, setup: &Setup, asked: Option<Product>) -> Product {
         let n = problem.dataset().len();
-        let is_possible = asked.map_or(n >= FEWEST_SITES, |asked| asked == Product::FarField);
+        let is_possible = asked.map_or(n >= FEWEST_SITES, |asked| asked == Product::FarField)
+            && !problem.dataset().sites().has_fourth();
         let is_cheaper = |bound: ErrorBound| {
             let tree = &Self::of(problem).tree;
             let cost = |(tolerance, cost)| cost * Operator::entries_for_a_site(tree, &bound, tolerance);

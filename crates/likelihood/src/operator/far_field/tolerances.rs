@@ -64,7 +64,7 @@ impl Tolerances {
         let (n, share) = (self.0.places.sites() as f64, self.0.aim.error / 3.0);
         // If the model fits, `x^2` at a site is about the diagonal of the inverse there.
         let inverse_norm = INVERSE_MARGIN * fourths.sqrt() * n / quadratic.abs();
-        let by_nugget = FROBENIUS * n.sqrt() / self.0.setup.covariance.model().nugget();
+        let by_nugget = FROBENIUS * n.sqrt() / self.0.setup.least_noise;
         // An error in `F` counts as its product with `|F|`.
         let for_probes = share / self.0.aim.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
         let rough = ROUGHEST.min(for_probes).min(share / (WITNESS * squares)).max(APART * FINEST);

@@ -63,8 +63,12 @@ struct Cells {
 }
 
 impl Far {
-    /// Nothing if the covariance has no proved bound.
+    /// Nothing if the covariance has no proved bound among these sites.
     pub fn new(basis: &Basis, Entries { order, covariance }: &Entries, allowed: f64) -> Option<Self> {
+        if order.sites.has_fourth() {
+            return None;
+        }
+        let noise = covariance.usual_noise(&order.sites);
         let expander = Expander::new(covariance.clone(), covariance.entry_error(&order.sites))?;
         let moments = basis.moments.get_or_init(|| Arc::new(Moments::new(order, &basis.levels))).clone();
         let (allowed, top) = (allowed / order.rows.len() as f64, basis.levels.len());
@@ -72,7 +76,7 @@ impl Far {
         let variance = |level: usize, cell: usize| {
             let side = 2.0 * moments.of(level, cell).cuboid.half.into_iter().fold(0.0, f64::max);
             let each = (Hierarchy::sites_in_cell(level) / PANEL) as f64;
-            covariance.model().nugget() + each * detail_variance(covariance, side / QUAD as f64).abs()
+            noise + each * detail_variance(covariance, side / QUAD as f64).abs()
         };
         // Each coarse variable of the padding has variance 1.
         let each = Hierarchy::sites_in_cell(top);
