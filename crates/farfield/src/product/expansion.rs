@@ -24,6 +24,9 @@ pub(super) enum Way {
     Down,
 }
 
+/// The orders and the numbers of an expansion.
+pub(super) type View<'a> = (Orders, &'a [f64]);
+
 /// For each index below some orders, a number for each of `width` vectors.
 pub(super) struct Expansion {
     pub orders: Orders,
@@ -116,12 +119,12 @@ impl Expansion {
         [products(0..first_inner), products(first_inner..3)]
     }
 
-    pub fn view(&self) -> (Orders, &[f64]) {
+    pub fn view(&self) -> View<'_> {
         (self.orders, &self.numbers)
     }
 
     /// Adds another, at the indices that both have.
-    pub fn add(&mut self, (orders, numbers): (Orders, &[f64])) {
+    pub fn add(&mut self, (orders, numbers): View) {
         let shared = [0, 1, 2].map(|axis| self.orders[axis].min(orders[axis]));
         // Where the last axes agree, two axes make one run.
         let (rows, run) = match self.orders[2] == orders[2] {
@@ -134,57 +137,76 @@ impl Expansion {
         }
     }
 
-    /// The indices below these orders.
-    pub fn truncated(&self, orders: Orders) -> Self {
-        let mut part = Self::zeros(orders, self.width);
-        part.add(self.view());
-        part
+    /// The numbers of an expansion at the indices below these orders.
+    pub fn truncated(whole: View, orders: Orders, width: usize) -> Doubles {
+        let mut part = Self::zeros(orders, width);
+        part.add(whole);
+        part.numbers
     }
 
-    /// From moments to the weights of the nodes, or from values at the nodes to coefficients.
-    pub fn across_nodes(&self, way: Way) -> Self {
-        let rules = self.orders.map(rule);
-        self.transformed(rules.map(|rule| &rule.coefficients[..]), way)
+    /// The weights of the nodes of these orders, from moments that have at least those.
+    pub fn at_nodes(moments: View, orders: Orders, width: usize) -> Doubles {
+        let mut weights = Self::zeros(orders, width);
+        weights.add_transformed(moments, orders.map(|order| &rule(order).coefficients[..]), Way::Up);
+        weights.numbers
     }
 
-    /// From moments in an inner frame to those in an outer, or from coefficients in the outer to those in the inner.
-    pub fn across_frames(&self, outer: &Frame, inner: &Frame, way: Way) -> Self {
-        let matrices = [0, 1, 2].map(|axis| shifted(self.orders[axis], outer.place(inner, axis)));
-        self.transformed(matrices.each_ref().map(Vec::as_slice), way)
+    /// Adds the coefficients of the polynomial that has these values at its nodes.
+    pub fn add_values(&mut self, values: View) {
+        self.add_transformed(values, values.0.map(|order| &rule(order).coefficients[..]), Way::Down);
     }
 
-    /// Applies a square matrix along each axis on the way up, and its transpose on the way down.
-    fn transformed(&self, matrices: [&[f64]; 3], way: Way) -> Self {
-        let mut latest: Option<Doubles> = None;
-        for axis in (0..3).filter(|&axis| self.orders[axis] > 1) {
-            let (order, matrix) = (self.orders[axis], matrices[axis]);
-            let row = self.orders[axis + 1..].iter().product::<usize>() * self.width;
-            let (mut result, block) = (Doubles::zeros(self.numbers.len()), order * row);
-            let numbers = latest.as_ref().unwrap_or(&self.numbers);
-            if row >= SHORTEST_ROW {
-                let matrix = Strided::by_rows(matrix, order);
-                let matrix = if way == Way::Up { matrix } else { matrix.transposed() };
-                for (result, numbers) in result.chunks_mut(block).zip(numbers.chunks(block)) {
-                    add_matrix_product(result, matrix, numbers, row);
-                }
-            } else {
-                // From the right, by the Kronecker product with an identity.
-                let mut widened = vec![0.0; block * block];
-                for (at, line) in widened.chunks_mut(block).enumerate() {
-                    let (first, step) =
-                        if way == Way::Up { (at / row, order) } else { (at / row * order, 1) };
-                    let entries = matrix[first..].iter().step_by(step);
-                    line[at % row..]
-                        .iter_mut()
-                        .step_by(row)
-                        .zip(entries)
-                        .for_each(|(to, &entry)| *to = entry);
-                }
-                add_matrix_product(&mut result, Strided::by_rows(numbers, block), &widened, block);
+    /// Adds moments from an inner frame to these in an outer, or coefficients from the outer to these in the inner.
+    /// The inner have at least the orders of the outer.
+    pub fn add_across(&mut self, other: View, [outer, inner]: [&Frame; 2], way: Way) {
+        let orders = if way == Way::Up { self.orders } else { other.0 };
+        let matrices = [0, 1, 2].map(|axis| shifted(orders[axis], outer.place(inner, axis)));
+        self.add_transformed(other, matrices.each_ref().map(Vec::as_slice), way);
+    }
+
+    /// Applies a square matrix along each axis on the way up, and its transpose on the way down. Only the source has
+    /// more orders than the matrices on the way up, and only the result on the way down. So the last axis goes first
+    /// on the way up and last on the way down, and nothing need be copied to cut it short or to pad it.
+    fn add_transformed(&mut self, source: View, matrices: [&[f64]; 3], way: Way) {
+        let orders = if way == Way::Up { self.orders } else { source.0 };
+        let axes = if way == Way::Up { [2, 1, 0] } else { [0, 1, 2] };
+        let mut axes = axes
+            .into_iter()
+            .filter(|&axis| axis == 0 || source.0[axis].max(self.orders[axis]) > 1)
+            .peekable();
+        let mut latest: Option<Self> = None;
+        while let Some(axis) = axes.next() {
+            let from = latest.as_ref().map_or(source, Self::view);
+            if axes.peek().is_none() {
+                return self.add_along(from, (orders, axis), matrices[axis], way);
             }
-            latest = Some(result);
+            let mut next = Self::zeros(orders, self.width);
+            next.add_along(from, (orders, axis), matrices[axis], way);
+            latest = Some(next);
         }
-        Self { numbers: latest.unwrap_or_else(|| self.numbers.clone()), ..*self }
+    }
+
+    /// One such step, at the indices below `orders`. After the axis, both have just those.
+    fn add_along(
+        &mut self,
+        (from, numbers): View,
+        (orders, axis): (Orders, usize),
+        matrix: &[f64],
+        way: Way,
+    ) {
+        let (order, row) = (orders[axis], orders[axis + 1..].iter().product::<usize>() * self.width);
+        let matrix = Strided::by_rows(matrix, order);
+        let matrix = if way == Way::Up { matrix } else { matrix.transposed() };
+        let before = [0, 1].map(|outer| if outer < axis { orders[outer] } else { 1 });
+        for (i, j) in itertools::iproduct!(0..before[0], 0..before[1]) {
+            let [own, its] = [self.orders, from].map(|orders| (i * orders[1] + j) * orders[2] * self.width);
+            add_matrix_product(
+                &mut self.numbers[own..][..order * row],
+                matrix,
+                &numbers[its..][..order * row],
+                row,
+            );
+        }
     }
 }
 

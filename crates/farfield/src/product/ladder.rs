@@ -78,15 +78,22 @@ impl<'a> Ladder<'a> {
         self.expansions.get_mut(&cluster).expect("it is interpolated")
     }
 
+    fn both(&mut self, from: usize, to: usize) -> (&Expansion, &mut Expansion) {
+        let [from, to] =
+            self.expansions.get_disjoint_mut([&from, &to]).map(|it| it.expect("it is interpolated"));
+        (from, to)
+    }
+
     /// Makes all the moments. `ground` adds those of a cluster at the bottom to an expansion in some frame.
     pub fn up(mut self, ground: impl Fn(usize, &Frame, &mut Expansion)) -> Self {
-        let frame = |cluster: usize| &self.tree.clusters[cluster].frame;
+        let clusters = &self.tree.clusters;
+        let frame = |cluster: usize| &clusters[cluster].frame;
         for (outer, rung) in std::mem::take(&mut self.rungs) {
             match rung {
                 Rung::Ground(part) => ground(part, frame(outer), self.at_mut(outer)),
                 Rung::Inner(inner) => {
-                    let moments = self.at(inner).truncated(self.at(outer).orders);
-                    self.at_mut(outer).add(moments.across_frames(frame(outer), frame(inner), Way::Up).view());
+                    let (from, to) = self.both(inner, outer);
+                    to.add_across(from.view(), [frame(outer), frame(inner)], Way::Up);
                 }
             }
         }
@@ -95,13 +102,14 @@ impl<'a> Ladder<'a> {
 
     /// Hands the coefficients down. `ground` is given a cluster at the bottom, and a polynomial in some frame round it.
     pub fn down(mut self, mut ground: impl FnMut(usize, &Frame, &Expansion)) {
-        let frame = |cluster: usize| &self.tree.clusters[cluster].frame;
+        let clusters = &self.tree.clusters;
+        let frame = |cluster: usize| &clusters[cluster].frame;
         for (outer, rung) in std::mem::take(&mut self.rungs).into_iter().rev() {
             match rung {
                 Rung::Ground(part) => ground(part, frame(outer), self.at(outer)),
                 Rung::Inner(inner) => {
-                    let moved = self.at(outer).across_frames(frame(outer), frame(inner), Way::Down);
-                    self.at_mut(inner).add(moved.view());
+                    let (from, to) = self.both(outer, inner);
+                    to.add_across(from.view(), [frame(outer), frame(inner)], Way::Down);
                 }
             }
         }

@@ -114,8 +114,10 @@ impl Operator {
             let x = &x[self.numbers_of(part)];
             moments.add_sites(frame, tree.sites(), tree.clusters[part].sites.clone(), x);
         });
-        let moments =
-            needs.iter().map(|(&cluster, &orders)| ladder.at(cluster).truncated(orders).numbers).collect();
+        let moments = needs
+            .iter()
+            .map(|(&cluster, &orders)| Expansion::truncated(ladder.at(cluster).view(), orders, self.width))
+            .collect();
         Packing {
             contents: Contents::new(vec![tree.region(region).sites.clone()], needs),
             sites: vec![x],
@@ -139,7 +141,9 @@ impl Operator {
         let moments = contents
             .moments
             .iter()
-            .map(|(&cluster, &orders)| package.moments(cluster, orders, self.width).numbers)
+            .map(|(&cluster, &orders)| {
+                Expansion::truncated(package.moments(cluster, self.width), orders, self.width)
+            })
             .collect();
         Packing { contents, sites, moments }
     }
@@ -165,19 +169,16 @@ impl Operator {
         let sides = pairs.iter().flat_map(|pair| pair.sides);
         let moments = Ladder::new(tree, &needs(sides.clone()), width).up(|part, frame, moments| {
             let (region, inner) = (tree.clusters[part].regions.start, &tree.clusters[part].frame);
-            let own = packages(region).moments(part, moments.orders, width);
-            moments.add(own.across_frames(frame, inner, Way::Up).view());
+            moments.add_across(packages(region).moments(part, width), [frame, inner], Way::Up);
         });
         let mut results =
             regions.clone().map(|region| Doubles::zeros(self.distant_numbers(region))).collect_vec();
         let mut coefficients = Ladder::new(tree, &needs(sides.filter(|side| is_own(side.0))), width);
         let interpolated = |(cluster, orders): Side| (cluster, orders.expect("a far pair is interpolated"));
-        let weights = |(cluster, orders)| moments.at(cluster).truncated(orders).across_nodes(Way::Up).numbers;
-        let close = |side, numbers, norms: &[f64]| {
+        let weights = |(cluster, orders)| Expansion::at_nodes(moments.at(cluster).view(), orders, width);
+        let close = |side, numbers: Doubles, norms: &[f64]| {
             let (cluster, orders) = interpolated(side);
-            coefficients
-                .at_mut(cluster)
-                .add(Expansion { orders, width, numbers }.across_nodes(Way::Down).view());
+            coefficients.at_mut(cluster).add_values((orders, &numbers));
             // Other regions of the cluster may have other tasks, and it must count once.
             if let Some(nth) = tree.clusters[cluster].regions.start.checked_sub(regions.start) {
                 add(&mut results[nth], norms);
@@ -192,7 +193,8 @@ impl Operator {
         coefficients.down(|part, frame, polynomial| {
             let (region, inner) = (tree.clusters[part].regions.start, &tree.clusters[part].frame);
             if let Some(orders) = self.regions[region].orders.filter(|_| is_own(part)) {
-                let own = polynomial.across_frames(frame, inner, Way::Down).truncated(orders);
+                let mut own = Expansion::zeros(orders, width);
+                own.add_across(polynomial.view(), [frame, inner], Way::Down);
                 add(&mut results[region - regions.start][width..], &own.numbers);
             }
         });
@@ -218,7 +220,7 @@ impl Operator {
             let (cluster, package) = (&tree.clusters[index], packages(tree.clusters[index].regions.start));
             match orders {
                 Some(orders) => {
-                    Weights::AtNodes(package.moments(index, orders, width).across_nodes(Way::Up).numbers)
+                    Weights::AtNodes(Expansion::at_nodes(package.moments(index, width), orders, width))
                 }
                 None => Weights::AtSites(package.sites(&cluster.sites, width)),
             }
@@ -226,9 +228,7 @@ impl Operator {
         let close = |(cluster, orders): Side, numbers: Doubles, more: &[f64]| {
             add(&mut norms, more);
             let Some(orders) = orders else { return add(&mut y[self.numbers_of(cluster)], &numbers) };
-            coefficients
-                .at_mut(cluster)
-                .add(Expansion { orders, width, numbers }.across_nodes(Way::Down).view());
+            coefficients.at_mut(cluster).add_values((orders, &numbers));
         };
         self.across(watch).multiply(
             near,

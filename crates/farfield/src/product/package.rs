@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tile::Doubles;
 
-use super::expansion::Expansion;
+use super::expansion::View;
 use crate::{Orders, rank};
 
 /// What a package has rows for, in their order. A row has a number for each vector.
@@ -75,13 +75,8 @@ impl<'a> Package<'a> {
         &self.numbers[first * width..][..sites.len() * width]
     }
 
-    /// The moments of a cluster that it has, below these orders.
-    pub(super) fn moments(self, cluster: usize, orders: Orders, width: usize) -> Expansion {
-        let mut moments = Expansion::zeros(orders, width);
-        moments.add((
-            self.contents.moments[&cluster],
-            &self.numbers[self.contents.rows_before(cluster) * width..],
-        ));
-        moments
+    /// The moments of a cluster that it has.
+    pub(super) fn moments(self, cluster: usize, width: usize) -> View<'a> {
+        (self.contents.moments[&cluster], &self.numbers[self.contents.rows_before(cluster) * width..])
     }
 }

@@ -51,45 +51,49 @@ impl Job for Product<'_> {
     type Output = ();
 
     #[inline(always)]
-    fn run<I: Isa>(mut self, isa: I) {
-        let (lanes, mut row) = (I::Double::LANES, 0);
-        if self.width < lanes {
-            let Self { c, a, b, width, rows, depth } = self;
-            for (row, column) in (0..rows).flat_map(|row| (0..width).map(move |column| (row, column))) {
-                let term =
-                    |k: usize| a.entries[row * a.to_next_row + k * a.to_next_column] * b[k * width + column];
-                c[row * width + column] += (0..depth).map(term).sum::<f64>();
-            }
-            return;
-        }
-        while row < self.rows {
-            row += match (self.rows - row, I::Double::COLUMNS) {
-                (8.., 8) => self.band::<I, 8>(isa, row),
-                (6 | 7 | 9.., 6..) => self.band::<I, 6>(isa, row),
-                (4.., _) => self.band::<I, 4>(isa, row),
-                (2.., _) => self.band::<I, 2>(isa, row),
-                _ => self.band::<I, 1>(isa, row),
-            };
+    fn run<I: Isa>(mut self, _: I) {
+        // SAFETY: the argument proves the features, and an array needs none.
+        unsafe {
+            if self.width < I::Double::LANES { self.bands::<[f64; 1]>() } else { self.bands::<I::Double>() }
         }
     }
 }
 
+/// # Safety
+/// The CPU has the features of `V`, and the rows are at least as long as it.
 impl Product<'_> {
-    /// Updates `N` rows that exist, from `row` on, and returns `N`. The rows are at least a vector long.
     #[inline(always)]
-    fn band<I: Isa, const N: usize>(&mut self, _: I, row: usize) -> usize {
-        let (lanes, width) = (I::Double::LANES, self.width);
+    unsafe fn bands<V: Solving<Word = f64> + AddTo<f64>>(&mut self) {
+        let mut row = 0;
+        while row < self.rows {
+            // SAFETY: the caller vouches for `V`, and no band has more rows than are left.
+            row += unsafe {
+                match (self.rows - row, V::COLUMNS) {
+                    (8.., 8) => self.band::<V, 8>(row),
+                    (6 | 7 | 9.., 6..) => self.band::<V, 6>(row),
+                    (4.., _) => self.band::<V, 4>(row),
+                    (2.., _) => self.band::<V, 2>(row),
+                    _ => self.band::<V, 1>(row),
+                }
+            };
+        }
+    }
+
+    /// Updates `N` rows that exist, from `row` on, and returns `N`.
+    #[inline(always)]
+    unsafe fn band<V: Solving<Word = f64> + AddTo<f64>, const N: usize>(&mut self, row: usize) -> usize {
+        let (lanes, width) = (V::LANES, self.width);
         for column in (0..width).step_by(2 * lanes) {
             // A vector that would reach past the end of a row is moved back, and its first lanes are not used.
             let starts = [column.min(width - lanes), (column + lanes).min(width - lanes)];
-            // SAFETY: the argument proves the features. The shapes were checked, and each vector is within a row.
+            // SAFETY: the caller vouches for `V`. The shapes were checked, and each vector is within a row.
             unsafe {
-                let mut sums = [[I::Double::zero(); 2]; N];
+                let mut sums = [[V::zero(); 2]; N];
                 let (mut a, mut b) = (self.a.entries.as_ptr().add(row * self.a.to_next_row), self.b.as_ptr());
                 for _ in 0..self.depth {
-                    let vectors = [I::Double::load(b.add(starts[0])), I::Double::load(b.add(starts[1]))];
+                    let vectors = [V::load(b.add(starts[0])), V::load(b.add(starts[1]))];
                     for (n, sums) in sums.iter_mut().enumerate() {
-                        let word = I::Double::splat(*a.add(n * self.a.to_next_row));
+                        let word = V::splat(*a.add(n * self.a.to_next_row));
                         *sums = [vectors[0].mul_add(word, sums[0]), vectors[1].mul_add(word, sums[1])];
                     }
                     (a, b) = (a.wrapping_add(self.a.to_next_column), b.wrapping_add(width));
