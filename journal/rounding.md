@@ -18,7 +18,7 @@ Below, `u = 2^-53`, `Q = inv(Sigma)`, `x` is the computed `Qv`, and `U` the inve
 |---|---|
 | A third patch to the model | It is fitted to the layouts that were tried |
 | The worst case alone (3edd1b4) | Safe, but its data term grows as `n^2`. It refused log-likelihoods near zero, and nuggets below 1e-3 gave way to the whole factor. |
-| Always measuring | 5 ns for each pair of sites, against 0.6 to generate an entry; and the far field visits no more than a linear number of pairs |
+| Always measuring | 5 ns for each pair of sites, taken twice, against 0.6 to generate an entry; and the far field visits no more than a linear number of pairs |
 | Measuring in a second attempt | Simpler, but it pays for the factor twice |
 | Measuring a random sample of blocks | Bernstein's inequality needs about 30 samples for each factor gained, and an upper level has only a few hundred blocks |
 | Centring each square before it is rotated | Gains only the ratio of the range to a cell's side, and changes the hottest kernels |
@@ -82,7 +82,9 @@ for those tiles.
 | A level's regressions | their trace in double-double, from precise entries and rotations that round once | `2 + 2 level` roundoffs, in place of 44 to 121 a level |
 | The coarse trace | as for the whole factor, with that matrix | both of those |
 
-The new log-likelihood must lie within the bound of the first, or the attempt counts as damaged. That is the only witness to this stage.
+At first this stage had one witness: the new log-likelihood had to lie within the first one's bound. But that bound is above the tolerance by construction, and
+review got an answer 3.4e-8 off under a bound of 2e-13 by flipping one bit in a form. So the forms are now taken twice and compared, which doubles their cost.
+What is found of a trace no longer changes the answer. It is added to the bound, so a fault there can only widen it.
 
 ## The last attempt
 

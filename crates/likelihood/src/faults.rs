@@ -25,6 +25,10 @@ pub enum Place {
     Weights,
     /// Their products at its nodes or its sites.
     Values,
+    /// A precise quadratic form, between two blocks.
+    Form,
+    /// A patch's share of the log-determinant, as it is taken again.
+    Retraced,
     /// A cell's rotation, as it is kept with its dataset.
     Rotation,
 }

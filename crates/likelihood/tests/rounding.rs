@@ -12,6 +12,7 @@ use common::{Spy, Trial, assert_well_formed, drawn, evaluation, multiscale, prob
 use covariance::simulate::Case;
 use covariance::{Mean, Model};
 use geometry::{Columns, Dataset};
+use likelihood::faults::{self, Place};
 use likelihood::graph::{Class, Summary, Tile};
 use likelihood::{Answer, Attempt, Held, Kernels, Mode, Problem, Refusal, Request, Verdict};
 use ptg::sim::Faults;
@@ -198,5 +199,29 @@ fn damage_in_double_double_is_stopped_or_within_the_bound() {
             }
         }
         assert!(stopped > 0, "{class:?}");
+    }
+}
+
+#[test]
+fn a_fault_while_measuring_again_is_stopped_or_within_the_bound() {
+    let model = Model::matern(1.0, 1.0, 1.5, 1e-7);
+    let (problem, request) = (drawn(Case::Medium, model, 500), Request::at(model));
+    let attempt = Trial::on(1).last_multiscale_attempt(&problem, multiscale(request.clone(), 1, 32));
+    let (exact, _) = at_once(&problem, in_double(request).extended(), 1);
+    for place in [Place::Form, Place::Retraced] {
+        let mut stopped = 0;
+        for bit in (0..64).step_by(3) {
+            let mut is_first = true;
+            let flip = move |at, numbers: &mut [f64]| {
+                if at == place && std::mem::take(&mut is_first) {
+                    numbers[0] = f64::from_bits(numbers[0].to_bits() ^ 1 << bit);
+                }
+            };
+            match faults::with(flip, || Trial::on(1).run(&problem, attempt.clone(), ())).unwrap().0 {
+                Verdict::Answer(answer) => assert_agree(&answer, &exact),
+                _ => stopped += 1,
+            }
+        }
+        assert!(stopped > 0, "{place:?}");
     }
 }

@@ -102,6 +102,7 @@ impl FarFieldSums {
             rough_norm: rough.norms,
             rough_entry: rough.magnified,
             fine_norm: fine.norms,
+            whitened: fine.magnified * (sites * largest).min(sensitivity.gain(sites)).sqrt(),
             entry_gain: fine.gain.sqrt(),
             forms: roots(&self.forms),
             differences: roots(&self.differences),
@@ -126,6 +127,8 @@ pub(super) struct FarFieldBounds {
     fine_norm: f64,
     /// Errors in the generated entries move `Sigma x` by at most this times the [weight](Self::weight) of `x`.
     entry_gain: f64,
+    /// Those in the interpolated blocks move `z` by at most this times the 1-norm of `x`.
+    whitened: f64,
     forms: Vec<f64>,
     differences: Vec<f64>,
     weights: Vec<f64>,
@@ -149,10 +152,10 @@ impl FarFieldBounds {
         along(direction, &self.weights)
     }
 
-    /// On what interpolation, or a fault in the fine product, does to a direction's `z`.
-    pub fn slack(&self, direction: &Direction) -> f64 {
-        let proved = self.fine_norm * direction.solution + self.entry_gain * self.weight(direction);
-        self.factor * (proved + along(direction, &self.differences))
+    /// On what interpolation, or a fault in the fine product, does to a direction's `z`, given the 1-norm of its `x`.
+    pub fn slack(&self, direction: &Direction, absolute: f64) -> f64 {
+        let rounded = (self.factor * self.entry_gain * self.weight(direction)).min(self.whitened * absolute);
+        self.factor * (self.fine_norm * direction.solution + along(direction, &self.differences)) + rounded
     }
 }
 

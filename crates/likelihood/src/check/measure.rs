@@ -51,7 +51,7 @@ impl Sums {
     /// The same from the entries of `Z - [0 G]`.
     pub(crate) fn of_defects(grams: Grams, g: &Dense, x: &Cast, entry: impl Fn(usize, usize) -> f64) -> Self {
         let data = g.rows() - PROBES;
-        let mut sums = Self { grams, sensitivity: Sensitivity::of_probes(x), ..Self::default() };
+        let mut sums = Self { grams, sensitivity: Sensitivity::of_probes(x, PROBES), ..Self::default() };
         for (c, (probe, r)) in itertools::iproduct!(0..g.cols(), (data..g.rows()).enumerate()) {
             let defect = entry(r, c);
             for (a, asymmetry) in sums.grams.asymmetry.chunks_mut(PROBES).enumerate() {

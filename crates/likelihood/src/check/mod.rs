@@ -212,9 +212,7 @@ impl Defects {
         // So does it the far field, which moves the measure of `|F|^2`.
         let (moved, size) = (interpolated * (size + interpolated) / (1.0 - norm), size + interpolated);
         let logdet = LogDeterminant {
-            value: log_pivots
-                + (sums.trace / probes + second_term + unseen.shift)
-                + setting.log_scale() * sites,
+            value: log_pivots + (sums.trace / probes + second_term) + setting.log_scale() * sites,
             factor_error: error + expanded + moved + (sums.by_weights - sums.by_checksums).abs(),
             rounding_error: unseen.trace
                 + unseen.norm * (size + unseen.norm) / (1.0 - norm)
@@ -245,7 +243,7 @@ impl Defects {
 
     /// A bound on how far a direction's `z` is from what exact entries and exact arithmetic would give.
     fn slack(&self, along: &Direction) -> f64 {
-        let far_field = self.far_field.as_ref().map_or(0.0, |far| far.slack(along));
+        let far_field = self.far_field.as_ref().map_or(0.0, |far| far.slack(along, self.absolute(along)));
         along.z_error + self.unseen.whitened * self.absolute(along) + far_field
     }
 
@@ -362,7 +360,10 @@ impl Checked {
     /// About how much of the factor's error, and of the rounding's, a product by every entry would not have.
     pub fn far_field_errors(&self) -> [f64; 2] {
         let (Some(far), along) = (&self.defects.far_field, &self.residual) else { return [0.0; 2] };
-        [(far.norm * self.defects.size + far.form(along, along)) / 2.0, far.slack(along) * along.residual]
+        [
+            (far.norm * self.defects.size + far.form(along, along)) / 2.0,
+            far.slack(along, self.defects.absolute(along)) * along.residual,
+        ]
     }
 
     /// False for anything that is not a number.

@@ -39,6 +39,8 @@ impl Parts {
 }
 
 /// Sums over the matrix, where `E` is the precise entries less those that were used.
+///
+/// Only the forms change the answer. What is found of a trace is added to the bound, so a fault there can only widen it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Remeasured {
     /// Which parts were measured. One that has no sums here counts as having come out exactly as before.
@@ -47,14 +49,14 @@ pub(crate) struct Remeasured {
     pub forms: Vec<Twofold>,
     /// `(Ug)' E (Uh)` for the Cholesky factor and each two probes. Likewise.
     pub probed: Vec<f64>,
-    /// How much larger the regressions' share of the log-determinant came out.
+    /// Over the patches: how far each one's share of the log-determinant came out from the first.
     pub retraced: f64,
 }
 
 /// What the probes say of `U'EU`.
 pub(super) struct OfFactor {
+    /// A bound on the size of its trace.
     pub trace: f64,
-    pub trace_error: f64,
     /// A bound on its Frobenius norm.
     pub norm: f64,
 }
@@ -75,7 +77,7 @@ impl Remeasured {
             let norm = Probes::FEWEST.overlap_margin
                 * (pairs.sum::<f64>() / (PROBES * (PROBES - 1) / 2) as f64).sqrt();
             let trace = (0..PROBES).map(|probe| entry(probe, probe)).sum::<f64>() / PROBES as f64;
-            OfFactor { trace, trace_error: INDEFINITE_MARGIN * norm, norm }
+            OfFactor { trace: trace.abs() + INDEFINITE_MARGIN * norm, norm }
         })
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, PANEL, QUAD, QUADS_IN_PANEL, Square};
 
 use super::probes::Probes;
-use super::{PROBES, Parts, ROUNDOFF, Setting, Sums, accumulate};
+use super::{Parts, ROUNDOFF, Setting, Sums, accumulate};
 
 /// Every partial sum of a product with an orthogonal matrix is, as a matrix, no larger than the other factor. So one
 /// of order `k` adds at most `k + sqrt(k)` roundoffs to the error of a square, as a share of its Frobenius norm. This
@@ -48,12 +48,13 @@ impl AddAssign for OfLevel {
 }
 
 impl Sensitivity {
-    /// Of some rows of the Cholesky factor, from `X = U [w G]`.
-    pub fn of_probes(x: &Cast) -> Self {
-        let mut overlaps = vec![0.0; PROBES * (PROBES - 1) / 2];
+    /// Of some rows of the Cholesky factor, from `X = U [w G]`, which ends with this many probes.
+    pub fn of_probes(x: &Cast, count: usize) -> Self {
+        let (mut overlaps, mut probes) = (vec![0.0; count * (count - 1) / 2], Vec::new());
         for c in 0..x.cols() {
-            let probes: [f64; PROBES] = std::array::from_fn(|probe| x.get(x.rows() - PROBES + probe, c));
-            for a in 1..PROBES {
+            probes.clear();
+            probes.extend((x.rows() - count..x.rows()).map(|probe| x.get(probe, c)));
+            for a in 1..count {
                 let sums = overlaps[a * (a - 1) / 2..].iter_mut();
                 sums.zip(&probes[..a]).for_each(|(sum, other)| *sum += probes[a] * other);
             }
@@ -107,16 +108,16 @@ impl Sensitivity {
     /// A bound on the Frobenius norm of the inverse of the matrix that has a Cholesky factor.
     fn inverse_norm(&self) -> f64 {
         let squares: f64 = self.overlaps.iter().map(|overlap| overlap * overlap).sum();
-        Probes::FEWEST.overlap_margin * (squares / self.overlaps.len().max(1) as f64).sqrt()
+        let has_these = |probes: &Probes| probes.count * (probes.count - 1) / 2 == self.overlaps.len();
+        Probes::ALL.into_iter().find(has_these).unwrap_or(Probes::FEWEST).overlap_margin
+            * (squares / self.overlaps.len().max(1) as f64).sqrt()
     }
 }
 
 /// Bounds on what the errors `E` of the entries do.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Unseen {
-    /// What they were measured to have taken from the log-determinant.
-    pub shift: f64,
-    /// On what else they did to its first order, `tr U'EU`.
+    /// On the first order of what they do to the log-determinant, `tr U'EU`.
     pub trace: f64,
     /// On `|U'EU|`.
     pub norm: f64,
@@ -151,8 +152,8 @@ impl Unseen {
         let gain = (sites * largest)
             .min(sites * inverse_norm + levels.iter().map(|level| level.weights).sum::<f64>());
         let (mut norm, whitened) = (error * gain, error * gain.sqrt());
-        let (shift, in_factor) = match remeasured.of_factor() {
-            None => (0.0, levels.last().map_or(error, rotated) * sites * inverse_norm),
+        let in_factor = match remeasured.of_factor() {
+            None => levels.last().map_or(error, rotated) * sites * inverse_norm,
             Some(measured) => {
                 let rest = levels.len().checked_sub(1).map_or(setting.precise_error(), exactly)
                     * sites
@@ -160,15 +161,9 @@ impl Unseen {
                 if levels.is_empty() {
                     norm = norm.min(measured.norm + rest);
                 }
-                (measured.trace, measured.trace_error + rest)
+                measured.trace + rest
             }
         };
-        Self {
-            shift: shift + remeasured.retraced,
-            trace: in_regressions + in_factor,
-            norm,
-            whitened,
-            inverse_norm,
-        }
+        Self { trace: in_regressions + remeasured.retraced + in_factor, norm, whitened, inverse_norm }
     }
 }

@@ -9,6 +9,7 @@ use tile::{Cast, Precision, Twofold};
 
 use super::{if_wanted, report};
 use crate::check::{Parts, Remeasured};
+use crate::faults::{self, Place};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
 use crate::graph::{Class, Failure, Seal, Stage, Summary};
 use crate::problem::Ordered;
@@ -41,6 +42,19 @@ impl Forms {
         (i + step - 1) % self.blocks()
     }
 
+    /// Adds the terms between two blocks.
+    fn add(&self, [i, k]: [usize; 2], blocks: [&Cast; 2], forms: &mut Vec<Twofold>) {
+        let (data, mut between) = (self.setup.data_vectors(), self.between([i, k], blocks));
+        faults::expose(Place::Form, std::slice::from_mut(&mut between[0].hi));
+        forms.resize(data * data, Twofold::ZERO);
+        for (form, between, (a, b)) in
+            itertools::izip!(forms, between, itertools::iproduct!(0..data, 0..data))
+        {
+            *form +=
+                if i == k { self.on_the_diagonal(i, blocks[0], [a, b]) - between } else { between * -2.0 };
+        }
+    }
+
     /// `x' K y` between blocks `i` and `k`, without the nugget.
     fn between(&self, [i, k]: [usize; 2], blocks: [&Cast; 2]) -> Vec<Twofold> {
         let (sites, precise) = (&self.order.sites, self.setup.precise().expect("the forms are measurable"));
@@ -69,8 +83,9 @@ impl Forms {
 impl TaskClass<1> for Forms {
     /// For each block that the step reads.
     type Task = Vec<Seal>;
-    /// The sums, and how many steps have gone into them.
-    type State = (Vec<Twofold>, usize);
+    /// The sums, and how many steps have gone into them. Nothing else could show a fault in the sums, so they are
+    /// taken twice.
+    type State = ([Vec<Twofold>; 2], usize);
 
     const CLASS: Class = Class::Form;
 
@@ -115,26 +130,25 @@ impl TaskClass<1> for Forms {
         &self,
         _: &Node,
         [i]: [usize; 1],
-        (forms, taken): &mut Self::State,
+        (both, taken): &mut Self::State,
         steps: &[Step<Vec<Seal>>],
     ) -> Ran {
-        let data = self.setup.data_vectors();
-        forms.resize(data * data, Twofold::ZERO);
         for step in steps {
             *taken += 1;
             if *taken != step.index {
                 return Err(Failure::Damaged);
             }
-            let (k, x) = (self.partner(i, step.index), step.operand(0));
-            let between = self.between([i, k], [x, step.operand(step.operands.len() - 1)]);
-            for ((form, between), (a, b)) in
-                forms.iter_mut().zip(between).zip(itertools::iproduct!(0..data, 0..data))
-            {
-                *form += if i == k { self.on_the_diagonal(i, x, [a, b]) - between } else { between * -2.0 };
-            }
+            let at = [i, self.partner(i, step.index)];
+            let blocks = [0, step.operands.len() - 1].map(|nth| step.operand(nth));
+            both.iter_mut().for_each(|forms| self.add(at, std::hint::black_box(blocks), forms));
             step.task.iter().enumerate().try_for_each(|(nth, seal)| seal.check(step.operand(nth)))?;
             if step.index + 1 == self.steps([i]) {
-                return report(Remeasured { forms: std::mem::take(forms), ..Remeasured::default() });
+                let [forms, again] = std::mem::take(both);
+                return if forms == again {
+                    report(Remeasured { forms, ..Remeasured::default() })
+                } else {
+                    Err(Failure::Damaged)
+                };
             }
         }
         Ok(None)

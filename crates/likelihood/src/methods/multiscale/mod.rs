@@ -35,8 +35,8 @@ use crate::request::Product;
 use crate::setup::Setup;
 use crate::tiled::Tiling;
 
-/// From here on the precise forms, at 5 ns for each pair of sites, take longer than a whole attempt.
-const SITES_FOR_DEAR_FORMS: usize = 80_000;
+/// From here on the precise forms, at 10 ns for each pair of sites, take longer than a whole attempt.
+const SITES_FOR_DEAR_FORMS: usize = 40_000;
 
 /// One attempt by this method.
 pub(crate) struct Multiscale {

@@ -6,7 +6,7 @@ use ptg::{Form, Home};
 use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, TwofoldColumn};
 
 use super::band::gathered;
-use crate::check::{Grams, Sums};
+use crate::check::{Grams, Sensitivity, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Failure, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
@@ -141,7 +141,8 @@ impl System for Coarse {
 
     /// Of the coarse matrix only the trace is wanted. The rest is measured on the whole.
     fn measure(&self, _: usize, g: &Dense, x: &Cast, z: &Dense) -> Sums {
-        Sums::of_probes(Grams::default(), g, x, z)
+        let sensitivity = Sensitivity::of_probes(x, self.0.setup.probes.count);
+        Sums { sensitivity, ..Sums::of_probes(Grams::default(), g, x, z) }
     }
 }
 

@@ -14,6 +14,7 @@ use tile::{
 
 use super::columns::{announced, blocks};
 use crate::check::{Parts, Remeasured};
+use crate::faults::{self, Place};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
 use crate::graph::{Class, Failure, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
@@ -74,7 +75,8 @@ impl TaskClass<1> for Retraces {
             let panels = weights.len() / TARGET_PANELS;
             logdet += -2.0 * weights[v / PANEL * (panels + 1)][v % PANEL][v % PANEL].ln() - 1.0;
         }
-        report(Remeasured { retraced: (logdet - patch.sums.by_weights).hi, ..Remeasured::default() })
+        faults::expose(Place::Retraced, std::slice::from_mut(&mut logdet.hi));
+        report(Remeasured { retraced: (logdet - patch.sums.by_weights).hi.abs(), ..Remeasured::default() })
     }
 }
 
