@@ -17,6 +17,8 @@ pub enum Place {
     Moment,
     /// A quad, as a patch keeps it.
     Kept,
+    /// A block's weights, as its regression gives them.
+    Regressed,
     /// A block's share of the log-determinant, as it is added up.
     Trace,
     /// Entries of the matrix, as they are generated for a product.

@@ -232,6 +232,19 @@ fn flip_bits_inside_tasks(victim: &Victim, places: &[Place]) {
     }
 }
 
+/// Any weights will do, since the trace is taken from them, but only while the block's own make a triangle.
+#[test]
+fn so_is_a_wrong_weight_on_either_side_of_the_diagonal() {
+    let (victim, mut stopped) = (usual_victim(), 0);
+    // Of the first target on the second, on itself and on one of the next panel, and of the second on the first.
+    for (at, visit, error) in iproduct!([16, 0, 256, 1], [0, 5], [1e-5, 1e-4, 1e-3, 2.0]) {
+        let spoil = move |nth, weights: &mut [f64]| weights[at] += if nth == visit { error } else { 0.0 };
+        let verdict = victim.run_with(2, Place::Regressed, spoil);
+        stopped += usize::from(victim.is_stopped(verdict, (at, visit, error)));
+    }
+    assert!(stopped > 0, "no weight mattered, so this shows nothing");
+}
+
 /// On a strip most cells are far apart. It has two tiers of spans.
 fn far_victim(model: Model) -> Victim {
     Victim::new(

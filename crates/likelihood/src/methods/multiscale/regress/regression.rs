@@ -1,5 +1,7 @@
 //! Regressing a block on its predictors.
 
+use std::num::Wrapping;
+
 use geometry::SIBLINGS;
 use itertools::Itertools;
 use tile::{
@@ -51,6 +53,16 @@ pub(crate) fn split(double: f64) -> [f32; 2] {
     [leading, (double - f64::from(leading)) as f32]
 }
 
+/// How many weights a block's targets have on later targets. With any, its diagonal would not give the determinant
+/// of `U`, and the check would see that error only by its square.
+fn strays(weights: &[Square], panels: usize) -> u64 {
+    let of_panel = |(t, own): (usize, &[Square])| {
+        let rows = own[t..TARGET_PANELS].as_flattened().iter().enumerate();
+        rows.flat_map(|(row, lanes)| &lanes[..row.min(PANEL)]).filter(|&&weight| weight != 0.0).count() as u64
+    };
+    weights.chunks(panels).enumerate().map(of_panel).sum()
+}
+
 /// Works on the blocks of one patch, one after another.
 pub(crate) struct Regressor<'a> {
     pub(super) nearby: Nearby<'a>,
@@ -79,6 +91,7 @@ impl<'a> Regressor<'a> {
         let panels = self.members.len() / QUADS_IN_PANEL;
         let mut weights = vec![BLANK; TARGET_PANELS * panels];
         self.bordered.weights(&mut weights);
+        faults::expose(Place::Regressed, weights.as_flattened_mut().as_flattened_mut());
         let kept_in = self.round(&mut weights, ROUNDING_SHARE * budget);
         // From the weights and the matrix alone, so that the factorization is not trusted.
         let mut trace = tile::trace_of_form(&weights, self.nearby.quads(), &self.rows);
@@ -86,6 +99,7 @@ impl<'a> Regressor<'a> {
             let read = &row[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)];
             trace.fingerprint += read.iter().map(|&id| self.nearby.balance(id)).sum::<Fingerprint>();
         }
+        trace.fingerprint += Wrapping(strays(&weights, panels));
         let diagonal =
             || (0..TARGETS * QUAD).map(|v| weights[v / PANEL * (panels + 1)][v % PANEL][v % PANEL]);
         let (order, of_pairs) = ((TARGETS * QUAD) as f64, diagonal().tuples().map(|(a, b)| (a * b).ln()));
