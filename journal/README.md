@@ -14,6 +14,8 @@ first from 6,000 sites.
 | [check](check.md) | the two bounds, their proofs, the holes that review found, and the second witness to every entry |
 | [rounding](rounding.md) | its worst case, measuring it where that will not do, and a last attempt in double-double |
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
+| [wavelet-basis](wavelet-basis.md) | a second rotation where noise dominates, and thin layers |
+| [regressions](regressions.md) | single precision, two faults in choosing predictors, and fewer covariances |
 | [far-field](far-field.md) | the product in linear time: two bounds on interpolation, two operators, and the argument against faults |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |

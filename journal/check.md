@@ -141,7 +141,7 @@ trace is taken from the finished weights. Every other number behind the answer n
 | An entry is wrong behind a regression | Its fingerprint must equal that of the node's products, or else of a fresh generation |
 | A square is rotated wrongly | The sum of its columns is rotated too, by other code (Huang and Abraham's checksum) |
 | A square or a quad goes bad in a node's memory, or the wrong one is looked up | Its *balance*, below |
-| The trace is added up wrongly | The regressions' pivots give the same sum. The difference is added to the bound. |
+| The trace is added up wrongly | Its products have checksums, and its last sum is taken twice ([since the pivots are in single](regressions.md#single-precision)). The difference is added to the bound. |
 | A rotation goes bad in the dataset's cache | Each is tested for orthogonality after its use |
 
 The products have since ceased to stand witness to the regressions and the coarse matrix: see [upper-levels](upper-levels.md#faults).

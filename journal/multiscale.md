@@ -56,6 +56,7 @@ choosing did. The choosing shares the factor and the generated entries with the 
   Each round now measures how much of its forecast came true, and candidates that gain next to nothing are dropped.
 - **With a long range every block misses the same thing.** `F` then has a few large eigenvalues, and the check's margin on Argo was
   9 times `|F|^2` where it is usually 1.5. Offering each block some far *landmark* cells cured it, and a second attempt with it.
+  [They have since gone](regressions.md#choosing-predictors).
 - **A lost product of two distant spans passed the check,** 2.2e-7 off. Review found it; see [check](check.md).
 - **Charging rounding in `z` as if it lined up with the data** sent a zero-mean fit of CO2 to the whole factor.
 - **Dealing patches round the gang** left the upper levels' few dear patches on a few nodes: 11.7 s against a mean of 4.2 at
@@ -120,7 +121,5 @@ The whole factor may not fit where this method does, so the optimizer now goes r
 
 ## Not built
 
-- *Regressions in single.* The trace is taken from the finished weights, so it would be sound. But a cell's mean has a thousand times
-  its conditional variance, and by our estimate the rounding would use up the budget. So this method is all in double, and its
-  only other precision is *nothing*.
+- *Regressions in single.* By our estimate the rounding would have used up the budget. They were [built later](regressions.md).
 - *Fifteen probes.* They would halve the products, and need about seven times the accuracy.

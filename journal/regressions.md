@@ -36,7 +36,7 @@ Two faults made a few blocks miss by factors of thousands, while their guess sai
 - **Details offered one quad after another.** I had assumed that the quads of a cell matter less and less. On uneven sites the last one may hold the one site that is next to the block. With extreme clusters `|F|^2` was 3,800 budgets; with all offered at once, 1.0.
 - **A dropped candidate never came back.** But a new predictor brings its own noise, and its neighbours are then needed to take that out. One block on roads missed 300 budgets so.
 
-With those mended, the *landmarks* of [the first design](multiscale.md#what-went-wrong) no longer pay. They last appear in 833cd00. Geometric means over 14 drawn cases of 40,000 sites; time goes as the budget to the power -0.3.
+With those mended, the *landmarks* of [the first design](multiscale.md#what-went-wrong) no longer pay. Commit b786b95 removed them. Geometric means over 14 drawn cases of 40,000 sites; time goes as the budget to the power -0.3.
 
 | | µs a site: finest level, others | `|F|^2` in budgets | Share of the tolerance: mean, worst |
 |---|---|---|---|

@@ -1,8 +1,8 @@
 # The wavelet basis, block by block
 
 **Problem.** A smooth field under a nugget needed more predictors than a regression may have. At 100,000 sites with smoothness 2.5 and a
-5% nugget, every block of the finest level took the full 332 quads, 1,100 µs a site, and still missed its budget ninefold. Roads, boreholes and
-a log-likelihood near zero were two to ten times dearer than the benchmark's cases. Thin slabs failed outright.
+5% nugget, every block of the finest level took the full 332 quads, 1,100 µs a site, and still missed its budget ninefold. Swaths, boreholes and
+a log-likelihood near zero were three to ten times dearer than the benchmark's cases. Thin slabs failed outright.
 
 ## Selection or basis?
 

@@ -12,6 +12,8 @@ const BLOCKS: usize = 48;
 const LEVELS: usize = 3;
 /// The variables in a regression of the benchmark cases, to which the forecast's constants are fitted.
 const USUAL_ORDER: f64 = 540.0;
+/// A mixed block takes as long as another with this many times its variables, since they reach further.
+const MIXED: f64 = 1.5;
 /// A regression's time grows with this power of its variables: a cube to factor them, and a square to choose them.
 pub(super) const POWER: f64 = 2.5;
 
@@ -31,7 +33,8 @@ impl Difficulty {
             let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
             for block in (0..tried).map(|nth| (2 * nth + 1) * blocks / (2 * tried)) {
                 let regression = Regressor::new(matrix, level, &mut workspace).regress(block, budget).ok()?;
-                cost += ((regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
+                let dearer = if matrix.levels()[level].mixings[block].is_some() { MIXED } else { 1.0 };
+                cost += (dearer * (regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
                 unexplained += regression.unexplained * blocks as f64 / tried as f64;
             }
             difficulty.0[level..].fill((cost / tried as f64).powf(POWER.recip()));

@@ -13,7 +13,7 @@ use crate::tiled::Machine;
 use crate::tiled::forecast::{Cost, USUAL_LEGS, sweep_flops};
 
 /// The regressions of a level take as long as this many flops for each of its variables.
-const REGRESSING: f64 = 5.6e6;
+const REGRESSING: f64 = 3.9e6;
 /// Above the finest level, making and auditing their covariances takes as long as this many more, before the halo.
 const EXPANDING: f64 = 0.8e6;
 /// A patch also makes them for a halo of this many variables, which its neighbours make too.
@@ -28,8 +28,8 @@ const UNEVENNESS: f64 = 0.1;
 const SPANS_REACHED: f64 = 66.0;
 /// Between the stages the gang waits as long as these bytes would take, for each doubling.
 const WAITING_BYTES: f64 = 0.64e6;
-/// The columns of the inverse factor, for each site, when they are on the long side.
-const FACTOR_BYTES: f64 = 6_000.0;
+/// The columns of the inverse factor, for each site, when they are on the long side and in single.
+const FACTOR_BYTES: f64 = 3_600.0;
 /// What the far field keeps for a derivative, for each site.
 const DERIVATIVE_BYTES: f64 = 2_000.0;
 /// What the stages' notes take, for each other node.
