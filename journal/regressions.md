@@ -65,11 +65,34 @@ The cause was a candidate whose variance was taken given itself.
 
 ## What it came to
 
-The finest level, 192 blocks of layouts that were not tuned on, the same budget, CPU time. The error is `|F|^2` in budgets, against a run twenty times tighter.
+The finest level, 192 blocks of freshly drawn layouts of 100,000 sites or of the real data, the same budget, CPU time. The error is `|F|^2` in budgets, against a run twenty times tighter.
 
-TABLE
+| | µs a site: before | after | Quads: before, after | Error: before, after |
+|---|---|---|---|---|
+| medium | 32 | 22 | 93, 92 | 0.79, 0.77 |
+| cities | 30 | 22 | 92, 87 | 0.81, 0.71 |
+| strong, tight budget | 64 | 45 | 114, 112 | 0.82, 0.96 |
+| no nugget | 39 | 26 | 104, 103 | 0.82, 0.83 |
+| smoothness 1.5, no nugget | 57 | 49 | 135, 140 | 1.51, 0.84 |
+| smoothness 2.5, nugget 0.001 | 73 | 57 | 145, 148 | 1.63, 0.97 |
+| smoothness 2.5, nugget 0.05 | 1015 | 75 | 321, 78 | 4.42, 1.31 |
+| range 1, log-likelihood near zero | 288 | 220 | 190, 178 | 2.46, 2.53 |
+| raster, smoothness 0.3 | 28 | 17 | 80, 79 | 0.95, 0.99 |
+| raster, smoothness 1.2 | 54 | 33 | 118, 84 | 0.80, 0.85 |
+| roads | 48 | 24 | 93, 50 | 1.96, 0.37 |
+| repeated stations | 15 | 9 | 51, 44 | 0.00, 0.00 |
+| swaths | 161 | 113 | 166, 166 | 1.15, 0.99 |
+| boreholes | 108 | 74 | 126, 119 | 1.57, 2.27 |
+| extreme clusters | 111 | 134 | 96, 70 | 4.44, 0.49 |
+| Argo | 47 | 34 | 94, 94 | 1.02, 1.47 |
+| CO2 | 23 | 14 | 71, 71 | 0.87, 0.71 |
+| Jason-3 | 30 | 25 | 93, 97 | 1.07, 0.71 |
+| NO2 | 48 | 38 | 105, 108 | 1.01, 0.88 |
 
-**The aim was two to three times, and the easy cases got about 1.5.** Generating and rotating covariances is now the largest part, and it is set by how far a regression reaches. Above the finest level the gain is larger, as landmarks were dearest there.
+The median gain is 1.4 times, and the geometric mean 1.6. After this table, the neighbours of mixed predictors came to be followed only from a gain of 1.5 budgets.
+That took another 12 to 28% off the four cases with mixed blocks, for 5 to 37% more error.
+
+**The aim was two to three times, and the easy cases got about 1.5.** Generating and rotating covariances is now the largest part, and it is set by how far a regression reaches. So short a run makes a large halo on both sides. Above the finest level, dropping the landmarks alone saved a third.
 
 ## Not built
 

@@ -32,6 +32,8 @@ const AIM: f64 = 0.5;
 const NEGLIGIBLE: f64 = 0.01;
 /// The neighbours of a predictor that gained less are not looked at. Their covariances are most of the cost.
 const WORTH_FOLLOWING: f64 = 0.3;
+/// The same for a mixed one. Its neighbours are whole blocks, which cost more, and gains fall faster from one to the next.
+const WORTH_FOLLOWING_MIXED: f64 = 1.5;
 /// Nor are the details of its own cell, if it gained less than this.
 const WORTH_REFINING: f64 = 0.05;
 
@@ -132,7 +134,9 @@ impl Selection<'_, '_> {
     fn follow(&mut self, nth: usize, budget: f64) -> f64 {
         let member = self.regressor.members[nth];
         let gain = 2.0 * self.regressor.sketch.gains[nth * QUAD..][..QUAD].iter().sum::<f64>();
-        if member.quad == 0 && gain > WORTH_FOLLOWING * budget {
+        let least =
+            if self.cells.is_mixed(member.cell as usize) { WORTH_FOLLOWING_MIXED } else { WORTH_FOLLOWING };
+        if member.quad == 0 && gain > least * budget {
             self.meet_neighbours(member);
         }
         if gain > WORTH_REFINING * budget {
