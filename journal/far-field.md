@@ -45,7 +45,7 @@ the cheapest by count wins. Varying the planner's three thresholds moved that co
 | Who multiplies a block between two regions | Sites to moments and back, µs a site | All of a product with 64 vectors |
 |---|---|---|
 | one of them, both ways, and it sends the other's half back (5701de4) | 8.3 | 22 to 25 |
-| **each, one way, from moments that the other has made** | 1.9 | 18 to 22 |
+| **each, one way, from moments that the other has made** | 1.9 | 19 to 22 |
 
 *Wrong guess:* that generating each entry once was what mattered. With 64 vectors an entry is an eighth of its own cost, and the first design took
 the moments of each site 3.7 times. The second generates nearly half of the entries twice, which costs the one-vector product about 1 µs, and has no sums to send back.
@@ -60,15 +60,15 @@ operator, with error `R`, takes all the vectors, and a *fine* one, with error `E
 - **The data.** Let `n_i` be the sum of the norms of the blocks of `E` that site `i` is in. Then `|x'Ey|^2 <= sum(n x^2) sum(n y^2)`. The error in `z`
   is at most `|U|_2 max(n) |x|`.
 - **Rounded entries.** One entry between nodes is shared by many sites, so its worst case is charged: its error times the 1-norms of the weights on both
-  sides. That error includes what rounding the nodes' places can do. Moments cancel, so the sum is about `12,000 e |x|^2`, where every entry gives `0.6 n e |x|^2`.
+  sides. That error includes what rounding the nodes' places can do. Moments cancel, so the sum is about `20,000 e |x|^2`, where every entry gives `0.6 n e |x|^2`.
 - **The chance of a wrong answer** gains one tail, of `exp(-38)`, for `|UU'|`. The other margins hold only if the matrix does not depend on the probes.
   So the tolerances are chosen from the data's `x` alone.
 
-The tolerances are forecasts, and only steer. The bound is added up from the pairs that were used. On 21 cases of 50,000 sites with a nugget, the far field's
-terms came to 0.02 to 0.14 of the tolerance in all but one. The regressions' budget leaves them that share.
+The tolerances are forecasts, and only steer. The bound is added up from the pairs that were used. On 19 cases of 50,000 sites with a nugget, the far field's
+terms for interpolation came to 0.02 to 0.15 of the tolerance in all but one, where the fine tolerance had met a floor that is now lower. The regressions' budget leaves them that share.
 
 *Wrong guess:* that a bound on `|UU'|` was a detail. With no nugget, `|UU'|` belongs to the closest two sites, and the rounding of the nodes' entries times that
-was 0.85 of the tolerance, whatever the orders. Three changes took it to 0.03: 62 probes for the overlaps (a margin of 8.6, not 37), the spectral norm of `R`, and
+was 0.85 of the tolerance, whatever the orders. Three changes took it to 0.014: 62 probes for the overlaps (a margin of 8.6, not 37), the spectral norm of `R`, and
 bounding rounded entries through the 1-norms of the regressions. Where the far field is still what fails, the next attempt takes every entry.
 
 ## Faults
@@ -104,6 +104,9 @@ then rounded the town to the size of the leaf, alike in both operators: an error
 - `farfield/tests/bound.rs` holds drawn pairs of boxes against their bounds, on the plane, in thin slabs, at the poles and across the date line.
 - `farfield/tests/product.rs` holds whole products against every entry. On 1,000 drawn cases of 13,000 to 14,000 sites, in ten layouts, the worst error was 0.045
   of its bound.
+  Once, at 800,000 sites in cities, `x'Ex` was 8.5e-11 under a bound of 6.2e-5 (`farfield/examples/product.rs`).
+- Against [exact values by Fourier transform](exact.md), rings, a lon/lat grid and repeated stations of 100,000 sites were off by 4e-12 to 1.2e-11, under
+  bounds of about 1.3e-9. Rings of 800,000 were off by 3.1e-11 under 2.7e-9, at the second attempt: the first missed by 6%, and a quarter of its bound was the far field's.
 - `likelihood/tests/multiscale_tampering.rs` damages a tile of each class, loses and doubles steps, flips bits in entries, weights and values, and scales or loses
   whole panels. `schedules.rs` loses nodes and demands the same bits.
 
@@ -119,10 +122,16 @@ then rounded the town to the size of the leaf, alike in both operators: an error
 | the globe | 31 (3,700) | 19 (10,000) |
 | a slab 0.003 thick | 86 (12,400) | 60 (34,600) |
 
-The aim was 10 to 15 for both together, with 30 probes. This misses it by about two, and by more for small nuggets, where the rough tolerance falls to 1e-9 and
+With 32 vectors the first figure is 13. At 800,000 sites in cities the one-vector product took 7.6 µs and 5,000 entries a site, so it is linear. On 16 nodes
+the regions send each other 4.6 copies of the vectors. With a gradient by four parameters, at 100,000 sites and side by side, all the products took
+a quarter of what they did by every entry.
+
+The aim was 10 to 15 for both together, with 30 probes. That takes 22, and with today's 62 probes 30. It is missed by more for small nuggets, where the rough tolerance falls to 1e-9 and
 below. The rough product is bound by its arithmetic, at about 60 Gflop/s. A solid cube interpolates nothing at these sizes, and the count sends it to every entry.
 
 ## Not built
+
+The figures here are estimates.
 
 - *Single precision for the probes.* The rounding of `Sigma X` would be about 1e-4 a site after `U'`, and `Fg` itself is 4e-5.
 - *Measuring `R` instead of bounding it.* Its true norm is 30 to 1,000 times below the bound. But seven probes through the fine operator need a margin of 200, and
@@ -130,4 +139,5 @@ below. The rough product is bound by its arithmetic, at about 60 Gflop/s. A soli
 - *One matrix for each offset on a regular grid of boxes,* compressed by SVD. It might save two thirds, but every node would spend about 60 ms an evaluation making them.
 - *The whole factor's check.* It is of first order, so all its vectors would need the fine tolerance. That check is 15 to 30% of a method which now serves small
   datasets, solid clouds and matrices so ill-conditioned that rounding decides. The far field gains nothing on the first two. It takes every entry.
+- *A finer bound on what rounding the nodes does,* from the slope between the two boxes' distances. This one was tried, and gained 1%.
 - *Nodes in double-double.* When the worst case of rounded entries is too large, the forms are [measured again](rounding.md) from every entry, in quadratic time.
