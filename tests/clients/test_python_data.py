@@ -10,7 +10,9 @@ import numpy as np
 import pandas as pd
 import pytest
 import rasterio
+import test_models as models
 import xarray
+from dense_models import Dense
 
 POINT = cholla.Parameters(1.5, 20_000, 0.5, 0.2)
 UTM = "EPSG:25832"
@@ -176,3 +178,28 @@ def test_a_saved_or_pickled_fit_predicts_in_a_session_of_its_own(fit, points, cl
     expected = fit.predict({"east": [45e4], "north": [565e4], "soil": ["sand"], "height": [0.5]}).mean[0]
     means = json.loads(run(sys.executable, "-c", session, PYTHONPATH="clients/python/src"))
     assert means == pytest.approx([expected] * 3, abs=1e-6)
+
+
+def test_noise_replicates_and_times_reach_the_cluster(tmp_path):
+    rng = np.random.default_rng(5)
+    features = ("noise", "replicate", "anisotropic", "spacetime")
+    table, parameters, _ = models.draw(rng, features, "region", 310)
+    table, parameters = table.assign(time=rng.integers(9, size=310)), parameters | {"time_range": 3.0}
+    table, new = models.observe(rng, table[:300], parameters), table[300:]
+    dense = Dense(table, parameters, new)
+
+    def dressed(rows):
+        return rows.assign(time=pd.Timestamp("2005-01-01") + pd.to_timedelta(rows.time, "D"), day=rows.day.map("run {}".format))
+
+    options = {"covariance": "anisotropic,spacetime", "noise": "noise", "replicate": "day"}
+    model = cholla.Model(dressed(table), intercept=False, **options)
+    assert model.loglik(parameters) == pytest.approx(float(dense.loglik), rel=1e-8)
+    new = dressed(new).drop(columns="noise")
+    assert model.predict(parameters, new).mean == pytest.approx(dense.means.astype(float), rel=1e-6)
+    with pytest.raises(cholla.InvalidInput, match="no replicate"):
+        model.predict(parameters, new.assign(day="other"))
+
+    fit = model.fit(fixed={name: parameters[name] for name in ("smoothness", "nugget")})
+    fit.save(tmp_path / "fit.zip")
+    assert fit.loglik > dense.loglik
+    assert cholla.load(tmp_path / "fit.zip").model.loglik(fit.parameters) == pytest.approx(fit.loglik, rel=2e-8)

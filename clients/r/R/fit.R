@@ -28,7 +28,11 @@
 #'   the log-likelihood to 1e-8. Prediction and `precision = "double"` always use the whole Cholesky factor.
 #' @param product How the multiscale method's check multiplies by the covariance matrix, `"far_field"` or
 #'   `"every_entry"`; by default the cheaper. The latter interpolates nothing, and takes time quadratic in the sites.
-#' @param covariance The field's covariance, by a name that `cholla covariances` lists at the shell.
+#' @param covariance The field's covariance, by a name that `cholla covariances` lists at the shell, or several
+#'   as in `c("nested", "anisotropic")`.
+#' @param noise A known error variance for each row, which is added to the nugget, as in `~ sd^2`.
+#' @param replicate Rows that differ in this, as in `~ day`, are independent and share the parameters.
+#' @param time What a `"spacetime"` covariance takes lags in; by default `~ time`. Dates are counted in days.
 #' @param cluster See [cholla_connect()].
 #' @param progress Show how the work advances.
 #' @return An object of class `cholla`, with [methods][summary.cholla] and a [predict()][predict.cholla] method. It
@@ -42,8 +46,8 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
-                   product = NULL) {
-  model <- new_model(formula, data, coords, geographic, reml, crs)
+                   product = NULL, noise = NULL, replicate = NULL, time = NULL) {
+  model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise))
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   optimize <- list(
@@ -53,7 +57,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),
     level = level, test = some_parameters(test, covariance), product = as_product(product)
   )
-  fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = optimize))
+  fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = c(optimize, mark_fields(model))))
   fit <- follow(cluster, fit, progress)
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   mean <- estimates(fit[["coefficients"]], model$labels)

@@ -20,11 +20,12 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' @export
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
-                              covariance = "matern", crs = NULL, product = NULL) {
+                              covariance = "matern", crs = NULL, product = NULL, noise = NULL, replicate = NULL,
+                              time = NULL) {
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
-  model <- new_model(formula, data, coords, geographic, reml, crs)
+  model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise))
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   series <- open_series(cluster, upload(cluster, model))
@@ -32,10 +33,10 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
     points <- as_points(parameters, covariance)
     inside <- which(strict | in_domain(points, covariance))
     requests <- lapply(inside, function(row) {
-      list(
+      c(mark_fields(model), list(
         covariance = covariance$name, parameters = as.list(points[row, ]), mean = model[["mean"]],
         precision = precision, method = method, product = product, gradient = gradient
-      )
+      ))
     })
     value <- function(evaluation) {
       singular <- isTRUE(evaluation[["error"]]$code %in% c("not_positive_definite", "inaccurate"))

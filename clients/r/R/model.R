@@ -2,10 +2,13 @@
 RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
-new_model <- function(formula, data, coords, geographic, reml, crs) {
+new_model <- function(formula, data, coords, geographic, reml, crs, marks) {
   located <- locate(as_source(data), coords, geographic, crs)
   sites <- located$sites
-  frame <- do.call(stats::model.frame, list(formula, located$data, sites = sites, drop.unused.levels = TRUE))
+  marked <- read_marks(marks, located$data)
+  replicates <- unique(as.character(stats::na.omit(marked[["replicate"]])))
+  marked <- mark_matrix(marked, replicates)
+  frame <- do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE))
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete")
   response <- stats::model.response(frame)
@@ -15,11 +18,13 @@ new_model <- function(formula, data, coords, geographic, reml, crs) {
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added,
-    sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame
+    sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
+    marks = marks, replicates = replicates
   )
-  model$columns <- c(cluster_columns(model, model$sites, design), list(value = as.vector(response - offset_of(frame))))
+  values <- list(value = as.vector(response - offset_of(frame)))
+  model$columns <- c(cluster_columns(model, model$sites, frame[["(marks)"]], design), values)
   if (ncol(design)) {
-    covariates <- setdiff(names(model$columns)[-seq_len(ncol(sites))], "value")
+    covariates <- setdiff(names(model$columns)[-seq_len(ncol(sites) + length(marks))], "value")
     model$mean <- list(intercept = attr(terms, "intercept") == 1, covariates = I(covariates), reml = reml)
   }
   model
@@ -87,12 +92,12 @@ offset_of <- function(frame) {
   if (is.null(offset)) numeric(nrow(frame)) else offset
 }
 
-cluster_columns <- function(model, sites, design) {
+cluster_columns <- function(model, sites, marked, design) {
   covariates <- design[, attr(design, "assign") != 0, drop = FALSE]
   labels <- trimws(colnames(covariates))
   axes <- if (model$geographic) c("lon", "lat") else c("x", "y", "z")[seq_len(ncol(sites))]
-  columns <- cbind(sites, covariates)
-  labels <- c(axes, ifelse(tolower(labels) %in% RESERVED, paste0("(", labels, ")"), labels))
+  columns <- cbind(sites, marked, covariates)
+  labels <- c(axes, colnames(marked), ifelse(tolower(labels) %in% c(RESERVED, colnames(marked)), paste0("(", labels, ")"), labels))
   stats::setNames(lapply(seq_along(labels), function(column) unname(columns[, column])), make.unique(labels))
 }
 

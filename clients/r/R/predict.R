@@ -70,7 +70,8 @@ new_sites <- function(model, source) {
   frame <- stats::model.frame(terms, data, na.action = stats::na.pass, xlev = model$xlevels)
   stats::.checkMFClasses(attr(terms, "dataClasses"), frame)
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
-  list(sites = sites, columns = cluster_columns(model, sites, design), offset = offset_of(frame))
+  marked <- mark_matrix(read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data), model$replicates)
+  list(sites = sites, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
 }
 
 krige <- function(fit, columns, precision, cluster, progress) {
@@ -81,10 +82,10 @@ krige <- function(fit, columns, precision, cluster, progress) {
   count_gaps(rows - length(complete), rows, "predicted as NA")
   at_once <- min(SITES_A_PREDICTION, NUMBERS_A_PREDICTION %/% length(columns))
   requests <- lapply(unname(split(complete, (seq_along(complete) - 1) %/% at_once)), function(rows) {
-    list(
+    c(mark_fields(model), list(
       covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = model[["mean"]],
       precision = precision, predict = lapply(columns, function(column) I(column[rows]))
-    )
+    ))
   })
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   series <- open_series(cluster, upload(cluster, model))

@@ -24,7 +24,10 @@ cholla(
   intervals = NULL,
   level = 0.95,
   test = NULL,
-  product = NULL
+  product = NULL,
+  noise = NULL,
+  replicate = NULL,
+  time = NULL
 )
 }
 \arguments{
@@ -55,10 +58,8 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 \item{method}{What to try first, \code{"cholesky"} or \code{"multiscale"}; by default the latter for a large dataset. Both keep
 the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always use the whole Cholesky factor.}
 
-\item{product}{How the multiscale method's check multiplies by the covariance matrix, \code{"far_field"} or
-\code{"every_entry"}; by default the cheaper. The latter interpolates nothing, and takes time quadratic in the sites.}
-
-\item{covariance}{The field's covariance, by a name that \verb{cholla covariances} lists at the shell.}
+\item{covariance}{The field's covariance, by a name that \verb{cholla covariances} lists at the shell, or several
+as in \code{c("nested", "anisotropic")}.}
 
 \item{crs}{The coordinate system of \code{coords}, such as \code{"EPSG:25832"}. Maps are written with it, and new sites in
 another are projected into it. Points and rasters bring their own.}
@@ -70,6 +71,15 @@ fit's \code{intervals} has a row for each, with \code{NA} for an end that was no
 
 \item{test}{A hypothesis to test by the likelihood ratio, as in \code{c(smoothness = 0.5)}. The fit's \code{test} is then an
 \code{htest}.}
+
+\item{product}{How the multiscale method's check multiplies by the covariance matrix, \code{"far_field"} or
+\code{"every_entry"}; by default the cheaper. The latter interpolates nothing, and takes time quadratic in the sites.}
+
+\item{noise}{A known error variance for each row, which is added to the nugget, as in \code{~ sd^2}.}
+
+\item{replicate}{Rows that differ in this, as in \code{~ day}, are independent and share the parameters.}
+
+\item{time}{What a \code{"spacetime"} covariance takes lags in; by default \code{~ time}. Dates are counted in days.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It

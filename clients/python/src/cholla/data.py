@@ -8,6 +8,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from .errors import InvalidInput
+from .marks import Marks
 from .sites import EUCLIDEAN, GEOGRAPHIC, Axes
 from .sources import Source
 from .table import complete_rows, numeric, require
@@ -21,11 +22,14 @@ class Data:
     """The complete rows of the columns that a model uses.
 
     Attributes:
-        frame: The columns of the value and the mean, as they were given.
+        frame: The columns of the value, the mean and the marks, as they were given.
         covariates: The names of the mean's terms but the intercept.
     """
 
-    def __init__(self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula) -> None:
+    def __init__(
+        self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula, marks: Marks
+    ) -> None:
+        self.marks = marks
         self.frame, self.sites, self.axes, self.terms = frame, numeric(sites), axes, terms
         self.values = terms.learn(frame)
         self.covariates = list(terms.design(frame).columns)
@@ -33,10 +37,12 @@ class Data:
     @property
     def sent_covariates(self) -> list[str]:
         names = (str(name).strip() for name in self.covariates)
-        return [f"({name})" if name.lower() in RESERVED else name for name in names]
+        reserved = RESERVED if self.marks.time is None else RESERVED | {"time"}
+        return [f"({name})" if name.lower() in reserved else name for name in names]
 
     def csv(self) -> bytes:
-        return self._columns(self.sites, self.frame).assign(value=self.values.to_numpy()).to_csv(index=False).encode()
+        columns = self._columns(self.sites, self.frame, of_new_sites=False)
+        return columns.assign(value=self.values.to_numpy()).to_csv(index=False).encode()
 
     def new_sites(self, source: Source) -> tuple[pd.DataFrame, NDArray[np.bool_]]:
         """The cluster's columns for the complete rows, and which rows those are."""
@@ -47,14 +53,15 @@ class Data:
         own = [name for name in sites.columns if name in self.frame and self.frame[name].equals(self.sites[name])]
         frame = require(
             source.frame.assign(**{name: sites[name] for name in own if source.sites is not None}),
-            self.terms.predictors,
+            [*self.terms.predictors, *self.marks.columns(of_new_sites=True).values()],
         )
         complete = complete_rows([sites, frame], "are predicted as NaN")
-        return self._columns(numeric(sites[complete]), frame[complete]), complete
+        return self._columns(numeric(sites[complete]), frame[complete], of_new_sites=True), complete
 
-    def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame) -> pd.DataFrame:
-        numbers = np.column_stack([sites, self.terms.design(frame)])
-        return pd.DataFrame(numbers, columns=[*self.axes.sent, *self.sent_covariates])
+    def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
+        marks = self.marks.sent(frame, self.frame, of_new_sites=of_new_sites)
+        numbers = np.column_stack([sites, marks, self.terms.design(frame)])
+        return pd.DataFrame(numbers, columns=[*self.axes.sent, *marks.columns, *self.sent_covariates])
 
 
 def choose_terms(source: Source, value: str | None, covariates: Sequence[str], intercept: bool) -> Columns | Formula:
@@ -70,12 +77,12 @@ def choose_terms(source: Source, value: str | None, covariates: Sequence[str], i
     return Columns(value, [covariates] if isinstance(covariates, str) else covariates, intercept)
 
 
-def prepare(source: Source, terms: Columns | Formula, drop_missing: bool, **axes: Any) -> Data:
+def prepare(source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, **axes: Any) -> Data:
     """`axes` are the names, `geographic` and `crs` that the user gave."""
-    frame = require(source.frame, terms.response + terms.predictors)
+    frame = require(source.frame, [*terms.response, *terms.predictors, *marks.columns().values()])
     found = Axes.find(source, **axes, others=list(frame.columns))
     is_geometry = axes["names"] is None and source.sites is not None
     sites = source.sites if is_geometry and source.sites is not None else require(source.frame, found.names)
     # A raster's empty cells are no mistake.
     complete = complete_rows([frame, sites], "are dropped" if drop_missing or source.raster else None)
-    return Data(frame[complete], sites[complete], found, terms)
+    return Data(frame[complete], sites[complete], found, terms, marks)

@@ -18,6 +18,7 @@ from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point
 from .data import Data, choose_terms, prepare
 from .fit import Fit
+from .marks import Marks
 from .placement import Placement, Ticket
 from .prediction import Prediction
 from .records import Estimates, Evaluation, Information, Method, Precision, Product
@@ -61,7 +62,10 @@ class Model:
             sites in another are projected into it.
         drop_missing: Leave out the rows with gaps, with a warning that counts them, instead of refusing them.
         geographic: Whether they are longitude and latitude in degrees; by default, if they are so named.
-        covariance: The field's, by a name that `cholla covariances` lists.
+        covariance: The field's, by a name that `cholla covariances` lists, or several as in "nested,anisotropic".
+        noise: A column with a known error variance for each row, which is added to the nugget.
+        replicate: A column of labels. Rows that differ in it are independent, and share the parameters.
+        time: The column that a "spacetime" covariance reads, by default `time`. Dates are counted in days.
         covariates: Columns of the mean, which may include coordinates. One that is not numeric is a factor.
         intercept: Without it and without covariates, the mean is zero.
         reml: Use the restricted likelihood.
@@ -83,6 +87,9 @@ class Model:
         crs: Any = None,
         drop_missing: bool = False,
         covariance: str = "matern",
+        noise: str | None = None,
+        replicate: str | None = None,
+        time: str | None = None,
         covariates: Sequence[str] = (),
         intercept: bool = True,
         reml: bool = False,
@@ -93,7 +100,10 @@ class Model:
     ) -> None:
         source = sources.read(data)
         terms = choose_terms(source, value, covariates, intercept)
-        prepared = prepare(source, terms, drop_missing, names=coordinates, geographic=geographic, crs=crs)
+        if time is not None and "spacetime" not in covariance:
+            raise errors.InvalidInput('only covariance="spacetime" reads times; add that, or drop `time`')
+        marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise)
+        prepared = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
         cluster = cluster or default_cluster()
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}")
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
@@ -274,6 +284,7 @@ class Model:
     ) -> str:
         """Starts a fit that goes on without this session, and returns its id for `wait`."""
         optimize = self._mean | {
+            **self._data.marks.fields,
             "covariance": self.covariance.name,
             "fixed": {name: float(value) for name, value in (fixed or {}).items()},
             "start": {name: float(value) for name, value in (start or {}).items()},
@@ -381,6 +392,7 @@ class Model:
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
         point = {"covariance": self.covariance.name, "parameters": self.covariance.parameters(parameters)._asdict()}
+        point |= self._data.marks.fields
         return {**point, "precision": precision, "method": self.method, "product": self.product, **self._mean}
 
 

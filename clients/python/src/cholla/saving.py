@@ -12,6 +12,7 @@ from .cluster import Cluster
 from .data import Data, choose_terms
 from .errors import InvalidInput
 from .fit import Fit
+from .marks import Marks
 from .model import Model, Spec
 from .sites import Axes
 from .sources import Source
@@ -22,6 +23,7 @@ FORMAT = 1
 def save(fit: Fit, path: str | PathLike[str]) -> None:
     data = fit.model._data
     described = {"format": FORMAT, "fit": fit._json, "model": asdict(fit.model._spec), "axes": asdict(data.axes)}
+    described["marks"] = asdict(data.marks)
     # Parquet wants text for the names of columns, and pandas does not.
     described["columns"] = list(data.frame.columns)
     tables = {"data.parquet": data.frame.rename(columns=str), "sites.parquet": data.sites.rename(columns=str)}
@@ -47,5 +49,6 @@ def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
         raise InvalidInput(f"{path} was written by a later version of cholla; upgrade this one")
     spec, axes = Spec(**described["model"]), Axes(**described["axes"] | {"names": tuple(described["axes"]["names"])})
     frame, sites = frame.set_axis(described["columns"], axis=1), sites.set_axis(list(axes.names), axis=1)
-    data = Data(frame, sites, axes, choose_terms(Source(frame), spec.value, spec.covariates, spec.intercept))
+    terms = choose_terms(Source(frame), spec.value, spec.covariates, spec.intercept)
+    data = Data(frame, sites, axes, terms, Marks(**described.get("marks", {})))
     return Fit(Model._assemble(data, spec, cluster), described["fit"], None)

@@ -1,0 +1,45 @@
+"""What a row may have besides its site, its value and its covariates."""
+
+from dataclasses import asdict, dataclass
+
+import pandas as pd
+
+from .errors import InvalidInput
+from .table import numeric
+
+# The cluster's names for the columns.
+SENT = {"time": "time", "replicate": "(replicate)", "noise": "(noise)"}
+
+
+@dataclass(frozen=True)
+class Marks:
+    """The user's names for the columns with times, replicates and known error variances, if the model has them."""
+
+    time: str | None = None
+    replicate: str | None = None
+    noise: str | None = None
+
+    def columns(self, *, of_new_sites: bool = False) -> dict[str, str]:
+        """By role. New sites have no known noise, as what is predicted is the field."""
+        given = {role: name for role, name in asdict(self).items() if name is not None}
+        return {role: name for role, name in given.items() if not (of_new_sites and role == "noise")}
+
+    @property
+    def fields(self) -> dict[str, str]:
+        """Of a request."""
+        return {role: SENT[role] for role in self.columns() if role != "time"}
+
+    def sent(self, rows: pd.DataFrame, data: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
+        """The cluster's columns for some rows. Dates become days, and replicates are numbered as in the `data`."""
+        columns = {}
+        for role, name in self.columns(of_new_sites=of_new_sites).items():
+            column = rows[name]
+            if role == "replicate":
+                numbers = pd.Index(data[name].unique()).get_indexer(pd.Index(column))
+                if (numbers < 0).any():
+                    raise InvalidInput(f"the data has no replicate {column[numbers < 0].iloc[0]!r} in {name!r}")
+                column = pd.Series(numbers, rows.index)
+            elif role == "time" and pd.api.types.is_datetime64_any_dtype(column):
+                column = (column - data[name].min()) / pd.Timedelta(days=1)
+            columns[SENT[role]] = numeric(column.to_frame(name))[name].to_numpy()
+        return pd.DataFrame(columns, range(len(rows)))
