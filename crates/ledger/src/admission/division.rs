@@ -51,14 +51,18 @@ pub fn shares(fits: &[(OwnerId, Want)], nodes: usize) -> Vec<Share> {
     shares
 }
 
-/// Max-min fairness in whole nodes, among the nodes that each can use efficiently. Each node that is then left goes
-/// to whoever has the most work for each node, and can still gain from it.
+/// Max-min fairness in whole nodes, among the nodes that each can use efficiently. The nodes that do not divide evenly
+/// go one each to the quickest evaluations, where a node ends the most of them. Nodes that nobody can use efficiently go
+/// to whoever has the most work for each node, and can still gain from one more.
 fn divide(wants: &[Want], nodes: usize) -> Vec<usize> {
     let level = water_level(wants.iter().map(|want| want.efficient).collect(), nodes);
     let mut shares = Vec::from_iter(wants.iter().map(|want| want.efficient.min(level).max(1)));
+    let mut quickest = Vec::from_iter((0..wants.len()).filter(|&i| shares[i] < wants[i].efficient));
+    quickest.sort_by_key(|&i| wants[i].work);
+    quickest.truncate(nodes.saturating_sub(shares.iter().sum()));
+    quickest.into_iter().for_each(|i| shares[i] += 1);
     let bid = |i: usize, share: usize| {
-        let Want { efficient, useful, work } = wants[i];
-        (share < useful).then_some((share < efficient, work / share as u64, Reverse(share), Reverse(i)))
+        (share < wants[i].useful).then_some((wants[i].work / share as u64, Reverse(share), Reverse(i)))
     };
     let mut bids: BinaryHeap<_> = shares.iter().enumerate().filter_map(|(i, &share)| bid(i, share)).collect();
     for _ in shares.iter().sum()..nodes {

@@ -66,11 +66,11 @@ fn a_lone_evaluation_is_as_wide_as_is_useful() {
 }
 
 #[test]
-fn twelve_fits_have_nodes_to_themselves_and_the_largest_get_the_spare_ones() {
-    let seconds = |fit| [5, 5, 16, 5, 5, 7, 5, 5, 7, 5, 5, 5][fit as usize];
+fn twelve_fits_have_nodes_to_themselves_and_the_quickest_get_the_spare_ones() {
+    let seconds = |fit| [9, 9, 3, 9, 9, 7, 9, 9, 7, 5, 9, 16][fit as usize];
     let twelve = || (0..12).map(|fit| sized(fit, seconds(fit), 8, 24)).collect();
     assert_eq!(widths(nodes(24), twelve()), [2; 12]);
-    assert_eq!(widths(nodes(16), twelve()), [1, 1, 3, 1, 1, 2, 1, 1, 2, 1, 1, 1]);
+    assert_eq!(widths(nodes(16), twelve()), [1, 1, 2, 1, 1, 2, 1, 1, 2, 2, 1, 1]);
     assert_eq!(widths(nodes(4), twelve()), [1; 12]);
 }
 
