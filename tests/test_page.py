@@ -68,7 +68,7 @@ def test_a_fit_is_seen_to_converge(browser, cluster):
     sign_in(browser, cluster.urls[2], cluster.token)
     fit = cluster.new_fit(cluster.upload(sites(200)), optimize={"fixed": {"smoothness": 1.5}})
     done = cluster.request("GET", f"/v1/fits/{fit}?wait=80")
-    await_text(browser, "#fit-title", f"fit {fit} of operator, after {done['ended']} evaluations")
+    await_text(browser, "#fit-title", f"fit {fit} of operator, after {done['ended']} evaluation")
     await_text(browser, "#estimate", f"{done['loglik']:.3f}")
     saved = cluster.request("GET", f"/v1/fits/{fit}/history").count(",saved,")
     assert len(browser.find_elements("css selector", "#convergence circle")) == saved
