@@ -36,15 +36,26 @@ pub struct Share {
     pub of_owner: usize,
 }
 
-/// A share for each fit, given its owner and what it wants. No share is less than one node.
-pub fn shares(fits: &[(OwnerId, Want)], nodes: usize) -> Vec<Share> {
+/// A fit that is to have a share.
+pub struct Claimant {
+    pub owner: OwnerId,
+    pub want: Want,
+    /// The nodes that its evaluation needs for its memory. It will take them whatever its share is, so they come out of
+    /// those of its owner's other fits.
+    pub least: usize,
+}
+
+/// A share for each fit. No share is less than one node.
+pub fn shares(fits: &[Claimant], nodes: usize) -> Vec<Share> {
     let mut by_owner = BTreeMap::<OwnerId, Vec<usize>>::new();
-    fits.iter().enumerate().for_each(|(fit, &(owner, _))| by_owner.entry(owner).or_default().push(fit));
-    let wants = |own: &[usize]| Vec::from_iter(own.iter().map(|&fit| fits[fit].1));
-    let totals = Vec::from_iter(by_owner.values().map(|own| Want::total(wants(own))));
+    fits.iter().enumerate().for_each(|(nth, fit)| by_owner.entry(fit.owner).or_default().push(nth));
+    let totals =
+        Vec::from_iter(by_owner.values().map(|own| Want::total(own.iter().map(|&fit| fits[fit].want))));
     let mut shares = vec![Share::default(); fits.len()];
-    for (own, of_owner) in by_owner.values().zip(divide(&totals, nodes)) {
-        for (&fit, of_fit) in own.iter().zip(divide(&wants(own), of_owner)) {
+    for (own, of_owner) in by_owner.values().zip(divide(&totals, &vec![1; totals.len()], nodes)) {
+        let (wants, least): (Vec<_>, Vec<_>) =
+            own.iter().map(|&fit| (fits[fit].want, fits[fit].least)).unzip();
+        for (&fit, of_fit) in own.iter().zip(divide(&wants, &least, of_owner)) {
             shares[fit] = Share { of_fit, of_owner };
         }
     }
@@ -54,10 +65,14 @@ pub fn shares(fits: &[(OwnerId, Want)], nodes: usize) -> Vec<Share> {
 /// Max-min fairness in whole nodes, among the nodes that each can use efficiently. The nodes that do not divide evenly
 /// go one each to the quickest evaluations, where a node ends the most of them. Nodes that nobody can use efficiently go
 /// to whoever has the most work for each node, and can still gain from one more.
-fn divide(wants: &[Want], nodes: usize) -> Vec<usize> {
-    let level = water_level(wants.iter().map(|want| want.efficient).collect(), nodes);
-    let mut shares = Vec::from_iter(wants.iter().map(|want| want.efficient.min(level).max(1)));
-    let mut quickest = Vec::from_iter((0..wants.len()).filter(|&i| shares[i] < wants[i].efficient));
+fn divide(wants: &[Want], least: &[usize], nodes: usize) -> Vec<usize> {
+    let at = |level: usize| {
+        wants.iter().zip(least).map(move |(want, &least)| want.efficient.min(level).max(least))
+    };
+    let level = Vec::from_iter(1..=nodes).partition_point(|&level| at(level).sum::<usize>() <= nodes);
+    let mut shares = Vec::from_iter(at(level));
+    let mut quickest =
+        Vec::from_iter((0..wants.len()).filter(|&i| shares[i] == level && level < wants[i].efficient));
     quickest.sort_by_key(|&i| wants[i].work);
     quickest.truncate(nodes.saturating_sub(shares.iter().sum()));
     quickest.into_iter().for_each(|i| shares[i] += 1);
@@ -71,18 +86,4 @@ fn divide(wants: &[Want], nodes: usize) -> Vec<usize> {
         bids.extend(bid(i, shares[i]));
     }
     shares
-}
-
-/// The most that everyone can have, if those who want less take only that.
-fn water_level(mut wants: Vec<usize>, nodes: usize) -> usize {
-    wants.sort_unstable();
-    let mut left = nodes;
-    for (served, &want) in wants.iter().enumerate() {
-        let level = left / (wants.len() - served);
-        if want > level {
-            return level;
-        }
-        left -= want;
-    }
-    nodes
 }

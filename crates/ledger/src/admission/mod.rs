@@ -147,7 +147,12 @@ pub fn admit(mut nodes: Vec<Node>, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decis
     }
     // Slow nodes are in nobody's share. They are used when that is faster than doing without them.
     let sound = nodes.iter().filter(|node| node.speed == 1.0).count();
-    let shares = division::shares(&Vec::from_iter(queues.iter().map(|it| (it.owner, it.want))), sound);
+    let claimant = |queue: &Queue| {
+        let job = queue.jobs.front().or(queue.running.first().map(|running| &running.job));
+        let least = job.and_then(|job| capacities.widths(&job.demand)).map_or(1, |widths| widths.roomy);
+        division::Claimant { owner: queue.owner, want: queue.want, least }
+    };
+    let shares = division::shares(&Vec::from_iter(queues.iter().map(claimant)), sound);
     let claim = |(queue, share): (Queue, Share)| Claim {
         held: queue.running.iter().map(|it| it.width).sum(),
         queue,

@@ -75,6 +75,13 @@ fn twelve_fits_have_nodes_to_themselves_and_the_quickest_get_the_spare_ones() {
 }
 
 #[test]
+fn nodes_that_a_fit_needs_for_its_memory_are_not_also_given_to_others() {
+    let mut fits = Vec::from_iter((0..4).map(|fit| sized(fit, 5, 8, 24)));
+    fits[3].jobs[0].demand.bytes = 8 * GIB;
+    assert_eq!(widths(nodes(6), fits), [1, 1, 1, 3]);
+}
+
+#[test]
 fn nodes_that_would_mostly_wait_in_one_gang_go_to_another() {
     assert_eq!(widths(nodes(100), vec![sized(1, 2, 8, 40), sized(2, 200, 120, 300)]), [8, 92]);
     assert_eq!(widths(nodes(100), vec![sized(1, 2, 8, 40)]), [40]);

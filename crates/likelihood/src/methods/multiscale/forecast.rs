@@ -29,7 +29,9 @@ const SPANS_REACHED: f64 = 66.0;
 /// Between the stages the gang waits as long as these bytes would take, for each doubling.
 const WAITING_BYTES: f64 = 0.64e6;
 /// The columns of the inverse factor, for each site, when they are on the long side and in single.
-const FACTOR_BYTES: f64 = 3_600.0;
+const FACTOR_BYTES: f64 = 3_000.0;
+/// Copies of the vectors that are kept besides the product's: by patches with their halos, by spans, and as residuals.
+const COPIES: f64 = 5.0;
 /// What the far field keeps for a derivative, for each site.
 const DERIVATIVE_BYTES: f64 = 2_000.0;
 /// What the stages' notes take, for each other node.
@@ -50,7 +52,7 @@ pub(crate) fn cost(
     let (n, copy, coarse) = (shape.n as f64, vector_bytes(shape, vectors), &shape.tiling);
     // A wider gang has more products, but the copy on each node more than allows for them.
     let products = product.kept * copy;
-    let shared = FACTOR_BYTES * difficulty.0[0] * n + 10.0 * copy + products + 16.0 * coarse.entries();
+    let shared = FACTOR_BYTES * difficulty.0[0] * n + COPIES * copy + products + 16.0 * coarse.entries();
     let remembered = Matrix::bytes(shape) as f64;
     Cost {
         seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
@@ -58,7 +60,7 @@ pub(crate) fn cost(
         bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors, &product),
         bytes: shared * denser,
         // The node has set aside the workspaces of any further workers.
-        bytes_per_node: 2.0 * copy + remembered + (WORKSPACE_BYTES as f64).min(40e3 * n),
+        bytes_per_node: copy + remembered + (WORKSPACE_BYTES as f64).min(40e3 * n),
     }
 }
 
