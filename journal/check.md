@@ -206,7 +206,7 @@ steps, and flips bits in the eight places above. `tests/multiscale.rs` and `test
 `F + A`, with `A = U'EU`, where `U` is the inverse factor. Let `m` bound the eigenvalues of what they see.
 
 **How much `U` magnifies.** No eigenvalue of `Sigma` is below the nugget, so those of `UU'` are at most `P = (1 + m) / (nugget - n e)`. For the part
-`C` of `U` that is a Cholesky factor, `|CC'|` is at most 18.5 times the root mean square of `Cg . Ch`, as for `|A|` in the check of second order; and at most `P`
+`C` of `U` that is a Cholesky factor, `|CC'|` is at most 18.5 times the root mean square of `Cg . Ch`, or less with more than 30 probes, as for `|A|` in the check of second order; and at most `P`
 times the root of its order. For a regression's column, take the quads in groups with the same `s` sites under them, and let `N` be the sum of `sqrt(s)` times the
 Euclidean norm of each group's weights. Then `N` bounds the 1-norm of its weights on the sites. With
 
@@ -221,4 +221,29 @@ rounded, come to `sqrt(k) |B|`. So the error is at most `(k + sqrt(k)) u |B|`, w
 Later rotations keep its norm. That adds 40 `u` to `e` for each level, and 76 more if it is mixed. The sums of a column's trace itself round `k` times on the way
 from any term, and no covariance exceeds the product of two deviations. So they add `k u` times the square of the weights' sizes, each times its variable's deviation.
 
-**The quadratic for
+**The quadratic form.** For any `x`, with the exact residual `z = U' (Sigma x - v)`,
+
+    v' inv(Sigma) v = 2 v'x - x' Sigma x + z' inv(I + F) z
+
+The computed `z` is within `d = (its measured error) + e |x|_1 sqrt(S)` of that, which moves the last term by at most `(2 |z| d + d^2) / (1 - m - |A|)`. The first
+two are computed as `v'x - w'z`, which is off by at most `e |x|_1^2`, plus the measured error in `z` times `|w|`. The [far field](far-field.md) has a smaller
+bound in place of `|x|_1`. When the form is measured again, both of those give way to `2^-68 |x|_1^2`. All this is bilinear, so it holds between the values and the
+mean's terms too, and the coefficients and REML follow as in `mean-model.md`.
+
+**Kriging.** A new site's covariances `c` are rounded too, which moves `W = U'c` by at most `e sqrt(S)`. So the variance needs only `|A|`, and the mean is off by
+at most `e |x|_1 + |W| d` more.
+
+**When the trace is measured,** the probes give `H = G'AG`. Then `|A|` is at most 18.5 times the root mean square of `H` off its diagonal, and the mean of the diagonal is
+within `3.83 |A|` of `tr A`, by Laurent and Massart's inequality. That mean is charged, not corrected for. With the bound on `|CC'|` these are four more tails of
+`exp(-28.3)`, so an attempt has eight at most, or 4.1e-12.
+
+**Sums.** `v'x` and the final sum are in double-double. Any other sum of `k` terms is charged `k u` times their sizes. The squared pivots add up to no more than the trace,
+which limits how much of their logarithms can cancel.
+
+**Not proved.** The sweeps' own rounding is not bounded in advance. For the data it is measured, by the asymmetry. For the probes it is part of what they measure as `F`,
+but it is not linear in them, so the margins are not a theorem for that part.
+
+## The cost of the first check
+
+About 30% of the CPU at 16,000 sites and more above, half of it generating `Sigma` twice over. `real-mix.md` has an idea for
+using only the lower half.
