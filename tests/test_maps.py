@@ -1,9 +1,11 @@
 """Large maps and leave-one-out, against dense solutions."""
 
+import dense_models
 import maps
 import numpy as np
 import pandas as pd
 import pytest
+import test_models
 from cluster import Cluster, Refused, refusal, wait_until
 from regression import BOTH, PARAMETERS, draw, open_fit, sites
 
@@ -32,6 +34,22 @@ def test_a_map_and_leave_one_out_are_within_their_bounds(cluster, table, dense, 
     assert len(found) == len(new) and evaluation["report"]["method"] == options["method"]
     agree(evaluation, found[::20], dense.predict(new[::20]))
     agree(*maps.run(cluster, fit, PARAMETERS, mean=BOTH, nodes=3, **options), dense.leave_one_out())
+
+
+@pytest.mark.parametrize("index", range(6))
+def test_the_richer_models(cluster, index):
+    rng, features = np.random.default_rng(index), (*test_models.MODELS[:5], test_models.FEATURES)[index]
+    table, parameters, fields = test_models.draw(rng, features, ["plane", "region", "space"][index % 3], 3800)
+    table, new, fields = test_models.observe(rng, table[:800], parameters), table[800:], fields | {"method": "multiscale"}
+    fit, dense = open_fit(cluster, table), dense_models.Dense(table, parameters, new[::30])
+    inverse, sill = np.linalg.inv(dense.sigma.astype(float)), float(dense.sigma.max())
+    own_errors = np.full((2, 1), 1e-10) * [[sill**0.5], [sill]]
+    evaluation, found = maps.run(cluster, fit, parameters, new, draws=200, **fields)
+    agree(evaluation, found[::30], (dense.means.astype(float), dense.variances.astype(float), *own_errors))
+    squares = found.filter(like="draw").sub(found["mean"], axis=0).pow(2).div(found["variance"] + 1e-8 * sill, axis=0)
+    assert squares[found["variance"] > 1e-6 * sill].mean(axis=None) == pytest.approx(1, abs=0.1)
+    values, variance = table["value"].to_numpy(), 1 / np.diag(inverse)
+    agree(*maps.run(cluster, fit, parameters, **fields), (values - inverse @ values * variance, variance, *own_errors))
 
 
 def test_listed_sites_are_answered_in_the_evaluation(cluster, table, dense):

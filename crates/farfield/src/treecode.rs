@@ -70,6 +70,7 @@ impl Grid {
 /// One product under way.
 struct Walk<'a> {
     treecode: &'a Treecode,
+    bound: Option<&'a ErrorBound>,
     sources: Sources<'a>,
     targets: &'a Sites,
     /// Callers with different turns make the moments in different orders, and so seldom wait for each other.
@@ -105,7 +106,9 @@ impl Treecode {
     /// `targets` must be the same in every call.
     pub fn multiply(&self, sources: Sources, targets: &Sites, part: Half, turn: usize) -> (Vec<f64>, f64) {
         let mut y = vec![0.0; part.count() * sources.width];
-        let walk = Walk { treecode: self, sources, targets, turn };
+        // A frame has only three axes.
+        let bound = self.bound.as_ref().filter(|_| !self.sites.has_fourth() && !targets.has_fourth());
+        let walk = Walk { treecode: self, bound, sources, targets, turn };
         let squares = walk.descend(part, vec![Half::whole(self.sites.len())], &mut y);
         (y, squares.sqrt())
     }
@@ -154,10 +157,11 @@ impl Walk<'_> {
     }
 
     fn take(&self, target: &Grid, source: Half, taken: &mut Taken) {
-        let (Treecode { bound, sites, covariance, .. }, count) = (self.treecode, source.count() as f64);
+        let (Treecode { sites, covariance, .. }, bound, count) =
+            (self.treecode, self.bound, source.count() as f64);
         let (grid, tolerance) = (self.grid(source), self.sources.tolerance / count.sqrt());
         let gap = grid.frame.gap(&target.frame);
-        let largest = bound.as_ref().map_or(f64::INFINITY, |bound| bound.largest(gap));
+        let largest = bound.map_or(f64::INFINITY, |bound| bound.largest(gap));
         if largest <= tolerance {
             taken.squares += count * largest * largest;
             return;
@@ -177,8 +181,7 @@ impl Walk<'_> {
             let sums = terms as f64 * f64::EPSILON / 2.0 * covariance.at_squared_distance(0.0);
             let gain: f64 = [grid, target].iter().map(|it| it.orders.map_or(1.0, lebesgue)).product();
             let with_nodes = [grid, target].into_iter().filter(|it| it.orders.is_some()).map(|it| &it.frame);
-            let misplaced =
-                bound.as_ref().filter(|_| !is_direct).map_or(0.0, |it| it.misplacement(with_nodes, gap));
+            let misplaced = bound.filter(|_| !is_direct).map_or(0.0, |it| it.misplacement(with_nodes, gap));
             taken.squares += count * (error + gain * (self.sources.entry_error + misplaced + sums)).powi(2);
             taken.boxes.push((source, grid.orders));
         } else if source.count() > LEAF && (target.orders.is_none() || grid.longest() > target.longest()) {

@@ -84,7 +84,16 @@ impl Evaluation {
             }
         };
         let setting = setting(&attempt, &setup, &*factor, targets.as_deref());
-        let mapping = || Arc::new(Mapping::new(problem, setup.clone(), setting, gang.nodes, targets.clone()));
+        let mapping = || {
+            Arc::new(Mapping::new(
+                problem,
+                setup.clone(),
+                setting,
+                gang.nodes,
+                targets.clone(),
+                attempt.request.draws,
+            ))
+        };
         let mapping = attempt.maps().then(mapping);
         let targets = targets.filter(|_| mapping.is_none());
         let kriging = targets.clone().filter(|_| !matches!(layout, Layout::Extended(_))).map(|targets| {

@@ -103,7 +103,7 @@ impl<'a> Forecast<'a> {
             ),
         };
         let cost = if targets > swept {
-            with_map(cost, [self.n, targets, vectors], nodes, self.machine)
+            with_map(cost, [self.n, targets, vectors, request.draws.count], nodes, self.machine)
         } else {
             cost
         };

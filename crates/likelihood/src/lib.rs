@@ -48,7 +48,7 @@ pub use policy::{Answer, Attempt, Refusal, Verdict};
 pub use problem::Problem;
 pub use queries::{Coefficients, Gradient, MAX_NEW_SITES, Prediction};
 pub use report::{Reason, Report, Retry, Updates};
-pub use request::{Method, Mode, Places, Product, Request};
+pub use request::{Draws, Method, Mode, Places, Product, Request};
 pub use tiled::{Machine, Tiling};
 #[cfg(feature = "testing")]
 pub use tiled::{cholesky::Task as CholeskyTask, kernels::Update};

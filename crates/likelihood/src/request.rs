@@ -51,6 +51,15 @@ pub enum Places {
     LeftOut,
 }
 
+/// Joint draws of the field at the new sites, given the data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draws {
+    /// How many, which may be none.
+    pub count: usize,
+    /// The same seed gives the same draws.
+    pub seed: u64,
+}
+
 /// One evaluation, as submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -76,6 +85,8 @@ pub struct Request {
     pub predict: Option<Arc<Columns>>,
     /// Whether to predict elsewhere instead.
     pub places: Places,
+    /// What to draw at the new sites.
+    pub draws: Draws,
     /// The parameters to differentiate by, as places in the model.
     pub gradient: Vec<usize>,
 }
@@ -96,6 +107,7 @@ impl Request {
             restricted: false,
             predict: None,
             places: Places::Listed,
+            draws: Draws::default(),
             gradient: Vec::new(),
         }
     }
@@ -115,6 +127,11 @@ impl Request {
         let time = self.model.has(Extension::Spacetime).then(|| TIME.into());
         let beside = time.into_iter().chain(self.marks.replicate.clone()).collect();
         [dataset.axes(), beside, self.mean.covariates.clone()].concat()
+    }
+
+    /// Whether its predictions, if any, are only means and variances at a few listed sites.
+    pub fn predicts_little(&self) -> bool {
+        self.places == Places::Listed && self.draws.count == 0
     }
 
     /// How many predictions are asked for, if the data has `n` sites.

@@ -85,6 +85,12 @@ pub struct NewEvaluation {
     /// Or predict each measurement from all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leave_one_out: bool,
+    /// Also draw the field at the new sites this many times, jointly and given the data.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draws: Option<usize>,
+    /// The same seed gives the same draws; 0 unless given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seed: Option<u64>,
     /// Also find the gradient and Fisher's information.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient: Option<GradientBy>,
@@ -117,6 +123,8 @@ impl NewEvaluation {
             predict: None,
             predict_at: None,
             leave_one_out: false,
+            draws: None,
+            seed: None,
             gradient: None,
             noise,
             replicate,

@@ -111,10 +111,13 @@ pub struct Prediction {
     /// that of the measurement already.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub variance: Vec<f64>,
-    /// Unless the sites were listed in `predict`, those two are columns of a CSV file instead. This is its id among
+    /// With `predict_at`, `leave_one_out` or `draws`, those two are columns of a CSV file instead. This is its id among
     /// your datasets, for `GET /v1/datasets/{id}/content`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<String>,
+    /// For a client that has read that file: the draws at each site in turn, which are its further columns.
+    #[serde(skip)]
+    pub draws: Vec<f64>,
     /// No mean is further than this from the exact one.
     pub mean_error_bound: f64,
     /// No variance is further than this from the exact one.

@@ -13,8 +13,12 @@ use crate::api::Error;
 pub struct Destination(PathBuf);
 
 impl Destination {
-    /// Fails at once if the path cannot be written, so that no computation is wasted.
-    pub fn new(path: &Path) -> Result<Self, Error> {
+    /// Fails at once if the path is given and cannot be written, so that no computation is wasted.
+    pub fn of(path: &Option<PathBuf>) -> Result<Option<Self>, Error> {
+        path.as_deref().map(Self::new).transpose()
+    }
+
+    fn new(path: &Path) -> Result<Self, Error> {
         // Through a link, it is the file that is replaced.
         let destination = Self(path.canonicalize().unwrap_or_else(|_| path.into()));
         let tried = match destination.is_special() {

@@ -126,7 +126,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
                 true => "km".into(),
                 false => format!("units of {}", data.axis_names().join(", ")),
             };
-            let reading = Reading { columns: options.columns, terms, dropped: data.dropped };
+            let reading = Reading { columns: options.columns, terms, dropped: data.rows.dropped() };
             conclude(&Concluded { fit: &fit, data: Some(reading), range_unit: Some(range_unit) }, output)
         }
         Err(error) if session.is_remote() => Err(Failure::of(&fit, error)),

@@ -12,13 +12,16 @@ mod given;
 mod local;
 mod loglik;
 mod model;
+mod normal;
 mod output;
+mod picture;
 mod plan;
 mod predict;
 mod progress;
 mod quota;
 mod session;
 mod simulate;
+mod validate;
 
 use std::io::Write;
 use std::os::unix::process::CommandExt;
@@ -37,6 +40,7 @@ Examples:
   cholla simulate --case medium --sites 5000 --output data.csv
   cholla fit data.csv --json > fit.json
   cholla predict data.csv --fit fit.json --grid 100 --out map.csv --map map.png
+  cholla validate data.csv --fit fit.json --sheet sheet.png
   cholla loglik data.csv --variance 1 --range 0.1 --smoothness 0.5 --nugget 0.05 --nodes 4
   cholla up --nodes 4 --dir cluster";
 
@@ -60,6 +64,8 @@ enum Command {
     Loglik(loglik::Options),
     /// Krige at new sites or on a grid, to CSV and as a map
     Predict(predict::Options),
+    /// Score a model on measurements that are left out: each alone, or in folds
+    Validate(validate::Options),
     /// Forecast the time, traffic and memory of one evaluation
     Plan(plan::Options),
     /// Write a dataset drawn from the model
@@ -135,6 +141,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Fit(options) => block_on(fit::run(options, output)),
         Command::Loglik(options) => block_on(loglik::run(options, output)),
         Command::Predict(options) => block_on(predict::run(options, output)),
+        Command::Validate(options) => block_on(validate::run(options, output)),
         Command::Plan(options) => Ok(plan::run(&options, output)?),
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),
         Command::Covariances => {

@@ -271,7 +271,7 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     }
     if let Verdict::Answer(answer) = &mut verdict
         && let Some(prediction) = &mut answer.prediction
-        && records::attempt(&assigned.attempt).is_some_and(|it| it.request().places != Places::Listed)
+        && records::attempt(&assigned.attempt).is_some_and(|it| !it.request().predicts_little())
     {
         let rows = Arc::new(prediction.take_rows());
         let Some(file) = persevere(&node, run, || maps::store(&node, &assigned, rows.clone())).await else {

@@ -44,14 +44,16 @@ pub async fn store(node: &Node, run: &Run, prediction: Arc<Prediction>) -> Resul
     let owner = node.ledger.fit(&reader(run), run.fit, Duration::ZERO).await?.owner;
     let (mut draft, rows) = (node.datasets.draft(), prediction.mean.len());
     let write = move || -> std::io::Result<Verified> {
-        let mut text = String::from("mean,variance\n");
-        for (mean, variance) in prediction.mean.iter().zip(&prediction.variance) {
-            _ = writeln!(text, "{mean:?},{variance:?}");
+        let (mut text, count) = (String::from("mean,variance"), prediction.draws.len() / rows);
+        text.extend((1..=count).map(|nth| format!(",draw{nth}")));
+        for (row, (mean, variance)) in prediction.mean.iter().zip(&prediction.variance).enumerate() {
+            _ = write!(text, "\n{mean:?},{variance:?}");
+            prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
             if text.len() > PART_BYTES {
                 draft.append(std::mem::take(&mut text).as_bytes())?;
             }
         }
-        draft.append(text.as_bytes())?;
+        draft.append((text + "\n").as_bytes())?;
         Ok(draft.finish())
     };
     let full =

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use geometry::{Columns, Marks, TIME};
 use ledger::{DatasetId, Demand, Submission};
 use likelihood::{
-    Attempt, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request, Verdict,
+    Attempt, Draws, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request, Verdict,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ use crate::api::{self, Code, Estimates, Mean, NewEvaluation, Precision};
 const LARGEST_TILE: usize = 4096;
 /// Bounds the bookkeeping that a request can cause by asking for tiny tiles.
 const MOST_TILES_ACROSS: usize = 4096;
+/// These bound a result's file to about a gigabyte, and a batch's tile to what one frame can carry.
+const MOST_DRAWN: usize = 50_000_000;
+const MOST_DRAWS: usize = 10_000;
 /// A gang is widened beyond this parallel efficiency only with nodes that nobody else can use better.
 const LEAST_EFFICIENCY: f64 = 0.5;
 
@@ -175,6 +178,8 @@ pub fn submission(
         (None, None, true) => Places::LeftOut,
         _ => return Err(api::invalid("give only one of `predict`, `predict_at` and `leave_one_out`")),
     };
+    let draws = Draws { count: request.draws.unwrap_or(0), seed: request.seed.unwrap_or(0) };
+    check_draws(draws, predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())))?;
     let product = request.product.map(Product::from);
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
     let first = Attempt::first(
@@ -190,6 +195,7 @@ pub fn submission(
             restricted,
             predict,
             places,
+            draws,
             gradient,
         },
         n,
@@ -202,6 +208,16 @@ pub fn submission(
         new_sites,
     };
     Ok(Submission { request: encode(&asked), attempt, demand, nodes, seq: None })
+}
+
+fn check_draws(Draws { count, .. }: Draws, new_sites: Option<usize>) -> Result<(), api::Error> {
+    match new_sites.map(|sites| (sites, MOST_DRAWS.min(MOST_DRAWN / sites))) {
+        None if count > 0 => Err(api::invalid("`draws` needs new sites, in `predict` or `predict_at`")),
+        Some((sites, most)) if count > most => Err(api::invalid(format!(
+            "one evaluation makes at most {most} draws at {sites} sites; ask for fewer, and again with another seed"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Drops the columns that can be of no use. What is missing shows when the dataset is read.
@@ -263,10 +279,11 @@ fn saved(answer: likelihood::Answer, Apart { trace, map }: Apart) -> Saved {
     let logdet_information = coefficients.as_ref().and_then(|it| it.logdet_information);
     let coefficients = coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance));
     let prediction = prediction.map(|it| {
-        let likelihood::Prediction { mean, variance, mean_error_bound, variance_error_bound } = it;
+        let likelihood::Prediction { mean, variance, draws, mean_error_bound, variance_error_bound } = it;
         api::Prediction {
             mean,
             variance,
+            draws,
             file: map.map(|id| id.to_string()),
             mean_error_bound,
             variance_error_bound,

@@ -12,7 +12,7 @@
 //! A [`Search`] does no I/O, and what it asks for depends only on its first model and on what it has been told, on
 //! any CPU. So a node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
 
-mod chi_squared;
+pub mod chi_squared;
 mod ending;
 mod intervals;
 mod quadratic;

@@ -1,11 +1,13 @@
 //! Seeded data sets drawn from the model, the benchmark cases among them.
 
 mod field;
+mod joint;
 mod layout;
 
 use std::io::{self, BufWriter, Write};
 
 use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
+pub use joint::joint_draws;
 pub use layout::{Case, Layout, UnknownName};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};

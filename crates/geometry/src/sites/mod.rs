@@ -48,7 +48,7 @@ impl Sites {
     }
 
     /// Sites that a [`Metric`](crate::Metric) has placed, with that [blur](Self::blur).
-    pub(crate) fn from_placed(points: impl Iterator<Item = [Twofold; 4]>, blur: f64) -> Self {
+    pub fn from_placed(points: impl Iterator<Item = [Twofold; 4]>, blur: f64) -> Self {
         let mut fourth = Vec::new();
         let sites = Self::from_precise_points(points.map(|[x, y, z, last]| {
             fourth.push(last);

@@ -29,6 +29,7 @@ pub(crate) struct Regressed<'a> {
 }
 
 /// A prediction in the units of the scaled matrix. The variance is never below the true one.
+#[derive(Clone, Copy)]
 pub(crate) struct Estimate {
     pub mean: f64,
     pub variance: f64,

@@ -13,7 +13,7 @@ use crate::methods::multiscale::Shape;
 use crate::methods::{extended, whole};
 use crate::problem::Problem;
 use crate::report::Retry;
-use crate::request::{Method, Mode, Places, Request};
+use crate::request::{Method, Mode, Request};
 use crate::setup::Setup;
 use crate::tiled::{Arithmetic, Tiling};
 
@@ -89,7 +89,7 @@ impl Attempt {
         }
     }
 
-    /// With the rows of the dataset that the request [names](Places::Stored).
+    /// With the rows of the dataset that the request [names](crate::Places::Stored).
     pub fn with_new_sites(mut self, columns: Arc<Columns>) -> Self {
         self.request.predict = Some(columns);
         self
@@ -97,8 +97,7 @@ impl Attempt {
 
     /// Whether it predicts by sweeps with the whole factor. That is the more accurate way, but suits only a few sites.
     pub(crate) fn sweeps_new_sites(&self) -> bool {
-        let Request { predict, places, .. } = &self.request;
-        self.method == Method::Cholesky && *places == Places::Listed && predict.is_some()
+        self.method == Method::Cholesky && self.request.predicts_little() && self.request.predict.is_some()
     }
 
     /// Whether it predicts by [regressions](crate::queries::map) instead.

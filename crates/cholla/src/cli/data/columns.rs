@@ -1,10 +1,12 @@
 //! How the user's columns become those that the cluster reads: renamed, without gaps, and with factors expanded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use covariance::MAX_COVARIATES;
 use geometry::{CellProblem, DataError, Table};
 
+use super::File;
 use crate::api::{Error, invalid};
 
 /// A covariate under one of these names would be read as something else.
@@ -149,6 +151,21 @@ impl Rows {
             Some(report) if rows.kept.is_empty() => Err(invalid(format!("no row is complete. {report}"))),
             _ => Ok(rows),
         }
+    }
+
+    /// The number in the file of one of them.
+    pub fn number(&self, index: usize) -> usize {
+        self.kept[index]
+    }
+
+    /// Their cells in any column of the file.
+    pub fn texts(&self, path: &Path, name: &str) -> Result<Vec<String>, Error> {
+        let (name, mut texts) = (name.trim(), Vec::new());
+        self.visit(&File::open(path)?.csv(&[name])?, &[Column::renamed(name, name)], |_, table, places| {
+            texts.push(table.text(places[0]).into_owned());
+            Ok(())
+        })?;
+        Ok(texts)
     }
 
     pub fn dropped(&self) -> usize {

@@ -10,7 +10,8 @@ use covariance::{Extension, Model};
 use geometry::{Columns, Dataset, MarkedSites, Marks, TIME, Table};
 use serde::{Deserialize, Serialize};
 
-use self::columns::{Column, Rows, holds_only_text};
+pub use self::columns::Rows;
+use self::columns::{Column, holds_only_text};
 use self::parquet::{Parquet, is_parquet};
 use super::output::note;
 use super::{invalid, read};
@@ -74,8 +75,8 @@ pub struct Data {
     pub marks: Marks,
     /// The sites, with all that the model reads of their rows.
     pub marked: MarkedSites,
-    /// Rows that were left out for their gaps.
-    pub dropped: usize,
+    /// Those of the user's file that have no gaps.
+    pub rows: Rows,
     axes: Vec<Column>,
     /// The time and the replicate, which new sites need too.
     beside: Vec<Column>,
@@ -138,13 +139,13 @@ impl Data {
             dataset,
             marks,
             marked,
-            dropped: rows.dropped(),
+            rows,
             axes,
             beside,
             terms,
             drop_missing: options.drop_missing,
         };
-        data.dataset.columns(&data.covariates()).map_err(|error| rows.locate(error, &columns))?;
+        data.dataset.columns(&data.covariates()).map_err(|error| data.rows.locate(error, &columns))?;
         Ok(data)
     }
 
@@ -158,8 +159,15 @@ impl Data {
         self.axes.iter().map(|axis| axis.source.clone()).collect()
     }
 
+    /// Every column that the model reads, under the cluster's names.
+    pub fn table(&self) -> Result<Columns, Error> {
+        let columns = self.axes.iter().chain(&self.beside).chain(&self.terms).flat_map(Column::names);
+        let names = Vec::from_iter(columns.chain(self.marks.noise.clone()).chain(["value".into()]));
+        Columns::from_csv(&self.csv, &names).map_err(invalid)
+    }
+
     /// New sites, from a file with the same coordinates and covariates.
-    pub fn new_sites(&self, path: &Path) -> Result<Columns, Error> {
+    pub fn new_sites(&self, path: &Path) -> Result<(Columns, Rows), Error> {
         let (file, columns) = (File::open(path)?, [&self.axes[..], &self.beside, &self.terms].concat());
         let csv = file.csv(&Vec::from_iter(columns.iter().map(|column| &*column.source)))?;
         let rows = Rows::find(&csv, &columns, self.drop_missing)?;
@@ -167,7 +175,7 @@ impl Data {
         let names = Vec::from_iter(columns.iter().flat_map(Column::names));
         let sites = Columns::from_csv(&rows.write(&csv, &columns)?, &names);
         let sites = sites.and_then(|sites| self.dataset.locate(&sites).map(|_| sites));
-        sites.map_err(|error| rows.locate(error, &columns))
+        Ok((sites.map_err(|error| rows.locate(error, &columns))?, rows))
     }
 
     /// New sites from their first two coordinates alone. Fails with the name of any other column that they need.

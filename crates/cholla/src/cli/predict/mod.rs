@@ -1,22 +1,27 @@
 //! `cholla predict`: kriging at new sites, as one evaluation.
 
-mod map;
 mod places;
+mod regions;
 pub mod request;
 
-use std::io::{BufWriter, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 
-use covariance::Model;
 use serde::Serialize;
 
 use self::places::Places;
+use self::regions::{Region, Regions};
+use self::request::Predictor;
 use super::destination::Destination;
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
+use super::picture::{self, Ground, Map};
 use super::session::{ClusterOptions, Interrupts, Session};
-use super::{cannot, invalid};
-use crate::api::{self, Error, NewEvaluation, Parameters, Prediction};
+use super::{cannot, invalid, normal};
+use crate::api::{self, NewEvaluation, Parameters, Prediction};
+
+/// Unless told otherwise, a region's standard error is from this many draws, and so is good to 5%.
+const DRAWS_FOR_REGIONS: usize = 200;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -28,7 +33,7 @@ pub struct Options {
     #[command(flatten, next_help_heading = "The prediction")]
     places: places::Options,
 
-    /// Write the coordinates, mean and variance here [default: standard output, without --map or --json]
+    /// Write the coordinates, mean and variance here [default: standard output, without --map, --regions or --json]
     #[arg(long, short, alias = "output", value_name = "FILE")]
     out: Option<PathBuf>,
 
@@ -36,16 +41,51 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     map: Option<PathBuf>,
 
-    /// The arithmetic; double gives tighter bounds on the variances
-    #[arg(long, value_enum, default_value_t)]
-    precision: api::Precision,
+    /// Add the columns lower and upper
+    #[arg(long, value_enum, value_name = "FOR")]
+    interval: Option<Interval>,
 
-    /// What to try first [default: multiscale for a large dataset]
-    #[arg(long, value_enum)]
-    method: Option<api::Method>,
+    /// The probability of that interval
+    #[arg(long, default_value_t = 0.95, value_parser = normal::level, requires = "interval")]
+    level: f64,
+
+    /// Add the column exceedance: the chance that the field is above this
+    #[arg(long, value_name = "VALUE")]
+    limit: Option<f64>,
+
+    /// Add the columns draw1 to drawK: joint draws of the field, given the data
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u16).range(1..))]
+    draws: Option<u16>,
+
+    /// The same seed gives the same draws [default: a random one]
+    #[arg(long)]
+    seed: Option<u64>,
+
+    /// Copy these columns of the new sites
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', conflicts_with = "grid")]
+    keep: Vec<String>,
+
+    /// Average the field over the new sites that agree in this column; standard errors are from 200 draws, or --draws
+    #[arg(long, value_name = "COLUMN", conflicts_with = "grid")]
+    regions: Option<String>,
+
+    /// Weigh those sites by this column: their population, say
+    #[arg(long, value_name = "COLUMN", requires = "regions")]
+    weights: Option<String>,
+
+    #[command(flatten)]
+    how: request::Options,
 
     #[command(flatten)]
     cluster: ClusterOptions,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Interval {
+    /// For the field itself
+    Field,
+    /// For a new measurement, which has the nugget too
+    Measurement,
 }
 
 /// What `--json` prints.
@@ -57,10 +97,18 @@ struct Summary {
     sites: usize,
     mean_error_bound: f64,
     variance_error_bound: f64,
-    /// Unless it went to a file.
+    /// Of the draws, if there were any.
     #[serde(skip_serializing_if = "Option::is_none")]
-    prediction: Option<Prediction>,
+    seed: Option<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    regions: Vec<Region>,
+    /// The bounds and the columns by name, unless those went to a file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prediction: Option<serde_json::Map<String, serde_json::Value>>,
 }
+
+/// A column of the result, and its name.
+type Column = (String, Vec<f64>);
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let Given { data, model, mean } = options.given.load()?;
@@ -68,64 +116,149 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     if options.map.is_some() && places.axes.len() > 2 {
         return Err(invalid("a map needs sites in a plane or on the sphere; drop --map").into());
     }
-    let [out, map] =
-        [&options.out, &options.map].map(|path| path.as_deref().map(Destination::new).transpose());
-    let (out, map) = (out?, map?);
+    let (mut kept, mut regions) = (Vec::new(), None);
+    if let Some((path, rows)) = &places.file {
+        kept = options.keep.iter().map(|name| rows.texts(path, name)).collect::<Result<_, _>>()?;
+        let read = |labels| Regions::read(path, rows, labels, options.weights.as_deref());
+        regions = options.regions.as_deref().map(read).transpose()?;
+    }
+    let (out, map) = (Destination::of(&options.out)?, Destination::of(&options.map)?);
+    let draws = options.draws.map(usize::from).or(regions.as_ref().map(|_| DRAWS_FOR_REGIONS));
+    let seed = draws.map(|_| options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
 
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
-    let fit = session.open_fit(&mut interrupts, None).await?.id;
-    let request = NewEvaluation {
-        method: options.method,
-        ..NewEvaluation::new(&model, data.marks.clone(), mean, options.precision)
+    let request = NewEvaluation { draws, seed, ..options.how.request(&model, &data, mean) };
+    let mut predictor = Predictor::new(request, session.dataset.id.clone());
+    let outcome =
+        session.attend(&mut interrupts, async |client| predictor.at(client, &places.columns).await).await;
+    predictor.tidy(&mut session, outcome.is_err()).await;
+    let (all, _) = outcome?;
+
+    let columns = options.columns(&all, model.nugget());
+    let write = |file: &mut dyn Write| write_csv(file, &places, &columns, (&options.keep, &kept));
+    out.map_or(Ok(()), |out| out.write(write))?;
+    map.map_or(Ok(()), |map| map.write(|file| draw(file, &places, &all)))?;
+    let Prediction { mean_error_bound, variance_error_bound, .. } = all;
+    let mut summary = Summary {
+        covariance: api::covariance_of(&model),
+        parameters: (&model).into(),
+        sites: all.mean.len(),
+        mean_error_bound,
+        variance_error_bound,
+        seed,
+        regions: regions.map_or(Vec::new(), |regions| regions.summarize(&all, options.limit)),
+        prediction: None,
     };
-    let krige = async |client: &mut _| {
-        let request = request::at(client, &places.columns, request).await?;
-        request::predict(client, &fit, request).await
-    };
-    let outcome = session.attend(&mut interrupts, krige).await;
-    if outcome.is_err() {
-        session.withdraw(&fit).await;
+    match (output, &options.out, &options.map) {
+        (Output::Text, None, None) if summary.regions.is_empty() => {
+            output::note(readable(&summary, &all));
+            return Ok(write(&mut io::stdout()).map_err(cannot("write the predictions"))?);
+        }
+        (Output::Json, None, _) => {
+            let bounds =
+                [("mean_error_bound", mean_error_bound), ("variance_error_bound", variance_error_bound)];
+            let bounds = bounds.map(|(name, bound)| (name.into(), bound.into()));
+            summary.prediction =
+                Some(columns.into_iter().map(|(name, it)| (name, it.into())).chain(bounds).collect());
+        }
+        _ => {}
     }
-    let all = outcome?;
-    out.map_or(Ok(()), |out| out.write(|file| write_csv(file, &places, &all)))?;
-    map.map_or(Ok(()), |map| map.write(|file| map::draw(file, &places, &all)))?;
-    Ok(options.present(&model, &places, all, output)?)
+    output.result(&summary, |summary| readable(summary, &all));
+    Ok(())
 }
 
 impl Options {
-    fn present(&self, model: &Model, places: &Places, all: Prediction, output: Output) -> Result<(), Error> {
-        let Prediction { mean_error_bound, variance_error_bound, .. } = all;
-        let (sites, (low, high)) = (all.mean.len(), places::extent(&all.mean));
-        let text = format!(
-            "Predicted at {}: means from {} to {}\n\
-             Errors of computation are at most {mean_error_bound:.1e} in a mean and {variance_error_bound:.1e} in a variance",
-            count(sites as u64, "site"),
-            figure(low),
-            figure(high)
-        );
-        if let (Output::Text, None, None) = (output, &self.out, &self.map) {
-            output::note(text);
-            return write_csv(std::io::stdout(), places, &all).map_err(cannot("write the predictions"));
+    fn columns(&self, all: &Prediction, nugget: f64) -> Vec<Column> {
+        let column = |name: &str, of: &dyn Fn(f64, f64) -> f64| {
+            (
+                name.into(),
+                all.mean.iter().zip(&all.variance).map(|(&mean, &variance)| of(mean, variance)).collect(),
+            )
+        };
+        let mut columns = vec![column("mean", &|mean, _| mean), column("variance", &|_, variance| variance)];
+        if let Some(interval) = self.interval {
+            let (noise, half) =
+                (if interval == Interval::Field { 0.0 } else { nugget }, normal::half_width(self.level));
+            let ends = [("lower", -half), ("upper", half)];
+            columns.extend(
+                ends.map(|(name, z)| column(name, &|mean, variance| mean + z * (variance + noise).sqrt())),
+            );
         }
-        let prediction = self.out.is_none().then_some(all);
-        let (covariance, parameters) = (api::covariance_of(model), model.into());
-        output.result(
-            &Summary { covariance, parameters, sites, mean_error_bound, variance_error_bound, prediction },
-            |_| text,
+        columns.extend(
+            self.limit.map(|limit| column("exceedance", &|mean, variance| exceedance(mean, variance, limit))),
         );
-        Ok(())
+        let count = self.draws.map_or(0, usize::from);
+        let draw = |nth: usize| {
+            (format!("draw{}", nth + 1), all.draws[nth..].iter().step_by(count).copied().collect())
+        };
+        columns.extend((0..count).map(draw));
+        columns
     }
 }
 
-fn write_csv(file: impl Write, places: &Places, all: &Prediction) -> std::io::Result<()> {
-    let mut file = BufWriter::new(file);
-    writeln!(file, "{},mean,variance", places.labels.join(","))?;
-    for (site, (mean, variance)) in all.mean.iter().zip(&all.variance).enumerate() {
-        for axis in 0..places.axes.len() {
-            write!(file, "{:?},", places.coordinates(axis)[site])?;
-        }
-        writeln!(file, "{mean:?},{variance:?}")?;
+/// The chance that a normal variable is above a limit.
+fn exceedance(mean: f64, variance: f64, limit: f64) -> f64 {
+    if variance > 0.0 { normal::below((mean - limit) / variance.sqrt()) } else { f64::from(mean > limit) }
+}
+
+fn readable(summary: &Summary, all: &Prediction) -> String {
+    let (Summary { mean_error_bound, variance_error_bound, .. }, (low, high)) =
+        (summary, picture::extent(&all.mean));
+    let mut text = format!(
+        "Predicted at {}: means from {} to {}\n\
+         Errors of computation are at most {mean_error_bound:.1e} in a mean and {variance_error_bound:.1e} in a variance",
+        count(summary.sites as u64, "site"),
+        figure(low),
+        figure(high)
+    );
+    text.extend(summary.seed.map(|seed| format!("\nThe draws are from --seed {seed}")));
+    if let Some(first) = summary.regions.first() {
+        let row = |it: &Region| {
+            let exceedance = it.exceedance.map_or(String::new(), |chance| format!("{chance:.3}"));
+            [
+                it.name.clone(),
+                it.sites.to_string(),
+                figure(it.mean),
+                output::rough(it.standard_error),
+                exceedance,
+            ]
+        };
+        let titles =
+            ["region", "sites", "mean", "standard error", first.exceedance.map_or("", |_| "exceedance")];
+        text += &format!("\n\n{}", output::titled(titles, summary.regions.iter().map(row)));
+    }
+    text
+}
+
+fn write_csv(
+    file: impl Write,
+    places: &Places,
+    columns: &[Column],
+    (kept_names, kept): (&[String], &[Vec<String>]),
+) -> io::Result<()> {
+    let mut file = csv::Writer::from_writer(file);
+    file.write_record(places.labels.iter().chain(columns.iter().map(|(name, _)| name)).chain(kept_names))?;
+    let coordinates = (0..places.labels.len()).map(|axis| places.coordinates(axis));
+    let numbers = Vec::from_iter(coordinates.chain(columns.iter().map(|(_, column)| &**column)));
+    for site in 0..places.columns.rows() {
+        let row = Vec::from_iter(numbers.iter().map(|column| column[site]));
+        file.serialize((row, Vec::from_iter(kept.iter().map(|column| &column[site]))))?;
     }
     file.flush()
+}
+
+fn draw(file: impl Write, places: &Places, all: &Prediction) -> io::Result<()> {
+    let ground = &Ground::new(
+        [0, 1].map(|axis| places.coordinates(axis)),
+        &places.axes,
+        &places.labels,
+        places.spacing,
+    );
+    let errors = Vec::from_iter(all.variance.iter().map(|variance| variance.sqrt()));
+    let map = |values, colours| Map { ground, values, colours, limits: None };
+    picture::draw(
+        file,
+        &[("mean", &map(&all.mean, colorous::VIRIDIS)), ("standard error", &map(&errors, colorous::MAGMA))],
+    )
 }

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use geometry::{Columns, MAX_ROWS};
 
 use crate::api::Error;
-use crate::cli::data::Data;
+use crate::cli::data::{Data, Rows};
 use crate::cli::invalid;
+use crate::cli::picture::{extent, shape};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -39,6 +40,8 @@ pub struct Places {
     pub columns: Columns,
     /// A grid's spacing along each axis.
     pub spacing: Option<[f64; 2]>,
+    /// Or the file, and which of its rows these are.
+    pub file: Option<(PathBuf, Rows)>,
 }
 
 impl Places {
@@ -46,9 +49,15 @@ impl Places {
         let Some(path) = &options.at else {
             return Self::grid(options.grid.as_deref().unwrap_or(""), &options.bounds, data);
         };
-        let columns =
+        let (columns, rows) =
             data.new_sites(path).map_err(|error| invalid(format!("in {}: {error}", path.display())))?;
-        Ok(Self { axes: data.dataset.axes(), labels: data.axis_names(), columns, spacing: None })
+        Ok(Self {
+            axes: data.dataset.axes(),
+            labels: data.axis_names(),
+            columns,
+            spacing: None,
+            file: Some((path.clone(), rows)),
+        })
     }
 
     /// Row by row from the bottom left, with the edges included.
@@ -80,7 +89,7 @@ impl Places {
             invalid(format!("a grid has no values of `{name}`; list the sites in a file, for --at"))
         })?;
         dataset.locate(&columns).map_err(|error| invalid(format!("in the new sites: {error}")))?;
-        Ok(Self { columns, axes, labels: data.axis_names(), spacing: Some(spacing) })
+        Ok(Self { columns, axes, labels: data.axis_names(), spacing: Some(spacing), file: None })
     }
 
     pub fn coordinates(&self, axis: usize) -> &[f64] {
@@ -97,16 +106,4 @@ fn counts(size: &str, shape: [f64; 2]) -> Option<[usize; 2]> {
         }
     };
     (counts[0].min(counts[1]) >= 2 && counts[0].checked_mul(counts[1])? <= MAX_ROWS).then_some(counts)
-}
-
-/// The sides of a box on the ground, as shares of the longer.
-pub fn shape(axes: &[String], [(x0, x1), (y0, y1)]: [(f64, f64); 2]) -> [f64; 2] {
-    let narrowing = if axes[0] == "lon" { y0.midpoint(y1).to_radians().cos() } else { 1.0 };
-    let (width, height) = ((x1 - x0) * narrowing, y1 - y0);
-    [width, height].map(|side| side / width.max(height))
-}
-
-/// The least and the greatest.
-pub fn extent(numbers: &[f64]) -> (f64, f64) {
-    numbers.iter().fold((f64::INFINITY, f64::NEG_INFINITY), |(low, high), &x| (low.min(x), high.max(x)))
 }

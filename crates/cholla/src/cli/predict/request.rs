@@ -1,55 +1,123 @@
 //! Asking a cluster for predictions, and fetching them.
 
+use covariance::Model;
 use geometry::Columns;
+use indicatif::ProgressBar;
 
-use crate::api::{Code, Error, NewEvaluation, Prediction};
+use crate::api::{self, Code, Error, Estimates, NewEvaluation, NewFit, Prediction};
+use crate::cli::data::Data;
 use crate::cli::evaluation::Pending;
 use crate::cli::progress;
+use crate::cli::session::Session;
 use crate::client::Client;
 
 /// Coordinates and covariates in one request, which the ledger limits to 1 MiB.
 const MOST_NUMBERS: usize = 27 * 4096;
 
-/// A few new sites go in the request, and more are uploaded.
-pub async fn at(
-    client: &mut Client,
-    sites: &Columns,
-    request: NewEvaluation,
-) -> Result<NewEvaluation, Error> {
-    if sites.rows() <= likelihood::MAX_NEW_SITES.min(MOST_NUMBERS / sites.0.len()) {
-        return Ok(NewEvaluation { predict: Some(sites.0.clone()), ..request });
-    }
-    let _spinner = progress::spinner("storing the new sites");
-    let mut csv = csv::Writer::from_writer(Vec::new());
-    let in_memory = "a vector takes any bytes";
-    // A dataset must have values. These are never read.
-    csv.write_record(sites.0.keys().map(String::as_str).chain(["value"])).expect(in_memory);
-    for row in 0..sites.rows() {
-        let numbers = Vec::from_iter(sites.0.values().map(|column| column[row]));
-        csv.serialize((numbers, 0)).expect(in_memory);
-    }
-    let dataset = client.upload(csv.into_inner().expect(in_memory).into()).await?;
-    Ok(NewEvaluation { predict_at: Some(dataset.id), ..request })
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// The arithmetic; double gives tighter bounds at up to 4,096 new sites
+    #[arg(long, value_enum, default_value_t)]
+    precision: api::Precision,
+
+    /// What to try first [default: multiscale for a large dataset]
+    #[arg(long, value_enum)]
+    method: Option<api::Method>,
 }
 
-/// Runs the request. The means and variances are filled in, if the cluster left them in a file.
-pub async fn predict(client: &mut Client, fit: &str, request: NewEvaluation) -> Result<Prediction, Error> {
-    let evaluation = Pending::submit(client, fit, request).await?;
-    let evaluation = evaluation.finish(client, &progress::bar(), |share| share).await?;
-    let missing = || Error::new(Code::Internal, "the cluster gave no prediction; upgrade its nodes");
-    let mut prediction = evaluation.prediction.ok_or_else(|| evaluation.error.unwrap_or_else(missing))?;
-    if let Some(file) = &prediction.file {
-        let _spinner = progress::spinner("fetching the result");
-        let unreadable = |error: &dyn std::fmt::Display| {
-            Error::new(Code::Internal, format!("the result cannot be read: {error}"))
-        };
-        let csv = client.content(file).await?;
-        for row in csv::Reader::from_reader(&*csv).deserialize() {
-            let row: Vec<f64> = row.map_err(|error| unreadable(&error))?;
-            let (&[mean, variance], _) = row.split_first_chunk().ok_or_else(|| unreadable(&"a short row"))?;
-            prediction.mean.push(mean);
-            prediction.variance.push(variance);
+impl Options {
+    pub fn request(&self, model: &Model, data: &Data, mean: Option<api::Mean>) -> NewEvaluation {
+        NewEvaluation {
+            method: self.method,
+            ..NewEvaluation::new(model, data.marks.clone(), mean, self.precision)
         }
     }
-    Ok(prediction)
+}
+
+/// Predictions with their rows filled in, and the coefficients of the mean.
+type Found = (Prediction, Option<Estimates>);
+
+/// Runs one evaluation after another at the same parameters.
+pub struct Predictor {
+    request: NewEvaluation,
+    dataset: String,
+    /// The last that was opened.
+    fit: Option<String>,
+    bar: ProgressBar,
+    /// For the bar: how many evaluations are done, and of how many.
+    pub part: (usize, usize),
+}
+
+impl Predictor {
+    pub fn new(request: NewEvaluation, dataset: String) -> Self {
+        Self { request, dataset, fit: None, bar: progress::bar(), part: (0, 1) }
+    }
+
+    /// Predicts from these rows from now on.
+    pub async fn replace_data(&mut self, client: &mut Client, rows: &Columns) -> Result<(), Error> {
+        self.dataset = upload(client, rows).await?;
+        Ok(())
+    }
+
+    /// A few new sites go in the request, and more are uploaded.
+    pub async fn at(&mut self, client: &mut Client, sites: &Columns) -> Result<Found, Error> {
+        let mut request = self.request.clone();
+        if sites.rows() <= likelihood::MAX_NEW_SITES.min(MOST_NUMBERS / sites.0.len()) {
+            request.predict = Some(sites.0.clone());
+        } else {
+            request.predict_at = Some(upload(client, sites).await?);
+        }
+        self.run(client, request).await
+    }
+
+    pub async fn leave_one_out(&mut self, client: &mut Client) -> Result<Found, Error> {
+        self.run(client, NewEvaluation { leave_one_out: true, ..self.request.clone() }).await
+    }
+
+    /// Ends the bar. A cluster that stays up is spared any work that is left, if the command `has_failed`.
+    pub async fn tidy(self, session: &mut Session, has_failed: bool) {
+        self.bar.finish_and_clear();
+        if let Some(fit) = self.fit.filter(|_| has_failed) {
+            session.withdraw(&fit).await;
+        }
+    }
+
+    async fn run(&mut self, client: &mut Client, request: NewEvaluation) -> Result<Found, Error> {
+        let opened = client.open_fit(&NewFit { dataset: self.dataset.clone(), optimize: None }).await?;
+        let (fit, (done, all)) = (self.fit.insert(opened.id), self.part);
+        let pending = Pending::submit(client, fit, request).await?;
+        let evaluation =
+            pending.finish(client, &self.bar, |share| (done as f64 + share) / all as f64).await?;
+        let missing = || Error::new(Code::Internal, "the cluster gave no prediction; upgrade its nodes");
+        let mut prediction = evaluation.prediction.ok_or_else(|| evaluation.error.unwrap_or_else(missing))?;
+        if let Some(file) = prediction.file.take() {
+            read(&client.content(&file).await?, &mut prediction)
+                .map_err(|error| Error::new(Code::Internal, format!("the result cannot be read: {error}")))?;
+        }
+        Ok((prediction, evaluation.coefficients))
+    }
+}
+
+/// Returns the dataset's id.
+async fn upload(client: &mut Client, columns: &Columns) -> Result<String, Error> {
+    let (mut csv, in_memory) = (csv::Writer::from_writer(Vec::new()), "a vector takes any bytes");
+    // A dataset must have values, though those of new sites are never read.
+    let filler = (!columns.0.contains_key("value")).then_some("value");
+    csv.write_record(columns.0.keys().map(String::as_str).chain(filler)).expect(in_memory);
+    for row in 0..columns.rows() {
+        let numbers = columns.0.values().map(|column| column[row]).chain(filler.map(|_| 0.0));
+        csv.serialize(Vec::from_iter(numbers)).expect(in_memory);
+    }
+    Ok(client.upload(csv.into_inner().expect(in_memory).into()).await?.id)
+}
+
+fn read(csv: &[u8], prediction: &mut Prediction) -> csv::Result<()> {
+    for row in csv::Reader::from_reader(csv).deserialize() {
+        let row: Vec<f64> = row?;
+        prediction.mean.extend(row.first());
+        prediction.variance.extend(row.get(1));
+        prediction.draws.extend(row.iter().skip(2));
+    }
+    Ok(())
 }

@@ -51,6 +51,8 @@ struct Batch<'a> {
     part: Half,
     /// `Sigma X - [v 0]`.
     residuals: &'a [f64],
+    /// See [`Mapping::simulated`].
+    simulated: &'a [f64],
     /// `c'X` for each target.
     products: &'a [f64],
     /// A bound on the Euclidean norm of the errors of any `c` in that.
@@ -125,7 +127,8 @@ impl TaskClass<1> for Batches {
     fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Checked>]) -> Ran {
         let (mapping, checked) = (&*self.mapping, steps[0].task);
         let (Mapping { setup, setting, .. }, width, part) = (mapping, mapping.width(), mapping.batch(index));
-        let (x, residuals) = steps[0].operand(0).carried().split_at(setting.sites * width);
+        let (x, rest) = steps[0].operand(0).carried().split_at(setting.sites * width);
+        let (residuals, simulated) = rest.split_at(x.len());
         let &Sizes { absolute, tolerance } = self.sizes(x, checked);
         let (products, slip) = match mapping.new_sites() {
             Some(sites) => {
@@ -136,7 +139,8 @@ impl TaskClass<1> for Batches {
         };
         let judge = Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
-        Batch { mapping, judge, part, residuals, products: &products, slip }.predict(part, &mut rows)?;
+        Batch { mapping, judge, part, residuals, simulated, products: &products, slip }
+            .predict(part, &mut rows)?;
         finish(Summary::Something, node.keep(Dense::carrying_numbers(&[&rows]))?)
     }
 }
@@ -148,7 +152,9 @@ impl Batch<'_> {
             return part.halves().into_iter().try_for_each(|half| self.predict(half, rows));
         };
         let (regression, gaps) = self.regress(part, predictors)?;
-        let Mapping { setup, setting, entry_error, .. } = self.mapping;
+        let Mapping { setup, setting, entry_error, draws, .. } = self.mapping;
+        let kriged =
+            if draws.count > 0 { regression.predict(self.simulated, draws.count) } else { Vec::new() };
         for (nth, (target, gaps)) in part.range().zip(gaps.chunks(self.mapping.width())).enumerate() {
             let site = Regressed {
                 gaps: &gaps[..setup.vectors()],
@@ -158,8 +164,9 @@ impl Batch<'_> {
                 length: regression.length[nth],
                 absolute: regression.absolute[nth],
             };
-            let estimate = match self.mapping.trend(target) {
-                Some(trend) => Some(self.judge.new_site(&site, &trend, self.mapping.sill())),
+            let trend = self.mapping.trend(target);
+            let estimate = match &trend {
+                Some(trend) => Some(self.judge.new_site(&site, trend, self.mapping.sill())),
                 None => self.judge.left_out(&site),
             };
             let unit = setup.unit();
@@ -167,8 +174,25 @@ impl Batch<'_> {
                 let Estimate { mean, variance, mean_error, variance_error } = it;
                 [mean * unit, variance * unit * unit, mean_error * unit, variance_error * unit * unit]
             }));
+            if let Some((estimate, trend)) = estimate.zip(trend).filter(|_| draws.count > 0) {
+                let errors =
+                    self.errors(target, &kriged[nth * draws.count..], self.judge.doubts(gaps, &trend));
+                rows.extend(errors.into_iter().map(|error| (estimate.mean + error) * unit));
+            }
         }
         Ok(())
+    }
+
+    /// Draws of a prediction's error: the simulated field less its regression on the simulated data, which gave `kriged`,
+    /// and what the `doubts` about the mean's coefficients add.
+    fn errors(&self, target: usize, kriged: &[f64], doubts: impl Iterator<Item = f64>) -> Vec<f64> {
+        let Mapping { setting, targets, draws, .. } = self.mapping;
+        let row = |row: usize| &self.simulated[(setting.sites + row) * draws.count..][..draws.count];
+        let mut errors = Vec::from_iter(row(target).iter().zip(kriged).map(|(field, kriged)| field - kriged));
+        for (doubt, normals) in doubts.zip((targets.rows.len()..).map(row)) {
+            errors.iter_mut().zip(normals).for_each(|(error, normal)| *error += doubt * normal);
+        }
+        errors
     }
 
     /// Nothing if the part is too large for one group.
@@ -191,7 +215,7 @@ impl Batch<'_> {
     /// Refines the predictors until they will do. The probes say only when to stop, so they stay independent of the
     /// weights that they judge. Returns the [gaps](Regressed::gaps) too.
     fn regress(&self, part: Half, mut predictors: Predictors) -> Result<(Regression, Vec<f64>), Failure> {
-        let (Mapping { setup, data, setting, .. }, width) = (self.mapping, self.mapping.width());
+        let (Mapping { setup, data, .. }, width) = (self.mapping, self.mapping.width());
         let group = Group { new_sites: self.mapping.new_sites(), part };
         let products = &self.products[(part.range().start - self.part.range().start) * width..];
         let mut best = None;
@@ -210,8 +234,11 @@ impl Batch<'_> {
             } else {
                 free.max(MOST_FLOPS * (part.count() + MORE_TARGETS) as f64 / 3.0)
             };
-            let next = (regression.predictors.flops(part.count()) < most)
-                .then(|| regression.predictors.refined(&regression.uses(&scales, setting.nugget)));
+            let next = (regression.predictors.flops(part.count()) < most).then(|| {
+                regression
+                    .predictors
+                    .refined(&regression.uses(&scales, |site| setup.noise(&data.sites, site).hi))
+            });
             best = Some((regression, gaps));
             let Some(Some(next)) = next else { break };
             predictors = next;

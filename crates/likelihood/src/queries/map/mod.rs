@@ -29,11 +29,12 @@ use crate::graph::class::doubles;
 use crate::graph::{LikelihoodGraph, Stage, Summary};
 use crate::operator::Solution;
 use crate::problem::{Ordered, Problem};
+use crate::request::Draws;
 use crate::setup::Setup;
 use crate::tiled::Machine;
 use crate::tiled::forecast::Cost;
 
-/// A target's row has its mean, its variance, and the bounds on their errors.
+/// A target's row has its mean, its variance, and the bounds on their errors. Any draws follow.
 const ESTIMATES: usize = 4;
 /// The row of a site that is left out, if the other sites do not determine the coefficients of the mean.
 const UNDETERMINED: [f64; ESTIMATES] = [0.0, f64::INFINITY, 0.0, 0.0];
@@ -44,11 +45,15 @@ const MOST_IN_BATCH: usize = 4_096;
 /// A target takes about as long as this many flops.
 const FLOPS_A_TARGET: f64 = 6e6;
 
+/// What a site takes while it is simulated, beside its draws.
+const SIMULATED_BYTES: usize = 200;
+
 /// What the task classes share.
 pub(crate) struct Mapping {
     setup: Arc<Setup>,
     setting: Setting,
     nodes: usize,
+    draws: Draws,
     data: Arc<Boxes>,
     targets: Arc<Boxes>,
     /// Unless the targets are the data's own sites.
@@ -67,12 +72,13 @@ impl Mapping {
         setting: Setting,
         nodes: usize,
         new: Option<Arc<Targets>>,
+        draws: Draws,
     ) -> Self {
         let data = Boxes::of_data(problem);
         let targets = new.as_ref().map_or_else(|| data.clone(), |new| Arc::new(Boxes::new(&new.sites)));
         let entry_error = setting.entry_error.max(setup.covariance.entry_error(&targets.sites));
         let values = if new.is_none() { problem.dataset().values().to_vec() } else { Vec::new() };
-        Self { setup, setting, nodes, data, targets, new, values, entry_error }
+        Self { setup, setting, nodes, draws, data, targets, new, values, entry_error }
     }
 
     /// For a factor that takes the sites in this `order`, and has these `parts` of its solutions.
@@ -90,12 +96,13 @@ impl Mapping {
     pub fn prediction(&self, rows: &[f64]) -> Option<Prediction> {
         let mut all = Prediction::default();
         for (index, row) in rows.chunks(self.columns()).take(self.targets.rows.len()).enumerate() {
-            let (&[mean, variance, mean_error, variance_error], _) = row.split_first_chunk()?;
+            let (&[mean, variance, mean_error, variance_error], draws) = row.split_first_chunk()?;
             if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
                 return None;
             }
             let mean = if self.new.is_some() { mean } else { self.values[index] + mean };
             all.push(mean, variance, [mean_error + f64::EPSILON * mean.abs(), variance_error]);
+            all.draws.extend(draws);
         }
         Some(all)
     }
@@ -123,9 +130,15 @@ impl Mapping {
         self.setup.vectors().next_multiple_of(8)
     }
 
+    /// The numbers of the [joint draws](covariance::simulate::joint_draws): a row for each site, each target and each
+    /// term of the mean.
+    fn simulated(&self) -> usize {
+        (self.setting.sites + self.targets.rows.len() + self.setup.data_vectors() - 1) * self.draws.count
+    }
+
     /// The numbers in a target's row.
     fn columns(&self) -> usize {
-        ESTIMATES
+        ESTIMATES + self.draws.count
     }
 
     fn batches(&self) -> usize {
@@ -156,16 +169,18 @@ impl Mapping {
 /// Adds to the `cost` of a factor what predicting at this many `targets` takes.
 pub(crate) fn with_map(
     cost: Cost,
-    [sites, targets, vectors]: [usize; 3],
+    [sites, targets, vectors, draws]: [usize; 4],
     nodes: usize,
     machine: Machine,
 ) -> Cost {
-    let (copy, rows) = ((16 * sites * (vectors + 8)) as f64, (8 * ESTIMATES * targets) as f64);
+    let (copy, rows) = ((16 * sites * (vectors + 8)) as f64, (8 * (ESTIMATES + draws) * targets) as f64);
+    // Each node simulates all the sites, and holds that three times over for a moment.
+    let simulated = if draws > 0 { ((sites + targets) * (24 * draws + SIMULATED_BYTES)) as f64 } else { 0.0 };
     Cost {
         seconds: cost.seconds
             + FLOPS_A_TARGET * targets as f64 / (machine.flops * (nodes * machine.threads) as f64),
         bytes_moved: cost.bytes_moved + copy * (nodes - 1) as f64,
         bytes: cost.bytes + rows,
-        bytes_per_node: cost.bytes_per_node + copy + rows,
+        bytes_per_node: cost.bytes_per_node + copy + 2.0 * rows + simulated,
     }
 }

@@ -100,7 +100,8 @@ impl Regression {
     }
 
     /// What each predictor does for the target that needs it most. Errors count as shares of the targets' `scales`.
-    pub fn uses(&self, scales: &[f64], nugget: f64) -> Vec<Use> {
+    /// `error` gives the error variance of the measurement at a site.
+    pub fn uses(&self, scales: &[f64], error: impl Fn(usize) -> f64) -> Vec<Use> {
         let (targets, count) = (scales.len(), self.predictors.0.len());
         let mut largest = vec![[0.0_f64; 2]; count];
         for (p, panel) in self.weights.panels().take(targets.div_ceil(PANEL)).enumerate() {
@@ -121,7 +122,9 @@ impl Regression {
             // The trials' mean square estimates the diagonal of the inverse.
             let trials: f64 =
                 (targets..targets + TRIALS).map(|row| self.weights.get(row, column).powi(2)).sum();
-            Use { importance: square * TRIALS as f64 / trials, samples: noise * nugget / UNSAMPLED }
+            let predictor = self.predictors.0[column];
+            let error = predictor.sites().map(&error).sum::<f64>() / predictor.samples as f64;
+            Use { importance: square * TRIALS as f64 / trials, samples: noise * error / UNSAMPLED }
         };
         largest.into_iter().enumerate().map(usage).collect()
     }

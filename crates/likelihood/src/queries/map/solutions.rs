@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use covariance::simulate::joint_draws;
 use ptg::{Form, Home};
 use tile::{Cast, Dense, Precision};
 
@@ -11,6 +12,7 @@ use crate::graph::{Class, Stage, Summary};
 use crate::operator::Solution;
 
 /// A step for each [`Solution`]. The tile has a row for each site in halving order, first for `X` and then for the rest.
+/// Any simulated draws follow.
 pub(super) struct Solutions {
     pub mapping: Arc<Mapping>,
     pub parts: Vec<Solution>,
@@ -60,20 +62,29 @@ impl TaskClass<1> for Solutions {
     }
 
     fn run(&self, node: &Node, _: [usize; 1], open: &mut Self::State, steps: &[Step<()>]) -> Ran {
-        let Mapping { setup, data, .. } = &*self.mapping;
+        let Mapping { setup, data, targets, draws, .. } = &*self.mapping;
         let (width, half) = (self.mapping.width(), self.places.len() * self.mapping.width());
         let mut tile = match open.take() {
             Some(tile) => tile,
             None => {
-                node.memory.take(2 * (half * size_of::<f64>()) as u64)?;
-                Dense::carrying_zeros(2 * half)
+                let numbers = 2 * half + self.mapping.simulated();
+                node.memory.take((numbers * size_of::<f64>()) as u64)?;
+                Dense::carrying_zeros(numbers)
             }
         };
         for step in steps {
-            let (x, residuals) = tile.carried_mut().split_at_mut(half);
+            let (x, rest) = tile.carried_mut().split_at_mut(half);
+            let (residuals, simulated) = rest.split_at_mut(half);
             let Some(part) = self.parts.get(step.index - 1) else {
                 for (residuals, &row) in residuals.chunks_mut(width).zip(&data.rows) {
                     (0..setup.data_vectors()).for_each(|nth| residuals[nth] -= setup.value_in_row(nth, row));
+                }
+                if draws.count > 0 {
+                    let model = (setup.covariance.model(), |site| setup.noise(&data.sites, site).hi);
+                    let terms = setup.data_vectors() - 1;
+                    let drawn =
+                        joint_draws([&data.sites, &targets.sites], model, draws.count, terms, draws.seed);
+                    simulated[..drawn.len()].copy_from_slice(&drawn);
                 }
                 return finish(Summary::Something, tile.into());
             };

@@ -1,0 +1,30 @@
+//! The standard normal distribution.
+
+use std::f64::consts::{SQRT_2, TAU};
+
+pub fn density(z: f64) -> f64 {
+    (-z * z / 2.0).exp() / TAU.sqrt()
+}
+
+/// The chance of a value below `z`.
+pub fn below(z: f64) -> f64 {
+    libm::erfc(-z / SQRT_2) / 2.0
+}
+
+/// The half width of the central interval that has this probability.
+pub fn half_width(level: f64) -> f64 {
+    crate::optimizer::chi_squared::quantile(level).sqrt()
+}
+
+/// The value below which this share lies.
+pub fn quantile(share: f64) -> f64 {
+    half_width((2.0 * share - 1.0).abs()).copysign(share - 0.5)
+}
+
+/// Reads the probability of an interval.
+pub fn level(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|level| 0.0 < *level && *level < 1.0)
+        .ok_or("it must lie between 0 and 1, like 0.95")
+}

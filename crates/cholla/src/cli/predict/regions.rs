@@ -1,0 +1,83 @@
+//! Weighted means of the field over regions. Their uncertainty is read off the joint draws.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use serde::Serialize;
+
+use crate::api::{Error, Prediction};
+use crate::cli::data::Rows;
+use crate::cli::invalid;
+
+/// Each region's name, and its sites with weights that add up to 1.
+pub struct Regions(BTreeMap<String, Vec<(usize, f64)>>);
+
+#[derive(Serialize)]
+pub struct Region {
+    pub name: String,
+    pub sites: usize,
+    /// Within the bound on the error of a site's mean.
+    pub mean: f64,
+    /// From `K` draws, so itself uncertain by one part in `sqrt(2K)`.
+    pub standard_error: f64,
+    /// The chance that the mean is above the limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub exceedance: Option<f64>,
+}
+
+impl Regions {
+    /// From these `rows` of a file. A row with no label is in no region.
+    pub fn read(path: &Path, rows: &Rows, labels: &str, weights: Option<&str>) -> Result<Self, Error> {
+        let texts = weights.map(|column| rows.texts(path, column)).transpose()?;
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        for (site, label) in rows.texts(path, labels)?.into_iter().enumerate() {
+            if ["", "NA"].contains(&&*label) {
+                continue;
+            }
+            let text = texts.as_ref().map_or("1", |texts| &texts[site]);
+            let weight =
+                text.parse().ok().filter(|weight| (0.0..1e100).contains(weight)).ok_or_else(|| {
+                    let (row, column) = (rows.number(site), weights.unwrap_or_default());
+                    invalid(format!(
+                        "row {row}, column `{column}`: {text:?} is not a weight; it must be 0 or more"
+                    ))
+                })?;
+            regions.entry(label).or_default().push((site, weight));
+        }
+        for (name, sites) in &mut regions {
+            let total: f64 = sites.iter().map(|&(_, weight)| weight).sum();
+            if total == 0.0 {
+                return Err(invalid(format!(
+                    "region {name:?} is empty, as all its weights are 0; clear its labels"
+                )));
+            }
+            sites.iter_mut().for_each(|(_, weight)| *weight /= total);
+        }
+        match regions.is_empty() {
+            true => Err(invalid(format!("no new site is in a region: the column `{labels}` is empty"))),
+            false => Ok(Self(regions)),
+        }
+    }
+
+    pub fn summarize(&self, all: &Prediction, limit: Option<f64>) -> Vec<Region> {
+        let count = all.draws.len() / all.mean.len();
+        let region = |(name, sites): (&String, &Vec<(usize, f64)>)| {
+            let (mut mean, mut errors) = (0.0, vec![0.0; count]);
+            for &(site, weight) in sites {
+                mean += weight * all.mean[site];
+                let draws = errors.iter_mut().zip(&all.draws[site * count..]);
+                draws.for_each(|(error, draw)| *error += weight * (draw - all.mean[site]));
+            }
+            let variance = errors.iter().map(|error| error * error).sum::<f64>() / count as f64;
+            let exceedance = limit.map(|limit| super::exceedance(mean, variance, limit));
+            Region {
+                name: name.clone(),
+                sites: sites.len(),
+                mean,
+                standard_error: variance.sqrt(),
+                exceedance,
+            }
+        };
+        self.0.iter().map(region).collect()
+    }
+}

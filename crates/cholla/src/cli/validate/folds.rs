@@ -1,0 +1,78 @@
+//! Which rows are held out together.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::path::Path;
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::api::Error;
+use crate::cli::data::Data;
+use crate::cli::invalid;
+
+const USUAL_FOLDS: usize = 10;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// Hold out K random parts of the rows in turn, and not each row alone [default with --group or --blocks: 10]
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u16).range(2..))]
+    folds: Option<u16>,
+
+    /// Keep the rows that agree in this column in one fold: a whole station, say
+    #[arg(long, value_name = "COLUMN")]
+    group: Option<String>,
+
+    /// Keep cubes of this side in one fold, which shows how gaps are filled; in km for lon,lat
+    #[arg(long, value_name = "SIDE", conflicts_with = "group")]
+    blocks: Option<f64>,
+
+    /// The same seed gives the same folds
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+pub struct Folds {
+    /// The scheme's name in `--json`.
+    pub scheme: &'static str,
+    pub count: usize,
+    /// The fold of each row, from 0.
+    pub of_row: Vec<usize>,
+}
+
+impl Options {
+    /// Nothing for leave-one-out. The data were read from `path`.
+    pub fn deal(&self, data: &Data, path: &Path) -> Result<Option<Folds>, Error> {
+        let (scheme, units) = match (&self.group, self.blocks, self.folds) {
+            (Some(column), ..) => ("group", numbered(data.rows.texts(path, column)?)),
+            (_, Some(side), _) if side > 0.0 => {
+                let cube = |point: [f64; 3]| point.map(|x| (x / side).floor() as i64);
+                ("blocks", numbered(data.dataset.sites().points().map(cube)))
+            }
+            (_, Some(_), _) => return Err(invalid("--blocks must be a positive length")),
+            (.., Some(_)) => ("folds", (0..data.dataset.len()).collect()),
+            _ => return Ok(None),
+        };
+        let mut order = Vec::from_iter(0..units.iter().max().map_or(0, |last| last + 1));
+        if order.len() < 2 {
+            return Err(invalid(
+                "all rows would be held out together; use smaller blocks, or another column",
+            ));
+        }
+        order.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed));
+        let count = self.folds.map_or(USUAL_FOLDS, usize::from).min(order.len());
+        Ok(Some(Folds { scheme, count, of_row: units.iter().map(|&unit| order[unit] % count).collect() }))
+    }
+}
+
+/// Gives equal labels one number, in the order in which they first appear.
+fn numbered<T: Eq + Hash>(labels: impl IntoIterator<Item = T>) -> Vec<usize> {
+    let mut numbers = HashMap::new();
+    let number = |label| {
+        let next = numbers.len();
+        *numbers.entry(label).or_insert(next)
+    };
+    labels.into_iter().map(number).collect()
+}

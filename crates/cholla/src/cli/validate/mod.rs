@@ -1,0 +1,272 @@
+//! `cholla validate`: how well a model predicts measurements that it has not seen. Its parameters stay as given.
+
+mod folds;
+mod scores;
+mod sheet;
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use covariance::{Covariance, Model};
+use geometry::Columns;
+use itertools::Itertools;
+use serde::Serialize;
+
+use self::folds::Folds;
+use self::scores::{Held, Scores};
+use super::data::Data;
+use super::destination::Destination;
+use super::given::{Given, GivenOptions};
+use super::output::{self, Failure, Output, count, figure};
+use super::picture::Ground;
+use super::predict::request::{self, Predictor};
+use super::session::{ClusterOptions, Interrupts, Session};
+use super::{invalid, normal};
+use crate::api::{self, Error, Estimates, Parameters};
+use crate::client::Client;
+
+/// How many of the rows that disagree most are listed.
+const OUTLIERS: usize = 10;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(allow_negative_numbers = true)]
+pub struct Options {
+    #[command(flatten)]
+    given: GivenOptions,
+
+    #[command(flatten, next_help_heading = "The validation")]
+    folds: folds::Options,
+
+    /// The probability of the intervals that are scored
+    #[arg(long, default_value_t = 0.95, value_parser = normal::level)]
+    level: f64,
+
+    /// Write each row's value, prediction, variance and standardized residual here
+    #[arg(long, short, alias = "output", value_name = "FILE")]
+    out: Option<PathBuf>,
+
+    /// Draw a map of the residuals, their QQ plot and the variogram as a PNG image
+    #[arg(long, value_name = "FILE")]
+    sheet: Option<PathBuf>,
+
+    #[command(flatten)]
+    how: request::Options,
+
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+/// What `--json` prints.
+#[derive(Serialize)]
+struct Summary {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    covariance: Option<String>,
+    parameters: Parameters,
+    scheme: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    folds: Option<usize>,
+    #[serde(flatten)]
+    scores: Scores,
+    /// Rows that alone determine a coefficient of the mean.
+    unscored: usize,
+    mean_error_bound: f64,
+    variance_error_bound: f64,
+    /// The largest standardized residuals first.
+    outliers: Vec<Outlier>,
+}
+
+#[derive(Serialize)]
+struct Outlier {
+    /// In the user's file, from 1.
+    row: usize,
+    site: BTreeMap<String, f64>,
+    value: f64,
+    mean: f64,
+    z: f64,
+}
+
+/// Every row's prediction.
+struct Outcome {
+    rows: Vec<Held>,
+    /// On the errors of a mean and of a variance.
+    bounds: [f64; 2],
+    /// Of the last evaluation.
+    coefficients: Option<Estimates>,
+}
+
+pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    let Given { data, model, mean } = options.given.load()?;
+    let (folds, table) = (options.folds.deal(&data, options.given.path())?, data.table()?);
+    let (out, sheet) = (Destination::of(&options.out)?, Destination::of(&options.sheet)?);
+
+    let mut interrupts = Interrupts::catch()?;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
+    let mut predictor = Predictor::new(options.how.request(&model, &data, mean), session.dataset.id.clone());
+    let work = async |client: &mut _| match &folds {
+        None => leave_one_out(client, &mut predictor, &data).await,
+        Some(folds) => hold_out(client, &mut predictor, (&data, &table, &model), folds).await,
+    };
+    let outcome = session.attend(&mut interrupts, work).await;
+    predictor.tidy(&mut session, outcome.is_err()).await;
+    let outcome = outcome?;
+
+    let coordinates = Vec::from_iter(data.dataset.axes().iter().map(|axis| &*table.0[axis]));
+    let summary = summarize(&outcome, (&data, &coordinates, &model), folds.as_ref(), options.level)?;
+    if let Some(out) = out {
+        out.write(|file| write_csv(file, (&data, &coordinates), &outcome.rows, folds.as_ref()))?;
+    }
+    if let Some(sheet) = sheet {
+        let ground =
+            Ground::new([coordinates[0], coordinates[1]], &data.dataset.axes(), &data.axis_names(), None);
+        let sites = data.marked.place(&model.metric()).map_err(invalid)?;
+        let (anomalies, longest) =
+            (anomalies(&table, outcome.coefficients.as_ref()), data.dataset.sites().diameter() / 2.0);
+        let variogram = sheet::variogram(&Covariance::new(&model), &sites, &anomalies, longest);
+        sheet.write(|file| sheet::draw(file, &ground, &outcome.rows, &variogram))?;
+    }
+    output.result(&summary, readable);
+    Ok(())
+}
+
+async fn leave_one_out(
+    client: &mut Client,
+    predictor: &mut Predictor,
+    data: &Data,
+) -> Result<Outcome, Error> {
+    let (found, coefficients) = predictor.leave_one_out(client).await?;
+    let rows = itertools::izip!(data.dataset.values(), found.mean, found.variance);
+    Ok(Outcome {
+        rows: rows.map(|(&value, mean, variance)| Held { value, mean, variance }).collect(),
+        bounds: [found.mean_error_bound, found.variance_error_bound],
+        coefficients,
+    })
+}
+
+/// One evaluation for each fold, on the rows of all the others.
+async fn hold_out(
+    client: &mut Client,
+    predictor: &mut Predictor,
+    (data, table, model): (&Data, &Columns, &Model),
+    folds: &Folds,
+) -> Result<Outcome, Error> {
+    let known = data.marks.noise.as_ref().map(|name| &table.0[name]);
+    let unseen = |(row, &value): (usize, &f64)| Held {
+        value,
+        mean: 0.0,
+        variance: model.nugget() + known.map_or(0.0, |known| known[row]),
+    };
+    let rows = data.dataset.values().iter().enumerate().map(unseen).collect();
+    let mut outcome = Outcome { rows, bounds: [0.0; 2], coefficients: None };
+    for fold in 0..folds.count {
+        let (held, kept): (Vec<_>, Vec<_>) =
+            (0..folds.of_row.len()).partition(|&row| folds.of_row[row] == fold);
+        let select = |rows: &[usize]| {
+            let column = |column: &Vec<f64>| rows.iter().map(|&row| column[row]).collect();
+            Columns(table.0.iter().map(|(name, numbers)| (name.clone(), column(numbers))).collect())
+        };
+        let in_fold =
+            |error: Error| Error { message: format!("in fold {}: {}", fold + 1, error.message), ..error };
+        predictor.part = (fold, folds.count);
+        predictor.replace_data(client, &select(&kept)).await.map_err(in_fold)?;
+        let (found, coefficients) = predictor.at(client, &select(&held)).await.map_err(in_fold)?;
+        for (row, mean, variance) in itertools::izip!(held, found.mean, found.variance) {
+            outcome.rows[row].mean = mean;
+            outcome.rows[row].variance += variance;
+        }
+        let [of_mean, of_variance] = outcome.bounds;
+        outcome.bounds = [of_mean.max(found.mean_error_bound), of_variance.max(found.variance_error_bound)];
+        outcome.coefficients = coefficients;
+    }
+    Ok(outcome)
+}
+
+/// The values less the terms of their fitted mean. An intercept changes no difference, so it stays.
+fn anomalies(table: &Columns, coefficients: Option<&Estimates>) -> Vec<f64> {
+    let mut anomalies = table.0["value"].clone();
+    for (name, estimate) in coefficients.iter().flat_map(|it| it.names.iter().zip(&it.estimates)) {
+        let terms = table.0.get(name).into_iter().flatten();
+        anomalies.iter_mut().zip(terms).for_each(|(anomaly, term)| *anomaly -= estimate * term);
+    }
+    anomalies
+}
+
+fn summarize(
+    &Outcome { ref rows, bounds: [mean_error_bound, variance_error_bound], .. }: &Outcome,
+    (data, coordinates, model): (&Data, &[&[f64]], &Model),
+    folds: Option<&Folds>,
+    level: f64,
+) -> Result<Summary, Error> {
+    let scores = Scores::new(rows, level);
+    if scores.sites == 0 {
+        return Err(invalid("no row can be predicted from the others; use more rows, or fewer covariates"));
+    }
+    let outlier = |(index, held): (usize, &Held)| Outlier {
+        row: data.rows.number(index),
+        site: data.axis_names().into_iter().zip(coordinates.iter().map(|axis| axis[index])).collect(),
+        value: held.value,
+        mean: held.mean,
+        z: held.z(),
+    };
+    let scored = rows.iter().enumerate().filter(|(_, held)| held.is_scored());
+    Ok(Summary {
+        covariance: api::covariance_of(model),
+        parameters: model.into(),
+        scheme: folds.map_or("leave_one_out", |folds| folds.scheme),
+        folds: folds.map(|folds| folds.count),
+        unscored: rows.len() - scores.sites,
+        scores,
+        mean_error_bound,
+        variance_error_bound,
+        outliers: scored
+            .k_largest_by(OUTLIERS, |a, b| a.1.z().abs().total_cmp(&b.1.z().abs()))
+            .map(outlier)
+            .collect(),
+    })
+}
+
+fn readable(Summary { scores, folds, unscored, outliers, .. }: &Summary) -> String {
+    let (rows, percent) = (count(scores.sites as u64, "row"), 100.0 * scores.level);
+    let mut title =
+        folds.map_or(format!("Left out each of {rows}"), |folds| format!("Held out {rows} in {folds} folds"));
+    if *unscored > 0 {
+        title += &format!("; the others cannot predict {unscored} more");
+    }
+    let table = output::table([
+        ["RMSE".into(), figure(scores.rmse)],
+        ["MAE".into(), figure(scores.mae)],
+        ["CRPS".into(), figure(scores.crps)],
+        ["interval score".into(), figure(scores.interval_score)],
+        [
+            "coverage".into(),
+            format!("{:.1}% of the {percent:.3}% intervals", 100.0 * scores.coverage).replace(".000", ""),
+        ],
+        ["mean squared z".into(), format!("{:.3} (1 if the variances are right)", scores.mean_squared_z)],
+    ]);
+    let row = |it: &Outlier| {
+        let site = it.site.iter().map(|(name, &number)| format!("{name} {}", figure(number))).join(", ");
+        [it.row.to_string(), site, figure(it.value), figure(it.mean), format!("{:.1}", it.z)]
+    };
+    let outliers = output::titled(["row", "site", "value", "predicted", "z"], outliers.iter().map(row));
+    format!("{title}\n{table}\n\nThe rows that disagree most with the others:\n{outliers}")
+}
+
+fn write_csv(
+    file: impl Write,
+    (data, coordinates): (&Data, &[&[f64]]),
+    rows: &[Held],
+    folds: Option<&Folds>,
+) -> io::Result<()> {
+    let mut file = csv::Writer::from_writer(file);
+    let (axes, fold) = (data.axis_names(), folds.map(|_| "fold"));
+    let names = axes.iter().map(String::as_str).chain(["value", "mean", "variance", "z"]);
+    file.write_record(["row"].into_iter().chain(names).chain(fold))?;
+    for (index, held) in rows.iter().enumerate() {
+        let site = Vec::from_iter(coordinates.iter().map(|axis| axis[index]));
+        let (mean, z) = (held.is_scored().then_some(held.mean), held.is_scored().then(|| held.z()));
+        let fold = Vec::from_iter(folds.map(|folds| folds.of_row[index] + 1));
+        file.serialize((data.rows.number(index), site, held.value, mean, held.variance, z, fold))?;
+    }
+    file.flush()
+}

@@ -1,0 +1,80 @@
+//! One image to judge a model by: a map of the residuals, their QQ plot, and the variogram.
+
+use std::io::{self, Write};
+
+use covariance::Covariance;
+use geometry::{Sites, halving_order};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::scores::Held;
+use crate::cli::normal;
+use crate::cli::picture::{self, Chart, Ground, Map};
+
+/// The colours end at this many standard errors.
+const FULL_COLOUR: f64 = 4.0;
+/// The QQ plot shows at most this many quantiles, and as many more in each tail.
+const QUANTILES: usize = 200;
+/// The pairs of rows that the variogram is taken from.
+const PAIRS: usize = 2_000_000;
+const BINS_A_DECADE: f64 = 8.0;
+/// The variogram spans at most this many decades of distance.
+const DECADES: f64 = 5.0;
+/// A bin with fewer pairs is not shown.
+const FEWEST_PAIRS: f64 = 100.0;
+
+pub fn draw(file: impl Write, ground: &Ground, all: &[Held], variogram: &Chart) -> io::Result<()> {
+    let z = Vec::from_iter(all.iter().map(|held| if held.is_scored() { held.z() } else { 0.0 }));
+    let map =
+        Map { ground, values: &z, colours: colorous::BROWN_GREEN, limits: Some((-FULL_COLOUR, FULL_COLOUR)) };
+    picture::draw(
+        file,
+        &[
+            ("residual, in standard errors", &map),
+            ("QQ plot", &qq(all)),
+            ("variogram: data and model", variogram),
+        ],
+    )
+}
+
+fn qq(all: &[Held]) -> Chart {
+    let mut z = Vec::from_iter(all.iter().filter(|held| held.is_scored()).map(|held| held.z()));
+    z.sort_unstable_by(f64::total_cmp);
+    let is_shown =
+        |&rank: &usize| rank.min(z.len() - 1 - rank) < QUANTILES || rank % (1 + z.len() / QUANTILES) == 0;
+    let point = |rank: usize| [normal::quantile((rank as f64 + 0.5) / z.len() as f64), z[rank]];
+    let points = Vec::from_iter((0..z.len()).filter(is_shown).map(point));
+    let diagonal = points.first().into_iter().chain(points.last()).map(|&[x, _]| [x, x]).collect();
+    Chart::new(["normal quantile", "z"], points, diagonal)
+}
+
+/// Half the mean squared difference of the `anomalies` by distance, and what the model expects of the same pairs.
+///
+/// The `sites` are placed for the model. Only pairs within the `longest` distance count.
+pub fn variogram(covariance: &Covariance, sites: &Sites, anomalies: &[f64], longest: f64) -> Chart {
+    let (order, mut random) = (halving_order(sites), ChaCha8Rng::seed_from_u64(0));
+    let noise = |site: usize| covariance.model().nugget() + sites.noise().map_or(0.0, |known| known[site]);
+    let mut bins = [[0.0; 4]; (DECADES * BINS_A_DECADE) as usize];
+    for _ in 0..PAIRS {
+        // Lags in this order are spread evenly in their logarithm, and so are the distances.
+        let first = random.random_range(0..order.len());
+        let lag = (order.len() as f64).powf(random.random()) as usize;
+        let [a, b] = [first, (first + lag) % order.len()].map(|place| order[place] as usize);
+        let square = sites.squared_distance(a, b);
+        let below = (longest / square.sqrt()).log10() * BINS_A_DECADE;
+        let Some(bin) = bins.get_mut(below as usize).filter(|_| below >= 0.0) else { continue };
+        let field = covariance.at_squared_distance(0.0) - covariance.at_squared_distance(square);
+        let terms = [
+            1.0,
+            square.log10() / 2.0,
+            (anomalies[a] - anomalies[b]).powi(2) / 2.0,
+            field + noise(a).midpoint(noise(b)),
+        ];
+        bin.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term);
+    }
+    let shown = |column: usize| {
+        let full = bins.iter().filter(|bin| bin[0] >= FEWEST_PAIRS);
+        full.map(|bin| [bin[1] / bin[0], bin[column] / bin[0]]).collect()
+    };
+    Chart::new(["log10 of the distance", "gamma"], shown(2), shown(3))
+}
