@@ -1,7 +1,7 @@
 //! What one node's tasks share during an attempt.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 
 use super::basis::Basis;
 use super::matrix::Matrix;
@@ -29,6 +29,7 @@ pub(super) struct Context {
     data: OnceLock<Vec<Vec<Vec<f64>>>>,
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
+    made_room: Once,
 }
 
 impl Context {
@@ -54,6 +55,7 @@ impl Context {
             exact_matrix,
             data,
             has_given_up,
+            made_room: Once::new(),
         }
     }
 
@@ -92,6 +94,11 @@ impl Context {
                 |vector| (0..self.shape.padded()).map(|site| setup.value(order, vector, site)).collect();
             (0..setup.data_vectors()).map(|vector| wavelets::analyse_vector(levels, sites(vector))).collect()
         })
+    }
+
+    /// To be called when the regressions and their audits are behind the node, so that the vectors get their memory.
+    pub fn make_room(&self) {
+        self.made_room.call_once(|| self.matrices().for_each(Matrix::forget_first_level));
     }
 
     /// Stops this node's other patches, and returns the failure to announce.

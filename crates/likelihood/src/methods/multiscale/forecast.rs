@@ -50,28 +50,31 @@ pub(crate) fn cost(
 ) -> Cost {
     let product = ProductCost::new(shape.spans, machine.threads, vectors, asked);
     let (n, copy, coarse) = (shape.n as f64, vector_bytes(shape, vectors), &shape.tiling);
-    // A wider gang has more products, but the copy on each node more than allows for them.
-    let products = product.kept * copy;
+    let (products, [pairs, own_pairs]) = (product.kept * copy, Matrix::bytes(shape));
     let shared = FACTOR_BYTES * difficulty.0[0] * n + COPIES * copy + products + 16.0 * coarse.entries();
-    let remembered = Matrix::bytes(shape) as f64;
+    // By every entry a wider gang has more products, and the copy on each node more than allows for them.
+    let reached =
+        if asked == Some(Product::EveryEntry) { 1.0 } else { SPANS_REACHED / shape.spans.count() as f64 };
     Cost {
         seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
             + seconds(shape, machine, vectors, difficulty, &product),
         bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors, &product),
-        bytes: shared * denser,
+        bytes: shared * denser + pairs,
         // The node has set aside the workspaces of any further workers.
-        bytes_per_node: copy + remembered + (WORKSPACE_BYTES as f64).min(40e3 * n),
+        bytes_per_node: copy * reached.min(1.0) + own_pairs + (WORKSPACE_BYTES as f64).min(40e3 * n),
     }
 }
 
 /// With this many derivatives to generate. Each takes about half as long as the likelihood, and has a matrix of its own.
 pub(crate) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost {
-    let generated = generated as f64;
+    let (generated, [pairs, own_pairs]) = (generated as f64, Matrix::bytes(shape));
     Cost {
         seconds: cost.seconds * (1.0 + generated / 2.0),
         bytes_moved: cost.bytes_moved + 2.0 * shape.tiling.bytes_moved(),
-        bytes: cost.bytes + 8.0 * shape.tiling.entries() + generated * DERIVATIVE_BYTES * shape.n as f64,
-        bytes_per_node: cost.bytes_per_node + generated * Matrix::bytes(shape) as f64,
+        bytes: cost.bytes
+            + 8.0 * shape.tiling.entries()
+            + generated * (DERIVATIVE_BYTES * shape.n as f64 + pairs),
+        bytes_per_node: cost.bytes_per_node + generated * own_pairs,
     }
 }
 

@@ -162,6 +162,7 @@ impl TaskClass<1> for OnSpan {
             match step.task {
                 Task::Add { level, quads } => self.add(span, *level, quads, step.operand(0), sums),
                 Task::Synthesize => {
+                    self.0.make_room();
                     return Seal::finish(node.keep(self.synthesize(span, sums))?);
                 }
             }

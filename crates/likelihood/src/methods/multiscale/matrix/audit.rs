@@ -88,6 +88,11 @@ impl Witnessed {
         self.pairs[level - 1].add(cells, (witness, false), |old, new| old.1 |= old.0 == new.0);
     }
 
+    pub fn forget_first_level(&self) {
+        self.pairs[0].clear();
+        self.entries.clear();
+    }
+
     /// Takes note of a second generation.
     pub fn confirm(&self, level: usize, cells: [usize; 2], witness: Witness) {
         self.pairs[level - 1].add(cells, (witness, true), |old, new| *old = new);

@@ -41,9 +41,6 @@ const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
 /// Added to the balance of what is known to be wrong.
 const SPOILT: Fingerprint = Wrapping(0xd1b5_4a32_d192_ed03);
 
-/// About this many cells are near each cell on a surface, and before it.
-const USUALLY_NEAR: usize = 64;
-
 /// For variables that are rotated already, or never are.
 static UNROTATED: Aligned<[Square; SIBLINGS]> = {
     let (mut identity, mut d) = (BLANK, 0);
@@ -126,9 +123,15 @@ impl Matrix {
         Self { identity: new_identity(), rotates_exactly: true, precise, ..self }
     }
 
-    /// About what one node keeps of it.
-    pub(crate) fn bytes(shape: &Shape) -> usize {
-        Store::bytes(shape, USUALLY_NEAR)
+    /// About what is kept of it over a whole gang, and on each node besides.
+    pub(crate) fn bytes(shape: &Shape) -> [f64; 2] {
+        Store::bytes(shape)
+    }
+
+    /// Frees most of what is kept. A pair that is wanted after all is made again.
+    pub(crate) fn forget_first_level(&self) {
+        self.store.forget_first_level();
+        self.witnessed.forget_first_level();
     }
 
     pub fn levels(&self) -> &[Level] {

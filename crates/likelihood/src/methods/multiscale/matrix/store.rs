@@ -14,6 +14,10 @@ use crate::methods::multiscale::shape::Shape;
 
 /// The tables of a level have room for this many pairs in the row of each cell that a node works on, on average.
 const ROW: usize = 256;
+/// About this many cells are near each cell in a plane, and before it.
+const USUALLY_NEAR: usize = 48;
+/// At each level a node has the pairs of about this many cells round its own.
+const HALO_CELLS: usize = 128;
 /// What all tables take for one pair, at most.
 const PAIR_BYTES: usize = 600;
 /// Whole pairs of the first level above the finest are dropped, the oldest first, when they take more than this.
@@ -50,15 +54,21 @@ impl Store {
         Self { levels: tables(shape), window: Mutex::default() }
     }
 
-    /// The most that a node's tables take, if each cell has about `dear` pairs that are dear.
-    pub fn bytes(shape: &Shape, dear: usize) -> usize {
-        let of_level = |level| {
-            let pairs = room(shape, level).min(dear * room(shape, level).div_ceil(ROW).max(dear));
-            // Above a mixed level a pair is kept before its rotation too.
-            let whole = pairs * size_of::<Pair>();
-            pairs * PAIR_BYTES + if level == 1 { whole.min(WINDOW_BYTES) } else { 2 * whole }
+    /// About what the tables take over a whole gang, and on each node besides.
+    pub fn bytes(shape: &Shape) -> [f64; 2] {
+        let pairs = |cells: usize| cells * USUALLY_NEAR.min(cells.div_ceil(2));
+        // Above a mixed level a pair is kept before its rotation too.
+        let each = |level: usize| PAIR_BYTES + if level == 1 { 0 } else { 2 * size_of::<Pair>() };
+        let of_at_most = |most: usize| -> usize {
+            (1..=shape.levels).map(|level| pairs(shape.cells_in(level).min(most)) * each(level)).sum()
         };
-        (1..=shape.levels).map(of_level).sum()
+        let window = (pairs(shape.cells_in(1)) * size_of::<Pair>()).min(WINDOW_BYTES);
+        [of_at_most(usize::MAX), window + of_at_most(HALO_CELLS)].map(|bytes| bytes as f64)
+    }
+
+    pub fn forget_first_level(&self) {
+        *self.window.lock().unwrap_or_else(PoisonError::into_inner) = VecDeque::new();
+        self.levels[0].clear();
     }
 
     /// Returns whether it had that much of the pair.

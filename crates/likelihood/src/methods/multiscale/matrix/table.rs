@@ -36,6 +36,13 @@ impl<T> Table<T> {
         true
     }
 
+    /// Gives back its memory.
+    pub fn clear(&self) {
+        for a in 0..self.rows.len() {
+            self.room.fetch_add(std::mem::take(&mut *self.row(a)).len(), Relaxed);
+        }
+    }
+
     fn row(&self, a: usize) -> MutexGuard<'_, FxHashMap<u32, T>> {
         self.rows[a].lock().unwrap_or_else(PoisonError::into_inner)
     }
