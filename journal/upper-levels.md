@@ -116,4 +116,29 @@ inverse (3,300 against 360,000, on a smooth raster with a small nugget), and a g
 
 ## What it costs
 
-See the end of this entry.
+CPU time in µs a site, at 100,000 sites, on one thread of a shared Xeon under heavy load. The audit includes that of the finest level.
+
+| | Upper pairs in the patches | Bands | Audit | Coarse matrix and factor | The whole evaluation | Share of the allowed error |
+|---|---|---|---|---|---|---|
+| medium | 15 | 13 | 7 | 0.1 | 133 | 4% |
+| cities | 19 | 13 | 6 | 0.1 | 139 | 6% |
+| stations | 10 | 7 | 3 | 0.1 | 74 | 13% |
+| smoothness 2.5, all mixed | 42 | 17 | 4 | 0.1 | 237 | 22% |
+| sphere | 40 | 38 | 13 | 0.1 | 216 | 3% |
+
+The aim was a fifth of an evaluation, and it is a quarter, or two fifths on the sphere. What is left is the number of expansions. At level 1 a cell
+has about 500, for 150 different pairs: patches repeat their halos, and what is handed up is made twice more. The moments take about 3 µs a site in the
+plane and 25 in space, once for each basis on each node.
+
+The work for each cell hardly grows with the sites, though the medium case's log-likelihood nears zero and asks for ever more accuracy:
+
+| Sites | Levels | Near pairs for each cell of level 1 | Expansions for each |
+|---|---|---|---|
+| 200,000 | 4 | 37 | 547 |
+| 800,000 | 5 | 40 | 494 |
+| 3,200,000 | 6 | 51 | 749 |
+
+800,000 sites took 132 core-seconds and 15.2 GB on one node. A gang of sixteen gave the same factor in 285, with each node's preparing of the dataset.
+
+**Not built.** Moments in longitude and latitude, which would make the sphere's translation as cheap as the plane's but not its fit. A tighter bound on
+the transform's rounding. Moments for only the cells that a node works on: every node now keeps them all.
