@@ -24,6 +24,9 @@ It need not be a bound, since the check measures `F`. Of 19 cases, 17 stayed who
 **The trace** stays in double. Its second witness used to be the pivots, which now agree with it only to 1e-7. Instead each product in it is held against a checksum, the miss is charged at the most
 that it could move the trace, and the last sum is taken twice (`tile/src/kernels/trace.rs`). `tr F` is no longer zero but for double rounding, and on a lattice every block rounds alike, so the check now compares the probes' trace with the computed one.
 
+*What it broke.* A gradient's error is of first order in `F`. On 334 sites far from any maximum it came out 0.14 standard errors off, within its bound but beyond the test's 0.01: small datasets
+had been more accurate than their budget asked. Their budget may now be tightened as far as a gradient needs.
+
 **Probes are not sent in single.** That was not built. By my estimate the rounding shows as asymmetry, which the check charges a hundredfold: about a third of `|F|^2` with a nugget of 0.05, and more with less.
 Instead a patch's probes now carry only the quads that it reaches, and not whole cells.
 

@@ -30,6 +30,9 @@ const MOST_SIZE: f64 = 30.0;
 const GRADIENT_AIM: f64 = 0.01;
 /// But far from any maximum, the budget is tightened for it by no more than this.
 const MOST_FOR_GRADIENT: f64 = 100.0;
+/// With at most this many sites a block can be regressed on all earlier variables, in double, at little cost. The budget
+/// may then be tightened by the cube of that.
+const FEW_SITES: f64 = 1_200.0;
 
 /// Also sets how many probes the check takes. A budget of zero stands for all double. Fails if the matrix is plainly singular.
 pub(crate) fn choose(
@@ -65,7 +68,8 @@ pub(crate) fn choose(
             Ok(if setup.gradient.is_empty() {
                 budget
             } else {
-                for_gradient.clamp(budget / MOST_FOR_GRADIENT, budget)
+                for_gradient
+                    .clamp(budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 }), budget)
             })
         }
         Layout::Extended(_) => Ok(0.0),
