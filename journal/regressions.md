@@ -97,6 +97,10 @@ That took another 12 to 28% off the four cases with mixed blocks, for 5 to 37% m
 
 **The aim was two to three times, and the easy cases got about 1.5.** Generating and rotating covariances is now the largest part, and it is set by how far a regression reaches. So short a run makes a large halo on both sides. Above the finest level, dropping the landmarks alone saved a third.
 
+**Whole evaluations,** at 30,000 sites on a fresh seed and the real data (920c32b): 20 of 23 passed at the first attempt, and the 21 that could be compared agreed with fd1a3f4.
+The three others are rough fields with a long range: cities with no nugget (two attempts), swaths (the whole factor) and a slab (stopped after a minute). For such fields the precision
+decays only as a power of the distance. I did not find out whether landmarks would have saved the first two.
+
 ## Not built
 
 - *Remembering the predictors of a fit.* It [lost before](multiscale.md#remembering-the-predictors-lost), and a fit now takes only a few evaluations.
