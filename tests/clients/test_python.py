@@ -11,6 +11,7 @@ from pathlib import Path
 
 import cholla
 import numpy as np
+import pandas as pd
 import pytest
 from cluster import wait_until
 from scipy.optimize import minimize
@@ -92,12 +93,45 @@ def test_a_fit_is_summarized_and_drawn(model, fit):
     assert model.wait(fit.id).parameters == fit.parameters
 
 
-def test_a_large_grid_is_cut_and_joined_in_order(model, fit):
+def test_a_large_grid_keeps_its_order(model, fit):
     grid = model.grid((70, 60)).assign(height=0, slope=1)
     whole, some = fit.predict(grid), fit.predict(grid.iloc[[0, 4095, 4096, 4199]])
     error = whole.mean_error_bound + some.mean_error_bound
     np.testing.assert_allclose(whole.to_frame().loc[some.sites.index, "mean"], some.mean, rtol=0, atol=error)
     assert whole.plot("sd").collections[0].get_array().shape == (60, 70)
+
+
+def dense(sites):
+    points = sites[["x", "y"]].to_numpy()
+    return POINT.variance * np.exp(-np.linalg.norm(points[:, None] - points, axis=2) / POINT.range)
+
+
+def test_validation_matches_the_dense_solution(survey, connection):
+    model = cholla.Model(survey, intercept=False, cluster=connection)
+    inverse = np.linalg.inv(dense(survey) + POINT.nugget * np.eye(len(survey)))
+    x, found = inverse @ survey["value"].to_numpy(), model.validate(POINT)
+    np.testing.assert_allclose(found.rows["z"], x / np.sqrt(np.diag(inverse)), atol=1e-6)
+    assert found.scores()["rmse"] == pytest.approx(np.sqrt(np.mean((x / np.diag(inverse)) ** 2)))
+    assert found.outliers(1).index[0] == found.rows["z"].abs().idxmax() and found.plot().collections
+    rows = model.validate(POINT, blocks=0.5).rows
+    held = (rows["fold"] == 2).to_numpy()
+    assert rows["fold"].nunique() == 4 and np.ptp(rows["x"][held]) < 0.5
+    covariance = np.linalg.inv(inverse[held][:, held])
+    np.testing.assert_allclose(rows["z"][held], covariance @ x[held] / np.sqrt(np.diag(covariance)), rtol=1e-3)
+    assert model.validate(POINT, 2, groups=np.arange(len(survey)) % 3).rows["fold"][::3].nunique() == 1
+
+
+def test_draws_give_a_region_its_standard_error(survey, connection):
+    model, n = cholla.Model(survey, intercept=False, cluster=connection), len(survey)
+    grid = model.grid(5)
+    found, joint = model.predict(POINT, grid, draws=1000, seed=1), dense(pd.concat([survey, grid]))
+    covariance = joint[n:, n:] - joint[n:, :n] @ np.linalg.solve(joint[:n, :n] + POINT.nugget * np.eye(n), joint[:n, n:])
+    region = found.regions(["west"] * 10 + [None] * 15, limit=3).loc["west"]
+    assert region["mean"] == pytest.approx(found.mean[:10].mean()) and list(found.to_frame())[-1] == "draw1000"
+    assert region["standard_error"] == pytest.approx(np.sqrt(covariance[:10, :10].mean()), rel=0.12)
+    np.testing.assert_allclose(found.exceedance(3), (found.draws > 3).mean(axis=1), atol=0.08)
+    with pytest.raises(cholla.InvalidInput, match="'b' is empty"):
+        found.regions(["a"] * 24 + ["b"], [1] * 24 + [0])
 
 
 def test_errors_are_typed(survey, model, fit, cluster, connection):

@@ -4,6 +4,7 @@ ANSWER_SECONDS <- 15
 # A first try gets less if there is another node to ask, since this one may have gone silent.
 FIRST_ANSWER_SECONDS <- 5
 SLOWEST_UPLOAD_BYTES_A_SECOND <- 250000
+PIECE_BYTES <- 4 * 2^20
 
 refuse <- function(code, message) {
   stop(errorCondition(message, code = code, class = c(paste0("cholla_", code), "cholla_error")))
@@ -39,6 +40,17 @@ request <- function(cluster, method, path, body = NULL) {
   }
 }
 
+# A dataset's file. It comes in pieces, so a node that fails costs only one of them.
+download <- function(cluster, dataset) {
+  pieces <- list()
+  repeat {
+    path <- sprintf("/v1/datasets/%s/content?from=%.0f&bytes=%.0f", dataset, length(pieces) * PIECE_BYTES, PIECE_BYTES)
+    piece <- request(cluster, "GET", path)
+    pieces <- c(pieces, list(piece))
+    if (length(piece) < PIECE_BYTES) return(do.call(c, pieces))
+  }
+}
+
 # Asks once, because the user who has just pressed Ctrl-C should not wait out an outage.
 cancel <- function(cluster, path) {
   exchange(cluster, "POST", paste0(path, "/cancel"), NULL, raw(), seconds = 1)
@@ -65,6 +77,7 @@ exchange <- function(cluster, method, path, headers, body, seconds) {
     cause <- conditionMessage(response)
     return(refusal("unavailable", "no answer from ", server, " (", cause, "); check that the cluster is up"))
   }
+  if (response$status_code == 200 && identical(response$type, "application/octet-stream")) return(list(json = response$content))
   json <- tryCatch(from_json(rawToChar(response$content)), error = function(error) NULL)
   if (is.list(json) && response$status_code < 300) return(list(json = json))
   if (is.list(json) && is.list(json[["error"]]) && is.logical(json$error$retryable)) {

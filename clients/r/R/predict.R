@@ -1,6 +1,6 @@
-PREDICTIONS_IN_FLIGHT <- 8
-SITES_A_PREDICTION <- 4096
-NUMBERS_A_PREDICTION <- 27 * 4096
+# A request may list this many sites, and this many numbers.
+LISTED_SITES <- 4096
+LISTED_NUMBERS <- 27 * 4096
 
 #' Kriging and maps
 #'
@@ -14,9 +14,11 @@ NUMBERS_A_PREDICTION <- 27 * 4096
 #'   nugget too (`"prediction"`). The covariance's parameters are taken as known.
 #' @param level The interval's probability.
 #' @param se.fit Adds the column `se.fit`, the root of `variance`.
-#' @param precision `"double"` has far smaller numerical errors, and takes longer.
+#' @param precision `"double"` has far smaller numerical errors at up to 4,096 sites, and takes longer.
 #' @param cluster By default the fit's own, if this session still has it.
 #' @param progress Show a progress bar.
+#' @param nsim Adds the columns `draw1`, `draw2` and so on: joint draws of the field, given the data. They follow [set.seed()].
+#' @param limit Adds the column `exceedance`, the chance that the field is above this.
 #' @param size The number of grid lines, or one number for each of the first two coordinates.
 #' @param bounds `c(x0, x1, y0, y1)`; by default, those of the data.
 #' @param x A prediction.
@@ -31,7 +33,7 @@ NUMBERS_A_PREDICTION <- 27 * 4096
 #' @export
 predict.cholla <- function(object, newdata, interval = c("none", "confidence", "prediction"), level = 0.95,
                            se.fit = FALSE, precision = c("mixed", "double"), cluster = NULL,
-                           progress = interactive(), ...) {
+                           progress = interactive(), nsim = 0, limit = NULL, ...) {
   chkDots(...)
   interval <- match.arg(interval)
   if (interval == "none" && !missing(level)) warning("`level` has no effect without `interval`", call. = FALSE)
@@ -39,20 +41,23 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   model <- object$spatial
   source <- if (!missing(newdata)) as_source(newdata)
   new <- if (is.null(source)) fitted_sites(model) else new_sites(model, source)
-  found <- krige(object, new$columns, match.arg(precision), cluster, progress)
+  draws <- if (nsim > 0) list(draws = nsim, seed = sample.int(.Machine$integer.max, 1))
+  found <- krige(object, new$columns, c(list(precision = match.arg(precision)), draws), cluster, progress)
   columns <- data.frame(mean = found$mean + new$offset, variance = found$variance)
   if (se.fit) columns$se.fit <- sqrt(columns$variance)
   if (interval != "none") {
     spread <- sqrt(columns$variance + (interval == "prediction") * object$parameters[["nugget"]])
     columns[c("lwr", "upr")] <- columns$mean + outer(spread, quantiles)
   }
+  if (!is.null(limit)) columns$exceedance <- stats::pnorm(limit, columns$mean, sqrt(columns$variance), lower.tail = FALSE)
+  if (nsim > 0) columns <- cbind(columns, found[-(1:2)] + new$offset)
   prediction <- if (is.null(source[["sites"]])) {
     table <- data.frame(new$sites, columns, check.names = FALSE)
     structure(table, geographic = model$geographic, crs = model[["crs"]], class = c("cholla_prediction", "data.frame"))
   } else {
     like_source(source, columns)
   }
-  `attr<-`(prediction, "error_bound", found$error_bound)
+  `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
 }
 
 fitted_sites <- function(model) {
@@ -74,26 +79,36 @@ new_sites <- function(model, source) {
   list(sites = sites, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
 }
 
-krige <- function(fit, columns, precision, cluster, progress) {
-  model <- fit$spatial
+krige <- function(fit, columns, options, cluster, progress) {
   rows <- length(columns[[1]])
   complete <- which(Reduce(`&`, lapply(columns, is.finite)))
   if (!length(complete)) invalid("`newdata` has no complete row")
   count_gaps(rows - length(complete), rows, "predicted as NA")
-  at_once <- min(SITES_A_PREDICTION, NUMBERS_A_PREDICTION %/% length(columns))
-  requests <- lapply(unname(split(complete, (seq_along(complete) - 1) %/% at_once)), function(rows) {
-    c(mark_fields(model), list(
-      covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = model[["mean"]],
-      precision = precision, predict = lapply(columns, function(column) I(column[rows]))
-    ))
-  })
   if (is.null(cluster)) cluster <- recall(fit$cluster)
-  series <- open_series(cluster, upload(cluster, model))
-  evaluations <- lapply(run_series(cluster, series, requests, PREDICTIONS_IN_FLIGHT, progress), stop_if_failed)
-  gather <- function(name) unlist(lapply(evaluations, function(evaluation) evaluation$prediction[[name]]))
-  by_row <- function(name) replace(rep(NA_real_, rows), complete, gather(name))
-  bounds <- c(mean = max(gather("mean_error_bound")), variance = max(gather("variance_error_bound")))
-  list(mean = by_row("mean"), variance = by_row("variance"), error_bound = bounds)
+  found <- run_kriging(fit, fit$spatial, lapply(columns, `[`, complete), options, cluster, progress)
+  structure(found[match(seq_len(rows), complete), ], row.names = seq_len(rows), error_bound = attr(found, "error_bound"))
+}
+
+# One evaluation on the columns of `data`. It predicts at the `sites`, or without them leaves out each row in turn.
+run_kriging <- function(fit, data, sites, options, cluster, progress) {
+  places <- if (is.null(sites)) {
+    list(leave_one_out = TRUE)
+  } else if (length(sites[[1]]) <= min(LISTED_SITES, LISTED_NUMBERS %/% length(sites))) {
+    list(predict = lapply(sites, I))
+  } else {
+    # A dataset must have values, though those of new sites are never read.
+    list(predict_at = upload(cluster, list(columns = replace(sites, "value", 0))))
+  }
+  point <- list(covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = fit$spatial[["mean"]])
+  series <- open_series(cluster, upload(cluster, data))
+  evaluation <- run_series(cluster, series, list(c(mark_fields(fit$spatial), point, options, places)), 1, progress)[[1]]
+  found <- stop_if_failed(evaluation)$prediction
+  rows <- if (is.null(found[["file"]])) {
+    data.frame(found[c("mean", "variance")])
+  } else {
+    utils::read.csv(text = rawToChar(download(cluster, found$file)), colClasses = "numeric")
+  }
+  structure(rows, error_bound = c(mean = found$mean_error_bound, variance = found$variance_error_bound))
 }
 
 #' @rdname predict.cholla

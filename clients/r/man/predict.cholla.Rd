@@ -15,6 +15,8 @@
   precision = c("mixed", "double"),
   cluster = NULL,
   progress = interactive(),
+  nsim = 0,
+  limit = NULL,
   ...
 )
 
@@ -35,11 +37,15 @@ nugget too (\code{"prediction"}). The covariance's parameters are taken as known
 
 \item{se.fit}{Adds the column \code{se.fit}, the root of \code{variance}.}
 
-\item{precision}{\code{"double"} has far smaller numerical errors, and takes longer.}
+\item{precision}{\code{"double"} has far smaller numerical errors at up to 4,096 sites, and takes longer.}
 
 \item{cluster}{By default the fit's own, if this session still has it.}
 
 \item{progress}{Show a progress bar.}
+
+\item{nsim}{Adds the columns \code{draw1}, \code{draw2} and so on: joint draws of the field, given the data. They follow \code{\link[=set.seed]{set.seed()}}.}
+
+\item{limit}{Adds the column \code{exceedance}, the chance that the field is above this.}
 
 \item{...}{For \code{plot()}, passed to \code{\link[=image]{image()}} or \code{\link[=plot]{plot()}}. Otherwise not used, and a warning says so.}
 

@@ -25,6 +25,7 @@ from .model import Model
 from .prediction import Prediction
 from .records import Estimates, Evaluation, RatioTest
 from .saving import load
+from .validation import Validation
 
 __all__ = [
     "Cancelled",
@@ -49,5 +50,6 @@ __all__ = [
     "TooLarge",
     "Unauthorized",
     "Unavailable",
+    "Validation",
     "load",
 ]

@@ -23,6 +23,7 @@ CONNECT_SECONDS = 3
 ANSWER_SECONDS = 15
 # A first try gets less if there is another node to ask, since this one may have gone silent.
 FIRST_ANSWER_SECONDS = 5
+PIECE_BYTES = 4 << 20
 SLOWEST_UPLOAD_BYTES_A_SECOND = 250_000
 # Servers that have never answered are more likely a mistyped address than an outage.
 FIRST_PATIENCE_SECONDS = 3
@@ -148,6 +149,18 @@ class Cluster:
         """Removes a fit and all its results for good. One that is at work is refused."""
         self.request("DELETE", f"/v1/fits/{fit}")
 
+    def upload(self, csv: bytes) -> str:
+        """Stores a dataset, and returns its id."""
+        return str(self.request("POST", "/v1/datasets", csv)["id"])
+
+    def download(self, dataset: str) -> bytes:
+        """A dataset's file. It comes in pieces, so a node that fails costs only one of them."""
+        pieces: list[bytes] = []
+        while not pieces or len(pieces[-1]) == PIECE_BYTES:
+            query = f"from={len(pieces) * PIECE_BYTES}&bytes={PIECE_BYTES}"
+            pieces.append(self.request("GET", f"/v1/datasets/{dataset}/content?{query}"))
+        return b"".join(pieces)
+
     def request(self, method: str, path: str, body: Any = None) -> Any:
         """Any request of the HTTP API. Bytes are sent as CSV, and other bodies as JSON.
 
@@ -193,6 +206,8 @@ class Cluster:
             response = self._own.pool.request(method, server + path, headers=headers, body=body, timeout=timeout)
         except urllib3.exceptions.HTTPError as cause:
             raise errors.Unavailable(f"no answer from {server} ({cause}); check that the cluster is up") from None
+        if response.status == 200 and response.headers.get("Content-Type") == "application/octet-stream":
+            return response.data
         try:
             answer = json.loads(response.data)
             if response.status < 300:

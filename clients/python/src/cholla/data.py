@@ -40,9 +40,12 @@ class Data:
         reserved = RESERVED if self.marks.time is None else RESERVED | {"time"}
         return [f"({name})" if name.lower() in reserved else name for name in names]
 
+    def table(self) -> pd.DataFrame:
+        """The cluster's columns."""
+        return self._columns(self.sites, self.frame, of_new_sites=False).assign(value=self.values.to_numpy())
+
     def csv(self) -> bytes:
-        columns = self._columns(self.sites, self.frame, of_new_sites=False)
-        return columns.assign(value=self.values.to_numpy()).to_csv(index=False).encode()
+        return self.table().to_csv(index=False).encode()
 
     def new_sites(self, source: Source) -> tuple[pd.DataFrame, NDArray[np.bool_]]:
         """The cluster's columns for the complete rows, and which rows those are."""

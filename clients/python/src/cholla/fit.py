@@ -11,6 +11,7 @@ from .errors import NotFound
 from .prediction import Prediction
 from .records import Estimates, Precision, RatioTest
 from .sources import Table
+from .validation import Validation
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -92,11 +93,19 @@ class Fit:
         sites: Table | ArrayLike,
         covariates: ArrayLike | None = None,
         *,
+        draws: int = 0,
+        seed: int | None = None,
         precision: Precision = "mixed",
         progress: bool | None = None,
     ) -> Prediction:
         """Kriging at the estimates; see `Model.predict`."""
-        return self.model.predict(self.parameters, sites, covariates, precision=precision, progress=progress)
+        return self.model.predict(
+            self.parameters, sites, covariates, draws=draws, seed=seed, precision=precision, progress=progress
+        )
+
+    def validate(self, folds: int | None = None, **options: Any) -> Validation:
+        """Cross-validation at the estimates; see `Model.validate`."""
+        return self.model.validate(self.parameters, folds, **options)
 
     def history(self) -> pd.DataFrame:
         """Every point that the search tried, in order. One that was refused has no log-likelihood."""

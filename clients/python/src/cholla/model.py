@@ -1,6 +1,7 @@
 """A dataset on a cluster, with the mean that is to be fitted to it."""
 
 import copy
+import secrets
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -19,20 +20,19 @@ from .covariance import Covariance, Parameters, Point
 from .data import Data, choose_terms, prepare
 from .fit import Fit
 from .marks import Marks
+from .kriging import krige
 from .placement import Placement, Ticket
 from .prediction import Prediction
 from .records import Estimates, Evaluation, Information, Method, Precision, Product
 from .series import progress_bar
 from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic
 from .sources import Source, Table
+from .validation import Validation, deal, hold_out
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
 EVALUATIONS_IN_FLIGHT = 32
-PREDICTIONS_IN_FLIGHT = 8
-SITES_A_PREDICTION = 4096
-NUMBERS_A_PREDICTION = 27 * 4096
 
 
 @dataclass(frozen=True)
@@ -331,12 +331,14 @@ class Model:
         sites: Table | ArrayLike,
         covariates: ArrayLike | None = None,
         *,
+        draws: int = 0,
+        seed: int | None = None,
         precision: Precision = "mixed",
         progress: bool | None = None,
     ) -> Prediction:
         """Kriging at new sites: a table, points or a raster with the covariates, or an array of each.
 
-        It needs the whole Cholesky factor, so on a large dataset it takes far longer than a log-likelihood.
+        Any number of sites take one evaluation. It can add joint `draws` of the field, which a `seed` makes repeatable.
         """
         if sources.is_table(sites):
             source = sources.read(sites)
@@ -345,25 +347,43 @@ class Model:
                 _frame_of_arrays(np.asarray(sites), self._data.axes.names, covariates, self._data.terms.predictors)
             )
         (columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
-        length = min(SITES_A_PREDICTION, NUMBERS_A_PREDICTION // columns.shape[1])
-        chunks = (columns[at : at + length] for at in range(0, len(columns), length))
-        requests = [request | {"predict": chunk.to_dict("list")} for chunk in chunks]
-        evaluations = self._placement.series.run(requests, PREDICTIONS_IN_FLIGHT, progress)
-        parts = [_raise_if_failed(json)["prediction"] for json in evaluations]
-        mean, variance = np.full((2, len(complete)), np.nan)
-        mean[complete], variance[complete] = (
-            np.concatenate([part[it] for part in parts]) for it in ("mean", "variance")
-        )
+        if draws:
+            request |= {"draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
+        kriged = krige(self._placement, request, columns, progress)
+        rows = np.full((len(complete), 2 + draws), np.nan)
+        rows[complete] = kriged.rows
         return Prediction(
             sites=self._data.axes.locate(source) if source.sites is None else source.sites,
             geographic=self.geographic if source.crs is None else is_geographic(source.crs),
             crs=source.crs or self.crs,
             raster=source.raster,
-            mean=mean,
-            variance=variance,
-            mean_error_bound=max(part["mean_error_bound"] for part in parts),
-            variance_error_bound=max(part["variance_error_bound"] for part in parts),
+            mean=rows[:, 0],
+            variance=rows[:, 1],
+            draws=rows[:, 2:] if draws else None,
+            mean_error_bound=kriged.mean_error_bound,
+            variance_error_bound=kriged.variance_error_bound,
         )
+
+    def validate(
+        self,
+        parameters: Point,
+        folds: int | None = None,
+        *,
+        groups: ArrayLike | None = None,
+        blocks: float | None = None,
+        seed: int = 1,
+        progress: bool | None = None,
+    ) -> Validation:
+        """Predicts each measurement from other data. By default each is left out alone, in one evaluation for all.
+
+        Args:
+            folds: Hold out this many random parts in turn instead; 10 if only `groups` or `blocks` is given.
+            groups: A label for each row. Rows with one label stay in one fold.
+            blocks: The side of the cubes that stay in one fold, in the units of the coordinates.
+        """
+        sites, request = self._data.sites, self._request(parameters, "mixed")
+        rows = hold_out(self._placement, request, self._data.table(), deal(sites, folds, groups, blocks, seed), progress)
+        return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic)
 
     def grid(self, size: int | tuple[int, int] = 100, bounds: Sequence[float] | None = None) -> pd.DataFrame:
         """A regular grid in the first two coordinates, over the data or over (x0, x1, y0, y1).

@@ -45,7 +45,7 @@ class Ticket:
         return placement
 
     def place(self, cluster: Cluster, csv: bytes) -> Placement:
-        placement = _placements[self.key] = Placement(cluster, cluster.request("POST", "/v1/datasets", csv)["id"])
+        placement = _placements[self.key] = Placement(cluster, cluster.upload(csv))
         return placement
 
 

@@ -1,5 +1,6 @@
 """Predictions, as tables, points, rasters and files."""
 
+import math
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
@@ -7,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 import numpy as np
 import pandas as pd
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from . import extras
 from .errors import InvalidInput
@@ -26,6 +27,7 @@ class Prediction:
 
     The variance is the field's, with the coefficients' uncertainty. Add the nugget for a new measurement.
     The `sites` and their `crs` are as they were given, and a site with a missing value is predicted as NaN.
+    Any `draws` have a row for each site, and each column is one joint draw of the field.
     """
 
     sites: pd.DataFrame = field(repr=False)
@@ -36,9 +38,41 @@ class Prediction:
     variance_error_bound: float
     crs: str | None = field(default=None, repr=False)
     raster: tuple[Any, Any] | None = field(default=None, repr=False)
+    draws: NDArray[np.float64] | None = field(default=None, repr=False)
 
     def to_frame(self) -> pd.DataFrame:
-        return self.sites.assign(mean=self.mean, variance=self.variance)
+        frame = self.sites.assign(mean=self.mean, variance=self.variance)
+        if self.draws is None:
+            return frame
+        names = [f"draw{nth + 1}" for nth in range(self.draws.shape[1])]
+        return pd.concat([frame, pd.DataFrame(self.draws, frame.index, names)], axis=1)
+
+    def exceedance(self, limit: float) -> NDArray[np.float64]:
+        """The chance that the field is above a limit, at each site."""
+        return exceedance(self.mean, self.variance, limit)
+
+    def regions(self, labels: ArrayLike, weights: ArrayLike = 1, limit: float | None = None) -> pd.DataFrame:
+        """The weighted mean of the field over the sites with each label, and the chance that it is above a `limit`.
+
+        Standard errors come from the K draws, and so are good to one part in sqrt(2K).
+        """
+        if self.draws is None:
+            raise InvalidInput("a region's standard error needs joint draws; predict with `draws=200`")
+        names, shares = pd.Series(np.ravel(labels)), np.ravel(weights).astype(float)
+        if len(names) != len(self.mean) or len(shares) not in (1, len(names)):
+            raise InvalidInput(f"give a label and a weight for each of the {len(self.mean)} sites")
+        shares = np.where(names.isna() | np.isnan(self.mean), 0, shares)
+        if not (np.isfinite(shares) & (shares >= 0)).all():
+            raise InvalidInput("every weight must be 0 or more")
+        terms = np.column_stack([np.ones(len(names)), self.mean, self.draws - self.mean[:, None]])
+        sums = pd.DataFrame(shares[:, None] * terms).groupby(names).sum()
+        if sums.empty or (sums[0] == 0).any():
+            empty = f"region {(sums[0] == 0).idxmax()!r}" if len(sums) else "every region"
+            raise InvalidInput(f"{empty} is empty: it has no predicted site with a weight")
+        means = sums.to_numpy()[:, 1:] / sums.to_numpy()[:, :1]
+        mean, variance = means[:, 0], np.mean(means[:, 1:] ** 2, axis=1)
+        found = pd.DataFrame({"mean": mean, "standard_error": np.sqrt(variance)}, sums.index)
+        return found if limit is None else found.assign(exceedance=exceedance(mean, variance, limit))
 
     def to_geopandas(self) -> Any:
         """A GeoDataFrame of points, with `mean` and `variance`."""
@@ -95,6 +129,12 @@ class Prediction:
 
         values = {"mean": self.mean, "sd": np.sqrt(self.variance)}[what]
         return plots.surface(self.sites, values, what, self.geographic, ax, style)
+
+
+def exceedance(mean: NDArray[np.float64], variance: ArrayLike, limit: float) -> NDArray[np.float64]:
+    """The chance that normal variables are above a limit."""
+    scaled = (limit - mean) / np.maximum(np.sqrt(variance) * math.sqrt(2), 1e-150)
+    return np.array([math.erfc(z) / 2 for z in scaled])
 
 
 def _grid_lines(coordinates: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.intp]]:

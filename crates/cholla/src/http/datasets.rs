@@ -3,6 +3,8 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
 use futures_util::stream;
 use ledger::{Caller, DatasetId};
 use serde::Deserialize;
@@ -68,8 +70,8 @@ pub async fn content(
     Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
     Query(piece): Query<Piece>,
-) -> Result<Body, Error> {
-    stream(&app, &caller, id, piece).await
+) -> Result<impl IntoResponse, Error> {
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], stream(&app, &caller, id, piece).await?))
 }
 
 pub async fn stream(app: &App, caller: &Caller, id: DatasetId, piece: Piece) -> Result<Body, Error> {

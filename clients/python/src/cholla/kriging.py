@@ -1,0 +1,45 @@
+"""One evaluation that predicts, with its sites and its result in files if they are large."""
+
+import io
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from numpy.typing import NDArray
+
+from . import errors
+from .placement import Placement
+
+# A request may list this many sites, and this many numbers.
+LISTED_SITES = 4096
+LISTED_NUMBERS = 27 * 4096
+
+
+@dataclass(frozen=True)
+class Kriged:
+    """`rows` has the mean, the variance and then any draws of each site."""
+
+    rows: NDArray[np.float64]
+    mean_error_bound: float
+    variance_error_bound: float
+
+
+def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | None, progress: bool | None) -> Kriged:
+    """At `sites`, which have the cluster's columns. Without them, each row of the data is left out in turn."""
+    if sites is None:
+        request = request | {"leave_one_out": True}
+    elif len(sites) <= LISTED_SITES and sites.size <= LISTED_NUMBERS:
+        request = request | {"predict": sites.to_dict("list")}
+    else:
+        # A dataset must have values, though those of new sites are never read.
+        request = request | {"predict_at": placement.cluster.upload(sites.assign(value=0).to_csv(index=False).encode())}
+    (evaluation,) = placement.series.run([request], 1, progress)
+    if "error" in evaluation:
+        raise errors.from_json(evaluation["error"])
+    found = evaluation["prediction"]
+    if "file" in found:
+        rows = np.loadtxt(io.BytesIO(placement.cluster.download(found["file"])), delimiter=",", skiprows=1, ndmin=2)
+    else:
+        rows = np.column_stack([found["mean"], found["variance"]])
+    return Kriged(rows, found["mean_error_bound"], found["variance_error_bound"])

@@ -1,0 +1,105 @@
+"""How well a model predicts measurements that it has not seen."""
+
+from dataclasses import dataclass, field
+from statistics import NormalDist
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+import pandas as pd
+from numpy.typing import ArrayLike, NDArray
+
+from .errors import InvalidInput
+from .kriging import krige
+from .marks import SENT
+from .placement import Placement
+from .prediction import exceedance
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
+
+USUAL_FOLDS = 10
+
+
+@dataclass(frozen=True, eq=False)
+class Validation:
+    """Each measurement beside its prediction from other data.
+
+    Attributes:
+        rows: The coordinates, `value`, `mean`, the `variance` of the measurement, the standardized residual `z`, and
+            perhaps the `fold`. A row that alone determines a coefficient has no mean, and is not scored.
+    """
+
+    rows: pd.DataFrame = field(repr=False)
+    geographic: bool = field(repr=False)
+
+    def scores(self, level: float = 0.95) -> "pd.Series[float]":
+        """RMSE, MAE and CRPS, and the interval score and coverage of the central intervals at `level`."""
+        if not 0 < level < 1:
+            raise InvalidInput("`level` must lie between 0 and 1")
+        z, deviation = (column.to_numpy() for column in (self._scored["z"], self._scored["variance"] ** 0.5))
+        half, density = NormalDist().inv_cdf((1 + level) / 2), np.exp(-(z**2) / 2) / np.sqrt(2 * np.pi)
+        scores = {
+            "rmse": np.sqrt(np.mean((deviation * z) ** 2)),
+            "mae": np.mean(deviation * abs(z)),
+            "crps": np.mean(deviation * (z * (2 * exceedance(z, 1, 0) - 1) + 2 * density - np.pi**-0.5)),
+            "interval_score": np.mean(2 * deviation * (half + np.maximum(abs(z) - half, 0) / (1 - level))),
+            "coverage": np.mean(abs(z) <= half),
+            "mean_squared_z": np.mean(z**2),
+        }
+        return pd.Series(scores)
+
+    def outliers(self, count: int = 10) -> pd.DataFrame:
+        """The rows that disagree most with the others."""
+        return self._scored.sort_values("z", key=abs, ascending=False).head(count)
+
+    def plot(self, ax: "Axes | None" = None, **style: Any) -> "Axes":
+        """Maps the standardized residuals."""
+        from . import plots
+
+        style = {"cmap": "BrBG", "vmin": -4, "vmax": 4} | style
+        return plots.surface(self.rows.iloc[:, :2], self.rows["z"].to_numpy(), "z", self.geographic, ax, style)
+
+    @property
+    def _scored(self) -> pd.DataFrame:
+        return self.rows.dropna(subset="z")
+
+
+def deal(
+    sites: pd.DataFrame, folds: int | None, groups: ArrayLike | None, blocks: float | None, seed: int
+) -> NDArray[np.intp] | None:
+    """The fold of each site, from 0. Nothing for leave-one-out."""
+    if blocks is not None:
+        if groups is not None or not blocks > 0:
+            raise InvalidInput("`blocks` must be a positive length, and excludes `groups`")
+        units = np.unique(np.floor(sites.to_numpy() / blocks), axis=0, return_inverse=True)[1].ravel()
+    elif groups is not None:
+        # A column of the user's table may still have the rows that were dropped.
+        labels = groups.loc[sites.index] if isinstance(groups, pd.Series) and len(groups) != len(sites) else groups
+        units = pd.factorize(np.asarray(labels), use_na_sentinel=False)[0]
+        if len(units) != len(sites):
+            raise InvalidInput(f"`groups` must have a label for each of the {len(sites)} rows")
+    elif folds is not None:
+        units = np.arange(len(sites))
+    else:
+        return None
+    count = min(USUAL_FOLDS if folds is None else folds, units.max() + 1)
+    if count < 2:
+        raise InvalidInput("all rows would be held out together; use more folds, or smaller blocks")
+    return np.random.default_rng(seed).permutation(units.max() + 1)[units] % count
+
+
+def hold_out(
+    placement: Placement, request: Any, table: pd.DataFrame, folds: NDArray[np.intp] | None, progress: bool | None
+) -> pd.DataFrame:
+    """The columns of a validation but the coordinates. The `table` is the data as the cluster has it."""
+    if folds is None:
+        rows = krige(placement, request, None, progress).rows
+    else:
+        rows, cluster = np.empty((len(table), 2)), placement.cluster
+        for fold in range(folds.max() + 1):
+            rest = Placement(cluster, cluster.upload(table[folds != fold].to_csv(index=False).encode()))
+            rows[folds == fold] = krige(rest, request, table[folds == fold], progress).rows
+        rows[:, 1] += request["parameters"]["nugget"] + np.asarray(table.get(SENT["noise"], 0))
+    value, mean, variance = table["value"].to_numpy(), np.where(np.isinf(rows[:, 1]), np.nan, rows[:, 0]), rows[:, 1]
+    found = pd.DataFrame({"value": value, "mean": mean, "variance": variance, "z": (value - mean) / np.sqrt(variance)})
+    return found if folds is None else found.assign(fold=folds + 1)

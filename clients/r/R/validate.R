@@ -1,0 +1,94 @@
+USUAL_FOLDS <- 10
+
+#' Cross-validation, and means over regions
+#'
+#' `cholla_validate()` predicts each measurement from other data, with the fit's covariance parameters. By default each row
+#' is left out alone, which takes one factor for them all. Otherwise each fold takes an evaluation.
+#'
+#' `cholla_regions()` averages a prediction over regions. Its standard errors come from the prediction's `nsim` joint draws, so
+#' they are good to one part in `sqrt(2 * nsim)`.
+#'
+#' @param fit A fit from [cholla()].
+#' @param folds How many random folds; 10 by default if `groups` or `blocks` is given. They follow [set.seed()].
+#' @param groups A label for each row that was fitted. Rows with one label stay in one fold.
+#' @param blocks The side of the cubes that stay in one fold, in the units of the coordinates.
+#' @param level The probability of the intervals that are scored.
+#' @param cluster By default the fit's own, if this session still has it.
+#' @param progress Show a progress bar.
+#' @param prediction From [predict.cholla()], with `nsim`.
+#' @param regions A label for each of its sites, or `NA`.
+#' @param weights A weight for each site: its population, say.
+#' @param limit Adds the column `exceedance`, the chance that a region's mean is above this.
+#' @return `cholla_validate()` returns a list. Its `scores` are the RMSE, MAE, CRPS, interval score and coverage. Its `rows` have the
+#'   coordinates, `value`, `mean`, the `variance` of the measurement and the standardized residual `z`.
+#'   `cholla_regions()` returns a data frame with a row for each region.
+#' @export
+cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, level = 0.95, cluster = NULL,
+                            progress = interactive()) {
+  half <- tail_quantiles(level)[2]
+  model <- fit$spatial
+  fold <- deal_folds(model$sites, folds, groups, blocks)
+  if (is.null(cluster)) cluster <- recall(fit$cluster)
+  found <- if (is.null(fold)) run_kriging(fit, model, NULL, list(), cluster, progress) else hold_out(fit, fold, cluster, progress)
+  # A row that alone determines a coefficient cannot be predicted.
+  residual <- ifelse(is.finite(found$variance), model$columns$value - found$mean, NA)
+  deviation <- sqrt(found$variance)
+  z <- residual / deviation
+  rows <- data.frame(model$sites, value = response_of(fit), mean = response_of(fit) - residual, variance = found$variance, z, check.names = FALSE)
+  rows$fold <- fold
+  scores <- colMeans(na.rm = TRUE, cbind(
+    rmse = residual^2, mae = abs(residual),
+    crps = deviation * (z * (2 * stats::pnorm(z) - 1) + 2 * stats::dnorm(z) - 1 / sqrt(pi)),
+    interval_score = 2 * deviation * (half + pmax(abs(z) - half, 0) / (1 - level)),
+    coverage = abs(z) <= half, mean_squared_z = z^2
+  ))
+  scores[["rmse"]] <- sqrt(scores[["rmse"]])
+  list(scores = scores, rows = rows)
+}
+
+# The fold of each site, or NULL for leave-one-out.
+deal_folds <- function(sites, folds, groups, blocks) {
+  if (!is.null(blocks)) {
+    if (!is.null(groups) || !isTRUE(blocks > 0)) invalid("`blocks` must be a positive length, and excludes `groups`")
+    groups <- do.call(paste, unname(as.data.frame(floor(sites / blocks))))
+  }
+  if (is.null(groups) && is.null(folds)) return(NULL)
+  if (is.null(groups)) groups <- seq_len(nrow(sites))
+  if (length(groups) != nrow(sites)) invalid("`groups` must have a label for each of the ", nrow(sites), " rows that were fitted")
+  units <- match(groups, unique(groups))
+  count <- min(if (is.null(folds)) USUAL_FOLDS else folds, max(units))
+  if (count < 2) invalid("all rows would be held out together; use more folds, or smaller blocks")
+  sample.int(max(units))[units] %% count + 1
+}
+
+hold_out <- function(fit, fold, cluster, progress) {
+  columns <- fit$spatial$columns
+  known <- columns[[MARKS[["noise"]]]]
+  found <- data.frame(mean = numeric(length(fold)), variance = fit$parameters[["nugget"]] + if (is.null(known)) 0 else known)
+  for (held in split(seq_along(fold), fold)) {
+    rest <- list(columns = lapply(columns, `[`, -held))
+    found[held, ] <- found[held, ] + run_kriging(fit, rest, lapply(columns, `[`, held), list(), cluster, progress)
+  }
+  found
+}
+
+#' @rdname cholla_validate
+#' @export
+cholla_regions <- function(prediction, regions, weights = 1, limit = NULL) {
+  table <- as.data.frame(prediction, na.rm = FALSE)
+  errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
+  if (!ncol(errors)) invalid("a region's standard error needs joint draws; predict with `nsim = 200`")
+  if (length(regions) != nrow(table) || !length(weights) %in% c(1, nrow(table))) invalid("give a region and a weight for each site")
+  weights <- rep_len(weights, nrow(table))
+  inside <- !is.na(regions)
+  if (!all(is.finite(weights[inside]) & weights[inside] >= 0)) invalid("every weight must be 0 or more")
+  inside <- inside & !is.na(table$mean)
+  regions <- as.factor(regions)
+  totals <- c(tapply(weights[inside], regions[inside], sum, default = 0))
+  if (!length(totals)) invalid("no site is in a region")
+  if (any(totals == 0)) invalid("region ", names(totals)[totals == 0][1], " is empty: it has no predicted site with a weight")
+  means <- rowsum((weights * cbind(table$mean, errors))[inside, , drop = FALSE], regions[inside]) / totals
+  found <- data.frame(mean = means[, 1], standard_error = sqrt(rowMeans(means[, -1, drop = FALSE]^2)), row.names = names(totals))
+  if (!is.null(limit)) found$exceedance <- stats::pnorm(limit, found$mean, found$standard_error, lower.tail = FALSE)
+  found
+}

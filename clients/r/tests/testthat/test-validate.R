@@ -1,0 +1,36 @@
+skip_if_not(has_program, "the cholla program is missing")
+
+point <- c(variance = 1.5, range = 0.2, smoothness = 0.5, nugget = 0.2)
+fit <- cholla(value ~ 0, survey, fixed = point[-1], cluster = cluster)
+covariance <- function(sites) fit$parameters[["variance"]] * exp(-as.matrix(dist(sites)) / 0.2)
+sigma <- unname(covariance(survey[1:2])) + diag(0.2, 600)
+
+test_that("leave-one-out and folds match the dense solution", {
+  inverse <- solve(sigma)
+  residual <- c(inverse %*% survey$value) / diag(inverse)
+  found <- cholla_validate(fit)
+  expect_equal(found$rows$z, residual * sqrt(diag(inverse)), tolerance = 1e-6)
+  expect_equal(found$scores[["rmse"]], sqrt(mean(residual^2)), tolerance = 1e-6)
+  rows <- cholla_validate(fit, groups = survey$soil)$rows
+  held <- survey$soil == "clay"
+  expect_equal(rows$value[held] - rows$mean[held], c(solve(inverse[held, held], (inverse %*% survey$value)[held])), tolerance = 1e-6)
+  expect_equal(rows$variance[held], diag(solve(inverse[held, held])), tolerance = 1e-3)
+  expect_setequal(cholla_validate(fit, blocks = 0.5)$rows$fold, 1:4)
+})
+
+test_that("draws give a region its standard error", {
+  new <- data.frame(x = c(NA, 1:20 / 20), y = 0.5)
+  set.seed(1)
+  found <- suppressWarnings(suppressMessages(predict(fit, new, nsim = 1000)))
+  all <- covariance(rbind(survey[1:2], new[-1, ]))
+  conditional <- all[-(1:600), -(1:600)] - all[-(1:600), 1:600] %*% solve(sigma, all[1:600, -(1:600)])
+  regions <- cholla_regions(found, rep("all", 21), limit = 0)
+  expect_equal(regions$mean, mean(found$mean, na.rm = TRUE))
+  expect_equal(regions$standard_error, sqrt(mean(conditional)), tolerance = 0.12)
+  expect_error(cholla_regions(found, c("lost", rep("all", 20))), "lost is empty")
+})
+
+test_that("a large grid goes as a file", {
+  grid <- cholla_grid(fit, 70)
+  expect_equal(predict(fit, grid)$mean[c(1, 4900)], predict(fit, grid[c(1, 4900), ])$mean, tolerance = 1e-6)
+})
