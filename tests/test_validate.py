@@ -112,6 +112,14 @@ def test_regions_intervals_and_exceedance(tmp_path):
     assert done.returncode == 1 and 'region "west" is empty' in done.stderr
 
 
+def test_a_matrix_that_needs_double_double_is_still_mapped(tmp_path):
+    parameters = {"variance": 1, "range": 3, "smoothness": 2.5, "nugget": 0}
+    table = sites(300, 1).assign(value=lambda rows: np.sin(rows["x"] + rows["y"]))
+    printed("predict", saved(table, tmp_path / "data.csv"), *as_flags(parameters), "--threads", 2, "--grid", 70, "--out", tmp_path / "out.csv")
+    grid = pd.read_csv(tmp_path / "out.csv")
+    assert len(grid) > 4096 and grid["mean"].to_numpy() == pytest.approx(np.sin(grid["x"] + grid["y"]), abs=1e-3)
+
+
 def test_a_command_that_fails_leaves_no_file(tmp_path):
     data = saved(pd.concat([draw(20)] * 2), tmp_path / "data.csv")
     for command in ["predict", "--grid", 5, "--map"], ["validate", "--sheet"]:

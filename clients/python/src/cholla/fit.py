@@ -84,7 +84,9 @@ class Fit:
             lines += ["", title, table.to_string(float_format="{:.5g}".format, na_rep="-")]
         outcome = "converged" if self.converged else "NOT converged"
         lines += ["", f"loglik {self.loglik:.3f}, AIC {self.aic:.3f}; {outcome} after {self.evaluations} evaluations"]
-        lines += [f"The covariance's standard errors are from the {self.information} information."] * bool(self.information)
+        lines += [f"The covariance's standard errors are from the {self.information} information."] * bool(
+            self.information
+        )
         lines += [repr(self.test)] * bool(self.test)
         return Summary("\n".join(lines + [f"warning: {warning}" for warning in self.warnings]))
 

@@ -19,8 +19,8 @@ from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point
 from .data import Data, choose_terms, prepare
 from .fit import Fit
-from .marks import Marks
 from .kriging import krige
+from .marks import Marks
 from .placement import Placement, Ticket
 from .prediction import Prediction
 from .records import Estimates, Evaluation, Information, Method, Precision, Product
@@ -382,7 +382,9 @@ class Model:
             blocks: The side of the cubes that stay in one fold, in the units of the coordinates.
         """
         sites, request = self._data.sites, self._request(parameters, "mixed")
-        rows = hold_out(self._placement, request, self._data.table(), deal(sites, folds, groups, blocks, seed), progress)
+        rows = hold_out(
+            self._placement, request, self._data.table(), deal(sites, folds, groups, blocks, seed), progress
+        )
         return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic)
 
     def grid(self, size: int | tuple[int, int] = 100, bounds: Sequence[float] | None = None) -> pd.DataFrame:

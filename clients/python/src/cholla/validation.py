@@ -85,7 +85,7 @@ def deal(
     count = min(USUAL_FOLDS if folds is None else folds, units.max() + 1)
     if count < 2:
         raise InvalidInput("all rows would be held out together; use more folds, or smaller blocks")
-    return np.random.default_rng(seed).permutation(units.max() + 1)[units] % count
+    return np.asarray(np.random.default_rng(seed).permutation(units.max() + 1)[units] % count)
 
 
 def hold_out(

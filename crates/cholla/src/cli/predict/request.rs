@@ -60,15 +60,32 @@ impl Predictor {
         Ok(())
     }
 
-    /// A few new sites go in the request, and more are uploaded.
+    /// A few new sites go in the request, and more are uploaded. Only listed sites can be kriged in double-double, so
+    /// a matrix that is refused as `inaccurate` is tried again with the sites in chunks.
     pub async fn at(&mut self, client: &mut Client, sites: &Columns) -> Result<Found, Error> {
-        let mut request = self.request.clone();
-        if sites.rows() <= likelihood::MAX_NEW_SITES.min(MOST_NUMBERS / sites.0.len()) {
-            request.predict = Some(sites.0.clone());
-        } else {
-            request.predict_at = Some(upload(client, sites).await?);
+        let most = likelihood::MAX_NEW_SITES.min(MOST_NUMBERS / sites.0.len());
+        if sites.rows() > most {
+            let predict_at = Some(upload(client, sites).await?);
+            match self.run(client, NewEvaluation { predict_at, ..self.request.clone() }).await {
+                Err(error) if error.code == Code::Inaccurate && self.request.draws.is_none() => {}
+                outcome => return outcome,
+            }
         }
-        self.run(client, request).await
+        let (mut all, mut coefficients) = (Prediction::default(), None);
+        for first in (0..sites.rows()).step_by(most) {
+            let rows = first..sites.rows().min(first + most);
+            let chunk = sites.0.iter().map(|(name, column)| (name.clone(), column[rows.clone()].to_vec()));
+            let part;
+            (part, coefficients) = self
+                .run(client, NewEvaluation { predict: Some(chunk.collect()), ..self.request.clone() })
+                .await?;
+            all.mean.extend(part.mean);
+            all.variance.extend(part.variance);
+            all.draws.extend(part.draws);
+            all.mean_error_bound = all.mean_error_bound.max(part.mean_error_bound);
+            all.variance_error_bound = all.variance_error_bound.max(part.variance_error_bound);
+        }
+        Ok((all, coefficients))
     }
 
     pub async fn leave_one_out(&mut self, client: &mut Client) -> Result<Found, Error> {
