@@ -223,6 +223,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         restricted: attempt.request.restricted,
         predicts: attempt.sweeps_new_sites(),
         forms_are_dear: false,
+        measures_expansions: false,
         measurable: if model.family().expansions().is_some() { Parts::FORMS } else { Parts::NONE },
     })
 }

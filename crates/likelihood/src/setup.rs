@@ -27,6 +27,8 @@ pub(crate) struct Setup {
     /// The least variance of a measurement error, with the known noise. No eigenvalue of the matrix is below it.
     pub least_noise: f64,
     pub design: Arc<Design>,
+    /// Whether another attempt has failed before this one.
+    pub is_retry: bool,
     precise: OnceLock<Option<Arc<Precise>>>,
     /// The parameters that the gradient is by, as places in the model.
     pub gradient: Vec<usize>,
@@ -62,6 +64,7 @@ impl Setup {
             by_parameter,
             generated,
             landmarks,
+            is_retry: nth > 0,
             precise: OnceLock::new(),
             exponent,
             probes: Probes::FEWEST,

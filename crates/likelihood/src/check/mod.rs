@@ -136,6 +136,8 @@ pub(crate) struct Setting {
     pub predicts: bool,
     /// Whether measuring the quadratic forms again takes longer than another attempt with a better factor.
     pub forms_are_dear: bool,
+    /// Whether measuring the coarse trace again shows the errors of the expansions in the coarse matrix too.
+    pub measures_expansions: bool,
     /// What the graph can measure again.
     pub measurable: Parts,
 }
@@ -208,7 +210,9 @@ impl Defects {
         // The pivots' squares add up to at most the trace, which limits how much of their logarithms can cancel.
         let terms = 4.0 * sites + log_pivots.hi.abs();
         // A smaller budget makes the expansions more accurate too.
-        let expanded = sums.expanded + unseen.inverse_norm * sums.expanded_coarse.sqrt();
+        let is_measured = setting.measures_expansions && sums.remeasured.parts.has(Parts::FACTOR);
+        let expanded =
+            sums.expanded + if is_measured { 0.0 } else { unseen.inverse_norm * sums.expanded_coarse.sqrt() };
         // So does it the far field, which moves the measure of `|F|^2`.
         let (moved, size) = (interpolated * (size + interpolated) / (1.0 - norm), size + interpolated);
         let logdet = LogDeterminant {
@@ -399,6 +403,7 @@ pub(crate) mod tests {
         restricted: false,
         predicts: false,
         forms_are_dear: false,
+        measures_expansions: false,
         measurable: Parts::NONE,
     };
 

@@ -26,6 +26,7 @@ pub(super) struct Context {
     pub derivatives: Vec<(Term, Matrix)>,
     identity: OnceLock<Matrix>,
     exact_matrix: OnceLock<Matrix>,
+    unexpanded: OnceLock<Matrix>,
     data: OnceLock<Vec<Vec<Vec<f64>>>>,
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
@@ -42,7 +43,7 @@ impl Context {
         let matrix = matrix_of(&setup.covariance, allowed);
         let derivatives =
             setup.derivatives().map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * allowed))).collect();
-        let (identity, exact_matrix, data, has_given_up) = Default::default();
+        let (identity, exact_matrix, unexpanded, data, has_given_up) = Default::default();
         Self {
             setup,
             basis,
@@ -53,6 +54,7 @@ impl Context {
             derivatives,
             identity,
             exact_matrix,
+            unexpanded,
             data,
             has_given_up,
             made_room: Once::new(),
@@ -66,10 +68,20 @@ impl Context {
 
     /// The matrix with far less rounding, for measuring again.
     pub fn exact_matrix(&self) -> &Matrix {
-        self.exact_matrix.get_or_init(|| {
-            Matrix::new(self.basis.clone(), self.matrix.entries.clone(), &self.shape, self.allowed)
-                .made_exactly(self.setup.precise().cloned())
-        })
+        self.exact_matrix.get_or_init(|| self.made_exactly())
+    }
+
+    /// What the coarse matrix is measured against.
+    pub fn exact_coarse(&self) -> &Matrix {
+        match measures_expansions(&self.setup, self.shape.n) {
+            true => self.unexpanded.get_or_init(|| self.made_exactly().without_expansions()),
+            false => self.exact_matrix(),
+        }
+    }
+
+    fn made_exactly(&self) -> Matrix {
+        Matrix::new(self.basis.clone(), self.matrix.entries.clone(), &self.shape, self.allowed)
+            .made_exactly(self.setup.precise().cloned())
     }
 
     /// The derivative by the nugget: the identity, but for the padding.
@@ -111,4 +123,11 @@ impl Context {
     pub fn is_worth_going_on(&self) -> Result<(), Failure> {
         if self.has_given_up.load(Relaxed) { Err(Failure::Crowded) } else { Ok(()) }
     }
+}
+
+/// Whether the coarse matrix is measured against one made from every entry, which shows the error of its expansions
+/// too. That error has a floor that no retry lowers. But it takes 10 ns or more for each pair of sites.
+pub(super) fn measures_expansions(setup: &Setup, sites: usize) -> bool {
+    const MOST_SITES: usize = 200_000;
+    setup.is_retry && sites <= MOST_SITES
 }

@@ -117,7 +117,14 @@ impl Factor for Multiscale {
         let traces = (0..self.shape.levels).map(Parts::level).fold(Parts::FACTOR, Parts::with);
         let longest_sum = self.shape.most_read().min(setting.padded);
         let forms_are_dear = setting.sites > SITES_FOR_DEAR_FORMS;
-        Setting { longest_sum, forms_are_dear, measurable: setting.measurable.with(traces), ..setting }
+        let measures_expansions = context::measures_expansions(&self.setup, setting.sites);
+        Setting {
+            longest_sum,
+            forms_are_dear,
+            measures_expansions,
+            measurable: setting.measurable.with(traces),
+            ..setting
+        }
     }
 
     fn order(&self) -> &Arc<Ordered> {

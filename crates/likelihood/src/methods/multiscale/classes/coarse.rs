@@ -146,13 +146,13 @@ impl System for Coarse {
     }
 }
 
-/// Its expansions are as before, and it is rounded once at each level. The check allows for both.
+/// It is rounded at each level, and may have the same expansions as before. The check allows for both.
 impl Exactly for Coarse {
     fn exact(&self, [i, k]: [usize; 2]) -> Vec<TwofoldColumn> {
         let [rows, columns] = [i, k].map(|t| self.0.shape.coarse_cells(t));
         let square = |(a, b): (usize, usize)| {
             let mut square = BLANK;
-            _ = self.0.exact_matrix().coarse([a.max(b), a.min(b)], &mut square);
+            _ = self.0.exact_coarse().coarse([a.max(b), a.min(b)], &mut square);
             if a < b { transposed(&square) } else { square }
         };
         let columns = itertools::iproduct!(rows, columns).flat_map(square);

@@ -123,6 +123,11 @@ impl Matrix {
         Self { identity: new_identity(), rotates_exactly: true, precise, ..self }
     }
 
+    /// The same with every pair made from its entries.
+    pub(crate) fn without_expansions(self) -> Self {
+        Self { far: None, ..self }
+    }
+
     /// About what is kept of it over a whole gang, and on each node besides.
     pub(crate) fn bytes(shape: &Shape) -> [f64; 2] {
         Store::bytes(shape)
