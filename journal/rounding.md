@@ -80,11 +80,29 @@ for those tiles.
 | The data's forms | `2 v'x - x' Sigma x`, with precise entries | 2^-68 for `e`; the sweeps' rounding enters only squared |
 | The whole factor's trace | `(Ug)' E (Uh)` for the probes, with `E` the precise entries less the ordinary | the probes' margin: 71 times the root mean square off the diagonal |
 | A level's regressions | their trace in double-double, from precise entries and rotations that round once | `2 + 2 level` roundoffs, in place of 44 to 121 a level |
-| The coarse trace | as for the whole factor, with that matrix | both of those |
+| The coarse trace | as for the whole factor, with that matrix; on a retry at up to 200,000 sites, with one that has no expansions | both of those |
 
 At first this stage had one witness: the new log-likelihood had to lie within the first one's bound. But that bound is above the tolerance by construction, and
 review got an answer 3.4e-8 off under a bound of 2e-13 by flipping one bit in a form. So the forms are now taken twice and compared, which doubles their cost.
 What is found of a trace no longer changes the answer. It is added to the bound, so a fault there can only widen it.
+
+The forms visit every pair of sites. So above 40,000 sites they are wanted only if rounding takes over half of the tolerance; otherwise another attempt is cheaper.
+A skipped stage costs nothing that shows in a timeline, and the slower table is 3 ms, or under 1% of the smallest evaluation of the main job.
+
+Uniform sites, variance 1. The machine was so busy that times differed by a factor of three, so only attempts are given.
+
+| Sites | Range, smoothness, nugget | Attempts at fd1a3f4 | Now | Measured again |
+|---|---|---|---|---|
+TABLE
+At 800,000 sites the medium and cities cases pass at once with nothing measured again; rounding takes 10% and 4% of the tolerance. Of 19 cases at
+50,000 sites, 17 of them drawn, one was measured again.
+
+**What is weak.** With the far field the data's term is linear in `n`, but its worst case still charges about 10,000 entries a site, and passes half of the tolerance
+where the mean diagonal of `Q` is some 1,000 times the log-likelihood a site. The forms are then the only cure, at 10 ns a pair: about 3,000 core-seconds at
+800,000 sites, which the forecast does not know of. Measuring the far field's own pairs would be linear, but needs its nodes in double-double.
+
+Without a nugget the far field has a second trouble. Its rounding reaches `z` through the largest eigenvalue of `Q`, which the closest pair sets. At smoothness 1 that was
+4 times the tolerance, however fine the interpolation. So such models start with the product by every entry, up to 200,000 sites.
 
 ## The last attempt
 
@@ -93,6 +111,21 @@ of it: a panel times a vector, with Ogita, Rump and Oishi's `Dot2`. A tile is 64
 a lost node like any other. The sum of the log-likelihood's terms is in double-double in every method, so a value near zero loses nothing there.
 
 It is not tried above 10,000 sites, nor for a family without a precise form, nor for a gradient. A squared pivot below 1e-24 of the diagonal fails.
+
+A whole evaluation that ends this way took 2 core-seconds at 2,000 sites, and 25 at 6,000.
+
+`pytest tests/test_accuracy.py -s --cases 1000 --hostile 1000 --case-seed fresh`, against the exact values, at 18d72bd and 82b99be. A full disk stopped three of the
+four runs, and they were made again with their seeds. **All pass the rule on refusals,** which most such runs [had failed](accuracy.md).
+
+| 1,000 cases | seed | method asked | wrong | worst error | error / bound | refused | refused at 45aa4ee, on other seeds |
+|---|---|---|---|---|---|---|---|
+| varied | 115496224 | cholesky | 0 | 4.6e-10 | 0.66 | 9 | 57 |
+| varied | 3240316046 | multiscale | 0 | 6.4e-10 | 0.39 | 14 | 57 |
+| hostile | 788570563 | cholesky | 0 | 7.1e-10 | 0.998 | 63 | 201 |
+| hostile | 1036561712 | multiscale | 0 | 1.7e-10 | 0.90 | 84 | 204 |
+
+On the default 200 varied cases, fd1a3f4 refused 13 and 14 by the two methods, and this 4 and 5. A ratio near 1 is no near miss: the first check leaves out `z'z` and
+charges just that.
 
 ## Wrong guesses
 

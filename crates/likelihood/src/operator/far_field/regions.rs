@@ -45,6 +45,7 @@ impl Regions {
     pub fn choose(problem: &Problem, setup: &Setup, asked: Option<Product>) -> Product {
         let n = problem.dataset().len();
         let is_possible = asked.map_or(n >= FEWEST_SITES, |asked| asked == Product::FarField)
+            && (asked.is_some() || !is_too_sharp(setup, n))
             && !problem.dataset().sites().has_fourth();
         let is_cheaper = |bound: ErrorBound| {
             let tree = &Self::of(problem).tree;
@@ -57,6 +58,13 @@ impl Regions {
             false => Product::EveryEntry,
         }
     }
+}
+
+/// Without noise, the closest sites of a smooth field magnify the far field's rounding beyond the tolerance
+/// (`journal/rounding.md`). The check would find that, but only after an attempt. Larger datasets still try.
+fn is_too_sharp(setup: &Setup, sites: usize) -> bool {
+    let model = setup.covariance.model();
+    sites <= 200_000 && setup.least_noise < 1e-8 && model.family().smoothness(model.shape()) > 0.75
 }
 
 /// Where the sites of one order lie in the tree.
