@@ -93,12 +93,23 @@ Uniform sites, variance 1. The machine was so busy that times differed by a fact
 
 | Sites | Range, smoothness, nugget | Attempts at fd1a3f4 | Now | Measured again |
 |---|---|---|---|---|
-TABLE
-At 800,000 sites the medium and cities cases pass at once with nothing measured again; rounding takes 10% and 4% of the tolerance. Of 19 cases at
-50,000 sites, 17 of them drawn, one was measured again.
+| 50,000 | 0.1, 0.5, 1e-6 | 1 | 1 | nothing |
+| 50,000 | 1, 0.5, 0 | 1 | **2**, for the factor's error | nothing |
+| 50,000 | 0.1, 1, 0 | 1 | 1 | the forms |
+| 50,000 | 0.02, 1.5, 0 | 1 | 1 | the forms |
+| 50,000 | 0.1, 1.5, 1e-4 | 2 | 1 | the forms |
+| 50,000 | 0.1, 1.5, 1e-5 | 2 | 1 | the forms, and the finest level |
+| 50,000 | 1, 1.5, 1e-5 | 2 | 2 | everything |
+| 150,000 | 0.1, 0.5, 1e-6 | 1 | 1 | nothing |
+| 150,000 | 1, 0.5, 0 | 1 | **2**, for the factor's error | nothing |
+
+Measuring is not free. With the forms taken once and on a quieter machine, the third case took 18 core-seconds against 11, and they are now taken twice.
+
+At 800,000 sites the medium and cities cases pass at once with nothing measured again; rounding takes 10% and 4% of the tolerance. The strong case was
+drawn with a log-likelihood of -0.007 a site, and its first attempt failed on both the factor and the rounding. Of 19 cases at 50,000 sites, 16 of them drawn, one was measured again.
 
 **What is weak.** With the far field the data's term is linear in `n`, but its worst case still charges about 10,000 entries a site, and passes half of the tolerance
-where the mean diagonal of `Q` is some 1,000 times the log-likelihood a site. The forms are then the only cure, at 10 ns a pair: about 3,000 core-seconds at
+where the mean diagonal of `Q` is some 2,000 times the log-likelihood a site. The forms are then the only cure, at 10 ns a pair: about 3,000 core-seconds at
 800,000 sites, which the forecast does not know of. Measuring the far field's own pairs would be linear, but needs its nodes in double-double.
 
 Without a nugget the far field has a second trouble. Its rounding reaches `z` through the largest eigenvalue of `Q`, which the closest pair sets. At smoothness 1 that was
