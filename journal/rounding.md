@@ -100,6 +100,7 @@ Uniform sites, variance 1. The machine was so busy that times differed by a fact
 | 50,000 | 0.1, 1.5, 1e-4 | 2 | 1 | the forms |
 | 50,000 | 0.1, 1.5, 1e-5 | 2 | 1 | the forms, and the finest level |
 | 50,000 | 1, 1.5, 1e-5 | 2 | 2 | everything |
+| 50,000 | 0.1, 2.5, 1e-6 | 2 | **3**, for the factor's error | the forms, and three levels |
 | 150,000 | 0.1, 0.5, 1e-6 | 1 | 1 | nothing |
 | 150,000 | 1, 0.5, 0 | 1 | **2**, for the factor's error | nothing |
 

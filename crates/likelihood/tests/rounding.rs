@@ -125,6 +125,18 @@ fn so_do_the_traces_of_the_multiscale_method() {
 }
 
 #[test]
+fn a_retry_measures_the_expansions_in_the_coarse_matrix() {
+    // At so long a range, what rounding could do to the expansions is above the tolerance however fine they are.
+    let model = Model::matern(1.0, 1e6, 0.5, 3e-6);
+    let (problem, request) = (drawn(Case::Medium, model, 2_000), Request::at(model));
+    let attempt = Trial::on(1).last_multiscale_attempt(&problem, multiscale(request.clone(), 2, 32));
+    assert!(!attempt.retries().is_empty());
+    let (answer, reporters) = at_once(&problem, attempt, 2);
+    assert!(reporters.contains(&Class::EntryErrors));
+    assert_agree(&answer, &at_once(&problem, in_double(request).extended(), 1).0);
+}
+
+#[test]
 fn double_double_answers_what_double_cannot_and_refuses_the_rest() {
     let settle = |model| {
         let (problem, exact) = two_stations(50, model);
