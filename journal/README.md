@@ -54,6 +54,8 @@ first from 6,000 sites.
 
 | Statistics | |
 |---|---|
-| [optimizer](optimizer.md) | finding the maximum in few evaluations |
+| [gradient](gradient.md) | the gradient and the information, from the factor that was checked |
+| [scoring](scoring.md) | a fit in two or three evaluations; intervals and tests |
+| [optimizer](optimizer.md) | the former search, without gradients |
 | [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |
 | [clients](clients.md) | Python and R |

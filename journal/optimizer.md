@@ -1,5 +1,7 @@
 # The optimizer
 
+This is the search up to commit fd1a3f4. [Fisher scoring](scoring.md) has replaced it, and kept its warm start and its replay.
+
 **Problem.** An evaluation at full size is dear (minutes of a cluster, when this was decided), so the number of evaluations is all that matters.
 There are no gradients. The search must survive refused points and the loss of the node that runs it.
 

@@ -101,7 +101,7 @@ fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     let bits = |answer: &Answer| (answer.checksum, answer.loglik.to_bits(), answer.error_bound.to_bits());
     if makers.values().any(|heirs| heirs.len() > 1) {
         Err("a tile was rebuilt twice".into())
-    } else if bits(&answer) != bits(&expected) {
+    } else if bits(&answer) != bits(&expected) || answer.gradient != expected.gradient {
         Err(format!("the answer was {answer:?}, not {expected:?}"))
     } else if measures.peak_receive_bytes > trial.cluster.limits.receive_bytes {
         Err(format!("a node held {} bytes", measures.peak_receive_bytes))
@@ -146,6 +146,24 @@ fn nor_do_they_with_the_far_field() {
         (problem, Box::new(move |tile| multiscale(far_field(Case::Medium.model()), levels, tile)))
     });
     all_survive(seeds("0..36"), &subjects);
+}
+
+#[test]
+fn nor_do_they_change_the_gradient() {
+    let with_gradient = |request| Request { gradient: vec![0, 1, 2, 3], ..request };
+    let at = move |case: Case| with_gradient(Request::at(case.model()));
+    let subjects: [Subject; 3] = [
+        (
+            problem(Case::Cities, 450),
+            Box::new(move |tile| Attempt::first(Request { tile: Some(tile), ..at(Case::Cities) }, 450)),
+        ),
+        (problem(Case::Cities, 1_530), Box::new(move |tile| multiscale(at(Case::Cities), 2, tile))),
+        (
+            road(1_300),
+            Box::new(move |tile| multiscale(with_gradient(far_field(Case::Medium.model())), 2, tile)),
+        ),
+    ];
+    all_survive(seeds("0..18"), &subjects);
 }
 
 fn all_survive(seeds: Range<u64>, subjects: &[Subject]) {
