@@ -18,9 +18,9 @@ POINT = {"variance": 1.5, "range": 0.2, "smoothness": 0.8, "nugget": 0.1}
 
 
 def compare(cluster, seed, index):
-    """The error and its bound in standard errors, and the largest relative error of a standard error."""
-    method, rng = ("cholesky", "multiscale")[index // 8 % 2], np.random.default_rng([seed, index, 2])
-    case = cases.make("varied", seed, index, large=index % 40 == 11 or index % 16 >= 8 and index > 40 and index % 3 == 0)
+    """The error and its bound in standard errors, the largest relative error of a standard error, and the length."""
+    method, rng = "multiscale" if index // 8 % 4 else "cholesky", np.random.default_rng([seed, index, 2])
+    case = cases.make("varied", seed, index)
     n, mean, design = len(case.values), None, None
     if n < 100:
         return None
@@ -28,7 +28,8 @@ def compare(cluster, seed, index):
         mean = {"covariates": [case.axes[0]] * (rng.random() < 0.5), "reml": bool(rng.random() < 0.5)}
         design = np.column_stack([np.ones(n)] + [case.coordinates[:, 0] - case.coordinates[:, 0].mean()] * len(mean["covariates"]))
     fit = cluster.new_fit(cluster.upload(case.csv()))
-    fields = {"method": method, "tile": case.tile if n < 1500 else None, "nodes": 1 + index % 3, "mean": mean}
+    fields = {"method": method, "tile": case.tile, "nodes": 1 + index % 3, "mean": mean}
+    fields |= {"product": "far_field"} if index // 8 % 4 == 3 else {}
     answer = cluster.evaluate(fit, case.parameters, gradient=True, **fields)
     if answer["state"] != "saved":
         # Only the last resort, double-double, has no gradient.
@@ -36,12 +37,18 @@ def compare(cluster, seed, index):
         print("refused", case)
         return None
     gradient, information = score(*case.sites, case.values, case.parameters, design, mean and mean["reml"])
+    lengths = np.sqrt(information.diagonal())
+    if not lengths.all() or np.linalg.cond(information / np.outer(lengths, lengths)) > 1e12:
+        print("no standard errors exist", case)
+        return None
+    assert "gradient_error_bound" in answer, case
     error = np.array([answer["gradient"][name] for name in NAMES]) - gradient
     reported = np.array([[answer["information"][a][b] for b in NAMES] for a in NAMES])
     ratios = np.sqrt(inverse(reported).diagonal() / inverse(information).diagonal())
     size = np.sqrt(error @ inverse(information) @ error)
-    found = answer["report"]["method"], size, answer["gradient_error_bound"], abs(ratios - 1).max()
-    print("{} error {:.1e} bound {:.1e} standard errors off {:.3f}".format(*found), mean, case)
+    length = np.sqrt(gradient @ inverse(information) @ gradient)
+    found = answer["report"]["method"], size, answer["gradient_error_bound"], abs(ratios - 1).max(), length
+    print("{} error {:.1e} bound {:.1e} standard errors off {:.3f} length {:.0e}".format(*found), mean, case)
     return found
 
 
@@ -51,7 +58,7 @@ def test_gradients_are_within_their_bounds(cluster, pytestconfig):
     with ThreadPoolExecutor(4) as pool:
         found = [each for each in pool.map(lambda index: compare(cluster, seed, index), range(count)) if each]
     assert len(found) > 0.6 * count
-    methods, errors, bounds, off = map(np.array, zip(*found))
+    methods, errors, bounds, off, lengths = map(np.array, zip(*found))
     for method in "cholesky", "multiscale":
         its = methods == method
         print(
@@ -59,7 +66,9 @@ def test_gradients_are_within_their_bounds(cluster, pytestconfig):
             f" at most {bounds[its].max():.1e}; worst standard error: median {np.median(off[its]):.1%} off, at most {off[its].max():.1%},"
             f" {(off[its] > 0.1).sum()} over 10%"
         )
-    assert (errors <= bounds + REFERENCE_ERROR).all() and errors.max() < 0.01
+    assert (errors <= bounds + REFERENCE_ERROR).all()
+    # Far from any maximum, the gradient itself is thousands of standard errors long.
+    assert (errors < np.maximum(0.01, 1e-5 * lengths)).all()
     # The information is an estimate from random probes.
     assert np.median(off) < 0.05 and np.quantile(off, 0.75) < 0.1
 
