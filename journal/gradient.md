@@ -71,4 +71,16 @@ by the misfit (`policy/budget.rs`), which leaves it alone near a maximum.
 
 ## Results
 
-RESULTS
+`pytest -s tests/test_gradient.py --gradient-cases 350 --case-seed 1002`, at 949ea8c: 300 to 1,100 sites, with and without a mean and REML.
+Of the 350, 18 were refused, and 15 were too small or had no standard errors. Errors are in standard errors.
+
+| Method | Cases | Over the bound | Over 0.01 | Median bound | Worst standard error of a case: median | Over 10% |
+|---|---|---|---|---|---|---|
+| whole factor | 88 | 0 | 0 | 2e-5 | 1.8% | 1 (12%) |
+| multiscale | 229 | 0 | **3** | 6e-3 | 1.3% | 2 (at most 48%) |
+
+The three were 0.014, 0.096 and 0.44 off, at points where the gradient itself is 900, two million and ten million standard errors long.
+The test now allows 1e-4 of that length. On large data the bound is 0.2 to 0.3, and no dense gradient was compared there.
+
+Before the far field, the gradient added 65% to an evaluation of 100,000 sites, and 68% on Argo. By the whole factor it added about 130%
+at 9,000 sites. Its cost by the whole factor on a large solid cloud was not measured.

@@ -53,4 +53,33 @@ a trust region, the secant taken on the Lagrangian and the second row above, it 
 
 ## Results
 
-RESULTS
+All on a 32-core machine with a load of 50 to 100, so only counts and processor times mean anything.
+
+**Fresh cases** (`bench/fits.py drawn-1001-0..99@3000`, 6f3b072). All 100 converged. The median is 2 evaluations, 95% take at most 4, and
+the most is 5; fd1a3f4's median is 27. None ends more than 0.01 below fd1a3f4's maximum, and four end more than that above it. At this
+size, by the whole factor, a fit takes a quarter of the processor time.
+
+**Standard errors** (`bench/coverage.py`, `drawn-2-0..39@2000`). Of 156, the median is 0.9% from the dense one, and the worst 7.0%. Of 155 intervals at 95%,
+ours cover 143, the dense ones 143, and the profile intervals 145.
+
+**All of CO2** (6f3b072, with an intercept): 4 evaluations and 290 core-seconds, to the same maximum, -544282.344. The former search took 42
+and 8,040, in another run on another machine. **With a zero mean it still does not finish.** The variance is then 10,000 times the nugget,
+the multiscale bound sticks near 7e-9, and the first evaluation gives way to the whole factor.
+
+**Against GPBoost** 1.8.0 (`bench/peer.py --threads 1`, 949ea8c). Core-seconds; *ahead* is in exact log-likelihood.
+
+| Data | Smoothness | Evaluations | Cholla | GPBoost | Ahead |
+|---|---|---|---|---|---|
+| Heaton, 105,569 | estimated | 2 | 84 | stopped at 537 | |
+| | 0.5 | 1 | 34 | 226 | 8.4 |
+| Jason-3, 18,973 | estimated | 4 | 17 | 144 | 5.0 |
+| | 0.5 | 3 | 11 | 15 | 2.9 |
+| PM10, 23,230 | estimated | 7 | 18 | 15 | 13.5 |
+| | 0.5 | 5 | 10 | 10 | 0.7 |
+| Argo, 32,436 | estimated | 4 | 131 | 113 | 2,159 |
+| | 0.5 | 2 | 48 | 34 | 0.1 |
+| CO2, 209,631 | 0.5 | 4 | 209 | 206 | 2.4 |
+
+The likelihood is always higher, but **the target of three times the speed is met in only three of these nine.** Argo's evaluations are dear, as
+their first attempts fail, and each attempt computes the gradient before its check is known. NO2 was left out: its repeated rows drive the
+nugget to its floor, where only the whole factor passes (two evaluations, 437 core-seconds at b01c52e).

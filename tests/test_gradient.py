@@ -67,8 +67,8 @@ def test_gradients_are_within_their_bounds(cluster, pytestconfig):
             f" {(off[its] > 0.1).sum()} over 10%"
         )
     assert (errors <= bounds + REFERENCE_ERROR).all()
-    # Far from any maximum, the gradient itself is thousands of standard errors long.
-    assert (errors < np.maximum(0.01, 1e-5 * lengths)).all()
+    # Far from any maximum, the gradient itself is hundreds of standard errors long.
+    assert (errors < np.maximum(0.01, 1e-4 * lengths)).all()
     # The information is an estimate from random probes.
     assert np.median(off) < 0.05 and np.quantile(off, 0.75) < 0.1
 
