@@ -102,6 +102,13 @@ impl Evaluation {
         Ok(Self { attempt, setup, budget, factor, setting, targets, kriging, mapping })
     }
 
+    /// The verdict, if it is known without running the graph. It is the same on every node.
+    pub fn foregone(&self) -> Option<Verdict> {
+        let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.retries.is_empty();
+        (is_free_to_choose && self.factor.is_hopeless())
+            .then(|| self.failed(Tally::default()).stopped(Failure::Crowded))
+    }
+
     /// Builds the graph for one node, whose caches it holds.
     pub fn graph(&self) -> Arc<LikelihoodGraph> {
         let nodes = self.tiling().nodes;

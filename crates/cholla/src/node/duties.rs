@@ -147,9 +147,7 @@ fn duty(node: &Node, run: &Run, problem: Arc<Problem>, attempt: Attempt) -> Duty
     let &Run { run: id, owner, fit, lost, memory, bf16, .. } = run;
     let pool = node.pool.clone();
     let prepare = move |place| {
-        let program =
-            Evaluating::new(&problem, attempt.clone(), bf16, Allowance::new(pool.clone(), memory), place);
-        program.map_err(|why| Box::new(Verdict::Refused(why)))
+        Evaluating::new(&problem, attempt.clone(), bf16, Allowance::new(pool.clone(), memory), place)
     };
     Duty { run: id, owner, job: fit, gang: run.gang.to_vec(), lost, prepare: Arc::new(prepare) }
 }

@@ -24,6 +24,11 @@ pub(crate) trait Factor: Send + Sync {
     /// Fills in what the check must know of this method: how its sums round, and what it can measure again.
     fn complete(&self, setting: Setting) -> Setting;
 
+    /// Whether a short trial shows that it cannot reach its budget, so that its graph is not worth running.
+    fn is_hopeless(&self) -> bool {
+        false
+    }
+
     /// The order in which it takes the sites.
     fn order(&self) -> &Arc<Ordered>;
 

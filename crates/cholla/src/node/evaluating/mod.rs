@@ -26,19 +26,28 @@ pub struct Evaluating {
 }
 
 impl Evaluating {
-    /// Builds the graph. `fast_bf16` says whether all of the gang have fast bfloat16.
+    /// Builds the graph, unless the verdict is known without it. `fast_bf16` says whether all of the gang have fast bfloat16.
     pub fn new(
         problem: &Problem,
         attempt: Attempt,
         fast_bf16: bool,
         memory: Allowance,
         place: Place,
-    ) -> Result<Self, Refusal> {
+    ) -> Result<Self, Box<Verdict>> {
         let meter = Arc::new(Meter::new(place.busy, place.me, attempt.request().trace));
-        let evaluation = Evaluation::new(problem, attempt, Gang { nodes: place.nodes, fast_bf16 })?;
+        let evaluation = Evaluation::new(problem, attempt, Gang { nodes: place.nodes, fast_bf16 })
+            .map_err(Verdict::Refused)?;
+        if let Some(verdict) = evaluation.foregone() {
+            return Err(verdict.into());
+        }
         let (needed, budget) = (evaluation.least_receive_bytes(), place.receive_budget);
         if place.nodes > 1 && budget < needed {
-            return Err(Refusal::ReceiveBudget { tile: evaluation.tiling().tile, needed, budget });
+            return Err(Verdict::Refused(Refusal::ReceiveBudget {
+                tile: evaluation.tiling().tile,
+                needed,
+                budget,
+            })
+            .into());
         }
         let (graph, counters) = (evaluation.graph(), meter.clone());
         let kernels = Kernels::new(graph.clone(), memory, move || counters.take());

@@ -8,6 +8,8 @@ use super::shape::Shape;
 
 /// Blocks tried at the finest level. Each level above has a quarter as many, and they take far longer.
 const BLOCKS: usize = 48;
+/// Blocks that vote on whether the method is worth starting. A few hard ones are no reason to give way.
+const VOTERS: usize = 5;
 /// Levels tried. One block of a higher one stands on most of the sites, and all of them are little of the work.
 const LEVELS: usize = 3;
 /// The variables in a regression of the benchmark cases, to which the forecast's constants are fitted.
@@ -41,4 +43,19 @@ impl Difficulty {
         }
         (unexplained < HOPELESS * whole_budget).then_some(difficulty)
     }
+}
+
+/// Whether most of a few blocks of the finest level stay far over their budget with all the predictors that they may
+/// have, as in a solid cloud of sites.
+pub(super) fn most_blocks_fail(Context { shape, matrix, budget, .. }: &Context) -> bool {
+    let (budget, mut workspace) = (budget / shape.blocks() as f64, Workspace::default());
+    let mut votes = [0; 2];
+    for block in (0..VOTERS).map(|nth| (2 * nth + 1) * shape.blocks_in(0) / (2 * VOTERS)) {
+        let regression = Regressor::new(matrix, 0, &mut workspace).regress(block, budget);
+        votes[usize::from(regression.is_ok_and(|it| it.unexplained <= HOPELESS * budget))] += 1;
+        if votes.contains(&VOTERS.div_ceil(2)) {
+            break;
+        }
+    }
+    votes[0] > votes[1]
 }

@@ -135,6 +135,12 @@ impl Factor for Multiscale {
         self.shape.tiling
     }
 
+    /// Sites on a plane or on the sphere are not tried, as they never are.
+    fn is_hopeless(&self) -> bool {
+        let sites = &self.basis.order.sites;
+        sites.parts_used() > 2 && sites.degrees().is_none() && difficulty::most_blocks_fail(&self.context())
+    }
+
     fn open_tiles(&self, workers: usize) -> usize {
         self.shape.tiling.open_tiles(workers)
     }
