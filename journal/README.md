@@ -21,6 +21,7 @@ first from 6,000 sites.
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [exact](exact.md) | references to 30 digits and by Fourier transform, and a search for the largest error over bound |
+| [review](review.md) | a second reading of the bound: four holes, the term that is tight, and what is still open |
 | [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |
 | [scouting](scouting.md) † | not computing the tiles that will vanish |
 | [ordering](ordering.md) † | coarse to fine |

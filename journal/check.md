@@ -143,6 +143,8 @@ trace is taken from the finished weights. Every other number behind the answer n
 | A square or a quad goes bad in a node's memory, or the wrong one is looked up | Its *balance*, below |
 | The trace is added up wrongly | Its products have checksums, and its last sum is taken twice ([since the pivots are in single](regressions.md#single-precision)). The difference is added to the bound. |
 | A rotation goes bad in the dataset's cache | Each is tested for orthogonality after its use |
+| A block's weights are not triangular | Their zeros are counted after the trace ([review](review.md#what-broke)) |
+| `X` changes between the products and `v'x`, in either check | A checksum, compared after that use |
 
 The products have since ceased to stand witness to the regressions and the coarse matrix: see [upper-levels](upper-levels.md#faults).
 
@@ -186,7 +188,7 @@ sites failed on real machines. No test of mine counted the bytes.
 
 **What is still trusted.** As in the first check: the sites, the covariance function's table and code, and the last sums over sites. Besides:
 
-- A rotated square may be wrong by up to 64 `eps` times the sites in its cell, which is less than its worst rounding. The most that rounding
+- A rotated square may be wrong by up to 64 `eps` times the sites in its cell, which is up to three times what its rounding is charged. The most that rounding
   did was 13.8, over the accuracy tests and three runs at 101,000 sites.
 - A fingerprint is certain to show one flipped bit. Several faults could cancel in it, and so would two entries that changed places.
 - A product that is made again after its node is lost is not held against the fingerprint that was first announced. That takes two faults at once.

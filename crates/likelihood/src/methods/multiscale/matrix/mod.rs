@@ -35,8 +35,8 @@ use super::shape::Shape;
 use crate::faults::{self, Place};
 use crate::operator::Entries;
 
-/// A rotation is wrong if it misses its sums by more than this many times the sites in its cell. The diagonal is
-/// at most 2, so rounding could in the worst case do more than this, and in practice does under a quarter.
+/// A rotation is wrong if it misses its sums by more than this many times the sites in its cell. In practice
+/// rounding does under a quarter of that.
 const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
 /// Added to the balance of what is known to be wrong.
 const SPOILT: Fingerprint = Wrapping(0xd1b5_4a32_d192_ed03);

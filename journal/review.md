@@ -1,0 +1,74 @@
+# A review of the bound
+
+**Problem.** The bound was rebuilt after fd1a3f4: rounding at its worst, the far field, the upper levels, regressions in single, richer models.
+Each part came with its own proof and its own tests. This entry is a second reading of them all, and an attempt to break them.
+
+Four things broke, and are mended. One needed no fault. The tests and the search had missed all four, and each was found by reading first.
+
+## What broke
+
+| | Accepted | Under a bound of | The mend |
+|---|---|---|---|
+| A town and some far outliers in one leaf of the far field's tree | 6.2e-9 off | 4.4e-9 | f4a9d96 |
+| A bit of `X` that flips after the products have read it | 1.3e-2 off | 6e-11 | 5906181 |
+| A bit that flips while the forms are measured again | 3.4e-8 off | 1e-13 | 5906181, 3426669 |
+| A wrong weight above the diagonal of a block | 4.1e-9 off | 3.1e-10 | 97e6cc4 |
+
+**Outliers.** Sites that met nodes were measured from one of their own number. Only the side with nodes must be small beside the gap, so the other
+side could be a billion ranges wide, and its sites were rounded to that size. Both operators rounded alike, so the witness saw nothing. The case has 1,034 sites
+on a unit line and 1,014 more a million apart. The same case is now within 0.005 of its bound. *Why the search missed it:* only rings are large enough
+for the far field there, and they have one scale.
+
+**Late damage.** The tampering tests spoilt a tile as it was finished, so all its readers agreed. But `v'x` is taken long after the products read `X`, and
+nothing else reads that copy. This hole was in fd1a3f4 too, in both methods. We flipped a bit in the operand of one step alone, for the last step and an earlier one of every
+class, in six kinds of attempt. Only the readers of `X` let a flip through. So `X` now has a checksum, which its late readers test (`graph/seal.rs`, `tests/late_damage.rs`).
+
+**Measuring again** had one witness: the answer had to lie within the first bound. But that stage runs only when the first bound is too wide. The forms are now taken
+twice, and what is found of a trace no longer moves the answer.
+
+**The triangle.** "Any weights will do" holds only while `U` is triangular, since its determinant is read from its diagonal. The pivots had stood witness to that
+by accident, and ceased to when they went to single. The zeros are now counted after the trace.
+
+Reading found three more, which gave no wrong answer:
+
+- The fine operator charged an entry between nodes like one between sites, without the rounding of the nodes' places (c6f70f7).
+- The promise said 2e-12 an attempt, when there were up to eight tails of 5e-13. It now says 5e-12.
+- With anisotropy, time or replicates, every entry was charged the relative error of the closest pair's distance. Longitudes of 0.3 and 0.1 + 0.2 in two
+  rows made a well-conditioned matrix `inaccurate`. The charge now follows the covariance's slope.
+
+## The bound that is nearly reached
+
+The search takes error over bound to 0.999 and beyond, always by the whole factor, on values that are far too large for their model. That check leaves
+`z' inv(I + F) z` out of the quadratic form, and charges `|z|^2 / (1 - |F|)` for it. So the charge *is* the error, to within a share `|F|`. On two such cases:
+
+| Twice the error | `z'z` | The bound on the norm of `F` |
+|---|---|---|
+| 0.266878 | 0.266906 | 3.0e-4 |
+| 2.472321 | 2.472294 | 8.5e-5 |
+
+The second is above `|z|^2`, as it may be. To pass the bound, an eigenvalue of `F` would have to exceed its own bound, which is one of the counted tails.
+Counting `z'z`, as the check of second order does, would make these answers thousands of times closer. It is not needed for safety.
+
+## What held
+
+These were derived again and agree with the code: the margins of both checks; the nugget as a floor on the eigenvalues, with padding and with known noise; the worst
+case of entries and of rotations; the sums of the far field's block errors; the terms for a mean and for REML. The probes are drawn afresh for each attempt, and
+no matrix or weight that they judge is chosen from them. No `min` or `max` that we found can drop a NaN and leave a bound that is too small.
+
+These were read but not derived again: the bound along the branch cut, the counts of roundings in an expansion and in the Matérn in double-double, and the gradient's bound.
+
+## What is still open
+
+None of these has given a wrong answer.
+
+1. **Maps have no witness.** A bit that flips in the copies of `X` and `Sigma X`, in the treecode or in a target's regression goes into the prediction.
+   A lost step in the last sums of kriging would too.
+2. **Three terms are argued and not proved.** Damage to the probes' sweeps is charged at 100 times its asymmetry. The error in `z` is read from an asymmetry that the
+   probes' own rounding also enters. The rounding of the far field's passes up and down is measured only as the difference of two operators.
+3. **A rotation's checksum allows more than its rounding is charged:** 128 roundoffs for each site of a cell, against 44 to 88. A fault between the two passes
+   unseen. It could matter only where one square makes most of the bound.
+4. **With a mean, `|x|` and `|z|` come from Gram matrices in double.** If the fitted mean cancels eight digits of `x`, those lengths are noise, and no term says so.
+   In 1,853 small cases built to cancel, the largest error was 0.55 of its bound.
+5. **Above 10,000 sites the reference is in long double,** and its allowance is about `4e-15` times the variance over the nugget at 40,000 sites. So no test sees
+   the far field miss its bound by a little where the nugget is below about 1e-5 of the variance.
+6. **The probes are pseudo-random, from the parameters.** The chance holds for data that were not made with knowledge of them.
