@@ -80,7 +80,8 @@ Of the 350, 18 were refused, and 15 were too small or had no standard errors. Er
 | multiscale | 229 | 0 | **3** | 6e-3 | 1.3% | 2 (at most 48%) |
 
 The three were 0.014, 0.096 and 0.44 off, at points where the gradient itself is 900, two million and ten million standard errors long.
-The test now allows 1e-4 of that length. On large data the bound is 0.2 to 0.3, and no dense gradient was compared there.
+The test now allows 1e-4 of that length. The cause was a limit on how far the gradient may tighten the budget. That limit has since been
+lifted for small data, and these cases were not run again. Above 1,200 sites it stands, so such points can still be more than 0.01 off. On large data the bound is 0.2 to 0.3, and no dense gradient was compared there.
 
 Before the far field, the gradient added 65% to an evaluation of 100,000 sites, and 68% on Argo. By the whole factor it added about 130%
 at 9,000 sites. Its cost by the whole factor on a large solid cloud was not measured.

@@ -148,7 +148,7 @@ def test_a_takeover_on_another_cpu_repeats_no_evaluation(tmp_path):
         assert pdist(points).min() > 1e-5
 
 
-def test_a_large_fit_is_multiscale_and_its_prediction_is_not(cluster, tmp_path):
+def test_a_large_fit_and_its_prediction_are_multiscale(cluster, tmp_path):
     data, saved = tmp_path / "data.csv", tmp_path / "fit.json"
     simulate(data, 6000)
 
@@ -161,6 +161,6 @@ def test_a_large_fit_is_multiscale_and_its_prediction_is_not(cluster, tmp_path):
 
     assert methods("fit", data, "--max-evaluations", 2, "--method", "cholesky") == {"cholesky"}
     assert methods("fit", data, "--max-evaluations", 2) == {"multiscale"}
-    assert methods("predict", data, "--fit", saved, "--grid", 3) == {"cholesky"}
+    assert methods("predict", data, "--fit", saved, "--grid", 3) == {"multiscale"}
     for flags, method in ((), "multiscale"), (("--method", "cholesky"), "cholesky"):
         assert json.loads(cholla("plan", data, "--nodes", 2, *flags, "--json").stdout)["method"] == method
