@@ -81,26 +81,52 @@ fn no_error_exceeds_its_bound() {
         let model = Model::matern(1.0, range, 10f64.powf(rng.random_range(-1.0..1.0)), 0.1);
         let covariance = Covariance::new(&model);
         let covariance = if case % 5 < 2 { covariance.derivative(1 + case % 5) } else { covariance };
-        let bound = ErrorBound::new(&covariance).unwrap();
-        let [a, b] = [0, SITES].map(|first| Frame::around(&sites, first..first + SITES));
-        assert!(
-            covariance.at_squared_distance(sites.squared_distance(0, SITES)).abs()
-                <= bound.largest(a.gap(&b))
-        );
-
-        let scale = bound.largest(0.0);
-        let tolerance = scale * 10f64.powf(rng.random_range(-15.0..-3.0));
-        let most = [Some([MAX_ORDER; 3]), Some([MAX_ORDER; 3]).filter(|_| case % 3 > 0)];
-        let Some((orders, error)) = bound.choose([(&a, most[0]), (&b, most[1])], tolerance) else { continue };
-        assert!(error <= tolerance && error == bound.error([(&a, orders[0]), (&b, orders[1])]));
-        if orders.iter().flatten().any(|&orders| rank(orders) > 1_000) {
-            continue;
-        }
-        let rounding = 1e-15 * scale * orders.iter().flatten().map(|&orders| lebesgue(orders)).sum::<f64>();
-        let found = worst_error(&covariance, &sites, orders);
-        assert!(found <= error + rounding, "case {case}, {model}, {orders:?}: {found:e} is over {error:e}");
-        ratios.extend((error > 1e4 * rounding).then_some(found / error));
+        ratios.extend(compare(&mut rng, &covariance, &sites, case));
     }
+    summarize(ratios);
+}
+
+#[test]
+fn nor_for_a_sum_of_fields_or_a_derivative_by_the_metric() {
+    let (mut rng, mut ratios) = (ChaCha8Rng::seed_from_u64(3), Vec::new());
+    let richest = Model::named("nested,anisotropic,spacetime").unwrap();
+    for case in 0..std::env::var("CHOLLA_CASES").map_or(2_000, |count| count.parse().unwrap()) {
+        let (sites, size) = draw(&mut rng, false);
+        let mut power = |from: f64, to: f64| 10f64.powf(rng.random_range(from..to));
+        let ranges = ["range", "range2"].map(|name| (name, size * power(-0.5, 3.0)));
+        let shapes = ["smoothness", "smoothness2", "variance2"].map(|name| (name, power(-1.0, 1.0)));
+        let model =
+            richest.with_some(ranges.into_iter().chain(shapes)).unwrap().with("ratio", power(-2.0, 0.0));
+        let covariance = Covariance::new(&model);
+        let by = ["range", "ratio", "angle", "time_range"].get(case % 5);
+        let derivative = by.map(|name| covariance.relative_derivative(model.index(name).unwrap()));
+        ratios.extend(compare(&mut rng, &derivative.unwrap_or(covariance), &sites, case));
+    }
+    summarize(ratios);
+}
+
+/// The error over its bound at a drawn tolerance, unless that cannot be reached or is lost in rounding.
+fn compare(rng: &mut impl Rng, covariance: &Covariance, sites: &Sites, case: usize) -> Option<f64> {
+    let (bound, model) = (ErrorBound::new(covariance).unwrap(), covariance.model());
+    let [a, b] = [0, SITES].map(|first| Frame::around(sites, first..first + SITES));
+    let entry = covariance.between((sites, 0..1), (sites, SITES..SITES + 1)).get(0, 0);
+    assert!(entry.abs() <= bound.largest(a.gap(&b)));
+
+    let scale = bound.largest(0.0);
+    let tolerance = scale * 10f64.powf(rng.random_range(-15.0..-3.0));
+    let most = [Some([MAX_ORDER; 3]), Some([MAX_ORDER; 3]).filter(|_| case % 3 > 0)];
+    let (orders, error) = bound.choose([(&a, most[0]), (&b, most[1])], tolerance)?;
+    assert!(error <= tolerance && error == bound.error([(&a, orders[0]), (&b, orders[1])]));
+    if orders.iter().flatten().any(|&orders| rank(orders) > 1_000) {
+        return None;
+    }
+    let rounding = 1e-15 * scale * orders.iter().flatten().map(|&orders| lebesgue(orders)).sum::<f64>();
+    let found = worst_error(covariance, sites, orders);
+    assert!(found <= error + rounding, "case {case}, {model}, {orders:?}: {found:e} is over {error:e}");
+    (error > 1e4 * rounding).then_some(found / error)
+}
+
+fn summarize(mut ratios: Vec<f64>) {
     ratios.sort_by(f64::total_cmp);
     let (median, most) = (ratios[ratios.len() / 2], ratios[ratios.len() - 1]);
     println!("{} cases: the error is {median:.1e} of its bound, and at most {most:.1e}", ratios.len());

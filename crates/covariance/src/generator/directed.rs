@@ -1,20 +1,22 @@
-//! Entries that are not a function of a distance in three dimensions, and so have no vector kernel.
+//! Derivatives that depend on the direction from one site to the other.
 //!
-//! Sites may have a fourth coordinate. And a parameter of the [metric](geometry::Metric) moves the sites, so the
-//! derivative by it depends on the direction from one site to the other.
+//! A parameter of the [metric](geometry::Metric) moves the placed sites. That changes a squared distance by a quadratic
+//! form in the gaps between the two sites, and the covariance by that times its slope.
 
-use std::ops::Range;
-
-use geometry::Sites;
+use geometry::PARTS;
 use tile::{PANEL, vectorized};
 
+use super::kernel::{Column, Columns, Rows};
 use super::{Covariance, Profile};
 use crate::{Model, Role};
+
+/// Slopes are generated for this many columns at a time.
+const BLOCK_COLUMNS: usize = 16;
 
 /// The part of a derivative that comes from moving the placed sites.
 pub(super) struct Directed {
     /// The squared distance times the derivative of the covariance by it.
-    slope: Covariance,
+    pub slope: Covariance,
     /// The derivative of the squared distance, as weights of `across^2`, `along * across` and `time^2`.
     weights: [f64; 3],
 }
@@ -38,50 +40,43 @@ impl Directed {
         };
         Some(Self { slope: Covariance::of(model, model.fields().map(Profile::slope).collect()), weights })
     }
-}
 
-impl Covariance {
-    /// Writes the entries between up to [`PANEL`] `rows` and the columns from `first` on, with no nugget. Rows beyond
-    /// those repeat the last.
-    pub(super) fn fill_by_gaps(
-        &self,
-        (row_sites, rows): (&Sites, Range<usize>),
-        (col_sites, first): (&Sites, usize),
-        panel: &mut [[f64; PANEL]],
-    ) {
-        let points: [_; PANEL] =
-            std::array::from_fn(|lane| row_sites.placed((rows.start + lane).min(rows.end - 1)));
-        let his: [[f64; PANEL]; 4] = std::array::from_fn(|axis| points.map(|point| point[axis].hi));
-        let los: [[f64; PANEL]; 4] = std::array::from_fn(|axis| points.map(|point| point[axis].lo));
-        let is_zero = self.profiles.iter().all(|profile| profile.factor == 0.0);
-        vectorized(
-            #[inline(always)]
-            || {
-                for (column, site) in panel.iter_mut().zip(first..) {
-                    let (mut gaps, mut squares) = ([[0.0; PANEL]; 4], [0.0; PANEL]);
-                    for (axis, other) in col_sites.placed(site).into_iter().enumerate() {
+    /// The form is at most this many times the squared distance.
+    pub fn size(&self) -> f64 {
+        self.weights[0].abs() + self.weights[1].abs() / 2.0 + self.weights[2].abs()
+    }
+
+    /// The form over the squared distance.
+    #[inline(always)]
+    pub fn share(&self, [along, across, time]: [f64; 3], square: f64) -> f64 {
+        let [a, b, c] = self.weights;
+        ((a * across + b * along) * across + c * time * time) / square.max(f64::MIN_POSITIVE)
+    }
+
+    /// Adds its entries to a panel, for sites that are zero after `parts_used` parts.
+    pub fn add(&self, parts_used: usize, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
+        let mut slopes = [[0.0; PANEL]; BLOCK_COLUMNS];
+        for (index, block) in panel.chunks_mut(BLOCK_COLUMNS).enumerate() {
+            let (columns, slopes) =
+                (columns.map(|part| &part[index * BLOCK_COLUMNS..]), &mut slopes[..block.len()]);
+            self.slope.fill(parts_used, rows, &columns, slopes);
+            vectorized(
+                #[inline(always)]
+                || {
+                    for (nth, (column, slopes)) in block.iter_mut().zip(&*slopes).enumerate() {
+                        let mut site = [0.0; PARTS];
+                        site.iter_mut().zip(columns).for_each(|(to, part)| *to = part[nth]);
                         for lane in 0..PANEL {
-                            let gap = (his[axis][lane] - other.hi) + (los[axis][lane] - other.lo);
-                            (gaps[axis][lane], squares[lane]) = (gap, gap.mul_add(gap, squares[lane]));
+                            let gap = |axis: usize| {
+                                (rows[axis][lane] - site[axis]) + (rows[axis + 3][lane] - site[axis + 3])
+                            };
+                            let (x, y, z) = (gap(0), gap(1), gap(2));
+                            column[lane] +=
+                                slopes[lane] * self.share([x, y, z], z.mul_add(z, y.mul_add(y, x * x)));
                         }
                     }
-                    for (entry, &square) in column.iter_mut().zip(&squares) {
-                        *entry = if is_zero { 0.0 } else { self.at_squared_distance(square) };
-                    }
-                    let Some(Directed { slope, weights }) = self.directed.as_deref() else { continue };
-                    let mut shares = [0.0; PANEL];
-                    for (lane, share) in shares.iter_mut().enumerate() {
-                        let (along, across, time) = (gaps[0][lane], gaps[1][lane], gaps[2][lane]);
-                        let inverse = 1.0 / squares[lane].max(f64::MIN_POSITIVE);
-                        *share = weights[0] * (across * across * inverse)
-                            + weights[1] * (along * across * inverse)
-                            + weights[2] * (time * time * inverse);
-                    }
-                    for lane in 0..PANEL {
-                        column[lane] += shares[lane] * slope.at_squared_distance(squares[lane]);
-                    }
-                }
-            },
-        );
+                },
+            );
+        }
     }
 }

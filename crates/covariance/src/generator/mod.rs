@@ -1,6 +1,7 @@
 //! A model's covariance, from a table of polynomials that fills as it is used.
 
 mod directed;
+mod fourth;
 pub(crate) mod interpolate;
 mod kernel;
 pub(crate) mod octave;
@@ -12,7 +13,7 @@ use std::sync::OnceLock;
 
 use directed::Directed;
 use geometry::{PARTS, Sites};
-use kernel::{Kernel, Table};
+use kernel::{Column, Columns, Kernel, Rows, Table};
 pub(crate) use octave::Octave;
 use octave::{OCTAVE_SHIFT, SUM_ROUNDINGS};
 pub use precise::Precise;
@@ -138,7 +139,21 @@ impl Covariance {
             let in_ranges = rates.map(|rate| rate * model.range() * model.range());
             Some(factor.abs() * model.family().gaussian_weight(profile, in_ranges)?)
         };
-        self.directed.is_none().then(|| self.profiles.iter().map(of_field).sum())?
+        let directed = |it: &Directed| {
+            let fields = self.model.fields().map(|field| of_field(&Profile::covariance(field)));
+            Some(it.size() * fields.sum::<Option<f64>>()?)
+        };
+        Some(
+            self.profiles.iter().map(of_field).sum::<Option<f64>>()?
+                + self.directed.as_deref().map_or(Some(0.0), directed)?,
+        )
+    }
+
+    /// Whether it depends on the direction between two sites, as a derivative by a parameter of the metric does. Some of
+    /// its [Gaussians](Self::gaussian_weight) are then multiplied by their rate and by a quadratic form in the gaps
+    /// between the sites, which is no larger than the squared distance.
+    pub fn is_directed(&self) -> bool {
+        self.directed.is_some()
     }
 
     /// What the [family says](crate::Family::branch_cut) of the covariance, as a function of `(distance / range)^2`.
@@ -168,7 +183,7 @@ impl Covariance {
         }
     }
 
-    /// The covariance of two different measurements, so without the nugget.
+    /// The covariance of two different measurements, so without the nugget. It lacks any [directed](Self::is_directed) part.
     #[inline(always)]
     pub fn at_squared_distance(&self, squared_distance: f64) -> f64 {
         match self.octave((squared_distance.to_bits() >> OCTAVE_SHIFT) as usize) {
@@ -205,10 +220,10 @@ impl Covariance {
         for (lanes, part) in rows.iter_mut().zip(&mut columns) {
             (*lanes, *part) = (part[row..].first_chunk().expect("the panel is whole"), &part[cols.clone()]);
         }
-        if self.directed.is_some() || sites.has_fourth() {
-            self.fill_by_gaps((sites, row..row + PANEL), (sites, column), panel);
+        if sites.has_fourth() {
+            self.fill_in_four((sites, row..row + PANEL), (sites, column), panel);
         } else {
-            self.kernels[sites.parts_used()].fill(self, &rows, &columns, panel);
+            self.fill(sites.parts_used(), &rows, &columns, panel);
         }
         self.add_nugget(sites, row..row + PANEL, cols, panel);
     }
@@ -235,10 +250,10 @@ impl Covariance {
         let columns = col_sites.parts().map(|part| &part[cols.clone()]);
         let fill =
             self.panels_of_parts(row_parts, columns, row_sites.parts_used().max(col_sites.parts_used()));
-        let has_kernel = self.directed.is_none() && !row_sites.has_fourth() && !col_sites.has_fourth();
+        let has_kernel = !row_sites.has_fourth() && !col_sites.has_fourth();
         move |index, panel| match has_kernel {
             true => fill(index, panel),
-            false => self.fill_by_gaps(
+            false => self.fill_in_four(
                 (row_sites, rows.start + index * PANEL..rows.end),
                 (col_sites, cols.start),
                 panel,
@@ -247,8 +262,7 @@ impl Covariance {
     }
 
     /// Writes any panel of the covariances between two sets of points, with no nugget. They are given as the
-    /// [parts](Sites::parts) of sites are. Parts from `parts_used` on must be zero. This will not do for a derivative
-    /// that depends on the direction, which has no [Gaussians](Self::gaussian_weight).
+    /// [parts](Sites::parts) of sites are. Parts from `parts_used` on must be zero.
     #[inline]
     pub fn panels_of_parts(
         &self,
@@ -256,17 +270,25 @@ impl Covariance {
         columns: [&[f64]; PARTS],
         parts_used: usize,
     ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
-        let (kernel, rows) = (self.kernels[parts_used], row_parts[0].len());
+        let rows = row_parts[0].len();
         move |index, panel| {
             let (first, last) = (index * PANEL, rows - 1);
             if first + PANEL <= rows {
                 let whole = row_parts.map(|part| &part.as_chunks().0[index]);
-                return kernel.fill(self, &whole, &columns, panel);
+                return self.fill(parts_used, &whole, &columns, panel);
             }
             // Padding repeats the last site, so that it asks for no octave of its own.
             let padded: [_; PARTS] =
                 row_parts.map(|part| std::array::from_fn(|lane| part[last.min(first + lane)]));
-            kernel.fill(self, &padded.each_ref(), &columns, panel);
+            self.fill(parts_used, &padded.each_ref(), &columns, panel);
+        }
+    }
+
+    #[inline(always)]
+    fn fill(&self, parts_used: usize, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
+        self.kernels[parts_used].fill(self, rows, columns, panel);
+        if let Some(directed) = &self.directed {
+            directed.add(parts_used, rows, columns, panel);
         }
     }
 

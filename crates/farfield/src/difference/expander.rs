@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::sync::{Arc, LazyLock};
 
 use covariance::Covariance;
+use geometry::PARTS;
 use tile::{Aligned, Axis, BLANK, MOST_ORDER, PANEL, Polynomial, QUAD, Quad, Square};
 
 use super::{Cuboid, Expansion, Multipole};
@@ -56,7 +57,7 @@ impl Expander {
     /// For entries that are off by at most `entry_error`. Nothing if the family has no proved bound.
     pub fn new(covariance: Arc<Covariance>, entry_error: f64) -> Option<Self> {
         let bound = ErrorBound::new(&covariance)?;
-        let value_error = entry_error + NODE_ROUNDINGS * ROUNDOFF * bound.largest(0.0);
+        let value_error = entry_error + NODE_ROUNDINGS * bound.steepness() * ROUNDOFF * bound.largest(0.0);
         Some(Self { covariance, bound, value_error })
     }
 
@@ -131,7 +132,7 @@ impl Expander {
             transform: transform(orders[axis]),
         });
         let fit = POLYNOMIAL.with_borrow_mut(|polynomial| {
-            self.sample(grid, polynomial.values([orders[1], orders[2]]));
+            self.sample(expansion, grid, polynomial.values([orders[1], orders[2]]));
             let fit = polynomial.fit(&expansion.monomials, axes, tolerance, most_order);
             polynomial.translate(&expansion.monomials, &a.moments, &b.moments, quads);
             fit
@@ -153,19 +154,22 @@ impl Expander {
     }
 
     /// The covariance at every node.
-    fn sample(&self, Grid { cuboid, orders, .. }: &Grid, values: &mut [[f64; PANEL]]) {
+    fn sample(&self, expansion: &Expansion, Grid { cuboid, orders, .. }: &Grid, values: &mut [[f64; PANEL]]) {
         let mut nodes = [[0.0; MOST_ORDER]; 3];
         for (axis, nodes) in nodes.iter_mut().enumerate() {
             for (node, at) in nodes.iter_mut().zip(&rule(orders[axis]).nodes) {
                 *node = cuboid.centre[axis] + cuboid.half[axis] * at;
             }
         }
-        let (zeros, count) = (&[0.0; PANEL][..], orders[1]);
+        // The gaps are the rows less the columns. Only for a directed covariance does it matter which axis is which.
+        let [first, second, last] = if self.covariance.is_directed() { expansion.axes } else { [0, 1, 2] };
+        let (zeros, count, opposite) = (&[0.0; PANEL][..], orders[1], nodes[1].map(|node| -node));
         for (&third, values) in nodes[2].iter().zip(values.chunks_mut(count)) {
-            let rows = [&nodes[0][..], zeros, &[third; PANEL], zeros, zeros, zeros];
-            let mut columns = [&zeros[..count]; 6];
-            columns[1] = &nodes[1][..count];
-            self.covariance.panels_of_parts(rows, columns, if third == 0.0 { 2 } else { 3 })(0, values);
+            let (mut rows, mut columns, thirds) = ([zeros; PARTS], [&zeros[..count]; PARTS], [third; PANEL]);
+            (rows[first], columns[second], rows[last]) = (&nodes[0], &opposite[..count], &thirds);
+            self.covariance.panels_of_parts(rows, columns, if third == 0.0 && last == 2 { 2 } else { 3 })(
+                0, values,
+            );
         }
     }
 }

@@ -46,7 +46,7 @@ pub struct Multipole {
 /// The coordinates and the monomials in which all the moments of one dataset are taken.
 pub struct Expansion {
     /// Which coordinate of a site each axis is, from the one along which cells are widest.
-    axes: [usize; 3],
+    pub(super) axes: [usize; 3],
     /// A power of two, about the diameter. Moments are in this unit, so that none overflows.
     pub(super) unit: f64,
     pub(super) monomials: Monomials,

@@ -12,7 +12,7 @@ use covariance::Covariance;
 use super::chebyshev::{MAX_ORDER, rule};
 use super::cut::Cut;
 use super::frame::Side;
-use super::gaussians::{ANGLES, CLASSES, Errors, FIRST_EDGE, FLOOR, RATIOS, Shape};
+use super::gaussians::{ANGLES, CLASSES, Errors, FIRST_EDGE, FLOOR, RATIOS, Shape, largest};
 use super::{Frame, Orders};
 
 /// The rates are sorted into bins, two for each doubling, with `1 / range^2` in the middle.
@@ -36,6 +36,7 @@ pub struct ErrorBound {
     /// By the bin of the first class of Gaussians, and then by angle.
     decays: Box<[OnceLock<Decays>]>,
     cut: Option<Cut>,
+    is_directed: bool,
 }
 
 /// The error along one side, for each order from 1.
@@ -66,6 +67,7 @@ impl ErrorBound {
             largest: unknown((BINS / 2) << GAP_BITS),
             decays: unknown(BINS * ANGLES),
             cut: Cut::new(covariance),
+            is_directed: covariance.is_directed(),
         })
     }
 
@@ -79,7 +81,7 @@ impl ErrorBound {
             let square = f64::from_bits(start + (index << shift));
             let term = |bin: usize| match self.weights[bin] {
                 FLOOR => FLOOR,
-                weight => weight * libm::exp(-edge(self.first, bin) * square),
+                weight => weight * largest(edge(self.first, bin) * square, self.is_directed),
             };
             SLACK * (0..BINS).map(term).sum::<f64>()
         })
@@ -100,7 +102,13 @@ impl ErrorBound {
             (moves, lengths) = (of_move, lengths + (of_move + of_node) * half_diagonal);
         }
         let of_lengths = if lengths == 0.0 { 0.0 } else { lengths * slope };
-        f64::EPSILON / 2.0 * (moves * self.tails[0][1] * 2.0 / E + of_lengths)
+        self.steepness() * f64::EPSILON / 2.0 * (moves * self.tails[0][1] * 2.0 / E + of_lengths)
+    }
+
+    /// Its Gaussians are at most this many times as steep as plain ones. A directed one has a slope of at most
+    /// `2 x (1 + x) exp(-x)` over the distance, for `x = rate * distance^2`.
+    pub(crate) fn steepness(&self) -> f64 {
+        if self.is_directed { 2.3 } else { 1.0 }
     }
 
     /// The most by which a covariance between two frames is off, when each is interpolated with these orders or,
@@ -187,7 +195,7 @@ impl ErrorBound {
             ((reach * reach).powi(2).to_bits() >> (f64::MANTISSA_DIGITS - 1)) as i32 - (f64::MAX_EXP - 1);
         let start = usize::try_from(FIRST_EDGE - steps - self.first).ok().filter(|_| steps.abs() < 1_000)?;
         let weights = self.weights.get(start..)?.first_chunk::<CLASSES>()?;
-        let shape = Shape::new(reach / side.half, side.angle);
+        let shape = Shape::new(reach / side.half, side.angle, self.is_directed);
         let by_ratio = self.decays[start * ANGLES + shape.angle].get_or_init(|| unknown(RATIOS));
         Some(by_ratio[shape.ratio].get_or_init(|| {
             let mut weights = *weights;

@@ -25,8 +25,8 @@ const BLOCK_COLUMNS: usize = 32;
 
 /// The sites of a panel's rows, part by part.
 pub(super) type Rows<'a> = [&'a [f64; PANEL]; PARTS];
-type Columns<'a> = [&'a [f64]; PARTS];
-type Column = [f64; PANEL];
+pub(super) type Columns<'a> = [&'a [f64]; PARTS];
+pub(super) type Column = [f64; PANEL];
 /// Where the pieces of a column's entries lie in the [`Table`].
 type Offsets = MaybeUninit<[u32; PANEL]>;
 
