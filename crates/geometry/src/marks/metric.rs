@@ -109,7 +109,10 @@ impl MarkedSites {
             return Err(DataError::OutOfScale);
         }
         // A power of two, so that its multiples are exact.
-        let step = libm::scalbn(1.0, libm::ilogb(2.0 * size + reach) + 1);
+        let step = self
+            .replicates
+            .as_ref()
+            .map_or(f64::INFINITY, |_| libm::scalbn(1.0, libm::ilogb(2.0 * size + reach) + 1));
         let point = |site: usize| {
             let [mut x, mut y, mut z] = self.sites.precise_point(site);
             if let Some([by_longitude, by_latitude]) = &local {
@@ -130,7 +133,7 @@ impl MarkedSites {
             + replicates.map_or(0.0, |&last| SHIFT_ERROR * f64::from(last) * step);
         // Each of two points is moved so along each of four axes, and squaring doubles a relative error.
         let blur = 8.0 * moved / least;
-        let placed = Sites::from_placed((0..self.sites.len()).map(point), blur);
+        let placed = Sites::from_placed((0..self.sites.len()).map(point), blur).with_step(step);
         Ok(placed.with_noise(self.sites.noise().map(<[f64]>::to_vec)))
     }
 }

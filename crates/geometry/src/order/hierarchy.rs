@@ -84,7 +84,7 @@ impl Hierarchy {
         filled.resize(rows.len().next_multiple_of(unit), rows[rows.len() - 1]);
         let own = |site: usize| std::array::from_fn(|v| f64::from(v == site % PANEL));
         let mut weights: Vec<Weights> = (0..rows.len()).map(own).collect();
-        let level = |(level, &grain)| Level::new(level, grain, &points, filled.len(), &mut weights);
+        let level = |(level, &grain)| Level::new(level, grain, (sites, &points), filled.len(), &mut weights);
         let levels = grains.iter().enumerate().map(level).collect();
         Self { rows, sites: sites.select(&filled), levels }
     }
@@ -115,7 +115,13 @@ impl Level {
     }
 
     /// Takes the `weights` of the sites in the cells of this level, and leaves those of the next.
-    fn new(level: usize, grain: f64, points: &[[f64; 3]], filled: usize, weights: &mut [Weights]) -> Self {
+    fn new(
+        level: usize,
+        grain: f64,
+        (sites, points): (&Sites, &[[f64; 3]]),
+        filled: usize,
+        weights: &mut [Weights],
+    ) -> Self {
         let size = Hierarchy::sites_in_cell(level);
         let (cells, block) = (filled / size, SIBLINGS * size);
         let (mut rotations, mut mixings) = (Vec::with_capacity(cells), Vec::new());
@@ -153,7 +159,12 @@ impl Level {
         rotations.resize(cells, basis::rotation(Vec::new()));
         mixings.resize(cells / SIBLINGS, None);
         let bounds: Vec<_> = points.chunks(size).map(|cell| Bounds::of(cell.iter().copied())).collect();
-        let mut neighbours = neighbours(&bounds);
+        let parts = |cell: &[[f64; 3]]| {
+            cell.chunk_by(|a, b| sites.are_together(a, b))
+                .map(|part| Bounds::of(part.iter().copied()))
+                .collect()
+        };
+        let mut neighbours = neighbours(points.chunks(size).map(parts).collect());
         neighbours.resize(cells, Box::default());
         let disc = |cell: usize| {
             let block = bounds[cell - cell % SIBLINGS..].iter().take(SIBLINGS);

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::iter::repeat_n;
 
 use crate::sites::{Bounds, squared_distance};
 
@@ -13,12 +14,23 @@ const SEARCHED: usize = 96;
 const CENTRES: f64 = 0.25;
 
 /// For each cell, the nearest first. A cell is a neighbour of its neighbours.
-pub(super) fn neighbours(cells: &[Bounds]) -> Vec<Box<[u32]>> {
-    let mut tiers = vec![cells.to_vec()];
+///
+/// A cell comes as a box for each replicate that it has sites of. One box round them all would be near nothing.
+pub(super) fn neighbours(cells: Vec<Vec<Bounds>>) -> Vec<Box<[u32]>> {
+    let owners: Vec<_> =
+        cells.iter().zip(0..).flat_map(|(parts, cell)| repeat_n(cell, parts.len())).collect();
+    let mut tiers = vec![cells.concat()];
     while let Some(tier) = tiers.last().filter(|tier| tier.len() > 1) {
         tiers.push(tier.chunks(2).map(|pair| pair[0].joined(&pair[pair.len() - 1])).collect());
     }
-    let mut lists: Vec<Vec<u32>> = (0..cells.len()).map(|cell| seen_from(cell, &tiers)).collect();
+    let mut lists = vec![Vec::<u32>::new(); cells.len()];
+    for (part, &cell) in owners.iter().enumerate() {
+        for other in seen_from(part, &tiers).into_iter().map(|other| owners[other as usize]) {
+            if other != cell && !lists[cell as usize].contains(&other) {
+                lists[cell as usize].push(other);
+            }
+        }
+    }
     for cell in 0..cells.len() {
         for other in lists[cell].clone() {
             if !lists[other as usize].contains(&(cell as u32)) {

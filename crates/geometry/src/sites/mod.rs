@@ -25,6 +25,8 @@ pub struct Sites {
     fourth: Option<Vec<Twofold>>,
     noise: Option<Vec<f64>>,
     blur: f64,
+    /// How far apart replicates are placed along the third axis. Infinite if there is only one.
+    step: f64,
 }
 
 impl Sites {
@@ -57,6 +59,10 @@ impl Sites {
         Self { fourth: fourth.iter().any(|it| it.hi != 0.0).then_some(fourth), blur, ..sites }
     }
 
+    pub(crate) fn with_step(self, step: f64) -> Self {
+        Self { step, ..self }
+    }
+
     /// The same sites with this [known noise](Self::noise).
     pub fn with_noise(self, noise: Option<Vec<f64>>) -> Self {
         Self { noise, ..self }
@@ -67,7 +73,7 @@ impl Sites {
             sites.map(<(f64, f64, f64, f64, f64, f64)>::from).collect::<(_, _, _, _, _, _)>().into();
         let suffices = |&used: &usize| parts[used..].iter().flatten().all(|&part| part == 0.0);
         let parts_used = [2, 3].into_iter().find(suffices).unwrap_or(PARTS);
-        Self { parts_used, parts, degrees: None, fourth: None, noise: None, blur: 0.0 }
+        Self { parts_used, parts, degrees: None, fourth: None, noise: None, blur: 0.0, step: f64::INFINITY }
     }
 
     /// The number of sites.
@@ -112,6 +118,11 @@ impl Sites {
         self.blur
     }
 
+    /// Whether two of its points are in one replicate.
+    pub(crate) fn are_together(&self, a: &[f64; 3], b: &[f64; 3]) -> bool {
+        (a[2] / self.step).round() == (b[2] / self.step).round()
+    }
+
     /// Every site in turn.
     pub fn points(&self) -> impl ExactSizeIterator<Item = [f64; 3]> + '_ {
         (0..self.len()).map(|index| self.point(index))
@@ -125,6 +136,7 @@ impl Sites {
             fourth: self.fourth.as_ref().map(|all| selected(all, indices)),
             noise: self.noise().map(|all| selected(all, indices)),
             blur: self.blur,
+            step: self.step,
             ..Self::from_parts(parts)
         }
     }

@@ -36,7 +36,12 @@ struct Kept(Mutex<VecDeque<Arc<Basis>>>);
 impl Basis {
     pub fn of(problem: &Problem, covariance: &Covariance, levels: usize) -> Arc<Self> {
         let noise = covariance.usual_noise(problem.dataset().sites());
-        let grains: Vec<_> = (0..levels).map(|level| widest_noisy_grain(covariance, noise, level)).collect();
+        let mut fields: Vec<_> = covariance.model().fields().collect();
+        fields.sort_by(|a, b| b.range().total_cmp(&a.range()));
+        let apart: Vec<_> = fields.iter().filter(|_| fields.len() > 1).map(Covariance::new).collect();
+        let (longest, shorter) = apart.split_first().unwrap_or((covariance, &[]));
+        let grains: Vec<_> =
+            (0..levels).map(|level| widest_noisy_grain(longest, shorter, noise, level)).collect();
         let will_do = |basis: &Arc<Self>| {
             basis.levels.len() == levels
                 && basis.levels.iter().zip(&grains).all(|(level, grain)| level.grains.contains(grain))
@@ -70,13 +75,17 @@ pub(super) fn detail_variance(covariance: &Covariance, grain: f64) -> f64 {
     (0..).zip(FOURTH_DIFFERENCE).map(|(steps, weight)| weight * at(steps)).sum()
 }
 
-/// The widest spacing of a level's smooth variables at which noise still outweighs the field's details.
-fn widest_noisy_grain(covariance: &Covariance, noise: f64, level: usize) -> f64 {
-    let range = covariance.model().fields().map(|field| field.range()).fold(0.0, f64::max);
+/// The widest spacing of a level's smooth variables at which noise still outweighs the field's details. Beside a
+/// field of longer range, those of `shorter` ones count as noise.
+fn widest_noisy_grain(covariance: &Covariance, shorter: &[Covariance], noise: f64, level: usize) -> f64 {
+    let range = covariance.model().range();
     let noise = noise / SIBLINGS.pow(level as u32 + 1) as f64;
     // From a power of two near the range, so that the steps do not move with it.
     let widest = 4.0 * f64::from_bits(range.to_bits() >> 52 << 52);
     let grains = std::iter::successors(Some(widest), |grain| Some(grain / 2.0)).take(40);
     let mut grains = grains.flat_map(|grain| [grain, grain / GRAIN_STEP]);
-    grains.find(|&grain| detail_variance(covariance, grain).abs() < MOST_SIGNAL * noise).unwrap_or(-1.0)
+    let noise = |grain| noise + shorter.iter().map(|field| detail_variance(field, grain).abs()).sum::<f64>();
+    grains
+        .find(|&grain| detail_variance(covariance, grain).abs() < MOST_SIGNAL * noise(grain))
+        .unwrap_or(-1.0)
 }
