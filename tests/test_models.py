@@ -104,6 +104,37 @@ def test_every_model_and_pair_is_within_its_bounds(cluster, pytestconfig):
     print(f"seed {seed}, {count} cases; the largest error over its bound:\n{shares.max().astype(float)}")
 
 
+@pytest.mark.parametrize("smoothness", [0.5, 1.5])
+def test_sites_that_differ_by_a_rounding_do_not_spoil_the_bound(cluster, smoothness):
+    rng = np.random.default_rng(1)
+    table = pd.DataFrame({"lon": rng.uniform(-3, 3, 400), "lat": rng.uniform(48, 52, 400), "day": np.arange(400) // 100})
+    table.loc[:1, ["lon", "lat"]] = [[0.3, 50], [0.1 + 0.2, 50]]
+    parameters = {"variance": 1, "range": 100, "smoothness": smoothness, "nugget": 0.01, "ratio": 0.3, "angle": 20}
+    table = observe(rng, table, parameters)
+    answer = cluster.evaluate(cluster.new_fit(cluster.upload(table.to_csv(index=False))), parameters, covariance="anisotropic", replicate="day")
+    assert abs(answer["loglik"] / Dense(table, parameters).loglik - 1) <= answer["error_bound"] + OWN_ERRORS[0]
+
+
+@pytest.mark.parametrize("layout", ["projected", "region"])
+@pytest.mark.parametrize("features", [("noise", "anisotropic"), ("replicate", "nested"), ("spacetime",)], ids=",".join)
+def test_the_far_field_agrees_with_the_whole_factor(cluster, layout, features):
+    """At this size most pairs of cells are interpolated, for the matrix and for each of its derivatives."""
+    rng = np.random.default_rng(2)
+    table, parameters, fields = draw(rng, features, layout, 5000)
+    noise = parameters["nugget"] + table.get("noise", 0)
+    table["value"] = np.sqrt(noise) * rng.standard_normal(len(table))
+    fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
+    whole = cluster.evaluate(fit, parameters, gradient=True, precision="double", **fields)
+    fast = cluster.evaluate(fit, parameters, gradient=True, method="multiscale", product="far_field", **fields)
+    assert fast["report"]["method"] == "multiscale", fast["report"]["retries"]
+    assert fast["loglik"] == pytest.approx(whole["loglik"], rel=fast["error_bound"] + whole["error_bound"])
+    error = np.array([fast["gradient"][name] - whole["gradient"][name] for name in parameters])
+    information = np.array([[whole["information"][a][b] for b in parameters] for a in parameters])
+    size = np.sqrt(error @ inverse(information) @ error)
+    print(features, layout, fast["report"]["product"], f"gradient off by {size:.1e}, bound {fast['gradient_error_bound']:.1e}")
+    assert size <= fast["gradient_error_bound"] + whole["gradient_error_bound"] and size < 0.05
+
+
 def flags(parameters):
     return ["--with", ",".join(f"{name}={value!r}" for name, value in parameters.items())]
 

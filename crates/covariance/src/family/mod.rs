@@ -10,6 +10,9 @@ use tile::Twofold;
 use crate::Parameter;
 use crate::generator::{Expand, Octave, Profile, ROUNDOFF, interpolate};
 
+/// A correlation that is valid in space is a mixture of `sin(r) / r`, for which `|t f'(t)|` is below this.
+const STEEPEST: f64 = 0.54;
+
 /// Declares each module, and lists the unit struct in it. So a new family is one line.
 macro_rules! families {
     ($($module:ident::$family:ident,)*) => {
@@ -72,6 +75,7 @@ pub trait Family: Sync {
     }
 
     /// A `t` from which the correlation and its derivatives are below 1e-30. Entries that far out then cost nothing.
+    /// Replicates are placed that far apart, so a family without a reach cannot have them.
     fn reach(&self, _shape: &[f64]) -> f64 {
         f64::INFINITY
     }
@@ -108,9 +112,12 @@ pub trait Family: Sync {
     /// A bound on the error of a generated correlation, where the squared distance is off by at most this many
     /// roundoffs. A family that makes its own tables states its own bound.
     fn table_accuracy(&self, _shape: &[f64], distance_roundings: f64) -> f64 {
-        // A correlation that is valid in space is a mixture of `sin(r) / r`, for which `|t f'(t)|` is below this.
-        const STEEPEST: f64 = 0.54;
         self.accuracy() + interpolate::tolerance(self.accuracy()) + STEEPEST * distance_roundings * ROUNDOFF
+    }
+
+    /// A bound on the size of the correlation's derivative by `r = distance / range`, from this `r` on.
+    fn steepest(&self, _shape: &[f64], r: f64) -> f64 {
+        2.0 * STEEPEST / r
     }
 
     /// A way to the correlation in double-double over one octave, if the family has one. Without it

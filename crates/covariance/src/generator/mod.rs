@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use directed::Directed;
-use geometry::{PARTS, Sites};
+use geometry::{Blur, PARTS, Sites};
 use kernel::{Column, Columns, Kernel, Rows, Table};
 pub(crate) use octave::Octave;
 use octave::{OCTAVE_SHIFT, SUM_ROUNDINGS};
@@ -110,8 +110,12 @@ impl Covariance {
 
     /// The part of that which comes from the [blur](Sites::blur) of the sites. No precision takes it away.
     pub fn placement_error(&self, sites: &Sites) -> f64 {
-        // A mixture of Gaussians has `|t f'(t)| <= 1 / e`, and no covariance has more than this.
-        sites.blur() * self.model.sill()
+        let Blur { error, least } = sites.blur();
+        let of_field = |field: Model| {
+            let slope = field.family().steepest(field.shape(), (least - error).max(0.0) / field.range());
+            field.variance() * slope * (error / field.range())
+        };
+        if error == 0.0 { 0.0 } else { self.model.fields().map(of_field).sum() }
     }
 
     /// The known noise of the measurement at one site, which is part of the diagonal.

@@ -30,7 +30,7 @@ pub fn joint_draws(
     let mut places = Vec::from_iter(rows.chunk_by(|a, b| key(a) == key(b)));
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     places.shuffle(&mut random);
-    let sites = Sites::from_placed(places.iter().map(|rows| place(rows[0])), 0.0);
+    let sites = Sites::from_placed(places.iter().map(|rows| place(rows[0])), Default::default());
     let fields = field::fields(&sites, model, [count, EXACT_SITES], &mut random);
 
     let mut draws = vec![0.0; (rows.len() + spare) * count];

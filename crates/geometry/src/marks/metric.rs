@@ -8,7 +8,7 @@ use tile::Twofold;
 use super::MarkedSites;
 use super::separation::separation;
 use crate::sites::sphere::sin_cos;
-use crate::{DataError, Sites};
+use crate::{Blur, DataError, Sites};
 
 /// Two rotations and a stretch move a coordinate by less than this share of the largest. They take about twenty
 /// operations in double-double, each good to 2^-104, and so does finding a point of the sphere.
@@ -131,8 +131,8 @@ impl MarkedSites {
         let replicates = self.replicates.iter().flatten().max().filter(|_| !is_level);
         let moved = MAP_ERROR * size * f64::from(!metric.is_euclidean())
             + replicates.map_or(0.0, |&last| SHIFT_ERROR * f64::from(last) * step);
-        // Each of two points is moved so along each of four axes, and squaring doubles a relative error.
-        let blur = 8.0 * moved / least;
+        // Each of two points is moved so along each of four axes.
+        let blur = Blur { error: 4.0 * moved, least };
         let placed = Sites::from_placed((0..self.sites.len()).map(point), blur).with_step(step);
         Ok(placed.with_noise(self.sites.noise().map(<[f64]>::to_vec)))
     }

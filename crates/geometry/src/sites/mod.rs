@@ -24,9 +24,18 @@ pub struct Sites {
     /// Only sites with both a height and a time have a fourth coordinate.
     fourth: Option<Vec<Twofold>>,
     noise: Option<Vec<f64>>,
-    blur: f64,
+    blur: Blur,
     /// How far apart replicates are placed along the third axis. Infinite if there is only one.
     step: f64,
+}
+
+/// What the rounding of a map can have done to the distances between sites. Equal sites stay equal.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Blur {
+    /// No distance is off by more.
+    pub error: f64,
+    /// No two different sites should be nearer.
+    pub least: f64,
 }
 
 impl Sites {
@@ -50,7 +59,7 @@ impl Sites {
     }
 
     /// Sites that a [`Metric`](crate::Metric) has placed, with that [blur](Self::blur).
-    pub fn from_placed(points: impl Iterator<Item = [Twofold; 4]>, blur: f64) -> Self {
+    pub fn from_placed(points: impl Iterator<Item = [Twofold; 4]>, blur: Blur) -> Self {
         let mut fourth = Vec::new();
         let sites = Self::from_precise_points(points.map(|[x, y, z, last]| {
             fourth.push(last);
@@ -73,7 +82,15 @@ impl Sites {
             sites.map(<(f64, f64, f64, f64, f64, f64)>::from).collect::<(_, _, _, _, _, _)>().into();
         let suffices = |&used: &usize| parts[used..].iter().flatten().all(|&part| part == 0.0);
         let parts_used = [2, 3].into_iter().find(suffices).unwrap_or(PARTS);
-        Self { parts_used, parts, degrees: None, fourth: None, noise: None, blur: 0.0, step: f64::INFINITY }
+        Self {
+            parts_used,
+            parts,
+            degrees: None,
+            fourth: None,
+            noise: None,
+            blur: Blur::default(),
+            step: f64::INFINITY,
+        }
     }
 
     /// The number of sites.
@@ -113,8 +130,8 @@ impl Sites {
         self.noise.as_deref()
     }
 
-    /// The most by which placing the sites has changed a squared distance, as a share of it.
-    pub fn blur(&self) -> f64 {
+    /// What placing the sites has done to their distances.
+    pub fn blur(&self) -> Blur {
         self.blur
     }
 

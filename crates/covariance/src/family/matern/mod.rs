@@ -89,6 +89,12 @@ impl Family for Matern {
         (2.5 + (distance_roundings - 2.0) * first + 14.0 * fifth) * ROUNDOFF
     }
 
+    /// It is the correlation times `K_(nu-1)(r) / K_nu(r)`, which is at most 1 from `nu = 1/2` on. Below that,
+    /// `r^(1-nu) K_(1-nu)(r)` falls from its value at zero, which leaves less than `r^(2 nu - 1)`.
+    fn steepest(&self, shape: &[f64], r: f64) -> f64 {
+        libm::pow(r, (2.0 * shape[0] - 1.0).min(0.0))
+    }
+
     fn expansions(&self) -> Option<Expand> {
         Some(|shape, start| descent::Descent::to(order(shape), start).expansions())
     }
