@@ -59,4 +59,5 @@ first from 6,000 sites.
 | [scoring](scoring.md) | a fit in two or three evaluations; intervals and tests |
 | [optimizer](optimizer.md) | the former search, without gradients |
 | [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |
+| [models](models.md) | richer models, by placing the sites and leaving the numerics alone |
 | [clients](clients.md) | Python and R |

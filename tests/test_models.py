@@ -15,6 +15,7 @@ import pytest
 from cluster import cholla, printed, refusal
 from dense_gradient import inverse
 from dense_models import Dense, matrix
+from sklearn.gaussian_process import GaussianProcessRegressor, kernels
 
 EXTENSIONS = ("nested", "anisotropic", "spacetime")
 FEATURES = ("noise", "replicate", *EXTENSIONS)
@@ -133,6 +134,22 @@ def test_the_far_field_agrees_with_the_whole_factor(cluster, layout, features):
     size = np.sqrt(error @ inverse(information) @ error)
     print(features, layout, fast["report"]["product"], f"gradient off by {size:.1e}, bound {fast['gradient_error_bound']:.1e}")
     assert size <= fast["gradient_error_bound"] + whole["gradient_error_bound"] and size < 0.05
+
+
+def test_scikit_learn_agrees(cluster):
+    rng = np.random.default_rng(6)
+    table, parameters, fields = draw(rng, ("noise", "nested", "anisotropic"), "plane", 300)
+    parameters |= {"angle": 0, "smoothness": 0.5, "smoothness2": 1.5}
+    table = observe(rng, table, parameters)
+
+    def field(k):
+        along = parameters[f"range{k}"] * np.sqrt(2 * parameters[f"smoothness{k}"])
+        return parameters[f"variance{k}"] * kernels.Matern([along, along * parameters["ratio"]], nu=parameters[f"smoothness{k}"])
+
+    process = GaussianProcessRegressor(field("") + field("2"), alpha=table.noise.to_numpy() + parameters["nugget"], optimizer=None)
+    expected = process.fit(table[["x", "y"]].to_numpy(), table.value).log_marginal_likelihood_value_
+    answer = cluster.evaluate(cluster.new_fit(cluster.upload(table.to_csv(index=False))), parameters, **fields)
+    assert answer["loglik"] == pytest.approx(expected, rel=1e-8)
 
 
 def flags(parameters):

@@ -114,7 +114,7 @@ fn compare(rng: &mut impl Rng, covariance: &Covariance, sites: &Sites, case: usi
 
     let scale = bound.largest(0.0);
     let tolerance = scale * 10f64.powf(rng.random_range(-15.0..-3.0));
-    let most = [Some([MAX_ORDER; 3]), Some([MAX_ORDER; 3]).filter(|_| case % 3 > 0)];
+    let most = [Some([MAX_ORDER; 3]), Some([MAX_ORDER; 3]).filter(|_| !case.is_multiple_of(3))];
     let (orders, error) = bound.choose([(&a, most[0]), (&b, most[1])], tolerance)?;
     assert!(error <= tolerance && error == bound.error([(&a, orders[0]), (&b, orders[1])]));
     if orders.iter().flatten().any(|&orders| rank(orders) > 1_000) {
