@@ -1,11 +1,29 @@
 //! A balanced k-d order. Unlike a Hilbert curve it needs no grid, so no cluster is too tight for it.
 
-use crate::sites::Bounds;
+use itertools::Itertools;
+
+use crate::sites::{Bounds, Sites};
 
 #[derive(Clone, Copy)]
 pub(super) struct Site {
     pub point: [f64; 3],
     pub index: u32,
+}
+
+/// As [`bisect`], for some of these `sites`. A cut that must go through a replicate takes off a corner of it. Cutting
+/// across one axis would leave a sliver, whose few sites lie far apart.
+pub(super) fn bisect_replicates(sites: &Sites, cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
+    let replicate = |site: &Site| sites.replicate_of(&site.point);
+    if cell.iter().map(replicate).all_equal() {
+        return bisect(cell, first_half);
+    }
+    let (cut, diagonal) = (first_half(cell.len()), |site: &Site| site.point.iter().sum::<f64>());
+    cell.select_nth_unstable_by(cut, |a, b| {
+        replicate(a).cmp(&replicate(b)).then(diagonal(a).total_cmp(&diagonal(b))).then(a.index.cmp(&b.index))
+    });
+    let (low, high) = cell.split_at_mut(cut);
+    bisect_replicates(sites, low, first_half);
+    bisect_replicates(sites, high, first_half);
 }
 
 /// Cuts across the longest side, where `first_half` says.

@@ -12,7 +12,7 @@ use std::ops::Range;
 use tile::{BlockBasis, MIXED_QUADS, Mixing, PANEL, QUAD, Square};
 
 use super::basis::{self, Weights};
-use super::bisection::{Site, bisect};
+use super::bisection::{Site, bisect_replicates};
 use super::neighbours::neighbours;
 use crate::Sites;
 use crate::sites::{Bounds, squared_distance};
@@ -74,7 +74,7 @@ impl Hierarchy {
         let levels = grains.len();
         let unit = Self::sites_in_cell(levels);
         let mut order: Vec<_> = sites.points().zip(0..).map(|(point, index)| Site { point, index }).collect();
-        bisect(&mut order, &|sites| match sites > unit {
+        bisect_replicates(sites, &mut order, &|sites| match sites > unit {
             true => sites.div_ceil(unit) / 2 * unit,
             false => sites.next_power_of_two() / 2,
         });
@@ -160,7 +160,7 @@ impl Level {
         mixings.resize(cells / SIBLINGS, None);
         let bounds: Vec<_> = points.chunks(size).map(|cell| Bounds::of(cell.iter().copied())).collect();
         let parts = |cell: &[[f64; 3]]| {
-            cell.chunk_by(|a, b| sites.are_together(a, b))
+            cell.chunk_by(|a, b| sites.replicate_of(a) == sites.replicate_of(b))
                 .map(|part| Bounds::of(part.iter().copied()))
                 .collect()
         };

@@ -135,9 +135,9 @@ impl Sites {
         self.blur
     }
 
-    /// Whether two of its points are in one replicate.
-    pub(crate) fn are_together(&self, a: &[f64; 3], b: &[f64; 3]) -> bool {
-        (a[2] / self.step).round() == (b[2] / self.step).round()
+    /// The replicate of one of its points.
+    pub(crate) fn replicate_of(&self, point: &[f64; 3]) -> i64 {
+        (point[2] / self.step).round() as i64
     }
 
     /// Every site in turn.
