@@ -45,6 +45,22 @@ change to the regressions: 10 and 11 passed at once, but a third attempt was nee
 
 *Wrong guess:* that a better pilot alone would mend the cliffs. It removed the caution that had been hiding the other causes.
 
+## How much room to leave
+
+The budget takes `F^2` to have an effective rank of `n / 320`. I tried `n / 80`, which is a budget about 1.6 to 2 times as loose, on 48 drawn
+cases of 70,000 sites, one thread each. Where both passed at once the looser was up to a quarter faster. But of the 37 cases that passed at
+once with `n / 320`, six then needed a second attempt or ran out of their 25 s, and three more took twice as long, probably to measure
+their rounding again. So `n / 320` stays.
+
+The rank does not grow for ever. At 800,000 sites the medium case had `n / 150`, where 50,000 even sites have `n / 25`, and it passed
+with 2% to spare; at 3.2 million it failed. So the budget now takes a rank of at most 1,000. That was not run again at 3.2 million.
+
+## A solid cloud
+
+A cube of sites needs more predictors than a block may have. Finding that out from the patches took 3 to 16 core-seconds at 20,000 sites.
+Sites in space now get a trial first: five blocks vote, and if three stay far over their budget the whole factor starts at once. The trial
+counts as an attempt, and the report says why it failed. It does not compare the two methods' times where both would work.
+
 ## Retries
 
 One count served accuracy, memory and damage, so two retries for memory sent a factor to all double, where it asked for four times

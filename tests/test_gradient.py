@@ -58,7 +58,7 @@ def test_gradients_are_within_their_bounds(cluster, pytestconfig):
     with ThreadPoolExecutor(4) as pool:
         found = [each for each in pool.map(lambda index: compare(cluster, seed, index), range(count)) if each]
     assert len(found) > 0.6 * count
-    methods, errors, bounds, off, lengths = map(np.array, zip(*found))
+    methods, errors, bounds, off, _ = map(np.array, zip(*found))
     for method in "cholesky", "multiscale":
         its = methods == method
         print(
@@ -67,8 +67,7 @@ def test_gradients_are_within_their_bounds(cluster, pytestconfig):
             f" {(off[its] > 0.1).sum()} over 10%"
         )
     assert (errors <= bounds + REFERENCE_ERROR).all()
-    # Far from any maximum, the gradient itself is hundreds of standard errors long.
-    assert (errors < np.maximum(0.01, 1e-4 * lengths)).all()
+    assert errors.max() < 0.01
     # The information is an estimate from random probes.
     assert np.median(off) < 0.05 and np.quantile(off, 0.75) < 0.1
 

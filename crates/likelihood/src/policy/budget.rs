@@ -17,6 +17,8 @@ const WHOLE_STRETCH: f64 = 1.2;
 /// The multiscale method's budget takes `F^2` to have an effective rank of one for this many sites. On even sites it
 /// has one for about 20, so this leaves room for a factor whose errors gather in a few places (`journal/policy.md`).
 const SITES_A_RANK: f64 = 320.0;
+/// The rank stops growing at last, as what every block misses of a long-range field adds up in the same directions.
+const MOST_RANK: f64 = 1_000.0;
 /// The share of the tolerance that each order of the check's terms may then take.
 const SHARE: f64 = 0.7;
 /// The far field may add this share of what the terms of second order are expected to. A tenth as much costs a
@@ -62,9 +64,9 @@ pub(crate) fn choose(
                 setup.probes = Probes::MOST;
             }
             let allowed = SHARE * 2.0 * TOLERANCE * n * size.min(MOST_SIZE);
-            let for_gradient = (GRADIENT_AIM / misfit.max(1.0)).powi(2) * n / SITES_A_RANK;
+            let for_gradient = (GRADIENT_AIM / misfit.max(1.0)).powi(2) * rank(n);
             let misfit = misfit.max(1.0) * (MOST_SIZE / size).min(1.0);
-            let budget = setup.probes.tolerated(allowed, n / SITES_A_RANK, misfit);
+            let budget = setup.probes.tolerated(allowed, rank(n), misfit);
             Ok(if setup.gradient.is_empty() {
                 budget
             } else {
@@ -94,6 +96,11 @@ pub(crate) fn for_far_field(problem: &Problem, setup: &Setup, budget: f64) -> Ai
         error: FAR_FIELD_SHARE * allowed(setup, problem.dataset().len(), budget),
         squared_norm: (1.0 - FAR_FIELD_SHARE) * budget,
     }
+}
+
+/// The effective rank that `F^2` is taken to have on `n` sites.
+fn rank(n: f64) -> f64 {
+    (n / SITES_A_RANK).min(MOST_RANK)
 }
 
 /// The error that each tile may have, if all `tiles^2` of them are to add up to what the check tolerates.
