@@ -38,6 +38,20 @@ not name the site. A stricter pivot cured that. I later took new `inaccurate` re
 were the optimizer's own trial points, and its fits still converged. Still open: an evaluation that starts over after
 all or nearly all nodes died reports `nodes_lost: 0` and `attempts: 1`.
 
+## The far field, gradients and maps
+
+Three more clients ask for these, and three rules judge them. The older clients' requests are unchanged.
+
+- **The far field is asked for by name** on the wide dataset. By default it starts at about 15,000 sites, where each dense reference takes minutes.
+- **Gradients and maps scale too.** Multiplying the matrix by c divides the gradient's quadratic forms by c, and leaves its traces and the kriged means alone.
+  So two dense inverses, on at most 3,000 sites, judge every gradient and every row of every file.
+- **A file is read three times:** as soon as it is saved, about once more at a random later time, and after the last fault. The record keeps its digest.
+
+The first run broke two rules, and both were the judge's errors. `never_changes` did not know that lists leave `prediction` out, as the API says they do.
+And `right_number` reported an answer that claimed 1.1e-16 and was 2.6e-11 from SciPy. Its log-likelihood was -0.06, and it had been computed in double-double:
+against [30 digits](exact.md) it was off by 5.7e-17. A larger allowance for SciPy's rounding would have hidden real errors of that size, so a disputed
+bound now goes to the exact solution, with no allowance. That costs about 5 s each time. The same record then kept all 21 rules.
+
 ## Runs
 
 One 32-core Xeon, shared with builds (load 30 to 75), one thread a node. No run was repeated to make it pass.

@@ -34,6 +34,12 @@ def matrices(points, geographic, parameters):
 
 def score(points, geographic, values, parameters, design=None, reml=False):
     """The gradient and the information, in the order of NAMES."""
+    forms, traces, information = parts(points, geographic, values, parameters, design, reml)
+    return (forms - traces) / 2, information
+
+
+def parts(points, geographic, values, parameters, design=None, reml=False):
+    """Each derivative's quadratic form in the data and its trace, both whitened; and the information."""
     sigma, derivatives = matrices(points, geographic, parameters)
     lower = reference.factor(sigma)
     whitened = [solve_triangular(lower, solve_triangular(lower, d, lower=True).T, lower=True) for d in derivatives]
@@ -44,8 +50,8 @@ def score(points, geographic, values, parameters, design=None, reml=False):
         for matrix in whitened if reml else ():
             matrix -= basis @ (basis.T @ matrix)
             matrix -= (matrix @ basis) @ basis.T
-    gradient = np.array([white @ matrix @ white - np.trace(matrix) for matrix in whitened]) / 2
-    return gradient, np.array([[np.vdot(a, b) for a in whitened] for b in whitened]) / 2
+    forms, traces = np.array([(white @ matrix @ white, np.trace(matrix)) for matrix in whitened]).T
+    return forms, traces, np.array([[np.vdot(a, b) for a in whitened] for b in whitened]) / 2
 
 
 def inverse(information):

@@ -1,5 +1,6 @@
 """An HTTP client that records every exchange and judges none."""
 
+import hashlib
 import http.client
 import json
 import random
@@ -41,7 +42,8 @@ class Client:
             connection.request(verb, path, body, headers)
             response = connection.getresponse()
             text = response.read()
-            status, answer = response.status, _decode(text)
+            status = response.status
+            answer = self._keep(text) if op == "download" and is_success(status) else _decode(text)
         except (OSError, http.client.HTTPException) as error:
             answer = {"broken": type(error).__name__}
         finally:
@@ -50,6 +52,12 @@ class Client:
             client=self.name, node=node, op=op, sent=sent, done=now(), status=status, answer=answer, **about
         )
         return status, answer
+
+    def _keep(self, content):
+        """A downloaded file is kept beside the record, which has only its digest."""
+        digest = hashlib.sha256(content).hexdigest()
+        (self.run.folder / "downloads" / digest).write_bytes(content)
+        return {"digest": digest}
 
     def insist(self, op, path, body=None, timeout=FAILOVER_SECONDS, **about):
         """Fails over until some node agrees, or refuses for good (None)."""
@@ -107,6 +115,11 @@ class Client:
 
     def list(self, fit):
         return self.insist("list", f"/v1/fits/{fit}/evaluations", fit=fit)
+
+    def download(self, file):
+        """From another node than the last, since few nodes have a copy."""
+        self.hop()
+        self.insist("download", f"/v1/datasets/{file}/content", file=file)
 
     def follow(self, fit):
         """Waits for the end of a fit that the cluster optimizes."""

@@ -99,6 +99,7 @@ class History:
             if exchange["op"] in DELETIONS:
                 self.deletions[_subjects(exchange)[0]].append(exchange)
         self.views = [view for exchange in self.exchanges for view in _views(exchange)]
+        _restore_predictions(self.views)
         self.first_seen, self.first_final = {}, {}
         for view in self.views:
             self.first_seen.setdefault(view.place, view)
@@ -163,6 +164,14 @@ def _subjects(exchange):
     """The fit and the dataset that an exchange needs to exist, as far as the client noted them."""
     named = [("fit", exchange.get("fit") or exchange.get("reopens")), ("dataset", exchange.get("dataset"))]
     return [subject for subject in named if subject[1]]
+
+
+def _restore_predictions(views):
+    """The API leaves `prediction` out of lists, so a listed result is given the one that was shown singly."""
+    predictions = {view.place: view.evaluation["prediction"] for view in views if "prediction" in view.evaluation}
+    for view in views:
+        if view.exchange["op"] in ("list", "tail") and view.evaluation["state"] == "saved" and view.place in predictions:
+            view.evaluation.setdefault("prediction", predictions[view.place])
 
 
 def _views(exchange):

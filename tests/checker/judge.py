@@ -1,4 +1,4 @@
-"""Holds a record against each promise. Needs NumPy and SciPy, but no cluster."""
+"""Holds a record against each promise. Needs NumPy, SciPy and pandas, but no cluster."""
 
 import argparse
 import collections
@@ -7,7 +7,7 @@ from pathlib import Path
 
 from .history import History
 from .reference import Reference
-from .rules import answers, ledger, progress
+from .rules import answers, extras, ledger, progress
 
 SHOWN = 4
 
@@ -17,6 +17,9 @@ def judge(history, reference):
     found = {
         "right_number": answers.right_number(history, reference),
         "right_method": answers.right_method(history, reference),
+        "right_product": extras.right_product(history),
+        "right_gradient": extras.right_gradient(history, reference),
+        "right_map": extras.right_map(history, reference),
         "exactly_once": answers.exactly_once(history),
         "deserved_error": answers.deserved_error(history),
         "optimizer_survives": answers.optimizer_survives(history, reference),
@@ -56,6 +59,10 @@ def coverage(history):
             report["nodes_lost"] > 0 and report.get("method") == "multiscale"
             for report in (view.evaluation["report"] for view in saved)
         ),
+        **_coverage_of("far_field", [view for view in saved if view.evaluation["report"]["product"] == "far_field"]),
+        **_coverage_of("gradients", [view for view in saved if "gradient" in (history.request_of(view) or {})]),
+        **_coverage_of("maps", [view for view in saved if extras.is_map(history.request_of(view) or {})]),
+        "downloads": len(history.acks("download")),
         "twins": sum("twin" in write.first for write in history.submissions.values()),
         **collections.Counter(view.evaluation["error"]["code"] for view in history.outcomes("failed")),
         "unavailable": sum(exchange["status"] == 503 for exchange in history.exchanges),
@@ -63,6 +70,10 @@ def coverage(history):
         "datasets": len(history.files),
         "optimized_fits": sum(map(history.is_optimized, history.fits)),
     }
+
+
+def _coverage_of(name, views):
+    return {name: len(views), f"{name}_survived_a_loss": sum(view.evaluation["report"]["nodes_lost"] > 0 for view in views)}
 
 
 def judge_folder(folder, faults=None):

@@ -14,7 +14,7 @@ class Honest:
 
     def answer(self, request, forward):
         status, body = forward(request)
-        if status == 200:
+        if status == 200 and not isinstance(body, bytes):
             for evaluation in body.get("evaluations") if is_listing(request) else [body]:
                 if "seq" in evaluation:
                     self.alter(evaluation)
@@ -114,7 +114,9 @@ def proxy(url, lie):
         with contextlib.closing(http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc)) as node:
             node.request(request["method"], request["path"], request["body"], request["headers"])
             response = node.getresponse()
-            return response.status, json.loads(response.read())
+            content = response.read()
+            is_file = response.status == 200 and request["path"].endswith("/content")
+            return response.status, content if is_file else json.loads(content)
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def relay(self):
@@ -124,7 +126,7 @@ def proxy(url, lie):
             with contextlib.suppress(OSError):
                 self.send_response(status)
                 self.end_headers()
-                self.wfile.write(json.dumps(answer).encode())
+                self.wfile.write(answer if isinstance(answer, bytes) else json.dumps(answer).encode())
 
         do_GET = do_POST = do_DELETE = relay
 

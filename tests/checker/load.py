@@ -24,6 +24,7 @@ MOST_PROBES = 32
 HANG_SECONDS = 30
 MOST_TWINS = 6
 STUBBORN_SITES = 3000
+MOST_INVERTED_SITES = 3000  # For gradients and maps, whose references cost far more than a factor.
 ANALYST_HELP = "twelve analysts, with datasets at least this large, take the place of the nine small clients"
 
 
@@ -33,13 +34,14 @@ class Run:
     def __init__(self, urls, token, folder, seed, wide_sites=6000, patience=120, analyst_sites=0):
         self.urls, self.token, self.folder, self.seed = urls, token, Path(folder), seed
         self.wide_sites, self.patience, self.analyst_sites = wide_sites, patience, analyst_sites
-        (self.folder / "datasets").mkdir(parents=True, exist_ok=True)
+        for kept in ("datasets", "downloads"):
+            (self.folder / kept).mkdir(parents=True, exist_ok=True)
         (self.folder / "run.json").write_text(json.dumps({"urls": urls, "seed": seed}))
         self.log = record.Log(self.folder / "record.jsonl")
         self.started, self.stopping = threading.Event(), threading.Event()
         self.deadline = record.now() + patience
         self.datasets, self.fits, self.ended, self.survivors = [], [], [], []
-        self.erased = []
+        self.erased, self.maps = [], []
         self.gone = set()  # Nodes known to be destroyed, which the audit need not wait for.
 
     def is_out_of_patience(self):
@@ -61,7 +63,11 @@ class Run:
         else:
             jobs = [(ordinary_client, f"ordinary-{i}", shared) for i in range(ORDINARY_CLIENTS)]
         jobs += [(wide_client, f"wide-{i}", wide) for i in range(WIDE_CLIENTS)]
-        jobs += [(multiscale_client, "multiscale", wide)]
+        jobs += [(multiscale_client, "multiscale", wide, workload.wide_multiscale, 3)]
+        jobs += [(multiscale_client, "far-field", wide, workload.far_field, 1)]
+        inverted = min(MOST_INVERTED_SITES, self.wide_sites // 3)
+        field = setup.upload("field.csv", workload.csv(inverted, self.seed + 1))
+        jobs += [(gradient_client, "gradient", field), (mapping_client, "mapping", field, shared[-1])]
         jobs += [(optimizing_client, "optimizing", shared[1])]
         faint = min(STUBBORN_SITES, self.wide_sites)
         jobs += [(stubborn_client, "stubborn", setup.upload("faint.csv", workload.csv(faint, self.seed, 0.05)), faint)]
@@ -72,7 +78,9 @@ class Run:
         self.started.set()
         self._all_at_once(jobs)
         self.deadline = record.now() + self.patience
-        self._all_at_once([(use_every_dataset, "datasets"), (repeat_calmly, "twins", wide, shared[1])])
+        self._all_at_once(
+            [(use_every_dataset, "datasets"), (download_every_map, "maps"), (repeat_calmly, "twins", wide, shared[1])]
+        )
         self.deadline = record.now() + self.patience
         self._all_at_once([(audit, f"audit-{node}", node) for node in probed])
 
@@ -152,11 +160,31 @@ def wide_client(client, dataset):
         note_survivors(client, fit, requests)
 
 
-def multiscale_client(client, dataset):
+def multiscale_client(client, dataset, draw, batch):
     """These are over so soon that it takes a batch to have one running whenever a node fails."""
     fit = client.open_fit(dataset)
     for _ in rounds(client):
-        note_survivors(client, fit, [workload.wide_multiscale(client.rng, len(client.run.urls)) for _ in range(3)])
+        note_survivors(client, fit, [draw(client.rng, len(client.run.urls)) for _ in range(batch)])
+
+
+def gradient_client(client, dataset):
+    fit = client.open_fit(dataset)
+    for _ in itertools.chain([None], rounds(client)):
+        with contextlib.suppress(Denied):
+            run_batch(client, fit, [workload.gradient(client.rng, len(client.run.urls)) for _ in range(2)])
+
+
+def mapping_client(client, dataset, new_sites):
+    """Downloads each result as soon as it is saved, and then one of any age."""
+    fit, rng, maps = client.open_fit(dataset), client.rng, client.run.maps
+    for _ in itertools.chain([None], rounds(client)):
+        with contextlib.suppress(Denied):
+            requests = [workload.kriging(rng, len(client.run.urls), new_sites) for _ in range(2)]
+            for _, evaluation in run_batch(client, fit, requests):
+                if file := evaluation.get("prediction", {}).get("file"):
+                    maps.append(file)
+                    client.download(file)
+                    client.download(rng.choice(maps))
 
 
 def note_survivors(client, fit, requests):
@@ -227,10 +255,15 @@ def use_every_dataset(client):
             client.outcome(fit, client.submit(fit, request))
 
 
+def download_every_map(client):
+    for file in client.run.maps:
+        client.download(file)
+
+
 def repeat_calmly(client, wide, optimized):
     """Fault-free twins of evaluations that lost a node, and of the optimized fits."""
-    for is_multiscale in (False, True):
-        survivors = [it for it in client.run.survivors if (it.get("method") == "multiscale") == is_multiscale]
+    for route in (False, None), (True, None), (True, "far_field"):
+        survivors = [it for it in client.run.survivors if (it.get("method") == "multiscale", it.get("product")) == route]
         for request in client.rng.sample(survivors, min(len(survivors), MOST_TWINS)):
             fit = client.open_fit(wide)
             client.outcome(fit, client.submit(fit, request, twin=True))

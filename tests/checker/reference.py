@@ -1,9 +1,13 @@
-"""The log-likelihood by SciPy and LAPACK, straight from the formula. Shares nothing with Cholla."""
+"""Log-likelihoods, gradients and maps by SciPy and LAPACK, straight from the formulas. Shares nothing with Cholla."""
 
 import functools
 import math
 
+import dense_gradient
+import exact
+import maps
 import numpy as np
+import pandas as pd
 from scipy import linalg, spatial, special
 
 
@@ -12,6 +16,8 @@ class Reference:
         self.folder = folder
         self._table = functools.cache(self._table)
         self._unit = functools.cache(self._unit)
+        self._unit_score = functools.cache(self._unit_score)
+        self._unit_map = functools.cache(self._unit_map)
 
     def sites(self, file):
         return len(self._table(file))
@@ -19,10 +25,42 @@ class Reference:
     def loglik(self, file, parameters, has_intercept=False):
         """Scaling the matrix by c adds n log c to logdet and divides the quadratic form by c."""
         n, variance = self.sites(file), parameters["variance"]
-        share = float(f"{parameters['nugget'] / variance:.14e}")
-        logdet, about_zero, about_mean = self._unit(file, parameters["range"], parameters["smoothness"], share)
+        logdet, about_zero, about_mean = self._unit(file, *_shape(parameters))
         quadratic = about_mean if has_intercept else about_zero
         return -(n * math.log(2 * math.pi * variance) + logdet + quadratic / variance) / 2
+
+    def exact_error(self, file, evaluation, has_intercept):
+        """Against some 30 digits. It takes seconds, since a scaled model is not the same to that many."""
+        table = self._table(file)
+        design = np.ones((len(table), 1)) if has_intercept else None
+        return exact.Solution(table[:, :2], False, table[:, 2], evaluation["parameters"], design).error(evaluation)
+
+    def score(self, file, parameters, has_intercept):
+        """The gradient and the information. Scaling divides the forms by c, and changes two parameters' units."""
+        forms, traces, information = self._unit_score(file, _shape(parameters), has_intercept)
+        variance = parameters["variance"]
+        units = np.array([variance, 1, 1, variance])
+        return (forms / variance - traces) / 2 / units, information / np.outer(units, units)
+
+    def map(self, file, parameters, has_intercept, new_file):
+        """Means, variances and their rounding errors; without `new_file`, of each site left out. Only variances scale."""
+        scales = np.array([[1], [parameters["variance"]]] * 2)
+        return scales * self._unit_map(file, _shape(parameters), has_intercept, new_file)
+
+    def download(self, digest):
+        return pd.read_csv(self.folder.parent / "downloads" / digest)
+
+    def _unit_score(self, file, shape, has_intercept):
+        table = self._table(file)
+        design = np.ones((len(table), 1)) if has_intercept else None
+        return dense_gradient.parts(table[:, :2], False, table[:, 2], _unit_model(shape), design)
+
+    def _unit_map(self, file, shape, has_intercept, new_file):
+        dense = maps.Kriging(self._frame(file), _unit_model(shape), {} if has_intercept else None)
+        return np.array(dense.predict(self._frame(new_file)) if new_file else dense.leave_one_out())
+
+    def _frame(self, file):
+        return pd.DataFrame(self._table(file), columns=["x", "y", "value"])
 
     def _table(self, file):
         return np.loadtxt(self.folder / file, delimiter=",", skiprows=1)
@@ -41,6 +79,15 @@ class Reference:
         ones = linalg.solve_triangular(upper, np.ones(n), trans="T", check_finite=False)
         residual = whitened - ones * (ones @ whitened) / (ones @ ones)
         return 2 * math.fsum(np.log(np.diag(upper))), math.fsum(whitened**2), math.fsum(residual**2)
+
+
+def _shape(parameters):
+    share = float(f"{parameters['nugget'] / parameters['variance']:.14e}")
+    return parameters["range"], parameters["smoothness"], share
+
+
+def _unit_model(shape):
+    return dict(zip(dense_gradient.NAMES, (1, *shape)))
 
 
 def _correlation(h, smoothness):

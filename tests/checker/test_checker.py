@@ -16,7 +16,8 @@ from .judge import judge_folder
 from .lab import Lab, default_binary
 from .load import Run, load_for
 from .network import Loopback
-from .rules import ledger
+from .reference import Reference
+from .rules import answers, extras, ledger
 
 
 def check(folder, *faults):
@@ -67,10 +68,46 @@ def test_a_planted_bug_is_caught(lie, promise, lab, tmp_path):
     assert promise in broken
 
 
-def test_an_honest_proxy_passes_unless_the_node_was_cut_off(lab, tmp_path):
-    record_through(liar.Honest(), lab, tmp_path)
-    assert judge_folder(tmp_path)[0] == {}
+@pytest.fixture(scope="module")
+def honest(lab, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("honest")
+    record_through(liar.Honest(), lab, folder)
+    return folder
+
+
+def test_an_honest_proxy_passes_unless_the_node_was_cut_off(honest, tmp_path):
+    assert judge_folder(honest)[0] == {}
     # Had node 0 been alone all along, its acknowledgements could not have been on two disks.
     faults = tmp_path / "faults.jsonl"
     faults.write_text(json.dumps({"kind": "partition", "sides": [[0], [1, 2]], "start": 0}))
-    assert list(ledger.needs_quorum(History.load(tmp_path, faults)))
+    assert list(ledger.needs_quorum(History.load(honest, faults)))
+
+
+def test_a_forged_bound_product_gradient_or_map_is_caught(honest):
+    history, reference = History.load(honest, None), Reference(honest / "datasets")
+    asked = [view.evaluation for view in history.outcomes("saved") if history.request_of(view)]
+
+    # Well within 1e-8, but not within its bound.
+    answer = min((it for it in asked if it["loglik"] < -100), key=lambda it: it["error_bound"])
+    shift = 3 * (answer["error_bound"] + answers.REFERENCE_ROUNDING) * answer["loglik"]
+    answer.update(loglik=answer["loglik"] + shift, logdet=answer["logdet"] - 2 * shift)
+    assert ["claims a bound" in found for found in answers.right_number(history, reference)] == [True]
+
+    next(it for it in asked if it["report"]["method"] == "cholesky")["report"]["product"] = "far_field"
+    assert len(list(extras.right_product(history))) == 1
+
+    answer = next(it for it in asked if "gradient" in it)
+    step = 3 * (answer["gradient_error_bound"] + extras.REFERENCE_ERROR)
+    answer["gradient"]["range"] += step * answer["information"]["range"]["range"] ** 0.5
+    assert len(list(extras.right_gradient(history, reference))) == 1
+
+    # One row of one file is off: first in one download, and then in all.
+    prediction = next(it["prediction"] for it in asked if "prediction" in it)
+    first, *later = (it["answer"] for it in history.acks("download") if it["file"] == prediction["file"])
+    rows = reference.download(first["digest"])
+    rows.loc[7, "mean"] += 3 * prediction["mean_error_bound"] + 1e-8
+    rows.to_csv(honest / "downloads" / "forged", index=False)
+    for forged, complaint in ([first], "2 versions"), (later, "is off"):
+        for download in forged:
+            download["digest"] = "forged"
+        assert [complaint in found for found in extras.right_map(history, reference)] == [True]

@@ -64,6 +64,29 @@ def wide_multiscale(rng, nodes):
     return request
 
 
+def far_field(rng, nodes):
+    """Asks for the product that only far larger datasets get by default."""
+    return wide_multiscale(rng, nodes) | {"product": "far_field"}
+
+
+def gradient(rng, nodes):
+    return _by_any_route(rng, nodes) | {"gradient": rng.choice([True, True, ["range", "nugget"]])}
+
+
+def kriging(rng, nodes, new_sites):
+    """Its result is a file."""
+    return _by_any_route(rng, nodes) | rng.choice([{"predict_at": new_sites}, {"leave_one_out": True}])
+
+
+def _by_any_route(rng, nodes):
+    """Only two models, since the judge needs a dense inverse of each."""
+    model = {"parameters": parameters(rng, SHAPES[2:])}
+    if rng.random() < 0.5:
+        model = {"parameters": parameters(rng, SHAPES[1:2]), "mean": {"intercept": True}}
+    routes = [{"method": "multiscale", "product": product} for product in ("far_field", "far_field", "every_entry")]
+    return model | rng.choice([*routes, {"method": "cholesky"}]) | {"nodes": rng.choice([2, nodes, nodes])}
+
+
 def analyst(rng):
     """Leaves the method and the gang to the cluster."""
     request = {"parameters": parameters(rng)}

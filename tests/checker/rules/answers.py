@@ -8,6 +8,7 @@ from ..client import is_over, is_success
 
 TOLERANCE = 1e-8
 REFERENCE_ROUNDING = 1e-12
+MOST_EXACT_SITES = 3000
 OPTIMUM_GAP = 0.01
 MULTISCALE_SITES = 6000
 RETRYABLE = {
@@ -38,7 +39,11 @@ def right_number(history, reference):
         if not error <= TOLERANCE:
             yield f"{where} is off by {error:.2e}"
         elif not error - REFERENCE_ROUNDING <= answer["error_bound"] <= TOLERANCE:
-            yield f"{where} claims a bound of {answer['error_bound']:.2e} and is off by {error:.2e}"
+            # Near a log-likelihood of zero, an answer in double-double is far better than SciPy's.
+            if reference.sites(file) <= MOST_EXACT_SITES:
+                error = reference.exact_error(file, answer, has_intercept)
+            if not error <= answer["error_bound"] <= TOLERANCE:
+                yield f"{where} claims a bound of {answer['error_bound']:.2e} and is off by {error:.2e}"
         parts = [reference.sites(file) * math.log(2 * math.pi), answer["logdet"], answer["quadratic"]]
         if not abs(answer["loglik"] + sum(parts) / 2) <= 1e-14 * sum(map(abs, parts)):
             yield f"{where} is not the sum of its parts"
