@@ -48,7 +48,7 @@ change to the regressions: 10 and 11 passed at once, but a third attempt was nee
 ## How much room to leave
 
 The budget takes `F^2` to have an effective rank of `n / 320`. I tried `n / 80`, which is a budget about 1.6 to 2 times as loose, on 48 drawn
-cases of 70,000 sites, one thread each. Where both passed at once the looser was up to a quarter faster. But of the 37 cases that passed at
+cases of 70,000 sites, one thread each. Where both passed at once the looser was up to a quarter faster. But of the 38 cases that passed at
 once with `n / 320`, six then needed a second attempt or ran out of their 25 s, and three more took twice as long, probably to measure
 their rounding again. So `n / 320` stays.
 

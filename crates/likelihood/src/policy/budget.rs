@@ -87,7 +87,7 @@ pub(crate) fn choose(
 
 /// The error in twice the log-likelihood that a budget for `|F|^2` stands for, on `n` sites.
 pub(crate) fn allowed(setup: &Setup, n: usize, budget: f64) -> f64 {
-    budget * setup.probes.margin() / 2.0 / (n as f64 / SITES_A_RANK).sqrt()
+    budget * setup.probes.margin() / 2.0 / rank(n as f64).sqrt()
 }
 
 /// What the far field aims at, if the multiscale method has this budget. A retry tightens both alike.
