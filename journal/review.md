@@ -34,11 +34,11 @@ Reading found three more, which gave no wrong answer:
 - The fine operator charged an entry between nodes like one between sites, without the rounding of the nodes' places (c6f70f7).
 - The promise said 2e-12 an attempt, when there were up to eight tails of 5e-13. It now says 5e-12.
 - With anisotropy, time or replicates, every entry was charged the relative error of the closest pair's distance. Longitudes of 0.3 and 0.1 + 0.2 in two
-  rows made a well-conditioned matrix `inaccurate`. The charge now follows the covariance's slope.
+  rows made a well-conditioned matrix `inaccurate`. The charge now follows the covariance's slope (740cebe).
 
 ## The bound that is nearly reached
 
-The search takes error over bound to 0.999 and beyond, always by the whole factor, on values that are far too large for their model. That check leaves
+The search takes error over bound to 0.99975, by the whole factor, on values that are far too large for their model. That check leaves
 `z' inv(I + F) z` out of the quadratic form, and charges `|z|^2 / (1 - |F|)` for it. So the charge *is* the error, to within a share `|F|`. On two such cases:
 
 | Twice the error | `z'z` | The bound on the norm of `F` |
@@ -50,6 +50,14 @@ The second is above `|z|^2`, as it may be. To pass the bound, an eigenvalue of `
 Counting `z'z`, as the check of second order does, would make these answers thousands of times closer. It is not needed for safety.
 
 ## What held
+
+| Search | At | Problems | Over their bound | Largest error over bound |
+|---|---|---|---|---|
+| `tests/search.py`, 45 minutes | 82b99be | 17,760, of which 2,409 multiscale | 0 | 0.99975, as above |
+| the same on rings of up to 40,000 sites | 97e6cc4 | 288, of which 221 multiscale | 0 | 0.05; 0.80 for a kriged variance |
+| the far field against all double: outliers, nested scales, thin strips, poles, the date line, the richer models | 97e6cc4 | 1,312 multiscale, of 1,300 to 7,000 sites | 0 | 0.37 of the two bounds |
+
+The first ran before the regressions went to single, and the second is short.
 
 These were derived again and agree with the code: the margins of both checks; the nugget as a floor on the eigenvalues, with padding and with known noise; the worst
 case of entries and of rotations; the sums of the far field's block errors; the terms for a mean and for REML. The probes are drawn afresh for each attempt, and
@@ -72,3 +80,5 @@ None of these has given a wrong answer.
 5. **Above 10,000 sites the reference is in long double,** and its allowance is about `4e-15` times the variance over the nugget at 40,000 sites. So no test sees
    the far field miss its bound by a little where the nugget is below about 1e-5 of the variance.
 6. **The probes are pseudo-random, from the parameters.** The chance holds for data that were not made with knowledge of them.
+7. **Rough fields are still refused needlessly** if the model places the sites and two of them all but coincide. Below a smoothness of 1/2 the slope has no bound at
+   zero, though the change in the covariance has. Of 76 drawn cases that were refused before 740cebe, 6 still are.
