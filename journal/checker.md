@@ -47,6 +47,9 @@ Three more clients ask for these, and three rules judge them. The older clients'
   So two dense inverses, on at most 3,000 sites, judge every gradient and every row of every file.
 - **A file is read three times:** as soon as it is saved, about once more at a random later time, and after the last fault. The record keeps its digest.
 
+The gradient's client also asks for the anisotropic and nested covariances. A fourth new client is an analyst who opens fits until a quota refuses one,
+and must then have exactly that many. It counts them afresh each time, since a request that it gave up on may still take effect.
+
 The first run broke two rules, and both were the judge's errors. `never_changes` did not know that lists leave `prediction` out, as the API says they do.
 And `right_number` reported an answer that claimed 1.1e-16 and was 2.6e-11 from SciPy. Its log-likelihood was -0.06, and it had been computed in double-double:
 against [30 digits](exact.md) it was off by 5.7e-17. A larger allowance for SciPy's rounding would have hidden real errors of that size, so a disputed

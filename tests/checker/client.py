@@ -87,12 +87,12 @@ class Client:
 
     def upload(self, name, csv):
         (self.run.folder / "datasets" / name).write_bytes(csv)
-        dataset = _needed(self.write("upload", "/v1/datasets", csv, file=name))["id"]
+        dataset = needed(self.write("upload", "/v1/datasets", csv, file=name))["id"]
         self.run.datasets.append(dataset)
         return dataset
 
     def open_fit(self, dataset, key=None, **options):
-        fit = _needed(self.write("open", "/v1/fits", {"dataset": dataset, **options}, key=key))["id"]
+        fit = needed(self.write("open", "/v1/fits", {"dataset": dataset, **options}, key=key))["id"]
         self.run.fits.append(fit)
         return fit
 
@@ -105,7 +105,7 @@ class Client:
 
     def read(self, fit, seq, wait=0):
         path = f"/v1/fits/{fit}/evaluations/{seq}?wait={wait}"
-        return _needed(self.insist("read", path, timeout=FAILOVER_SECONDS + wait, fit=fit, seq=seq))
+        return needed(self.insist("read", path, timeout=FAILOVER_SECONDS + wait, fit=fit, seq=seq))
 
     def outcome(self, fit, seq):
         while not is_final(evaluation := self.read(fit, seq, wait=2)):
@@ -125,7 +125,7 @@ class Client:
         """Waits for the end of a fit that the cluster optimizes."""
         while True:
             answer = self.insist("follow", f"/v1/fits/{fit}?wait=2", timeout=FAILOVER_SECONDS + 2, fit=fit)
-            if is_over(_needed(answer)):
+            if is_over(needed(answer)):
                 return
 
 
@@ -133,7 +133,7 @@ class Denied(Exception):
     """A request that the client depends on was refused for good. The record shows it."""
 
 
-def _needed(answer):
+def needed(answer):
     if answer is None:
         raise Denied
     return answer

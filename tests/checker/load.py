@@ -14,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import eraser, record, workload
+from . import eraser, rationed, record, workload
 from .client import Client, Denied, GaveUp, is_success, new_key
 
 SHARED_SITES = [40, 300, 700, 1200]
@@ -72,6 +72,7 @@ class Run:
         faint = min(STUBBORN_SITES, self.wide_sites)
         jobs += [(stubborn_client, "stubborn", setup.upload("faint.csv", workload.csv(faint, self.seed, 0.05)), faint)]
         jobs += [(eraser.erase, "eraser"), (historian, "historian")]
+        jobs += [(rationed.fill_quota, "rationed", *rationed.enrol(setup))]
         probed = range(min(len(self.urls), MOST_PROBES))
         jobs += [(probe, f"probe-{node}", node, setup.open_fit(shared[0])) for node in probed]
         self.deadline = math.inf
@@ -171,7 +172,8 @@ def gradient_client(client, dataset):
     fit = client.open_fit(dataset)
     for _ in itertools.chain([None], rounds(client)):
         with contextlib.suppress(Denied):
-            run_batch(client, fit, [workload.gradient(client.rng, len(client.run.urls)) for _ in range(2)])
+            draws = workload.gradient, workload.gradient, workload.other_covariance
+            run_batch(client, fit, [draw(client.rng, len(client.run.urls)) for draw in draws])
 
 
 def mapping_client(client, dataset, new_sites):

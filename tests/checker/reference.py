@@ -25,7 +25,7 @@ class Reference:
     def loglik(self, file, parameters, has_intercept=False):
         """Scaling the matrix by c adds n log c to logdet and divides the quadratic form by c."""
         n, variance = self.sites(file), parameters["variance"]
-        logdet, about_zero, about_mean = self._unit(file, *_shape(parameters))
+        logdet, about_zero, about_mean = self._unit(file, _shape(parameters))
         quadratic = about_mean if has_intercept else about_zero
         return -(n * math.log(2 * math.pi * variance) + logdet + quadratic / variance) / 2
 
@@ -53,10 +53,10 @@ class Reference:
     def _unit_score(self, file, shape, has_intercept):
         table = self._table(file)
         design = np.ones((len(table), 1)) if has_intercept else None
-        return dense_gradient.parts(table[:, :2], False, table[:, 2], _unit_model(shape), design)
+        return dense_gradient.parts(table[:, :2], False, table[:, 2], dict(shape), design)
 
     def _unit_map(self, file, shape, has_intercept, new_file):
-        dense = maps.Kriging(self._frame(file), _unit_model(shape), {} if has_intercept else None)
+        dense = maps.Kriging(self._frame(file), dict(shape), {} if has_intercept else None)
         return np.array(dense.predict(self._frame(new_file)) if new_file else dense.leave_one_out())
 
     def _frame(self, file):
@@ -65,15 +65,18 @@ class Reference:
     def _table(self, file):
         return np.loadtxt(self.folder / file, delimiter=",", skiprows=1)
 
-    def _unit(self, file, reach, smoothness, nugget):
-        table = self._table(file)
-        points, n = table[:, :2], len(table)
+    def _unit(self, file, shape):
+        table, model = self._table(file), dict(shape)
+        cos, sin = math.cos(angle := math.radians(model.get("angle", 0))), math.sin(angle)
+        points, n = table[:, :2] @ [[cos, -sin], [sin, cos]] / [1, model.get("ratio", 1)], len(table)
         matrix = np.zeros((n, n))
         for first in range(0, n, 256):
             last = min(first + 256, n)
             distances = spatial.distance.cdist(points[first:last], points[:last])
-            matrix[first:last, :last] = _correlation(distances / reach, smoothness)
-        matrix[np.diag_indices(n)] += nugget
+            matrix[first:last, :last] = _correlation(distances / model["range"], model["smoothness"])
+            if "variance2" in model:
+                matrix[first:last, :last] += model["variance2"] * _correlation(distances / model["range2"], model["smoothness2"])
+        matrix[np.diag_indices(n)] += model["nugget"]
         upper = linalg.cholesky(matrix.T, overwrite_a=True, check_finite=False)
         whitened = linalg.solve_triangular(upper, table[:, 2], trans="T", check_finite=False)
         ones = linalg.solve_triangular(upper, np.ones(n), trans="T", check_finite=False)
@@ -82,12 +85,10 @@ class Reference:
 
 
 def _shape(parameters):
-    share = float(f"{parameters['nugget'] / parameters['variance']:.14e}")
-    return parameters["range"], parameters["smoothness"], share
-
-
-def _unit_model(shape):
-    return dict(zip(dense_gradient.NAMES, (1, *shape)))
+    """The parameters at a variance of 1, as sorted pairs."""
+    scaled = parameters.keys() & {"variance", "variance2", "nugget"}
+    shares = {name: float(f"{parameters[name] / parameters['variance']:.14e}") for name in scaled}
+    return tuple(sorted((parameters | shares).items()))
 
 
 def _correlation(h, smoothness):

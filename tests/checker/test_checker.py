@@ -83,9 +83,12 @@ def test_an_honest_proxy_passes_unless_the_node_was_cut_off(honest, tmp_path):
     assert list(ledger.needs_quorum(History.load(honest, faults)))
 
 
-def test_a_forged_bound_product_gradient_or_map_is_caught(honest):
+def test_a_forged_record_is_caught(honest):
     history, reference = History.load(honest, None), Reference(honest / "datasets")
     asked = [view.evaluation for view in history.outcomes("saved") if history.request_of(view)]
+
+    history.acks("count_rationed")[0]["answer"]["fits"].pop()
+    assert len(list(ledger.keeps_quota(history))) == 1
 
     # Well within 1e-8, but not within its bound.
     answer = min((it for it in asked if it["loglik"] < -100), key=lambda it: it["error_bound"])

@@ -70,21 +70,32 @@ def far_field(rng, nodes):
 
 
 def gradient(rng, nodes):
-    return _by_any_route(rng, nodes) | {"gradient": rng.choice([True, True, ["range", "nugget"]])}
+    return _inverted_model(rng) | _any_route(rng, nodes) | {"gradient": rng.choice([True, True, ["range", "nugget"]])}
 
 
 def kriging(rng, nodes, new_sites):
     """Its result is a file."""
-    return _by_any_route(rng, nodes) | rng.choice([{"predict_at": new_sites}, {"leave_one_out": True}])
+    places = rng.choice([{"predict_at": new_sites}, {"leave_one_out": True}])
+    return _inverted_model(rng) | _any_route(rng, nodes) | places
 
 
-def _by_any_route(rng, nodes):
-    """Only two models, since the judge needs a dense inverse of each."""
-    model = {"parameters": parameters(rng, SHAPES[2:])}
+def other_covariance(rng, nodes):
+    first = parameters(rng, SHAPES[:1])
+    second = {"variance2": first["variance"] / 2, "range2": 0.3, "smoothness2": 1.5}
+    name, more = rng.choice([("anisotropic", {"angle": 30, "ratio": 0.4}), ("nested", second)])
+    return {"covariance": name, "parameters": first | more} | _any_route(rng, nodes)
+
+
+def _inverted_model(rng):
+    """Only two, since the judge needs a dense inverse of each."""
     if rng.random() < 0.5:
-        model = {"parameters": parameters(rng, SHAPES[1:2]), "mean": {"intercept": True}}
+        return {"parameters": parameters(rng, SHAPES[1:2]), "mean": {"intercept": True}}
+    return {"parameters": parameters(rng, SHAPES[2:])}
+
+
+def _any_route(rng, nodes):
     routes = [{"method": "multiscale", "product": product} for product in ("far_field", "far_field", "every_entry")]
-    return model | rng.choice([*routes, {"method": "cholesky"}]) | {"nodes": rng.choice([2, nodes, nodes])}
+    return rng.choice([*routes, {"method": "cholesky"}]) | {"nodes": rng.choice([2, nodes, nodes])}
 
 
 def analyst(rng):

@@ -19,6 +19,7 @@ RETRYABLE = {
     "cancelled": False,
     "not_found": False,
     "conflict": False,
+    "over_quota": False,
     "nodes_lost": True,
     "unavailable": True,
 }
@@ -40,7 +41,7 @@ def right_number(history, reference):
             yield f"{where} is off by {error:.2e}"
         elif not error - REFERENCE_ROUNDING <= answer["error_bound"] <= TOLERANCE:
             # Near a log-likelihood of zero, an answer in double-double is far better than SciPy's.
-            if reference.sites(file) <= MOST_EXACT_SITES:
+            if reference.sites(file) <= MOST_EXACT_SITES and "covariance" not in answer:
                 error = reference.exact_error(file, answer, has_intercept)
             if not error <= answer["error_bound"] <= TOLERANCE:
                 yield f"{where} claims a bound of {answer['error_bound']:.2e} and is off by {error:.2e}"
@@ -102,6 +103,7 @@ def deserved_error(history):
             error = exchange["answer"].get("error", {})
             expected = "invalid_input" if parameters and workload.is_invalid(parameters) else "unavailable"
             allowed = [expected, "unavailable"] + ["not_found", "conflict"] * history.may_be_deleted(exchange)
+            allowed += ["over_quota"] * (exchange["op"] == "open_rationed")  # Judged by `keeps_quota`.
             if not _is_explicit(error) or error["code"] not in allowed:
                 yield f"{history.cite(exchange)} got {exchange['status']} {exchange['answer']}"
 

@@ -4,6 +4,7 @@ import collections
 import math
 
 from ..client import is_final, is_success
+from ..rationed import QUOTA
 
 
 def never_changes(history):
@@ -90,7 +91,7 @@ def in_order(history):
 
 def once_for_each_key(history):
     for write in history.writes:
-        name = "id" if write.first["op"] in ("upload", "open") else "seq"
+        name = "id" if write.first["op"] in ("upload", "open", "open_rationed") else "seq"
         if len(effects := {ack["answer"][name] for ack in write.acks}) > 1:
             yield f"one key had the effects {effects} {history.cite(write.first)}"
     allowed, taken = collections.Counter(), {}
@@ -111,6 +112,14 @@ def once_for_each_key(history):
         listed = [fit for listing in history.acks("fits") for fit in listing["answer"]["fits"]]
         for fit in {fit["id"] for fit in listed if fit["dataset"] in history.files} - set(history.fits):
             yield f"fit {fit} exists, but no request was answered with it"
+
+
+def keeps_quota(history):
+    """An analyst who opens fits until refused has exactly the quota, and sees no fit of anyone else."""
+    for count in history.acks("count_rationed"):
+        datasets = [fit["dataset"] for fit in count["answer"]["fits"]]
+        if datasets != [count["own"]] * QUOTA:
+            yield f"an analyst with {QUOTA} fits of dataset {count['own']} saw fits of {datasets} {history.cite(count)}"
 
 
 def needs_quorum(history):
