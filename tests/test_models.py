@@ -9,6 +9,7 @@ import json
 import secrets
 from concurrent.futures import ThreadPoolExecutor
 
+import exact
 import numpy as np
 import pandas as pd
 import pytest
@@ -134,6 +135,22 @@ def test_the_far_field_agrees_with_the_whole_factor(cluster, layout, features):
     size = np.sqrt(error @ inverse(information) @ error)
     print(features, layout, fast["report"]["product"], f"gradient off by {size:.1e}, bound {fast['gradient_error_bound']:.1e}")
     assert size <= fast["gradient_error_bound"] + whole["gradient_error_bound"] and size < 0.05
+
+
+@pytest.mark.parametrize("noise", [2.0**-20, 2.0**-30, 2.0**-40])
+def test_ill_conditioned_models_are_within_their_bounds(cluster, noise):
+    """These need double-double. This model is a plain one in disguise, so the 30-digit reference applies."""
+    rng = np.random.default_rng(8)
+    table = pd.DataFrame(rng.random((500, 3)), columns=["x", "y", "time"]).assign(noise=noise)
+    parameters = {"variance": 1, "range": 4, "smoothness": 3.5, "nugget": noise, "variance2": 0.5, "range2": 4, "smoothness2": 3.5}
+    parameters |= {"ratio": 0.5, "angle": 90, "time_range": 16}
+    table = observe(rng, table, parameters)
+    fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
+    plain = {"variance": 1.5, "range": 4, "smoothness": 3.5, "nugget": 2 * noise}
+    solution = exact.Solution(table[["x", "y", "time"]].to_numpy() * [2, 1, 0.25], False, table.value.to_numpy(), plain)
+    answer = cluster.evaluate(fit, parameters, covariance=",".join(EXTENSIONS), noise="noise")
+    print(f"error {solution.error(answer):.1e}, bound {answer['error_bound']:.1e}", answer["report"].get("retries"))
+    assert solution.error(answer) <= answer["error_bound"]
 
 
 def test_scikit_learn_agrees(cluster):
