@@ -1,5 +1,7 @@
 # Kriging as one more sweep
 
+This is now the route for up to 4,096 listed sites under the whole factor. All others take [that of maps](maps.md).
+
 **Problem.** A map needs, for each new site with covariances `c`, the mean `c' inv(Sigma) v` and the variance
 `sill - c' inv(Sigma) c`. The variance takes a triangular solve for each site, with a factor that is spread over the
 gang and is only approximate.
