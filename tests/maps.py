@@ -21,6 +21,8 @@ class Kriging:
         self.axes = [name for name in ("x", "y", "z", "lon", "lat") if name in table]
         self.points = table[self.axes].to_numpy()
         self.lower = reference.factor(reference.lower_covariance(self.points, "lon" in table, parameters))
+        if self.lower is None:
+            raise np.linalg.LinAlgError("the matrix is singular in double")
         self.basis, self.triangle = np.linalg.qr(self.whiten(self.terms(table)))
         white = self.whiten(self.values)
         self.along = self.basis.T @ white
@@ -140,11 +142,12 @@ def survey(cluster, seed, index):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--cases", type=int, default=20)
     parser.add_argument("--threads", type=int, default=2)
     options, results = parser.parse_args(), []
     with tempfile.TemporaryDirectory() as folder, Cluster(2, Path(folder), options.threads) as cluster:
-        for index in range(options.cases):
+        for index in range(options.first, options.cases):
             for line, measured in survey(cluster, options.seed, index):
                 figures = " ".join(f"{share:8.1e}" for share in (measured or {}).values())
                 print("REFUSED" if measured is None else "ok" if is_within_bounds(measured) else "WRONG", figures, line, flush=True)

@@ -59,6 +59,16 @@ def test_listed_sites_are_answered_in_the_evaluation(cluster, table, dense):
     agree(evaluation, pd.DataFrame(evaluation["prediction"]), dense.predict(new))
 
 
+@pytest.mark.parametrize("rows", [1, 2, 17])
+def test_tiny_datasets_and_one_place_many_times(cluster, rows):
+    table = draw(rows)
+    fit, dense, new = open_fit(cluster, table), maps.Kriging(table, PARAMETERS), pd.concat([sites(1, 2)] * 1500)
+    for method in "cholesky", "multiscale":
+        agree(*maps.run(cluster, fit, PARAMETERS, method=method), dense.leave_one_out())
+        for places in new[:1], new:
+            agree(*maps.run(cluster, fit, PARAMETERS, places, draws=2, method=method), dense.predict(places))
+
+
 def test_a_site_that_alone_fixes_a_coefficient_cannot_be_left_out(cluster):
     table = draw(200).assign(alone=np.arange(200) == 7).astype(float)
     _, found = maps.run(cluster, open_fit(cluster, table), PARAMETERS, mean={"covariates": ["alone"]})
@@ -90,7 +100,7 @@ def test_a_result_is_its_owners_and_comes_in_pieces(cluster):
 
 def test_bad_requests_are_refused(cluster):
     fit = open_fit(cluster, draw(20))
-    for fields in {"predict_at": "first"}, {"leave_one_out": True, "predict": {"x": [0], "y": [0]}}:
+    for fields in {"predict_at": "first"}, {"draws": 1}, {"draws": 10**9, "predict": {"x": [0], "y": [0]}}, {"leave_one_out": True, "predict": {"x": [0], "y": [0]}}:
         with pytest.raises(Refused, match="400 invalid_input"):
             cluster.submit(fit, PARAMETERS, **fields)
     evaluation, _ = maps.run(cluster, fit, PARAMETERS, sites(5, 2).drop(columns="height"), mean=BOTH)
