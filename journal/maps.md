@@ -80,7 +80,18 @@ cancelled at the last moment.
 
 ## Measured
 
-MEASURED
+| | |
+|---|---|
+| Heaton's test set, 8 threads | 7.9 and 8.5 s, 24 core-seconds, 3.4 GB; RMSE 1.895, as before |
+| every 40th of those sites, against the sweep | means within 4.9e-5, under a bound of 1.4e-2; variances too large by a median of 5e-7 and at most 1.3e-3 of themselves |
+| 800,000 sites, a grid of a million, one node | 347 core-seconds and 19.0 GB, where the log-likelihood took 225 and 16.6 GB |
+| the same on three nodes, one of them killed while mapping | 99 s, where the log-likelihood took 71; its heir held 15.1 GB, against 8.4 |
+| leave-one-out at 800,000 sites, three nodes | 58 s in the same series, so lost in the noise of the machine; 10.1 GB a node |
+| leave-one-out on ten drawn and real datasets of 19,000 to 60,000 sites | at most 1.6 evaluations, but for 2.3 on `jason3_wind` |
+| a node killed at 128,000 sites | the very same file as without the loss |
+
+**A false alarm.** The map from three nodes differed from that of one by 8.7e-4 at the corners, near its bound. The command line had fitted an intercept, and the
+other request had not: the squared shift of a mean was a constant times the growth of its variance.
 
 ## Not done
 
