@@ -90,6 +90,18 @@ cancelled at the last moment.
 | leave-one-out on ten drawn and real datasets of 19,000 to 60,000 sites | at most 1.6 evaluations, but for 2.3 on `jason3_wind` |
 | a node killed at 128,000 sites | the very same file as without the loss |
 
+`tests/maps.py` drew 298 fresh cases of 1,500 to 8,000 sites, cut a gap in each, and held a map and a leave-one-out against a dense solution in double, by both methods
+and with three means. 279 were answered, all within their bounds, and no variance was too small. The other 19 were refused, as the log-likelihood could not be vouched for in double.
+
+| worst site of a case | median | 90% | largest |
+|---|---|---|---|
+| a map's mean: error over its standard error | 2e-8 | 1e-5 | 9e-4 |
+| its variance: excess over itself | 1e-4 | 2e-3 | 0.31 |
+| leave-one-out: error over the standard error | 8e-8 | 2e-4 | 0.06 |
+| its variance: excess over itself | 3e-8 | 2e-4 | 3e-3 |
+
+Every excess above 2% was without a nugget, where variances can be near zero; we did not look at those sites. The 0.06 was at parameters far from the truth.
+
 **A false alarm.** The map from three nodes differed from that of one by 8.7e-4 at the corners, near its bound. The command line had fitted an intercept, and the
 other request had not: the squared shift of a mean was a constant times the growth of its variance.
 
@@ -97,4 +109,5 @@ other request had not: the squared shift of a mean was a constant times the grow
 
 - A bit that flips in this stage is not noticed, except through the excess.
 - A matrix that needs double-double has no leave-one-out and no draws. `cholla predict` then goes back to chunks of 4,096; Python and R pass on the refusal.
+- A map waits for the log-likelihood's check, so it is refused when that is too near zero, though it has no use for it. That was 5 of the 19 refusals.
 - There is no cheaper way to get means alone, since their bound comes from the regression.
