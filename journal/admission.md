@@ -8,7 +8,7 @@ back, and no node may be killed for lack of memory. The policy is one pure funct
 1. *Two runs on every node* ([the baseline](baseline.md), commit ab7a414). One computes while the other waits for tiles, so nothing idles and shares are even.
    Twelve fits on 16 nodes get gangs of three.
 2. **A node to each run.** The nodes are divided between the fits, and a fit's share between its evaluations. Twelve fits on 16
-   nodes get gangs of one, and the four spare nodes go to whoever asks first ([now to the largest](#analysts-warm-nodes-bursts-and-slow-machines)). Chosen.
+   nodes get gangs of one, and the four spare nodes go to whoever asks first ([now to the quickest](#analysts-warm-nodes-bursts-and-slow-machines)). Chosen.
 
 Twelve analysts on 16 one-core machines, `bench/analysts.py --server ... --seconds 60 --seed 1`, one run each. Both had scouts.
 
@@ -122,11 +122,17 @@ Four faults showed on fd1a3f4. An analyst with many fits got many shares. Spare 
 kept meeting nodes that had yet to fetch and order its data. The first fit of a burst took every node. A gang went at the pace of its slowest machine.
 
 **Nodes are divided between analysts, and then between an analyst's fits** (`division.rs`). Each gets an even share of the nodes that it can use at
-50% efficiency or better, by the forecast. Each node that is left goes to the fit with the most work for each node. A fit that is between two points keeps its
+50% efficiency or better, by the forecast. The nodes that do not divide evenly go to the quickest evaluations. A fit that is between two points keeps its
 share, so the division stays the same from one evaluation to the next, and the fit returns to its last gang (`history.rs`).
 
-Giving the spare nodes to the *smallest* fits would count more evaluations an hour. For twelve fits of 50,000 to 150,000 sites on 16 nodes we estimate
-a fifth more, if cost is linear in the sites. It was not built or measured. We chose the largest, because that shortens the slowest fit.
+**Who gets the spare nodes is not settled.** Commit d4549a0 gave them to the largest evaluations, which shortens the slowest fit. Giving them to the
+quickest should count about a fifth more evaluations an hour, if cost is linear in the sites, and that is what is built now. One pair of runs on 16 separate machines
+did not show it: 4,035 an hour for the largest, and 3,882 for the quickest. The forecast knows only a dataset's size, and in drawn cases the model matters
+more. Four more runs were void, because my script wiped the cluster while its client was at work.
+
+**A fit's share includes the nodes that it needs for its memory.** On 4 GiB machines, half of twelve fits needed two nodes, while the spare nodes were also given to
+others. Evaluations then spent a third of their time in the queue. With that mended, and a forecast of memory that had been a quarter too high, the same seed
+went from 2,093 to 3,632 an hour, and from 18% idle to 7% (one run each; the numerics also changed a little between them).
 
 **A young run is recalled when a burst arrives.** The alternative was to hold every wide evaluation back for a moment, which delays a lone user and still
 misses a burst that is a little slower. A run starts again on its share only if it has used under an eighth of the time that it will take there.

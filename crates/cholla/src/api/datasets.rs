@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 /// An uploaded dataset.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Dataset {
-    /// The hash of its bytes.
+    /// Names it in later requests.
     pub id: String,
     /// The number of sites.
     pub n: u64,
