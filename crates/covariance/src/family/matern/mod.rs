@@ -71,7 +71,8 @@ impl Family for Matern {
     /// At `t = z^2` the correlation is `exp(-z)` times the mean of `(1 + 2z / u)^(nu - 1/2)` for `u ~ Gamma(2 nu)`.
     fn branch_cut(&self, shape: &[f64]) -> Option<BranchCut> {
         let nu = order(shape);
-        let imaginary = std::f64::consts::PI * libm::pow(0.25, nu) / libm::tgamma(nu) / libm::tgamma(nu + 1.0);
+        let imaginary =
+            std::f64::consts::PI * libm::pow(0.25, nu) / libm::tgamma(nu) / libm::tgamma(nu + 1.0);
         Some(BranchCut { exponent: nu, imaginary, size: libm::pow(3.0, nu + 1.0) })
     }
 

@@ -20,7 +20,9 @@ pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<
         let correlation = taylor(smoothness, start, middle, value.hi, -fall.hi / middle);
         let mut series = match profile.curve {
             _ if value.hi < NEGLIGIBLE => return None,
-            Curve::Correlation => return Some(expand(smoothness, profile.factor, start, middle, value, &correlation)),
+            Curve::Correlation => {
+                return Some(expand(smoothness, profile.factor, start, middle, value, &correlation));
+            }
             Curve::Slope => slope(middle, &correlation),
             Curve::ByShape(_) => {
                 let (value, slope) = mixture.by_smoothness(start * middle, value.hi);
@@ -32,7 +34,14 @@ pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<
 }
 
 /// The pieces round the point `start * middle`, where the `correlation` has this Taylor `series`.
-fn expand(smoothness: f64, variance: f64, start: f64, middle: f64, correlation: Twofold, series: &Series) -> [Piece; GROUP] {
+fn expand(
+    smoothness: f64,
+    variance: f64,
+    start: f64,
+    middle: f64,
+    correlation: Twofold,
+    series: &Series,
+) -> [Piece; GROUP] {
     // Kept apart until the end, so that a piece's constant is rounded once.
     let Twofold { hi: value, lo: remainder } = correlation * variance;
     let offsets: [f64; GROUP] = std::array::from_fn(piece_offset);

@@ -56,7 +56,8 @@ mod tests {
                 let steps = (-100..400).map(|step| 2f64.powf(f64::from(step) / 8.0));
                 let rates: Vec<_> = [0.0].into_iter().chain(steps).chain([f64::INFINITY]).collect();
                 let term = |ends: &[f64]| {
-                    curve.gaussian_weight([ends[0], ends[1]]).unwrap() * (-ends[0] * distance * distance).exp()
+                    curve.gaussian_weight([ends[0], ends[1]]).unwrap()
+                        * (-ends[0] * distance * distance).exp()
                 };
                 let bound: f64 = rates.windows(2).map(term).sum();
                 let value = curve.at_squared_distance(distance * distance);
