@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import reference
-from cluster import Cluster, cholla, history, printed, wait_until
+from cluster import Cluster, cholla, history, printed
 from scipy.linalg import solve_triangular
 from scipy.optimize import minimize
 from scipy.spatial.distance import pdist, squareform
@@ -142,8 +142,7 @@ def test_a_takeover_on_another_cpu_repeats_no_evaluation(tmp_path):
         cluster.nodes[0]["command"][:0] = ["env", "CHOLLA_KERNELS=portable"]
         cluster.start(0)
         cluster.await_ready(0)
-        wait_until(lambda: cluster.request("GET", f"/v1/fits/{fit}?wait=20")["state"] != "running", "the fit", 600)
-        assert cluster.request("GET", f"/v1/fits/{fit}")["converged"]
+        assert cluster.request("GET", f"/v1/fits/{fit}?wait=80")["converged"]
         points = np.log([list(evaluation["parameters"].values()) for evaluation in history(cluster, fit)])
         assert pdist(points).min() > 1e-5
 
