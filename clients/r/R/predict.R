@@ -103,6 +103,7 @@ run_kriging <- function(fit, data, sites, options, cluster, progress) {
   series <- open_series(cluster, upload(cluster, data))
   evaluation <- run_series(cluster, series, list(c(mark_fields(fit$spatial), point, options, places)), 1, progress)[[1]]
   found <- stop_if_failed(evaluation)$prediction
+  for (message in found[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))
   rows <- if (is.null(found[["file"]])) {
     data.frame(found[c("mean", "variance")])
   } else {

@@ -1,6 +1,9 @@
 """The API's errors, one class for each kind that a caller may treat differently."""
 
+import inspect
+import warnings
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 
@@ -77,8 +80,21 @@ class FitWarning(UserWarning):
     """Something to know before trusting an estimate."""
 
 
+class PredictionWarning(UserWarning):
+    """Something to know before trusting a prediction's variances or draws."""
+
+
 class DataWarning(UserWarning):
     """Rows were left out for their missing values."""
+
+
+def warn(message: str, category: type[Warning]) -> None:
+    """Points at the user's line, and not at this package."""
+    frame: Any = inspect.currentframe()
+    level = 1
+    while frame.f_back and Path(frame.f_code.co_filename).parent == Path(__file__).parent:
+        frame, level = frame.f_back, level + 1
+    warnings.warn(message, category, stacklevel=level)
 
 
 _BY_CODE = {kind.code: kind for kind in ChollaError.__subclasses__()}

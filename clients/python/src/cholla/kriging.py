@@ -38,6 +38,8 @@ def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | N
     if "error" in evaluation:
         raise errors.from_json(evaluation["error"])
     found = evaluation["prediction"]
+    for warning in found.get("warnings", []):
+        errors.warn(warning, errors.PredictionWarning)
     if "file" in found:
         rows = np.loadtxt(io.BytesIO(placement.cluster.download(found["file"])), delimiter=",", skiprows=1, ndmin=2)
     else:

@@ -1,16 +1,12 @@
 """Checks on the columns of a table."""
 
-import inspect
-import warnings
 from collections.abc import Iterable
-from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from .errors import DataWarning, InvalidInput
+from .errors import DataWarning, InvalidInput, warn
 
 
 def require(frame: pd.DataFrame, names: Iterable[str]) -> pd.DataFrame:
@@ -45,14 +41,5 @@ def complete_rows(frames: Iterable[pd.DataFrame], fate: str | None) -> NDArray[n
     causes = ", ".join(f"{name!r} in {gap.sum():,}" for name, gap in gaps.items())
     if not complete.any():
         raise InvalidInput(f"no row is complete; the missing values are {causes}")
-    _warn(f"{(~complete).sum():,} of {len(complete):,} rows {fate}, for missing values: {causes}")
+    warn(f"{(~complete).sum():,} of {len(complete):,} rows {fate}, for missing values: {causes}", DataWarning)
     return complete
-
-
-def _warn(message: str) -> None:
-    """Points at the user's line, and not at this package."""
-    frame: Any = inspect.currentframe()
-    level = 1
-    while frame.f_back and Path(frame.f_code.co_filename).parent == Path(__file__).parent:
-        frame, level = frame.f_back, level + 1
-    warnings.warn(message, DataWarning, stacklevel=level)

@@ -122,4 +122,7 @@ pub struct Prediction {
     pub mean_error_bound: f64,
     /// No variance is further than this from the exact one.
     pub variance_error_bound: f64,
+    /// What to know before trusting the variances or the draws.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }

@@ -279,7 +279,14 @@ fn saved(answer: likelihood::Answer, Apart { trace, map }: Apart) -> Saved {
     let logdet_information = coefficients.as_ref().and_then(|it| it.logdet_information);
     let coefficients = coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance));
     let prediction = prediction.map(|it| {
-        let likelihood::Prediction { mean, variance, draws, mean_error_bound, variance_error_bound } = it;
+        let likelihood::Prediction {
+            mean,
+            variance,
+            draws,
+            mean_error_bound,
+            variance_error_bound,
+            warnings,
+        } = it;
         api::Prediction {
             mean,
             variance,
@@ -287,6 +294,7 @@ fn saved(answer: likelihood::Answer, Apart { trace, map }: Apart) -> Saved {
             file: map.map(|id| id.to_string()),
             mean_error_bound,
             variance_error_bound,
+            warnings,
         }
     });
     Saved {

@@ -23,13 +23,16 @@ pub struct Prediction {
     pub mean_error_bound: f64,
     /// The same of every variance.
     pub variance_error_bound: f64,
+    /// What the user should know before trusting these numbers, a sentence or two each.
+    pub warnings: Vec<String>,
 }
 
 impl Prediction {
-    /// Leaves only the bounds.
+    /// Leaves only the bounds and the warnings.
     pub fn take_rows(&mut self) -> Self {
         let Self { mean_error_bound, variance_error_bound, .. } = *self;
-        std::mem::replace(self, Self { mean_error_bound, variance_error_bound, ..Self::default() })
+        let warnings = self.warnings.clone();
+        std::mem::replace(self, Self { mean_error_bound, variance_error_bound, warnings, ..Self::default() })
     }
 
     pub(super) fn push(&mut self, mean: f64, variance: f64, [mean_error, variance_error]: [f64; 2]) {

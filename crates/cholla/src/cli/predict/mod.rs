@@ -97,6 +97,8 @@ struct Summary {
     sites: usize,
     mean_error_bound: f64,
     variance_error_bound: f64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
     /// Of the draws, if there were any.
     #[serde(skip_serializing_if = "Option::is_none")]
     seed: Option<u64>,
@@ -146,6 +148,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         sites: all.mean.len(),
         mean_error_bound,
         variance_error_bound,
+        warnings: all.warnings.clone(),
         seed,
         regions: regions.map_or(Vec::new(), |regions| regions.summarize(&all, options.limit)),
         prediction: None,

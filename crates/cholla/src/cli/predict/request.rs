@@ -7,8 +7,8 @@ use indicatif::ProgressBar;
 use crate::api::{self, Code, Error, Estimates, NewEvaluation, NewFit, Prediction};
 use crate::cli::data::Data;
 use crate::cli::evaluation::Pending;
-use crate::cli::progress;
 use crate::cli::session::Session;
+use crate::cli::{output, progress};
 use crate::client::Client;
 
 /// Coordinates and covariates in one request, which the ledger limits to 1 MiB.
@@ -84,6 +84,7 @@ impl Predictor {
             all.draws.extend(part.draws);
             all.mean_error_bound = all.mean_error_bound.max(part.mean_error_bound);
             all.variance_error_bound = all.variance_error_bound.max(part.variance_error_bound);
+            all.warnings.extend(part.warnings);
         }
         Ok((all, coefficients))
     }
@@ -108,6 +109,9 @@ impl Predictor {
             pending.finish(client, &self.bar, |share| (done as f64 + share) / all as f64).await?;
         let missing = || Error::new(Code::Internal, "the cluster gave no prediction; upgrade its nodes");
         let mut prediction = evaluation.prediction.ok_or_else(|| evaluation.error.unwrap_or_else(missing))?;
+        for warning in &prediction.warnings {
+            self.bar.suspend(|| output::note(format_args!("warning: {warning}")));
+        }
         if let Some(file) = prediction.file.take() {
             read(&client.content(&file).await?, &mut prediction)
                 .map_err(|error| Error::new(Code::Internal, format!("the result cannot be read: {error}")))?;

@@ -73,6 +73,8 @@ struct Summary {
     unscored: usize,
     mean_error_bound: f64,
     variance_error_bound: f64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
     /// The largest standardized residuals first.
     outliers: Vec<Outlier>,
 }
@@ -92,6 +94,7 @@ struct Outcome {
     rows: Vec<Held>,
     /// On the errors of a mean and of a variance.
     bounds: [f64; 2],
+    warnings: Vec<String>,
     /// Of the last evaluation.
     coefficients: Option<Estimates>,
 }
@@ -140,6 +143,7 @@ async fn leave_one_out(
     Ok(Outcome {
         rows: rows.map(|(&value, mean, variance)| Held { value, mean, variance }).collect(),
         bounds: [found.mean_error_bound, found.variance_error_bound],
+        warnings: found.warnings,
         coefficients,
     })
 }
@@ -158,7 +162,7 @@ async fn hold_out(
         variance: model.nugget() + known.map_or(0.0, |known| known[row]),
     };
     let rows = data.dataset.values().iter().enumerate().map(unseen).collect();
-    let mut outcome = Outcome { rows, bounds: [0.0; 2], coefficients: None };
+    let mut outcome = Outcome { rows, bounds: [0.0; 2], warnings: Vec::new(), coefficients: None };
     for fold in 0..folds.count {
         let (held, kept): (Vec<_>, Vec<_>) =
             (0..folds.of_row.len()).partition(|&row| folds.of_row[row] == fold);
@@ -177,6 +181,7 @@ async fn hold_out(
         }
         let [of_mean, of_variance] = outcome.bounds;
         outcome.bounds = [of_mean.max(found.mean_error_bound), of_variance.max(found.variance_error_bound)];
+        outcome.warnings.extend(found.warnings);
         outcome.coefficients = coefficients;
     }
     Ok(outcome)
@@ -193,7 +198,7 @@ fn anomalies(table: &Columns, coefficients: Option<&Estimates>) -> Vec<f64> {
 }
 
 fn summarize(
-    &Outcome { ref rows, bounds: [mean_error_bound, variance_error_bound], .. }: &Outcome,
+    &Outcome { ref rows, ref warnings, bounds: [mean_error_bound, variance_error_bound], .. }: &Outcome,
     (data, coordinates, model): (&Data, &[&[f64]], &Model),
     folds: Option<&Folds>,
     level: f64,
@@ -219,6 +224,7 @@ fn summarize(
         scores,
         mean_error_bound,
         variance_error_bound,
+        warnings: warnings.clone(),
         outliers: scored
             .k_largest_by(OUTLIERS, |a, b| a.1.z().abs().total_cmp(&b.1.z().abs()))
             .map(outlier)
