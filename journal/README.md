@@ -50,6 +50,7 @@ first from 6,000 sites.
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
 | [upgrades](upgrades.md) | a stored format that later releases can read, and backups |
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
+| [scrub](scrub.md) | finding and replacing damaged copies |
 | [checker](checker.md) | checking the promises from outside |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 

@@ -43,7 +43,7 @@ The tree was not timed against fetching from the holders alone: loopback would n
 ## Left
 
 A node forwards a file only when it has all of it, so the time grows with the tree's depth (6 levels for 1,000).
-A copy that rots is noticed when its node restarts or reads it, not before. [Deletion](deletion.md) came later.
+[Deletion](deletion.md) and [the scrub](scrub.md) came later.
 
 ## Twenty million rows
 

@@ -195,6 +195,24 @@ impl Ledger {
         self.write(Command::Lacks { member: self.me(), hash }).await.map(drop)
     }
 
+    /// The files that this node's disk is to hold.
+    pub async fn held(&self) -> Result<Vec<Digest>, Error> {
+        let mut all = Vec::new();
+        loop {
+            let query = Query::Held { disk: self.disk(), after: all.last().copied() };
+            match expect!(self.read(query).await, Held)? {
+                page if page.is_empty() => return Ok(all),
+                page => all.extend(page),
+            }
+        }
+    }
+
+    /// Says that this node's copy of a file is damaged or missing. The copy no longer counts, and the file is
+    /// among the node's [`Assignments::fetches`] until it is whole again.
+    pub async fn found_unsound(&self, hash: Digest) -> Result<(), Error> {
+        self.write(Command::Unsound { member: self.me(), hash }).await.map(drop)
+    }
+
     /// Says that a dataset's file is whole and synced on this node's disk. `era` is the [`Dataset::era`]
     /// that was known before the file was saved.
     pub async fn holds(&self, hash: Digest, era: u64) -> Result<(), Error> {

@@ -130,6 +130,26 @@ pub struct Dataset {
     pub era: u64,
     /// The living members whose disks have held it. An old disk may have lost it: try the next.
     pub sources: Vec<Peer>,
+    /// Those of them that have found their copy damaged or missing, and have not replaced it yet.
+    pub unsound: Vec<Peer>,
+}
+
+impl Dataset {
+    /// The copies on living members that were whole when they were last checked.
+    pub fn sound_copies(&self) -> usize {
+        self.sources.len() - self.unsound.len()
+    }
+}
+
+/// The copies of all datasets' files, on living members.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Copies {
+    /// Whole when they were last checked.
+    pub sound: u64,
+    /// Found damaged or missing, and not replaced yet.
+    pub unsound: u64,
+    /// Files with no sound copy.
+    pub files_with_none: u64,
 }
 
 /// A fit: an ordered series of evaluations on one dataset.
@@ -397,4 +417,6 @@ pub struct Status {
     pub failed: u64,
     /// Members lost since then.
     pub losses: u64,
+    /// How safe the datasets are.
+    pub copies: Copies,
 }

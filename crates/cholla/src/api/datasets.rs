@@ -23,7 +23,7 @@ pub struct StoredDataset {
     pub n: u64,
     /// The length of its file.
     pub bytes: u64,
-    /// The living nodes that are to keep that file.
+    /// The copies of that file on living nodes, without those that were found damaged or missing.
     pub copies: u64,
 }
 

@@ -102,6 +102,8 @@ pub async fn delete_dataset(
     Ok(Json(show(dataset)))
 }
 
-fn show(ledger::Dataset { id, owner, n, size, sources, .. }: ledger::Dataset) -> StoredDataset {
-    StoredDataset { id: id.to_string(), owner, n: n as u64, bytes: size, copies: sources.len() as u64 }
+fn show(dataset: ledger::Dataset) -> StoredDataset {
+    let copies = dataset.sound_copies() as u64;
+    let ledger::Dataset { id, owner, n, size, .. } = dataset;
+    StoredDataset { id: id.to_string(), owner, n: n as u64, bytes: size, copies }
 }

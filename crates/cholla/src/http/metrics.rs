@@ -58,6 +58,11 @@ pub async fn node_metrics(State(app): State<App>, _: Bearer) -> Result<Response,
         ("detours", "Connections made through a third node, because a peer was silent", traffic.detours),
         ("ended_detours", "Detours given up because the peer answered again", traffic.detours_ended),
         ("relayed_bytes", "Bytes passed on between two other nodes", traffic.bytes_relayed),
+        (
+            "damaged_copies",
+            "Copies of datasets found damaged or missing here",
+            app.node.datasets.damage_found(),
+        ),
     ];
     let gauges = [
         ("member", "1 while this node is a member of the cluster", u64::from(assigned.me.is_some())),
@@ -92,6 +97,9 @@ pub async fn cluster_metrics(State(app): State<App>, _: Bearer) -> Result<Respon
         ("memory_bytes", "Memory that runs may be admitted to", members().map(|it| it.profile.memory).sum()),
         ("queued_evaluations", "Evaluations that wait for a gang", status.queued as u64),
         ("running_evaluations", "Evaluations that have one", status.runs.len() as u64),
+        ("sound_copies", "Copies of datasets that were whole when last checked", status.copies.sound),
+        ("unsound_copies", "Copies found damaged or missing, and not replaced yet", status.copies.unsound),
+        ("unreadable_files", "Files with no sound copy on a living node", status.copies.files_with_none),
     ];
     render(Registry::with_prefix("cholla_cluster"), &counters, &gauges)
 }

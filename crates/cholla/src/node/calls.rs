@@ -21,6 +21,7 @@ pub enum Service {
     Trace,
     Leave,
     TileMap,
+    Doubt,
 }
 
 /// A request that another node answers.

@@ -119,6 +119,7 @@ pub(crate) fn work(
     inquiries::answer(node);
     tile_maps::answer(node);
     tokio::spawn(node.datasets.clone().keep_sweeping());
+    tokio::spawn(node.datasets.clone().keep_scrubbing(node.dataset_patience / 2));
     tokio::spawn(host::keep_releasing());
     tokio::spawn(speed::keep_measuring(node.clone()));
     tokio::spawn(duties::follow(node.clone(), events))

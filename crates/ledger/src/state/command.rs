@@ -50,6 +50,9 @@ pub enum Command {
 
     /// From the leader: begin to count what each owner has, under these default quotas.
     OpenAccounts(Amounts),
+
+    /// From a member: its copy of this file is damaged or missing.
+    Unsound { member: MemberId, hash: Digest },
 }
 
 impl Command {
@@ -153,4 +156,5 @@ pub enum Reply {
     Index(u64),
     Condemned(Vec<Digest>),
     Quotas(Quotas),
+    Held(Vec<Digest>),
 }

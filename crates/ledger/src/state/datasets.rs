@@ -32,6 +32,9 @@ pub struct File {
     pub datasets: BTreeMap<String, DatasetId>,
     /// Every disk that ever held it. None is forgotten: it may come back with the last copy.
     pub holders: BTreeSet<DiskId>,
+    /// Those of them whose copy was found damaged or missing, and has not been replaced yet.
+    #[serde(default)]
+    pub unsound: BTreeSet<DiskId>,
     /// The members that were told to fetch or recheck it, and have not yet answered.
     pub fetching: BTreeSet<MemberId>,
     /// Those of them that are not expected to succeed, and so count as no copy.
@@ -83,6 +86,7 @@ impl State {
     pub fn move_onto(&mut self, disk: DiskId) {
         for file in self.files.values_mut().filter(|file| !file.datasets.is_empty()) {
             file.holders = BTreeSet::from([disk]);
+            file.unsound.clear();
         }
         self.replicated = false;
     }
@@ -116,8 +120,32 @@ impl State {
         file.fetching.remove(&id);
         file.stalled.remove(&id);
         file.holders.insert(enrolled.member.disk);
+        file.unsound.remove(&enrolled.member.disk);
         self.touch(id);
         self.announce_sources(hash);
+    }
+
+    /// Stops counting a member's copy, and has the member replace it. The member stays a source, since a read
+    /// error may pass and its copy may be the last.
+    pub(super) fn order_repair(&mut self, id: MemberId, hash: Digest) {
+        let Some(disk) = self.member(id).map(|member| member.disk) else { return };
+        if let Some(file) = self.files.get_mut(&hash).filter(|file| file.holders.contains(&disk)) {
+            file.unsound.insert(disk);
+            self.order_fetch(id, hash);
+            self.announce_sources(hash);
+        }
+    }
+
+    pub(super) fn count_copies(&self) -> Copies {
+        let mut copies = Copies::default();
+        for file in self.files.values().filter(|file| !file.datasets.is_empty()) {
+            let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk)).count();
+            let sound = self.sources(file).count() - unsound;
+            copies.sound += sound as u64;
+            copies.unsound += unsound as u64;
+            copies.files_with_none += u64::from(sound == 0);
+        }
+        copies
     }
 
     pub(super) fn discount_copy(&mut self, id: MemberId, hash: Digest) {
@@ -146,7 +174,8 @@ impl State {
         self.held_by(gone.member.disk).into_iter().for_each(|hash| self.announce_sources(hash));
     }
 
-    fn held_by(&self, disk: DiskId) -> Vec<Digest> {
+    /// In ascending order.
+    pub(super) fn held_by(&self, disk: DiskId) -> Vec<Digest> {
         self.files.iter().filter(|(_, file)| file.holders.contains(&disk)).map(|(hash, _)| *hash).collect()
     }
 
@@ -210,7 +239,9 @@ impl State {
         let Recorded { owner, hash, .. } = self.datasets[id as usize - 1].clone();
         let file = &self.files[&hash];
         let sources = self.sources(file).map(|member| member.peer).collect();
-        Dataset { id, owner, hash, n: file.n, size: file.size, era: file.era, sources }
+        let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk));
+        let unsound = unsound.map(|member| member.peer).collect();
+        Dataset { id, owner, hash, n: file.n, size: file.size, era: file.era, sources, unsound }
     }
 
     pub(super) fn show_file(&self, hash: &Digest) -> Dataset {

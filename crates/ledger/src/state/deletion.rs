@@ -44,6 +44,7 @@ impl State {
     fn condemn(&mut self, hash: Digest) {
         let file = self.files.entry(hash).or_default();
         file.holders.clear();
+        file.unsound.clear();
         file.fetching.clear();
         file.stalled.clear();
         file.condemned = true;

@@ -112,6 +112,7 @@ impl State {
             Command::Depart(member) => self.depart(member),
             Command::Holds { member, hash, era } => self.confirm_copy(member, hash, era),
             Command::Lacks { member, hash } => self.discount_copy(member, hash),
+            Command::Unsound { member, hash } => self.order_repair(member, hash),
             Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
             Command::Evict(members) => self.evict(&members),
             Command::Exclude { run, member } => self.exclude(run, member),

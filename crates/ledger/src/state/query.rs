@@ -56,6 +56,11 @@ pub enum Query {
     Quotas(Caller),
     /// Whether the caller's quotas have room for a file of this size.
     MayUpload(Caller, Digest, u64),
+    /// The files that a disk is to hold, in ascending order.
+    Held {
+        disk: DiskId,
+        after: Option<Digest>,
+    },
 }
 
 impl Query {
@@ -123,6 +128,10 @@ impl State {
                 })
             }
             Query::Condemned(among) => Reply::Condemned(self.condemned(among)),
+            Query::Held { disk, after } => {
+                let rest = self.held_by(*disk).into_iter().filter(|&hash| Some(hash) > *after);
+                Reply::Held(rest.take(LISTED_BYTES / size_of::<Digest>()).collect())
+            }
             Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
             Query::MayUpload(caller, hash, size) => {
                 self.check_upload(caller, hash, *size).map(|()| Reply::Done)?
@@ -157,6 +166,7 @@ impl State {
             saved: self.saved,
             failed: self.failed,
             losses: self.losses,
+            copies: self.count_copies(),
         }
     }
 

@@ -370,6 +370,7 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
         12 => state.take(Command::Exclude { run, member: some_member }),
         13 => state.take(if b % 2 == 0 { Command::Leave(some_member) } else { Command::Depart(some_member) }),
         14 => state.order(Order::CancelEvaluation((a % 4, b % 8))),
+        15 if b % 4 == 0 => state.take(Command::Unsound { member: some_member, hash: HASH }),
         15 if b % 2 == 0 => state.take(Command::Lacks { member: some_member, hash: HASH }),
         15 => state.take(Command::Holds { member: some_member, hash: HASH, era: 0 }),
         16 => state.order(Order::CreateFit { dataset: b % 3, spec: Some("s".into()) }),

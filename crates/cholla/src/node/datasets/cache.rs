@@ -33,6 +33,7 @@ impl Entry {
 
 impl Cache {
     pub fn get(&mut self, hash: &Digest) -> Option<Arc<Problem>> {
+        self.0.retain(|entry| !entry.file.verified.content.is_damaged());
         let place = self.0.iter().position(|entry| entry.file.verified.hash == *hash)?;
         self.0.make_contiguous()[..=place].rotate_right(1);
         Some(self.0[0].problem.clone())

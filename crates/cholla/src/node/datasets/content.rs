@@ -7,6 +7,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledger::Digest;
 use parking_lot::RwLock;
@@ -28,6 +29,8 @@ struct Parts {
     file: Option<File>,
     on_disk: u64,
     in_memory: Vec<u8>,
+    /// A reading has failed, or has found another hash.
+    damaged: AtomicBool,
 }
 
 /// Content that is arriving.
@@ -53,6 +56,11 @@ impl Content {
 
     pub fn bytes_in_memory(&self) -> usize {
         self.0.read().in_memory.capacity()
+    }
+
+    /// Whether it has changed on the disk since it was verified, as far as any reading has shown.
+    pub fn is_damaged(&self) -> bool {
+        self.0.read().damaged.load(Ordering::Relaxed)
     }
 
     /// Up to one chunk, unverified. It is empty only at the end.
@@ -115,8 +123,12 @@ impl Verified {
             parts.file = Some(file);
         }
         let opened = Self { hash, content: Content(Arc::new(RwLock::new(parts))) };
-        io::copy(&mut opened.reader(), &mut io::sink())?;
-        Ok(opened)
+        opened.check().map(|()| opened)
+    }
+
+    /// Reads it through, to see that it still has its hash.
+    pub fn check(&self) -> io::Result<()> {
+        io::copy(&mut self.reader(), &mut io::sink()).map(drop)
     }
 
     /// A disk can damage a file after it was verified. So every reading hashes it again, and fails at the end if
@@ -146,18 +158,23 @@ struct Reader {
     hasher: blake3::Hasher,
 }
 
+impl Reader {
+    fn next_chunk(&mut self) -> io::Result<Vec<u8>> {
+        let chunk = self.file.content.chunk(self.hasher.count())?;
+        if chunk.is_empty() && self.hasher.finalize() != self.file.hash {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a node's copy of the file is damaged"));
+        }
+        self.hasher.update(&chunk);
+        Ok(chunk)
+    }
+}
+
 impl Read for Reader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.chunk.fill_buf()?.is_empty() {
-            let chunk = self.file.content.chunk(self.hasher.count())?;
-            if chunk.is_empty() && self.hasher.finalize() != self.file.hash {
-                return Err(io::Error::new(
-                    io::ErrorKind::InvalidData,
-                    "a node's copy of the file is damaged",
-                ));
-            }
-            self.hasher.update(&chunk);
-            self.chunk = io::Cursor::new(chunk);
+            let chunk = self.next_chunk();
+            let mark = |_: &_| self.file.content.0.read().damaged.store(true, Ordering::Relaxed);
+            self.chunk = io::Cursor::new(chunk.inspect_err(mark)?);
         }
         self.chunk.read(buffer)
     }

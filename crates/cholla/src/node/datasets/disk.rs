@@ -26,6 +26,25 @@ pub struct Inventory {
     saves: u64,
 }
 
+/// A check of one file that is under way.
+pub struct Inspection {
+    file: File,
+    expected: Digest,
+    hasher: blake3::Hasher,
+}
+
+impl Inspection {
+    /// Hashes up to `bytes` more. Returns false at the end of a sound file, and an error if it is not sound.
+    pub fn advance(&mut self, bytes: u64) -> io::Result<bool> {
+        let before = self.hasher.count();
+        let is_at_end = self.hasher.update_reader((&self.file).take(bytes))?.count() - before < bytes;
+        if is_at_end && self.hasher.finalize() != self.expected {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "its bytes have changed"));
+        }
+        Ok(!is_at_end)
+    }
+}
+
 impl Disk {
     /// Clears away writes that a crash cut short. It cannot fail: a node with a bad disk still computes.
     pub fn open(folder: PathBuf) -> Self {
@@ -42,9 +61,16 @@ impl Disk {
 
     /// The whole file, if it is there and undamaged.
     pub fn read(&self, hash: &Digest) -> Option<Verified> {
-        let path = self.path(hash);
-        let damaged = |error: &io::Error| tracing::warn!(path = %path.display(), %error, "a dataset is damaged, and will be fetched again");
-        Verified::open(File::open(&path).ok()?, *hash).inspect_err(damaged).ok()
+        Verified::open(File::open(self.path(hash)).ok()?, *hash).ok()
+    }
+
+    /// Begins to check a file against its hash.
+    pub fn inspect(&self, hash: &Digest) -> io::Result<Inspection> {
+        let file = File::open(self.path(hash))?;
+        // Or we would check the system's cache of the file, and not what the disk holds.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        Ok(Inspection { file, expected: *hash, hasher: blake3::Hasher::new() })
     }
 
     /// One piece, unverified: whoever assembles the file checks it.
@@ -56,24 +82,36 @@ impl Disk {
         Ok(chunk)
     }
 
-    /// Returns once the file would survive a loss of power.
-    pub fn save(&self, file: &Verified) -> io::Result<()> {
+    /// Succeeds if the file is here, is sound, and would survive a loss of power.
+    pub fn confirm(&self, hash: &Digest) -> io::Result<()> {
         *self.saves.lock() += 1;
+        let mut inspection = self.inspect(hash)?;
+        inspection.advance(u64::MAX)?;
+        // It may have been copied here, or renamed a moment ago, and not be synced yet.
+        inspection.file.sync_all()?;
+        self.sync_names()
+    }
+
+    /// Returns once the file would survive a loss of power. A damaged copy stays until a sound one is whole on
+    /// the disk and takes its name.
+    pub fn save(&self, file: &Verified) -> io::Result<()> {
+        if self.confirm(&file.hash).is_ok() {
+            return Ok(());
+        }
         fs::create_dir_all(&self.folder)?;
         let path = self.path(&file.hash);
-        if self.read(&file.hash).is_some() {
-            // It may have been copied here, or renamed a moment ago, and not be synced yet.
-            File::open(&path)?.sync_all()?;
-        } else {
-            let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
-            let written = File::create(&draft).and_then(|mut out| {
-                io::copy(&mut file.reader(), &mut out)?;
-                out.sync_all()?;
-                fs::rename(&draft, &path)
-            });
-            written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        }
-        // The file's name must last too, and so must the folder's.
+        let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
+        let written = File::create(&draft).and_then(|mut out| {
+            io::copy(&mut file.reader(), &mut out)?;
+            out.sync_all()?;
+            fs::rename(&draft, &path)
+        });
+        written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        self.sync_names()
+    }
+
+    /// A file's name must last too, and so must the folder's.
+    fn sync_names(&self) -> io::Result<()> {
         File::open(&self.folder)?.sync_all()?;
         File::open(self.folder.join(".."))?.sync_all()
     }

@@ -12,7 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use ledger::{Digest, DiskId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OnceCell, watch};
+use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use transport::Endpoint;
 
@@ -31,6 +31,9 @@ const HOLD: Duration = Duration::from_secs(1);
 const SECOND_SOURCE: Duration = Duration::from_millis(1500);
 /// How long a child waits for the next chunk of its parent's own fetch.
 const PARENT_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Doubts beyond this many are dropped. The scrub finds those copies later.
+const MOST_DOUBTS: usize = 256;
 
 /// A file whose hash was checked. Other nodes can fetch it from here for as long as a clone lives.
 #[derive(Clone)]
@@ -82,7 +85,17 @@ impl Question for Keep {
     type Answer = Result<DiskId, String>;
 }
 
+/// The asker did not get this file whole from here, so this node should check its copy.
+#[derive(Serialize, Deserialize)]
+struct Doubt(Digest);
+
+impl Question for Doubt {
+    const SERVICE: Service = Service::Doubt;
+    type Answer = ();
+}
+
 pub struct Files {
+    doubts: mpsc::Sender<Digest>,
     endpoint: Endpoint,
     disk: Disk,
     slots: Mutex<HashMap<Digest, Weak<Slot>>>,
@@ -90,21 +103,32 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn start(endpoint: Endpoint, disk: Disk, disk_id: DiskId) -> Arc<Self> {
-        let files =
-            Arc::new(Self { endpoint, disk, slots: Mutex::default(), arrivals: watch::Sender::new(()) });
+    /// Also returns the files whose copies here a reading has put in doubt.
+    pub fn start(endpoint: Endpoint, disk: Disk, disk_id: DiskId) -> (Arc<Self>, mpsc::Receiver<Digest>) {
+        let (doubts, doubted) = mpsc::channel(MOST_DOUBTS);
+        let (slots, arrivals) = (Mutex::default(), watch::Sender::new(()));
+        let files = Arc::new(Self { doubts, endpoint, disk, slots, arrivals });
+        let this = files.clone();
+        calls::answer(&files.endpoint, move |Doubt(hash)| {
+            this.doubt(hash);
+            std::future::ready(())
+        });
         let this = files.clone();
         calls::answer(&files.endpoint, move |chunk: Chunk| this.clone().piece(chunk));
         let this = files.clone();
         calls::answer(&files.endpoint, move |Keep { hash, size, from }| {
             let this = this.clone();
             async move {
-                let sources = Sources { elders: Vec::new(), others: vec![from] };
+                let sources = Sources { others: vec![from], ..Sources::default() };
                 let file = this.obtain(hash, size, &sources).await.ok_or("the transfer failed")?;
                 this.save(file).await.map(|()| disk_id).map_err(|error| error.to_string())
             }
         });
-        files
+        (files, doubted)
+    }
+
+    pub fn doubt(&self, hash: Digest) {
+        _ = self.doubts.try_send(hash);
     }
 
     pub fn disk(&self) -> &Disk {
@@ -138,7 +162,8 @@ impl Files {
 
     fn slot(&self, hash: Digest) -> Arc<Slot> {
         let mut slots = self.slots.lock();
-        slots.get(&hash).and_then(Weak::upgrade).unwrap_or_else(|| {
+        let usable = |slot: &Arc<Slot>| !slot.whole.get().is_some_and(|file| file.content.is_damaged());
+        slots.get(&hash).and_then(Weak::upgrade).filter(usable).unwrap_or_else(|| {
             let slot = Arc::default();
             slots.retain(|_, slot| slot.strong_count() > 0);
             slots.insert(hash, Arc::downgrade(&slot));
@@ -150,6 +175,9 @@ impl Files {
         let disk = self.disk.clone();
         if let Some(file) = blocking(move || disk.read(&hash)).await {
             return Some(file);
+        }
+        if sources.own_disk {
+            self.doubt(hash);
         }
         let mut untried = sources.elders.iter().chain(&sources.others).copied();
         let answered = Notify::new();
@@ -190,12 +218,21 @@ impl Files {
                     progressed = Instant::now();
                 }
                 Piece::Coming if progressed.elapsed() < PARENT_PATIENCE => {}
-                _ => return None,
+                _ if next.expected => return None,
+                _ => break,
             }
             answered.notify_one();
         }
+        let file = blocking(move || draft.finish()).await;
+        if file.hash != next.hash {
+            let endpoint = self.endpoint.clone();
+            tokio::spawn(
+                async move { calls::ask(&endpoint, source, &Doubt(next.hash), CHUNK_TIMEOUT).await },
+            );
+            return None;
+        }
         tracing::info!(size, %source, "fetched a dataset");
-        Some(blocking(move || draft.finish()).await).filter(|file| file.hash == next.hash)
+        Some(file)
     }
 
     async fn piece(self: Arc<Self>, Chunk { hash, offset, expected }: Chunk) -> Piece {
@@ -227,7 +264,7 @@ mod tests {
         let secret = transport::Secret::new("a secret of the test cluster").unwrap();
         let endpoint = Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret).await.unwrap();
         let address = endpoint.me().address;
-        (Files::start(endpoint, Disk::open(folder.path().join(name)), 0), address)
+        (Files::start(endpoint, Disk::open(folder.path().join(name)), 0).0, address)
     }
 
     #[tokio::test]
@@ -245,7 +282,7 @@ mod tests {
         sound_files.disk.save(&file).unwrap();
 
         let (files, _) = node(&folder, "asker").await;
-        let mut sources = Sources { elders: Vec::new(), others: vec![empty, damaged] };
+        let mut sources = Sources { others: vec![empty, damaged], ..Sources::default() };
         assert!(files.obtain(hash, size, &sources).await.is_none());
         sources.others.push(sound);
         let fetched = files.obtain(hash, size, &sources).await.unwrap().verified;
@@ -273,7 +310,7 @@ mod tests {
             }
         });
         let (files, _) = node(&folder, "asker").await;
-        let sources = Sources { elders: vec![first], others: vec![second] };
+        let sources = Sources { elders: vec![first], others: vec![second], own_disk: false };
         assert!(files.obtain(Verified::of(&bytes).hash, bytes.len() as u64, &sources).await.is_some());
     }
 }

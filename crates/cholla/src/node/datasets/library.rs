@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use ledger::{Dataset, Digest, Ledger};
 use likelihood::Problem;
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
 use transport::{Endpoint, Peer};
 
 use super::cache::Cache;
@@ -14,6 +16,7 @@ use super::disk::Disk;
 use super::files::{File, Files};
 use super::spread::Sources;
 use crate::api::{self, Code};
+use crate::node::blocking;
 use crate::node::shares::Shares;
 
 /// Where the files are, in a data folder and in a backup.
@@ -24,12 +27,18 @@ const SCANS: u64 = 3;
 const ROWS_A_SCAN: usize = 4_000_000;
 /// The most that a row takes while it is parsed.
 const PARSE_BYTES_A_ROW: u64 = 96;
+/// Copies that are checked or fetched at once. A restarted node is asked to check all of its own.
+const COPIES_AT_ONCE: usize = 4;
 
 pub struct Datasets {
     pub(super) ledger: Ledger,
     pub(super) endpoint: Endpoint,
     pub(super) files: Arc<Files>,
     pub(super) cache: Mutex<Cache>,
+    /// For the scrub, which takes it.
+    pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
+    pub(super) damage_found: AtomicU64,
+    copying: Semaphore,
     /// Turns at reading through a whole dataset.
     scans: Shares,
     /// The node's `--memory`.
@@ -38,8 +47,18 @@ pub struct Datasets {
 
 impl Datasets {
     pub fn open(folder: PathBuf, ledger: Ledger, endpoint: Endpoint, memory: u64) -> Self {
-        let files = Files::start(endpoint.clone(), Disk::open(folder), ledger.disk());
-        Self { ledger, endpoint, files, cache: Mutex::default(), scans: Shares::new(SCANS), memory }
+        let (files, doubted) = Files::start(endpoint.clone(), Disk::open(folder), ledger.disk());
+        Self {
+            ledger,
+            endpoint,
+            files,
+            cache: Mutex::default(),
+            doubted: Mutex::new(Some(doubted)),
+            damage_found: AtomicU64::new(0),
+            copying: Semaphore::new(COPIES_AT_ONCE),
+            scans: Shares::new(SCANS),
+            memory,
+        }
     }
 
     /// The parsed dataset, if it is at hand.
@@ -66,16 +85,27 @@ impl Datasets {
         Ok(self.obtain(dataset, &[]).await?.verified)
     }
 
-    /// Becomes one of the dataset's holders.
+    /// Becomes one of the dataset's holders, or makes sure that it still is one.
     pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
-        let file = self.obtain(dataset, &[]).await?;
-        self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
+        let _turn = self.copying.acquire().await;
+        let (disk, hash, me) = (self.files.disk().clone(), dataset.hash, self.endpoint.me());
+        if let Err(error) = blocking(move || disk.confirm(&hash)).await {
+            if dataset.sources.contains(&me) && !dataset.unsound.contains(&me) {
+                self.report_damage(hash, &error).await?;
+            }
+            let sources = Sources { own_disk: false, ..Sources::new(me, &dataset.sources, &[]) };
+            let file = self.obtain_from(dataset, &sources).await?;
+            self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
+        }
         Ok(self.ledger.holds(dataset.hash, dataset.era).await?)
     }
 
     async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<File, api::Error> {
-        let sources = Sources::new(self.endpoint.me(), &dataset.sources, gang);
-        self.files.obtain(dataset.hash, dataset.size, &sources).await.ok_or_else(|| {
+        self.obtain_from(dataset, &Sources::new(self.endpoint.me(), &dataset.sources, gang)).await
+    }
+
+    async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
+        self.files.obtain(dataset.hash, dataset.size, sources).await.ok_or_else(|| {
             let message =
                 "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
             api::Error::new(Code::Unavailable, message)

@@ -5,6 +5,7 @@ mod content;
 mod disk;
 mod files;
 mod library;
+mod scrub;
 mod spread;
 mod sweep;
 mod upload;

@@ -14,6 +14,8 @@ const LAST_RESORTS: usize = 4;
 /// Where to look for a file.
 #[derive(Debug, Default)]
 pub struct Sources {
+    /// This node is a holder, so the file should be on its own disk.
+    pub own_disk: bool,
     /// Nodes that are fetching the file too, and are worth waiting for: a parent, and one to stand in for it.
     pub elders: Vec<SocketAddr>,
     /// To be tried in this order after them.
@@ -29,12 +31,13 @@ impl Sources {
         let rank = gang.binary_search(&me).unwrap_or(0);
         let elders = (rank / FAN_OUT).checked_sub(1).map_or(&[][..], |parent| &gang[parent..parent + 2]);
         let elders = Vec::from_iter(elders.iter().map(|peer| peer.address));
+        let own_disk = holders.contains(&me);
         let mut holders = holders.to_vec();
         holders.shuffle(&mut rand::rng());
         gang.shuffle(&mut rand::rng());
         let others = holders.iter().chain(gang.iter().take(LAST_RESORTS)).map(|peer| peer.address);
         let mut named: BTreeSet<_> = elders.iter().copied().chain([me.address]).collect();
-        Self { others: others.filter(|&address| named.insert(address)).collect(), elders }
+        Self { others: others.filter(|&address| named.insert(address)).collect(), elders, own_disk }
     }
 }
 

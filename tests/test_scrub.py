@@ -1,0 +1,73 @@
+"""Copies that rot or vanish under a running node."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+import pytest
+from cluster import Cluster, copies, refusal, wait_until
+from samples import sites
+
+CSV = sites(2000)
+
+
+@pytest.fixture
+def stored(tmp_path):
+    """A cluster of three, its one dataset, and each node's copy of it."""
+    with Cluster(3, tmp_path) as cluster:
+        dataset = cluster.upload(CSV)
+        wait_until(lambda: all(copies(cluster)) and counted(cluster) == 3, "three copies")
+        wait_until(lambda: not any(metric(cluster, "owed_copies", node) for node in range(3)), "their first check")
+        yield cluster, dataset, [files[0] for files in copies(cluster)]
+
+
+def counted(cluster):
+    return cluster.request("GET", "/v1/datasets")["datasets"][0]["copies"]
+
+
+def metric(cluster, name, node=0):
+    page = cluster.request("GET", "/metrics/cluster" if name.startswith("cluster") else "/metrics", node=node)
+    return next(float(line.split()[1]) for line in page.splitlines() if line.startswith(f"cholla_{name} "))
+
+
+def damage(path, at=100):
+    with open(path, "r+b") as file:
+        file.seek(at)
+        file.write(b"X")
+
+
+def is_sound(path):
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes() == CSV
+
+
+@pytest.mark.parametrize("is_read", [True, False], ids=["on reading", "unread"])
+def test_damaged_and_missing_copies_are_replaced_before_the_last_disk_is_lost(stored, is_read):
+    cluster, dataset, paths = stored
+    content = lambda node: cluster.request("GET", f"/v1/datasets/{dataset}/content", node=node).encode()
+    damage(paths[0])
+    paths[1].unlink()
+    if is_read:
+        assert [content(node) for node in range(3)] == [CSV] * 3
+    wait_until(lambda: all(map(is_sound, paths)) and counted(cluster) == 3, "three sound copies")
+    assert [metric(cluster, "damaged_copies_total", node) > 0 for node in range(3)] == [True, True, False]
+
+    cluster.kill(2)
+    shutil.rmtree(Path(cluster.nodes[2]["data"]))
+    cluster.restart(2)
+    assert content(2) == CSV
+
+
+def test_only_sound_copies_count_and_damaged_ones_are_kept_while_there_is_no_other(stored):
+    cluster, dataset, paths = stored
+    for node, path in enumerate(paths):
+        damage(path, 100 + node)
+    damaged = [path.read_bytes() for path in paths]
+    assert refusal(cluster.request, "GET", f"/v1/datasets/{dataset}/content").code == "unavailable"
+    wait_until(lambda: counted(cluster) == 0, "no copy to count")
+    gauges = [metric(cluster, f"cluster_{name}") for name in ("sound_copies", "unsound_copies", "unreadable_files")]
+    assert gauges == [0, 3, 1]
+    assert [path.read_bytes() for path in paths] == damaged
+
+    paths[1].write_bytes(CSV)  # as an operator would, from a backup
+    wait_until(lambda: all(map(is_sound, paths)) and counted(cluster) == 3, "three sound copies")
