@@ -61,5 +61,6 @@ first from 6,000 sites.
 | [optimizer](optimizer.md) | the former search, without gradients |
 | [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |
 | [models](models.md) | richer models, by placing the sites and leaving the numerics alone |
+| [schema](schema.md) | the centre, the step and the labels are resolved once: three wrong answers and their siblings |
 | [maps](maps.md) | millions of predictions, leave-one-out and draws from one factor |
 | [clients](clients.md) | Python and R |

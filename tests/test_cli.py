@@ -157,8 +157,8 @@ def test_up_brings_the_same_cluster_back(data, tmp_path):
     assert not any(Path(f"/proc/{node['pid']}").exists() for node in first.nodes)
     with Cluster(3, tmp_path) as second:
         assert (second.urls, second.token) == (first.urls, first.token)
-        # Only the command that read the file knows its columns.
-        del fit["data"], fit["range_unit"]
+        # Only the command that read the file knows the unit.
+        del fit["range_unit"]
         assert printed("fits", "follow", fit["id"], env=access(second)) == fit
 
 

@@ -55,7 +55,8 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
   writeBin(as_csv(object$spatial), file)
   flags <- c(
     like = file, draws = sprintf("%.0f", nsim), seed = sample.int(.Machine$integer.max, 1), covariance = object$covariance,
-    with = paste0(names(object$parameters), "=", exact(object$parameters), collapse = ","), unlist(mark_fields(object$spatial))
+    with = paste0(names(object$parameters), "=", exact(object$parameters), collapse = ","),
+    vapply(mark_fields(object$spatial), paste, "", collapse = ",")
   )
   draws <- table_from_program(c("simulate", paste0("--", names(flags), "=", flags))) + fitted_rows(object)
   dimnames(draws) <- list(rownames(object$spatial$frame), paste0("sim_", seq_len(nsim)))

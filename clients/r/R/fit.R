@@ -33,6 +33,8 @@
 #' @param noise A known error variance for each row, which is added to the nugget, as in `~ sd^2`.
 #' @param replicate Rows that differ in this, as in `~ day`, are independent and share the parameters.
 #' @param time What a `"spacetime"` covariance takes lags in; by default `~ time`. Dates are counted in days.
+#' @param centre For `"anisotropic"` on the sphere, the longitude and latitude at which east and north are taken; by
+#'   default the mean direction of the sites.
 #' @param cluster See [cholla_connect()].
 #' @param progress Show how the work advances.
 #' @return An object of class `cholla`, with [methods][summary.cholla] and a [predict()][predict.cholla] method. It
@@ -46,8 +48,8 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
-                   product = NULL, noise = NULL, replicate = NULL, time = NULL) {
-  model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise))
+                   product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL) {
+  model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise), centre)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   optimize <- list(
@@ -60,6 +62,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = c(optimize, mark_fields(model))))
   fit <- follow(cluster, fit, progress)
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
+  model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
   structure(class = "cholla", list(
     call = match.call(), terms = model$terms, na.action = model$na.action, spatial = model,

@@ -21,11 +21,11 @@ EVALUATIONS_IN_FLIGHT <- 32
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
                               covariance = "matern", crs = NULL, product = NULL, noise = NULL, replicate = NULL,
-                              time = NULL) {
+                              time = NULL, centre = NULL) {
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
-  model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise))
+  model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise), centre)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   series <- open_series(cluster, upload(cluster, model))

@@ -20,13 +20,17 @@ read_marks <- function(marks, data) {
   Map(read, marks, names(marks))
 }
 
+# Numbers and moments are compared as such. Their text drops digits and the time zone, which would merge replicates.
+as_labels <- function(column) if (is.numeric(column) && !is.object(column) || inherits(column, "POSIXt")) as.double(column) else as.character(column)
+
 # A column for each. Dates become days, and replicates their places among the `labels` of the data.
 mark_matrix <- function(columns, labels) {
   as_numbers <- function(column, role) {
     if (role == "replicate") {
-      unknown <- !is.na(column) & !as.character(column) %in% labels
+      places <- match(if (is.character(labels)) as.character(column) else as_labels(column), labels)
+      unknown <- !is.na(column) & is.na(places)
       if (any(unknown)) invalid("the data has no replicate ", column[unknown][1])
-      return(match(as.character(column), labels))
+      return(places)
     }
     if (inherits(column, "POSIXt")) return(as.double(column) / 86400)
     if (!is.numeric(column) && !inherits(column, "Date")) invalid("`", role, "` must be numeric")
@@ -35,5 +39,9 @@ mark_matrix <- function(columns, labels) {
   if (length(columns)) do.call(cbind, stats::setNames(Map(as_numbers, columns, names(columns)), MARKS[names(columns)]))
 }
 
-# Of a request.
-mark_fields <- function(model) as.list(MARKS[setdiff(names(model[["marks"]]), "time")])
+# What every request says about the rows, so that a fit, its folds and its maps are of one model.
+mark_fields <- function(model) {
+  fields <- as.list(MARKS[setdiff(names(model[["marks"]]), "time")])
+  if (!is.null(model[["centre"]])) fields$centre <- I(model$centre)
+  fields
+}

@@ -2,11 +2,11 @@
 RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
-new_model <- function(formula, data, coords, geographic, reml, crs, marks) {
+new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL) {
   located <- locate(as_source(data), coords, geographic, crs)
   sites <- located$sites
   marked <- read_marks(marks, located$data)
-  replicates <- unique(as.character(stats::na.omit(marked[["replicate"]])))
+  replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   marked <- mark_matrix(marked, replicates)
   frame <- do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE))
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
@@ -19,8 +19,10 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks) {
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added,
     sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
-    marks = marks, replicates = replicates
+    marks = marks, replicates = replicates, centre = if (!is.null(centre)) as.double(centre)
   )
+  evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
+  model$tied <- unlist(lapply(evaluated_again, tied_variables, located$data), use.names = FALSE)
   values <- list(value = as.vector(response - offset_of(frame)))
   model$columns <- c(cluster_columns(model, model$sites, frame[["(marks)"]], design), values)
   if (ncol(design)) {
@@ -28,6 +30,31 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks) {
     model$mean <- list(intercept = attr(terms, "intercept") == 1, covariates = I(covariates), reml = reml)
   }
   model
+}
+
+# The variables of a formula whose value in one row depends on the other rows, as that of `I(x - mean(x))` does. They
+# would mean something else at new sites. That shows when they are evaluated on a few rows of the data.
+tied_variables <- function(formula, data) {
+  # Of a mark there is one expression, which need not be valid as the terms of a model.
+  variables <- list(formula[[2]])
+  if (inherits(formula, "terms")) {
+    variables <- as.list(attr(formula, if (is.null(attr(formula, "predvars"))) "variables" else "predvars"))[-1]
+  }
+  rows_of <- function(column, rows) if (length(dim(column)) == 2) column[rows, , drop = FALSE] else column[rows]
+  plain <- function(column) if (is.factor(column)) as.character(column) else as.vector(unclass(column))
+  is_tied <- function(variable) {
+    evaluate <- function(expression, columns) suppressWarnings(eval(expression, columns, environment(formula)))
+    inputs <- lapply(stats::setNames(nm = all.vars(variable)), function(name) tryCatch(evaluate(as.name(name), data), error = function(...) NULL))
+    inputs <- Filter(function(input) NROW(input) == nrow(data), inputs)
+    whole <- evaluate(variable, inputs)
+    differs <- function(rows) {
+      # What fails on a few rows cannot be judged here, and will say so itself if it fails at new sites.
+      part <- tryCatch(evaluate(variable, lapply(inputs, rows_of, rows)), error = function(...) NULL)
+      NROW(part) == length(rows) && !isTRUE(all.equal(plain(part), plain(rows_of(whole, rows)), tolerance = 1e-10))
+    }
+    differs(utils::head(seq_len(nrow(data)), 2)) || differs(utils::tail(seq_len(nrow(data)), 2))
+  }
+  vapply(Filter(is_tied, Filter(is.call, variables)), deparse1, "")
 }
 
 # Finds the sites and their coordinate system. A geometry's coordinates are `added` to the data, for a trend in them.

@@ -65,6 +65,9 @@ fitted_sites <- function(model) {
 }
 
 new_sites <- function(model, source) {
+  if (length(model[["tied"]])) {
+    invalid("`", model$tied[1], "` depends on the other rows, so it would mean something else at new sites; make it a column of the data")
+  }
   data <- source$frame
   is_geometry <- !is.null(source[["sites"]])
   if (is_geometry && ncol(model$sites) == 3) invalid("a model in three dimensions needs its new sites in a data frame")

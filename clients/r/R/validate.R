@@ -63,11 +63,17 @@ deal_folds <- function(sites, folds, groups, blocks) {
 
 hold_out <- function(fit, fold, cluster, progress) {
   columns <- fit$spatial$columns
+  if (is.null(fit$spatial[["centre"]]) && fit$spatial$geographic && isTRUE(grepl("anisotropic", fit[["covariance"]]))) {
+    # An earlier version saved this fit without its centre.
+    fit$spatial$centre <- unlist(request(cluster, "GET", sprintf("/v1/datasets/%s/centre", upload(cluster, fit$spatial)))$centre)
+  }
+  # A fold may hold all the rows of a replicate.
+  options <- if (MARKS[["replicate"]] %in% names(columns)) list(new_replicates = TRUE)
   known <- columns[[MARKS[["noise"]]]]
   found <- data.frame(mean = numeric(length(fold)), variance = fit$parameters[["nugget"]] + if (is.null(known)) 0 else known)
   for (held in split(seq_along(fold), fold)) {
     rest <- list(columns = lapply(columns, `[`, -held))
-    found[held, ] <- found[held, ] + run_kriging(fit, rest, lapply(columns, `[`, held), list(), cluster, progress)
+    found[held, ] <- found[held, ] + run_kriging(fit, rest, lapply(columns, `[`, held), options, cluster, progress)
   }
   found
 }

@@ -27,7 +27,8 @@ cholla(
   product = NULL,
   noise = NULL,
   replicate = NULL,
-  time = NULL
+  time = NULL,
+  centre = NULL
 )
 }
 \arguments{
@@ -80,6 +81,9 @@ fit's \code{intervals} has a row for each, with \code{NA} for an end that was no
 \item{replicate}{Rows that differ in this, as in \code{~ day}, are independent and share the parameters.}
 
 \item{time}{What a \code{"spacetime"} covariance takes lags in; by default \code{~ time}. Dates are counted in days.}
+
+\item{centre}{For \code{"anisotropic"} on the sphere, the longitude and latitude at which east and north are taken; by
+default the mean direction of the sites.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It

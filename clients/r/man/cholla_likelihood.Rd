@@ -18,7 +18,8 @@ cholla_likelihood(
   product = NULL,
   noise = NULL,
   replicate = NULL,
-  time = NULL
+  time = NULL,
+  centre = NULL
 )
 }
 \arguments{
@@ -55,6 +56,9 @@ another are projected into it. Points and rasters bring their own.}
 \item{replicate}{Rows that differ in this, as in \code{~ day}, are independent and share the parameters.}
 
 \item{time}{What a \code{"spacetime"} covariance takes lags in; by default \code{~ time}. Dates are counted in days.}
+
+\item{centre}{For \code{"anisotropic"} on the sphere, the longitude and latitude at which east and north are taken; by
+default the mean direction of the sites.}
 }
 \value{
 A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern

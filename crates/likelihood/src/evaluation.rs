@@ -54,8 +54,11 @@ impl Evaluation {
         let placed = attempt.placed(problem)?;
         let problem = placed.as_deref().unwrap_or(problem);
         let mut setup = attempt.setup(problem)?;
-        let targets =
-            attempt.request.predict.as_ref().map(|new| Targets::new(problem.dataset(), &setup.design, new));
+        let targets = attempt
+            .request
+            .predict
+            .as_ref()
+            .map(|new| Targets::new(problem.dataset(), &setup.design, new, attempt.request.draws));
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
         let targets = targets.map(Arc::new);
         let layout = attempt.layout(problem.dataset().len(), gang.nodes);

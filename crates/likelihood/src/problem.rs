@@ -62,7 +62,8 @@ impl Problem {
     /// that is this one.
     pub(crate) fn placed(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
         let (metric, has_time) = (model.metric(), model.has(Extension::Spacetime));
-        let metric = if marks.replicate.is_some() { metric } else { Metric { reach: 0.0, ..metric } };
+        let uses_reach = marks.replicate.is_some() || !metric.is_euclidean();
+        let metric = if uses_reach { metric } else { Metric { reach: 0.0, ..metric } };
         if metric.is_euclidean() && *marks == Marks::default() {
             return Ok(None);
         }
@@ -75,7 +76,7 @@ impl Problem {
             Some(placement) => placement.marked.clone(),
             None => Arc::new(MarkedSites::read(&self.dataset, marks, has_time)?),
         };
-        let dataset = self.dataset.placed(marked.clone(), marks.clone(), metric)?;
+        let dataset = self.dataset.placed(marked.clone(), metric)?;
         let problem = Arc::new(Self { designs: self.designs.clone(), ..Self::new(dataset) });
         kept.push_front(Placement { marks: marks.clone(), metric, marked, problem: problem.clone() });
         kept.truncate(PLACEMENTS);

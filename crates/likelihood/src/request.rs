@@ -65,7 +65,7 @@ pub struct Draws {
 pub struct Request {
     /// Where to evaluate the likelihood.
     pub model: Model,
-    /// The columns with known noise and with replicates.
+    /// The columns with known noise and with replicates, and the centre.
     pub marks: Marks,
     /// Which precisions may be used.
     pub precision: Mode,

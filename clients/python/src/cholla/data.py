@@ -58,8 +58,20 @@ class Data:
             source.frame.assign(**{name: sites[name] for name in own if source.sites is not None}),
             [*self.terms.predictors, *self.marks.columns(of_new_sites=True).values()],
         )
+        self._check_terms_are_by_row()
         complete = complete_rows([sites, frame], "are predicted as NaN")
         return self._columns(numeric(sites[complete]), frame[complete], of_new_sites=True), complete
+
+    def _check_terms_are_by_row(self) -> None:
+        """A term such as `I(x - x.mean())` would be centred anew on the new sites. It shows on a few rows of the data."""
+        whole = self.terms.design(self.frame)
+        for rows in (slice(2), slice(-2, None)):
+            gaps = (self.terms.design(self.frame.iloc[rows]) - whole.iloc[rows].to_numpy()).abs().max()
+            if len(tied := gaps.index[gaps > 1e-10 * whole.abs().max()]):
+                raise InvalidInput(
+                    f"the term {tied[0]!r} depends on the other rows, so it would mean something else at new sites; "
+                    "make it a column of the data, or use center() or scale()"
+                )
 
     def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
         marks = self.marks.sent(frame, self.frame, of_new_sites=of_new_sites)

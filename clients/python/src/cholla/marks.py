@@ -3,6 +3,7 @@
 from dataclasses import asdict, dataclass
 
 import pandas as pd
+from pandas.api.types import is_datetime64_any_dtype as _has_dates
 
 from .errors import InvalidInput
 from .table import numeric
@@ -39,7 +40,10 @@ class Marks:
                 if (numbers < 0).any():
                     raise InvalidInput(f"the data has no replicate {column[numbers < 0].iloc[0]!r} in {name!r}")
                 column = pd.Series(numbers, rows.index)
-            elif role == "time" and pd.api.types.is_datetime64_any_dtype(column):
+            elif role == "time" and _has_dates(column) != _has_dates(data[name]):
+                kind = "dates" if _has_dates(data[name]) else "numbers"
+                raise InvalidInput(f"the data has {kind} in {name!r}, so the new sites need {kind} too")
+            elif role == "time" and _has_dates(column):
                 column = (column - data[name].min()) / pd.Timedelta(days=1)
             columns[SENT[role]] = numeric(column.to_frame(name))[name].to_numpy()
         return pd.DataFrame(columns, range(len(rows)))

@@ -48,6 +48,7 @@ class Spec:
     method: Method | None
     dropped: int
     product: Product | None = None
+    centre: Sequence[float] | None = None
 
 
 class Model:
@@ -66,6 +67,8 @@ class Model:
         noise: A column with a known error variance for each row, which is added to the nugget.
         replicate: A column of labels. Rows that differ in it are independent, and share the parameters.
         time: The column that a "spacetime" covariance reads, by default `time`. Dates are counted in days.
+        centre: For "anisotropic" on the sphere, the longitude and latitude at which east and north are taken; by
+            default the mean direction of the sites.
         covariates: Columns of the mean, which may include coordinates. One that is not numeric is a factor.
         intercept: Without it and without covariates, the mean is zero.
         reml: Use the restricted likelihood.
@@ -90,6 +93,7 @@ class Model:
         noise: str | None = None,
         replicate: str | None = None,
         time: str | None = None,
+        centre: Sequence[float] | None = None,
         covariates: Sequence[str] = (),
         intercept: bool = True,
         reml: bool = False,
@@ -108,8 +112,10 @@ class Model:
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}")
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
         value, dropped = terms.response[0] if value is None else value, len(source.frame) - len(prepared.frame)
-        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product)
+        centre = None if centre is None else [float(degrees) for degrees in centre]
+        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre)
         self._set_up(prepared, spec, cluster)
+        self._resolve_centre()
 
     @classmethod
     def _assemble(cls, data: Data, spec: Spec, cluster: Cluster | None) -> Self:
@@ -146,6 +152,22 @@ class Model:
     def dataset(self) -> str:
         """The data's id on that cluster."""
         return self._placement.dataset
+
+    @property
+    def centre(self) -> tuple[float, ...] | None:
+        """The longitude and latitude at which `angle` is measured, if the model is anisotropic and on the sphere."""
+        self._resolve_centre()
+        return None if self._spec.centre is None else tuple(self._spec.centre)
+
+    def _resolve_centre(self) -> None:
+        """Asks the cluster, once: when the model is made, or first used if an earlier version saved it."""
+        if self._spec.centre is None and self.geographic and "anisotropic" in self.covariance.name:
+            self._spec = replace(self._spec, **self.cluster.request("GET", f"/v1/datasets/{self.dataset}/centre"))
+
+    @property
+    def _marks(self) -> dict[str, Any]:
+        """What every request says about the rows, so that a fit, its folds and its maps are of one model."""
+        return self._data.marks.fields | ({} if self.centre is None else {"centre": list(self.centre)})
 
     @property
     def unit(self) -> str:
@@ -284,7 +306,7 @@ class Model:
     ) -> str:
         """Starts a fit that goes on without this session, and returns its id for `wait`."""
         optimize = self._mean | {
-            **self._data.marks.fields,
+            **self._marks,
             "covariance": self.covariance.name,
             "fixed": {name: float(value) for name, value in (fixed or {}).items()},
             "start": {name: float(value) for name, value in (start or {}).items()},
@@ -318,7 +340,9 @@ class Model:
             raise errors.Cancelled(f"fit {fit} was cancelled")
         _raise_if_failed(json)
         found = json["state"], json["dataset"], json.get("covariance", "matern"), json.get("mean")
-        if found != ("done", self.dataset, self.covariance.name, self._mean.get("mean")):
+        # A fit from an earlier version has no centre of its own.
+        is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
+        if found != ("done", self.dataset, self.covariance.name, self._mean.get("mean")) or not is_centred_alike:
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         result = Fit(self, json, self.cluster.identity)
         for warning in result.warnings:
@@ -414,7 +438,7 @@ class Model:
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
         point = {"covariance": self.covariance.name, "parameters": self.covariance.parameters(parameters)._asdict()}
-        point |= self._data.marks.fields
+        point |= self._marks
         return {**point, "precision": precision, "method": self.method, "product": self.product, **self._mean}
 
 

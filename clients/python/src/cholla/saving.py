@@ -5,8 +5,10 @@ import json
 import zipfile
 from dataclasses import asdict
 from os import PathLike
+from typing import Any
 
 import pandas as pd
+from pandas.api.types import is_numeric_dtype
 
 from .cluster import Cluster
 from .data import Data, choose_terms
@@ -26,12 +28,22 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
     described["marks"] = asdict(data.marks)
     # Parquet wants text for the names of columns, and pandas does not.
     described["columns"] = list(data.frame.columns)
+    # Parquet keeps only text as categories. A factor whose levels are numbers would come back as a numeric covariate.
+    described["numbered_factors"] = [
+        (name, levels.tolist())
+        for name, column in data.frame.items()
+        if not is_numeric_dtype(column) and is_numeric_dtype(levels := _levels(column))
+    ]
     tables = {"data.parquet": data.frame.rename(columns=str), "sites.parquet": data.sites.rename(columns=str)}
     members = {name: table.to_parquet(index=False) for name, table in tables.items()}
     members["fit.json"] = json.dumps(described, indent=1).encode()
     with zipfile.ZipFile(path, "w") as archive:
         for name, contents in members.items():
             archive.writestr(name, contents)
+
+
+def _levels(column: "pd.Series[Any]") -> "pd.Index[Any]":
+    return column.astype("category").cat.categories.infer_objects()
 
 
 def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
@@ -49,6 +61,12 @@ def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
         raise InvalidInput(f"{path} was written by a later version of cholla; upgrade this one")
     spec, axes = Spec(**described["model"]), Axes(**described["axes"] | {"names": tuple(described["axes"]["names"])})
     frame, sites = frame.set_axis(described["columns"], axis=1), sites.set_axis(list(axes.names), axis=1)
+    for name, levels in described.get("numbered_factors", []):
+        frame[name] = pd.Categorical(frame[name], levels)
     terms = choose_terms(Source(frame), spec.value, spec.covariates, spec.intercept)
     data = Data(frame, sites, axes, terms, Marks(**described.get("marks", {})))
+    if data.sent_covariates != (fitted := described["fit"].get("mean", {}).get("covariates", [])):
+        raise InvalidInput(
+            f"the fit in {path} has the covariates {fitted}, but its data gives {data.sent_covariates}; fit it again"
+        )
     return Fit(Model._assemble(data, spec, cluster), described["fit"], None)

@@ -96,6 +96,8 @@ def hold_out(
         rows = krige(placement, request, None, progress).rows
     else:
         rows, cluster = np.empty((len(table), 2)), placement.cluster
+        # A fold may hold all the rows of a replicate.
+        request = request | ({"new_replicates": True} if "replicate" in request else {})
         for fold in range(folds.max() + 1):
             rest = Placement(cluster, cluster.upload(table[folds != fold].to_csv(index=False).encode()))
             rows[folds == fold] = krige(rest, request, table[folds == fold], progress).rows

@@ -27,6 +27,14 @@ pub struct StoredDataset {
     pub copies: u64,
 }
 
+/// The centre of a dataset in longitude and latitude.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DatasetCentre {
+    /// The mean direction of its sites, as a longitude and a latitude in whole degrees.
+    #[schema(value_type = [f64; 2])]
+    pub centre: geometry::Centre,
+}
+
 /// The datasets that the caller may see.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Datasets {

@@ -1,7 +1,7 @@
 //! Evaluations, as they are asked for and answered.
 
 use covariance::Model;
-use geometry::Marks;
+use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -100,13 +100,21 @@ pub struct NewEvaluation {
     /// A column of labels. Rows that differ in it are independent, and share the parameters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicate: Option<String>,
+    /// Let new sites have labels that the data lacks, as those of a fold may. Each is a further independent replicate.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub new_replicates: bool,
+    /// For anisotropy with `lon,lat`: the longitude and latitude at which east and north are taken. The dataset's own
+    /// centre unless given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<[f64; 2]>)]
+    pub centre: Option<Centre>,
 }
 
 impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
     pub fn new(
         model: &Model,
-        Marks { noise, replicate }: Marks,
+        Marks { noise, replicate, new_replicates, centre }: Marks,
         mean: Option<Mean>,
         precision: Precision,
     ) -> Self {
@@ -128,12 +136,19 @@ impl NewEvaluation {
             gradient: None,
             noise,
             replicate,
+            new_replicates,
+            centre,
         }
     }
 
-    /// The columns that it names, beside those of the mean.
+    /// What it says about the rows.
     pub fn marks(&self) -> Marks {
-        Marks { noise: self.noise.clone(), replicate: self.replicate.clone() }
+        Marks {
+            noise: self.noise.clone(),
+            replicate: self.replicate.clone(),
+            new_replicates: self.new_replicates,
+            centre: self.centre,
+        }
     }
 
     /// Its covariance and parameters, if they are valid.

@@ -1,6 +1,6 @@
 //! Fits, and how the cluster is to search.
 
-use geometry::Marks;
+use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -63,12 +63,26 @@ pub struct Optimize {
     /// A column of labels. Rows that differ in it are independent, and share the parameters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicate: Option<String>,
+    /// For anisotropy with `lon,lat`: the longitude and latitude at which east and north are taken. The dataset's own
+    /// centre unless given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<[f64; 2]>)]
+    pub centre: Option<Centre>,
+    /// How the client made the dataset from its user's file. The cluster does not read this, but shows it with the fit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub data: Option<serde_json::Value>,
 }
 
 impl Optimize {
-    /// The columns that it names, beside those of the mean.
+    /// What it says about the rows.
     pub fn marks(&self) -> Marks {
-        Marks { noise: self.noise.clone(), replicate: self.replicate.clone() }
+        Marks {
+            noise: self.noise.clone(),
+            replicate: self.replicate.clone(),
+            new_replicates: false,
+            centre: self.centre,
+        }
     }
 }
 
@@ -108,6 +122,20 @@ pub struct Fit {
     /// The covariance that `parameters` belong to, unless that is `matern`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub covariance: Option<String>,
+    /// The column with known error variances, if the search has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub noise: Option<String>,
+    /// The same of the column with the labels of replicates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicate: Option<String>,
+    /// For anisotropy with `lon,lat`: where `angle` is measured. Give it to evaluations of this model on other rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<[f64; 2]>)]
+    pub centre: Option<Centre>,
+    /// What the request had as `optimize.data`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub data: Option<serde_json::Value>,
     /// The estimate once it is done; until then, the best point so far.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parameters: Option<Parameters>,

@@ -121,7 +121,7 @@ pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
         FitsAction::Follow { id } => {
             client.discover().await?;
             let fit = &fit::follow(&mut client, &id).await?;
-            fit::conclude(&fit::Concluded { fit, data: None, range_unit: None }, output)?;
+            fit::conclude(&fit::Concluded { fit, range_unit: None }, output)?;
         }
         FitsAction::Export { id } => {
             let csv = client.history(&id).await?;

@@ -94,6 +94,12 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         test: settings(&options.test)?,
         noise: data.marks.noise.clone(),
         replicate: data.marks.replicate.clone(),
+        centre: data.marks.centre,
+        data: Some(serde_json::json!(Reading {
+            columns: data.columns.clone(),
+            terms,
+            dropped: data.rows.dropped()
+        })),
     };
     // A mistyped name should not wait for a cluster to start.
     let named = optimize.start.iter().chain(optimize.fixed.iter()).chain(optimize.test.iter());
@@ -126,8 +132,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
                 true => "km".into(),
                 false => format!("units of {}", data.axis_names().join(", ")),
             };
-            let reading = Reading { columns: options.columns, terms, dropped: data.rows.dropped() };
-            conclude(&Concluded { fit: &fit, data: Some(reading), range_unit: Some(range_unit) }, output)
+            conclude(&Concluded { fit: &fit, range_unit: Some(range_unit) }, output)
         }
         Err(error) if session.is_remote() => Err(Failure::of(&fit, error)),
         Err(error) => Err(error.into()),
@@ -172,8 +177,6 @@ pub struct Concluded<'a> {
     #[serde(flatten)]
     pub fit: &'a Fit,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub data: Option<Reading>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub range_unit: Option<String>,
 }
 
@@ -208,8 +211,11 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
             .as_ref()
             .map(|unit| format!("\n\nThe range is in {unit}."))
             .unwrap_or_default();
+        let centre = fit.centre.map(<[f64; 2]>::from).map_or(String::new(), |[lon, lat]| {
+            format!("\n\nThe angle is from east at the centre: longitude {lon}, latitude {lat}.")
+        });
         format!(
-            "{verdict} {}:\n\n{estimates}{unit}{}",
+            "{verdict} {}:\n\n{estimates}{unit}{centre}{}",
             count(fit.evaluations, "evaluation"),
             remarks(&fit.inference)
         )

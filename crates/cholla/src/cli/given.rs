@@ -36,7 +36,7 @@ fn require_parameter(flag: clap::Arg) -> clap::Arg {
     if is_named { flag.required_unless_present_any(["covariance", "with", "fit"]) } else { flag }
 }
 
-/// What `cholla fit --json` prints beside the fit.
+/// How `cholla fit` read its file. It is saved with the fit, as `data`.
 #[derive(Serialize, Deserialize)]
 pub struct Reading {
     #[serde(flatten)]
@@ -64,10 +64,6 @@ impl GivenOptions {
     }
 
     pub fn load(&self) -> Result<Given, Error> {
-        #[derive(Deserialize)]
-        struct Beside {
-            data: Option<Reading>,
-        }
         let Some(path) = &self.fit else {
             let model = self.parameters.all()?;
             let data = Data::read(&self.data, &self.columns, &self.mean.terms(), &model)?;
@@ -76,29 +72,24 @@ impl GivenOptions {
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
-        let json = read(path)?;
-        let (
-            Ok(api::Fit {
-                state: api::FitState::Done,
-                covariance,
-                parameters: Some(parameters),
-                inference,
-                ..
-            }),
-            Ok(Beside { data: reading }),
-        ) = (serde_json::from_slice(&json), serde_json::from_slice(&json))
-        else {
-            let path = path.display();
-            return Err(invalid(format!(
-                "{path} is not a finished fit; save what `cholla fit --json` prints"
-            )));
+        let unfinished = || {
+            invalid(format!("{} is not a finished fit; save what `cholla fit --json` prints", path.display()))
         };
-        let covariates = Mean::model(inference.mean.as_ref()).covariates;
-        let (columns, terms) = match reading {
-            Some(Reading { columns, terms, .. }) => (columns, terms),
-            None => (ColumnOptions::default(), Terms { covariates: covariates.clone(), factors: Vec::new() }),
+        let fit: api::Fit = serde_json::from_slice(&read(path)?).map_err(|_| unfinished())?;
+        let (api::FitState::Done, Some(parameters)) = (fit.state, &fit.parameters) else {
+            return Err(unfinished());
         };
-        let model = parameters.model(covariance.as_deref())?;
+        let covariates = Mean::model(fit.inference.mean.as_ref()).covariates;
+        let (columns, terms) = match fit.data.as_ref().map(Reading::deserialize) {
+            Some(Ok(Reading { columns, terms, .. })) => (columns, terms),
+            Some(Err(error)) => {
+                return Err(invalid(format!("the fit's `data` is not as `cholla fit` writes it: {error}")));
+            }
+            None => {
+                (ColumnOptions::of_fit(&fit), Terms { covariates: covariates.clone(), factors: Vec::new() })
+            }
+        };
+        let model = parameters.model(fit.covariance.as_deref())?;
         let data = Data::read(&self.data, &self.columns.or(columns), &terms, &model)?;
         if data.covariates() != covariates {
             let found = data.covariates();
@@ -106,6 +97,6 @@ impl GivenOptions {
                 "the fit has the covariates {covariates:?}, but this data gives {found:?}"
             )));
         }
-        Ok(Given { data, model, mean: inference.mean })
+        Ok(Given { data, model, mean: fit.inference.mean })
     }
 }

@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures_util::stream;
+use geometry::{Centre, DataError};
 use ledger::{Caller, DatasetId};
 use serde::Deserialize;
 
@@ -13,7 +14,7 @@ use super::app::App;
 use super::body::{Arriving, mebibytes};
 use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
-use crate::api::{Code, Dataset, Datasets, Error, StoredDataset};
+use crate::api::{Code, Dataset, DatasetCentre, Datasets, Error, StoredDataset, invalid};
 use crate::node::blocking;
 use crate::node::datasets::{LARGEST_FILE, MOST_WITHOUT_A_DISK};
 
@@ -87,6 +88,22 @@ pub async fn stream(app: &App, caller: &Caller, id: DatasetId, piece: Piece) -> 
         std::io::Result::Ok((next > offset).then_some((chunk, (content, next))))
     });
     Ok(Body::from_stream(chunks))
+}
+
+/// Where an anisotropic model of this dataset takes east and north, unless a request has a `centre`.
+#[utoipa::path(get, path = "/v1/datasets/{id}/centre", tag = "datasets", params(("id" = String, Path)),
+    responses((status = OK, body = DatasetCentre)))]
+pub async fn centre(
+    State(app): State<App>,
+    Bearer(caller): Bearer,
+    Path(id): Path<DatasetId>,
+) -> Reply<DatasetCentre> {
+    let dataset = app.node.ledger.dataset(&caller, id).await?;
+    let _turn = app.checks.take(&caller, 1).await?;
+    let problem = app.node.datasets.load(&dataset, &[]).await?;
+    let lack = if problem.dataset().is_geographic() { DataError::NoCentre } else { DataError::CentreInPlane };
+    let centre = app.node.datasets.scan(&caller.owner, move || Centre::of(problem.dataset().sites())).await;
+    Ok(Json(DatasetCentre { centre: centre.ok_or_else(|| invalid(lack))? }))
 }
 
 /// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.

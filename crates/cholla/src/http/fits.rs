@@ -23,36 +23,43 @@ pub async fn open_fit(
     Document(NewFit { dataset, optimize }): Document<NewFit>,
 ) -> Reply<Fit> {
     let dataset = dataset.parse().map_err(|_| not_found("dataset"))?;
-    let spec = optimize.as_ref().map(records::encode);
-    if let Some(optimize) = optimize {
-        check_search(&app, &caller, dataset, optimize).await?;
-    }
-    let ledger = &app.node.ledger;
-    let fit = match (ledger.create_fit(&caller, key.clone(), dataset, spec.clone()).await, key, spec) {
-        // The ledger compares bytes, and an earlier release may have written the same request differently.
-        (Err(ledger::Error::KeyReused), Some(key), Some(spec)) => {
-            let is_same = |first: &ledger::Fit| {
-                first.dataset == dataset
-                    && first.spec.as_ref().is_some_and(|it| records::agree::<Optimize>(it, &spec))
-            };
-            ledger.fit_by_key(&caller, key).await?.filter(is_same).ok_or(ledger::Error::KeyReused)?
-        }
-        (created, ..) => created?,
+    let asked = optimize.as_ref().map(records::encode);
+    let spec = match optimize {
+        Some(optimize) => Some(records::encode(&resolve_search(&app, &caller, dataset, optimize).await?)),
+        None => None,
     };
+    let ledger = &app.node.ledger;
+    let fit =
+        match (ledger.create_fit(&caller, key.clone(), dataset, spec.clone()).await, key, asked.zip(spec)) {
+            // The ledger compares bytes, and an earlier release may have written the same request differently, or
+            // without its centre.
+            (Err(ledger::Error::KeyReused), Some(key), Some((asked, spec))) => {
+                let is_same = |first: &ledger::Fit| {
+                    first.dataset == dataset
+                        && first.spec.as_ref().is_some_and(|it| {
+                            [&asked, &spec].iter().any(|ours| records::agree::<Optimize>(it, ours))
+                        })
+                };
+                ledger.fit_by_key(&caller, key).await?.filter(is_same).ok_or(ledger::Error::KeyReused)?
+            }
+            (created, ..) => created?,
+        };
     show(&fit).map(Json)
 }
 
-async fn check_search(
+/// Checks a search, and fills in its centre. That is then saved with the fit, and never derived again.
+async fn resolve_search(
     app: &App,
     caller: &Caller,
     dataset: DatasetId,
     optimize: Optimize,
-) -> Result<(), Error> {
+) -> Result<Optimize, Error> {
     let dataset = app.node.ledger.dataset(caller, dataset).await?;
     records::check_tile(optimize.tile, dataset.n)?;
     let _turn = app.checks.take(caller, 1).await?;
     let problem = app.node.datasets.load(&dataset, &[]).await?;
-    app.node.datasets.scan(&caller.owner, move || Search::new(problem.dataset(), &optimize).map(drop)).await
+    let resolve = move || Ok(Search::new(problem.dataset(), &optimize)?.options().clone());
+    app.node.datasets.scan(&caller.owner, resolve).await
 }
 
 /// List your fits, or all of them for an operator.
@@ -131,6 +138,8 @@ pub async fn delete_fit(
 }
 
 pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
+    let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
+    let Optimize { noise, replicate, centre, data, .. } = spec.unwrap_or_default();
     let open = Fit {
         id: fit.id.to_string(),
         dataset: fit.dataset.to_string(),
@@ -140,6 +149,10 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         evaluations: fit.submitted,
         ended: fit.settled,
         covariance: None,
+        noise,
+        replicate,
+        centre,
+        data,
         parameters: None,
         loglik: None,
         converged: None,

@@ -43,6 +43,7 @@ fn router() -> Router<App> {
         .routes(routes!(datasets::upload, datasets::list_datasets))
         .routes(routes!(datasets::delete_dataset))
         .routes(routes!(datasets::content))
+        .routes(routes!(datasets::centre))
         .routes(routes!(covariances::list_covariances))
         .routes(routes!(covariances::describe_covariance))
         .routes(routes!(fits::open_fit, fits::list_fits))

@@ -116,12 +116,14 @@ impl Search {
             return Err(invalid(message));
         }
         let design = covariance::Design::new(dataset, &Mean::model(options.mean.as_ref()));
-        let scales = Scales::of(&marked(dataset, options)?, &design.map_err(invalid)?);
+        let marked = marked(dataset, options)?;
+        let scales = Scales::of(&marked, &design.map_err(invalid)?);
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;
         let start = space.nearest(&space.guess);
+        let centre = marked.resolved_marks(&start.metric()).map_err(invalid)?.centre;
         Ok(Self {
-            options: options.clone(),
+            options: Optimize { centre, ..options.clone() },
             scales,
             unbounded: unbounded(dataset, options),
             climb: Climb::new(space, start, TOLERANCE),
@@ -130,6 +132,11 @@ impl Search {
             asked: VecDeque::new(),
             failure: None,
         })
+    }
+
+    /// Its options, with the centre filled in if the model has one.
+    pub fn options(&self) -> &Optimize {
+        &self.options
     }
 
     /// Makes `first` the first model that a new search asks for: its warm start, or what an earlier driver submitted.

@@ -21,6 +21,22 @@ pub enum DataError {
     Incomplete { name: String, rows: usize },
     #[error("the ranges or the ratio are out of all proportion to the coordinates; check their units")]
     OutOfScale,
+    #[error(
+        "the sites surround the globe evenly, so they have no centre at which anisotropy could take east and north; \
+         give a `centre` (--centre LON,LAT), or fit one region at a time"
+    )]
+    NoCentre,
+    #[error("the centre must be a longitude from -360 to 360 degrees, and then a latitude from -90 to 90")]
+    CentreOffSphere,
+    #[error("only sites in longitude and latitude have a centre; drop it")]
+    CentreInPlane,
+    #[error("only an anisotropic covariance has a centre; add that, or drop the centre")]
+    CentreUnused,
+    #[error(
+        "with replicates, joint draws cannot span times or heights that run so many ranges beyond the data's; draw \
+         the new sites near the data apart from the others"
+    )]
+    TooLongToDraw,
     #[error("two columns are named `{name}`; rename or remove one")]
     RepeatedColumn { name: String },
     #[error("the header has both `x,y` and `lon,lat`; rename the pair that should not set the distances")]
@@ -75,4 +91,6 @@ pub enum CellProblem {
     Negative,
     #[error("is not a replicate that the data has; name one that it has")]
     UnknownReplicate,
+    #[error("has too many digits to be told from other labels; number the replicates from 1")]
+    LongLabel,
 }

@@ -12,7 +12,7 @@ pub use columns::Columns;
 pub use error::{CellProblem, DataError};
 pub use table::{MAX_ROWS, Table};
 
-use crate::{MarkedSites, Marks, Metric, Sites};
+use crate::{MarkedSites, Metric, Sites};
 
 /// A plain or gzipped CSV file that can be read any number of times.
 pub trait Source: Debug + Send + Sync {
@@ -35,7 +35,7 @@ pub struct Dataset {
     /// Other columns are parsed only when asked for, so a bad cell in an unused one does no harm.
     source: Arc<dyn Source>,
     /// How the sites were placed, unless they are as the file has them.
-    placement: Option<(Arc<MarkedSites>, Marks, Metric)>,
+    placement: Option<(Arc<MarkedSites>, Metric)>,
 }
 
 impl Dataset {
@@ -54,10 +54,10 @@ impl Dataset {
         Ok(Self { sites: sites(axes[0].0 == "lon", points), values, axes, source, placement: None })
     }
 
-    /// The same rows, [placed](MarkedSites::place) for a model. They were `marked` by reading these `marks`.
-    pub fn placed(&self, marked: Arc<MarkedSites>, marks: Marks, metric: Metric) -> Result<Self, DataError> {
+    /// The same rows, [placed](MarkedSites::place) for a model.
+    pub fn placed(&self, marked: Arc<MarkedSites>, metric: Metric) -> Result<Self, DataError> {
         let (sites, values, source) = (marked.place(&metric)?, self.values.clone(), self.source.clone());
-        Ok(Self { sites, values, axes: self.axes, source, placement: Some((marked, marks, metric)) })
+        Ok(Self { sites, values, axes: self.axes, source, placement: Some((marked, metric)) })
     }
 
     /// Checks a file as [`read`](Self::read) does, but keeps nothing of it. Returns its number of rows.
@@ -106,7 +106,7 @@ impl Dataset {
         }
         let sites = sites(self.is_geographic(), points);
         match &self.placement {
-            Some((marked, marks, metric)) => marked.locate((self, marks), sites, columns)?.place(metric),
+            Some((marked, metric)) => marked.locate(sites, columns)?.place(metric),
             None => Ok(sites),
         }
     }

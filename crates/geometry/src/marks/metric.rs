@@ -5,8 +5,8 @@
 
 use tile::Twofold;
 
-use super::MarkedSites;
 use super::separation::separation;
+use super::{MarkedSites, Stack};
 use crate::sites::sphere::sin_cos;
 use crate::{Blur, DataError, Sites};
 
@@ -38,11 +38,9 @@ pub struct Anisotropy {
     pub angle: f64,
 }
 
-/// What the map and the bound on its rounding need to know of all the rows.
-#[derive(Clone, Debug)]
+/// How far some rows reach, and how near each other they come.
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Extent {
-    /// On the sphere, the longitude and latitude at which east and north are taken.
-    centre: Option<[f64; 2]>,
     /// No site is further from the origin, and no time from zero.
     largest: [f64; 2],
     /// No two different sites are nearer, and no two different times.
@@ -50,24 +48,26 @@ pub(super) struct Extent {
 }
 
 impl Extent {
-    pub fn of(sites: &Sites, times: Option<&[f64]>) -> Self {
-        Self::measure(sites.degrees().map(|_| centre(sites)), &[sites], times.unwrap_or_default())
-    }
-
-    /// Of the dataset's rows together with some new ones.
-    pub fn with(&self, sites: [&Sites; 2], times: Option<(&[f64], &[f64])>) -> Self {
-        Self::measure(self.centre, &sites, &times.map_or(Vec::new(), |(old, new)| [old, new].concat()))
-    }
-
-    fn measure(centre: Option<[f64; 2]>, sites: &[&Sites], times: &[f64]) -> Self {
+    /// Of several sets of rows together.
+    pub fn of(sites: &[&Sites], times: &[Option<&[f64]>]) -> Self {
         let points = sites.iter().flat_map(|sites| (0..sites.len()).map(|site| sites.precise_point(site)));
-        let (points, times): (Vec<_>, Vec<_>) =
-            (points.collect(), times.iter().map(|&time| [Twofold::from(time)]).collect());
+        let times = times.iter().flatten().copied().flatten().map(|&time| [Twofold::from(time)]);
+        let (points, times): (Vec<_>, Vec<_>) = (points.collect(), times.collect());
         Self {
-            centre,
             largest: [largest(&points), largest(&times)],
             separation: [separation(points), separation(times)],
         }
+    }
+
+    /// The metric takes no row further from the origin.
+    fn size(&self, metric: &Metric) -> f64 {
+        self.largest[0] / metric.ratio() + self.largest[1] * metric.distance_per_time().hi
+    }
+
+    /// It brings no two different rows nearer.
+    fn least(&self, metric: &Metric) -> f64 {
+        let in_time = metric.speed.map(|_| self.separation[1] * metric.distance_per_time().hi);
+        self.separation[0].min(in_time.unwrap_or(f64::INFINITY))
     }
 }
 
@@ -75,16 +75,18 @@ fn largest<const N: usize>(points: &[[Twofold; N]]) -> f64 {
     points.iter().map(|point| point.iter().map(|it| it.hi * it.hi).sum()).fold(0.0, f64::max).sqrt()
 }
 
-/// The mean direction of some sites on the sphere, in whole degrees, so that a user can tell what it is.
-fn centre(sites: &Sites) -> [f64; 2] {
-    let [x, y, z] = [0, 1, 2].map(|axis| sites.parts()[axis].iter().sum::<f64>());
-    [libm::atan2(y, x), libm::atan2(z, libm::hypot(x, y))].map(|angle| angle.to_degrees().round())
-}
-
 impl Metric {
     /// Whether it moves the sites of one replicate at all.
     pub fn is_euclidean(&self) -> bool {
         self.anisotropy.is_none() && self.speed.is_none()
+    }
+
+    fn ratio(&self) -> f64 {
+        self.anisotropy.map_or(1.0, |it| it.ratio)
+    }
+
+    fn distance_per_time(&self) -> Twofold {
+        self.speed.map_or(Twofold::ZERO, |[distance, lag]| Twofold::from(distance) / lag)
     }
 }
 
@@ -94,25 +96,40 @@ impl MarkedSites {
     /// The axes are: along the direction of anisotropy, across it, time if there is any, and height. On the sphere the
     /// height is the part of a chord that is vertical at the centre of the data.
     pub fn place(&self, metric: &Metric) -> Result<Sites, DataError> {
+        self.centre_for(metric)?;
         if metric.is_euclidean() && self.replicates.is_none() {
             return Ok(self.sites.clone());
         }
-        let Extent { centre, largest, separation } = self.extent;
-        let speed = metric.speed.map_or(Twofold::ZERO, |[distance, lag]| Twofold::from(distance) / lag);
-        let local = centre.filter(|_| !metric.is_euclidean()).map(|centre| centre.map(turn));
-        let stretch = metric.anisotropy.map(|Anisotropy { ratio, angle }| (turn(angle), ratio));
-        let ratio = metric.anisotropy.map_or(1.0, |it| it.ratio);
-        let size = largest[0] / ratio + largest[1] * speed.hi;
-        let least = separation[0].min(metric.speed.map_or(f64::INFINITY, |_| separation[1] * speed.hi));
+        let (data_size, extent) =
+            (self.schema.extent.size(metric), self.joint_extent.unwrap_or(self.schema.extent));
+        let (size, least) = (extent.size(metric), extent.least(metric));
         let reach = self.replicates.as_ref().map_or(0.0, |_| metric.reach);
         if size + reach > LIMITS[1] || least < LIMITS[0] {
             return Err(DataError::OutOfScale);
         }
-        // A power of two, so that its multiples are exact.
-        let step = self
-            .replicates
-            .as_ref()
-            .map_or(f64::INFINITY, |_| libm::scalbn(1.0, libm::ilogb(2.0 * size + reach) + 1));
+        // A new site beyond this size is out of the data's reach, so its rounding changes no covariance with the data.
+        let size = size.min(2.0 * (data_size + metric.reach) / metric.ratio());
+        let mut moved = MAP_ERROR * size * f64::from(!metric.is_euclidean());
+        let mut points = self.mapped(metric);
+        let mut stack = None;
+        if let Some(replicates) = &self.replicates {
+            let Stack { step, .. } = *stack.insert(Stack::of(&mut points, replicates, data_size, reach));
+            let is_level = self.sites.parts_used() == 2 && self.times.is_none();
+            moved += SHIFT_ERROR * (self.schema.labels.count() - 1) as f64 * step * f64::from(!is_level);
+        }
+        // Each of two points is moved so along each of four axes.
+        let blur = Blur { error: 4.0 * moved, least };
+        let placed = Sites::from_placed(points.into_iter(), blur).with_stack(stack);
+        Ok(placed.with_noise(self.sites.noise().map(<[f64]>::to_vec)))
+    }
+
+    /// The rows under the metric's linear map, as if they were all of one replicate.
+    fn mapped(&self, metric: &Metric) -> Vec<[Twofold; 4]> {
+        // Without anisotropy the turn to the centre changes no distance, so any centre will do.
+        let centre = self.sites.degrees().map(|_| <[f64; 2]>::from(self.schema.centre.unwrap_or_default()));
+        let local = centre.filter(|_| !metric.is_euclidean()).map(|centre| centre.map(turn));
+        let stretch = metric.anisotropy.map(|Anisotropy { ratio, angle }| (turn(angle), ratio));
+        let speed = metric.distance_per_time();
         let point = |site: usize| {
             let [mut x, mut y, mut z] = self.sites.precise_point(site);
             if let Some([by_longitude, by_latitude]) = &local {
@@ -124,17 +141,9 @@ impl MarkedSites {
                 (x, y) = (along, across / *ratio);
             }
             let [third, fourth] = self.times().map_or([z, Twofold::ZERO], |times| [speed * times[site], z]);
-            let offset = self.replicates.as_ref().map_or(0.0, |all| f64::from(all[site]) * step);
-            [x, y, third + offset, fourth]
+            [x, y, third, fourth]
         };
-        let is_level = self.sites.parts_used() == 2 && self.times.is_none();
-        let replicates = self.replicates.iter().flatten().max().filter(|_| !is_level);
-        let moved = MAP_ERROR * size * f64::from(!metric.is_euclidean())
-            + replicates.map_or(0.0, |&last| SHIFT_ERROR * f64::from(last) * step);
-        // Each of two points is moved so along each of four axes.
-        let blur = Blur { error: 4.0 * moved, least };
-        let placed = Sites::from_placed((0..self.sites.len()).map(point), blur).with_step(step);
-        Ok(placed.with_noise(self.sites.noise().map(<[f64]>::to_vec)))
+        (0..self.sites.len()).map(point).collect()
     }
 }
 

@@ -1,30 +1,53 @@
 //! What a row may have besides its site and its value: a time, a replicate, and a known error variance.
 //!
 //! The numerics know only a covariance that falls with Euclidean distance. So a richer model [places](MarkedSites::place)
-//! the rows in a space where that is true of it. See `journal/models.md`.
+//! the rows in a space where that is true of it. See `journal/models.md`, and `journal/schema.md` for how the data and
+//! new sites are sure to be placed alike.
 
+mod centre;
+mod labels;
 mod metric;
 mod separation;
+mod stack;
 
-use std::collections::HashMap;
+use std::sync::Arc;
 
+pub use centre::Centre;
+pub use labels::Labels;
 pub use metric::{Anisotropy, Metric};
 use serde::{Deserialize, Serialize};
 
 use self::metric::Extent;
+pub(crate) use self::stack::Stack;
 use crate::dataset::{coordinate, variance};
-use crate::{CellProblem, Columns, DataError, Dataset, Sites};
+use crate::{Columns, DataError, Dataset, Sites};
 
 /// The column that a model in space and time reads.
 pub const TIME: &str = "time";
 
-/// The columns that a request names, beside the coordinates and the value.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a request says about its rows, beside their coordinates and values.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Marks {
-    /// It has a known error variance for each row, which is added to the nugget.
+    /// The column with a known error variance for each row, which is added to the nugget.
     pub noise: Option<String>,
-    /// Rows that differ in it are independent.
+    /// Rows that differ in this column are independent.
     pub replicate: Option<String>,
+    /// Whether new sites may be of replicates that the data lacks.
+    pub new_replicates: bool,
+    /// For anisotropy on the sphere; that [of the dataset](Centre::of) unless given.
+    pub centre: Option<Centre>,
+}
+
+/// All that placing a row takes from the dataset as a whole. It is worked out once, when the dataset is read, and then
+/// shared: neither a selection of rows nor new sites can change it.
+#[derive(Debug)]
+struct Schema {
+    marks: Marks,
+    /// Nothing in the plane, in space, and for sites that surround the sphere evenly.
+    centre: Option<Centre>,
+    /// Sets the step between replicates.
+    extent: Extent,
+    labels: Labels,
 }
 
 /// Sites with what their rows say besides.
@@ -33,52 +56,75 @@ pub struct MarkedSites {
     /// They carry the known noise.
     sites: Sites,
     times: Option<Vec<f64>>,
-    /// Numbered from 0, in the order of the file.
+    /// As the schema's labels number them.
     replicates: Option<Vec<u32>>,
-    /// Of the whole dataset, so that any part of it is placed as the whole would be.
-    extent: Extent,
+    schema: Arc<Schema>,
+    /// For new sites: of them together with the dataset. It only bounds their rounding errors.
+    joint_extent: Option<Extent>,
 }
-
-/// Each replicate's number, by its label.
-type Labels = HashMap<String, u32>;
 
 impl MarkedSites {
     /// Reads the columns that the marks name, and the times if they are wanted.
     pub fn read(dataset: &Dataset, marks: &Marks, has_time: bool) -> Result<Self, DataError> {
+        if marks.centre.is_some() && !dataset.is_geographic() {
+            return Err(DataError::CentreInPlane);
+        }
         let noise = marks.noise.as_ref().map(|name| dataset.column(name, variance)).transpose()?;
         let times = has_time.then(|| dataset.column(TIME, coordinate)).transpose()?;
-        let replicates = marks.replicate.as_ref().map(|name| Ok(labels(dataset, name)?.0)).transpose()?;
-        Ok(Self::new(dataset.sites().clone().with_noise(noise), times, replicates))
+        let replicates = marks.replicate.as_ref().map(|name| replicates(dataset, name)).transpose()?;
+        Ok(Self::new(dataset.sites().clone().with_noise(noise), times, replicates, marks.clone()))
     }
 
     /// Sites of one replicate, with a time for each or for none.
     pub fn at_times(sites: Sites, times: Option<Vec<f64>>) -> Self {
-        Self::new(sites, times, None)
+        Self::new(sites, times, None, Marks::default())
     }
 
-    fn new(sites: Sites, times: Option<Vec<f64>>, replicates: Option<Vec<u32>>) -> Self {
-        Self { extent: Extent::of(&sites, times.as_deref()), sites, times, replicates }
+    fn new(
+        sites: Sites,
+        times: Option<Vec<f64>>,
+        replicates: Option<(Vec<u32>, Labels)>,
+        marks: Marks,
+    ) -> Self {
+        let (replicates, labels) = replicates.unzip();
+        let schema = Schema {
+            centre: marks.centre.or_else(|| Centre::of(&sites)),
+            extent: Extent::of(&[&sites], &[times.as_deref()]),
+            labels: labels.unwrap_or_default(),
+            marks,
+        };
+        Self { sites, times, replicates, schema: Arc::new(schema), joint_extent: None }
     }
 
     /// New sites for the dataset that these were read from. They have no known noise.
-    pub(crate) fn locate(
-        &self,
-        (dataset, marks): (&Dataset, &Marks),
-        sites: Sites,
-        columns: &Columns,
-    ) -> Result<Self, DataError> {
+    pub(crate) fn locate(&self, sites: Sites, columns: &Columns) -> Result<Self, DataError> {
+        let Schema { marks, labels, .. } = &*self.schema;
         let times = self.times.as_ref().map(|_| columns.column_within(TIME, coordinate)).transpose()?;
-        let replicates = marks.replicate.as_ref().map(|name| {
-            let known = labels(dataset, name)?.1;
-            let number = |(&label, row)| {
-                let (column, text) = (name.clone(), label_of(label));
-                let found = known.get(&text).copied();
-                found.ok_or(DataError::Cell { row, column, text, problem: CellProblem::UnknownReplicate })
-            };
-            columns.column(name)?.iter().zip(1..).map(number).collect()
-        });
-        let extent = self.extent.with([&self.sites, &sites], self.times.as_deref().zip(times));
-        Ok(Self { sites, times: times.map(<[f64]>::to_vec), replicates: replicates.transpose()?, extent })
+        let numbered = |name: &String| labels.of_new_sites(name, columns.column(name)?, marks.new_replicates);
+        Ok(Self {
+            replicates: marks.replicate.as_ref().map(numbered).transpose()?,
+            joint_extent: Some(Extent::of(&[&self.sites, &sites], &[self.times(), times])),
+            times: times.map(<[f64]>::to_vec),
+            schema: self.schema.clone(),
+            sites,
+        })
+    }
+
+    /// The marks that they were read by. For an anisotropic metric on the sphere the centre is filled in, so that these
+    /// marks give the same model on any other rows: those of a fold, say.
+    pub fn resolved_marks(&self, metric: &Metric) -> Result<Marks, DataError> {
+        Ok(Marks { centre: self.centre_for(metric)?, ..self.schema.marks.clone() })
+    }
+
+    /// Nothing if the metric does not depend on a centre.
+    fn centre_for(&self, metric: &Metric) -> Result<Option<Centre>, DataError> {
+        match metric.anisotropy {
+            Some(_) if self.sites.degrees().is_some() => {
+                self.schema.centre.map(Some).ok_or(DataError::NoCentre)
+            }
+            None if self.schema.marks.centre.is_some() => Err(DataError::CentreUnused),
+            _ => Ok(None),
+        }
     }
 
     /// The sites as they were given, with their known noise.
@@ -98,29 +144,18 @@ impl MarkedSites {
             sites: self.sites.select(indices),
             times: self.times.as_ref().map(|all| selected(all, indices)),
             replicates: self.replicates.as_ref().map(|all| selected(all, indices)),
-            extent: self.extent.clone(),
+            schema: self.schema.clone(),
+            joint_extent: self.joint_extent,
         }
     }
 }
 
-/// The replicate of each row, and of each label. A label is any text, but `1` and `1.0` are the same.
-fn labels(dataset: &Dataset, name: &str) -> Result<(Vec<u32>, Labels), DataError> {
+/// The replicate of each row, and of each label.
+fn replicates(dataset: &Dataset, name: &str) -> Result<(Vec<u32>, Labels), DataError> {
     let mut table = dataset.table()?;
-    let (column, mut numbers, mut known) = (table.find(name)?, Vec::new(), Labels::new());
+    let (column, mut numbers, mut labels) = (table.find(name)?, Vec::new(), Labels::default());
     while table.advance()? {
-        let label = match table.measurement(column) {
-            // A long serial number has more digits than a double.
-            Ok(number) if number.abs() < 1e15 => label_of(number),
-            Err(gap @ DataError::Cell { problem: CellProblem::Missing, .. }) => return Err(gap),
-            _ => table.text(column).into(),
-        };
-        let next = known.len() as u32;
-        numbers.push(*known.entry(label).or_insert(next));
+        numbers.push(labels.add(&table, column)?);
     }
-    Ok((numbers, known))
-}
-
-/// Adding zero makes the two zeros of floating point one.
-fn label_of(number: f64) -> String {
-    (number + 0.0).to_string()
+    Ok((numbers, labels))
 }

@@ -7,6 +7,8 @@ pub use bounds::Bounds;
 pub use sphere::EARTH_RADIUS_KM;
 use tile::Twofold;
 
+use crate::marks::Stack;
+
 /// A point's three coordinates, then what rounding took from each.
 pub const PARTS: usize = 6;
 
@@ -25,8 +27,8 @@ pub struct Sites {
     fourth: Option<Vec<Twofold>>,
     noise: Option<Vec<f64>>,
     blur: Blur,
-    /// How far apart replicates are placed along the third axis. Infinite if there is only one.
-    step: f64,
+    /// Only if they are of replicates.
+    stack: Option<Stack>,
 }
 
 /// What the rounding of a map can have done to the distances between sites. Equal sites stay equal.
@@ -68,8 +70,8 @@ impl Sites {
         Self { fourth: fourth.iter().any(|it| it.hi != 0.0).then_some(fourth), blur, ..sites }
     }
 
-    pub(crate) fn with_step(self, step: f64) -> Self {
-        Self { step, ..self }
+    pub(crate) fn with_stack(self, stack: Option<Stack>) -> Self {
+        Self { stack, ..self }
     }
 
     /// The same sites with this [known noise](Self::noise).
@@ -89,7 +91,7 @@ impl Sites {
             fourth: None,
             noise: None,
             blur: Blur::default(),
-            step: f64::INFINITY,
+            stack: None,
         }
     }
 
@@ -137,7 +139,13 @@ impl Sites {
 
     /// The replicate of one of its points.
     pub(crate) fn replicate_of(&self, point: &[f64; 3]) -> i64 {
-        (point[2] / self.step).round() as i64
+        self.stack.map_or(0, |stack| (point[2] / stack.step).round() as i64)
+    }
+
+    /// Whether placing these new sites may have parted two that are correlated. Their covariances with the data are
+    /// right even so, but they cannot be drawn jointly.
+    pub fn is_torn(&self) -> bool {
+        self.stack.is_some_and(|stack| stack.is_torn)
     }
 
     /// Every site in turn.
@@ -153,7 +161,7 @@ impl Sites {
             fourth: self.fourth.as_ref().map(|all| selected(all, indices)),
             noise: self.noise().map(|all| selected(all, indices)),
             blur: self.blur,
-            step: self.step,
+            stack: self.stack,
             ..Self::from_parts(parts)
         }
     }

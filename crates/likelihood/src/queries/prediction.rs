@@ -5,6 +5,7 @@ use geometry::{Columns, DataError, Dataset, Sites};
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Checked, Sums};
+use crate::request::Draws;
 use crate::setup::Setup;
 
 /// The most new sites that a request may list. More are stored as a dataset.
@@ -51,8 +52,17 @@ pub(crate) struct Targets {
 }
 
 impl Targets {
-    pub fn new(dataset: &Dataset, design: &Design, columns: &Columns) -> Result<Self, DataError> {
-        Ok(Self { sites: dataset.locate(columns)?, trend: design.extend(columns)? })
+    pub fn new(
+        dataset: &Dataset,
+        design: &Design,
+        columns: &Columns,
+        draws: Draws,
+    ) -> Result<Self, DataError> {
+        let sites = dataset.locate(columns)?;
+        if draws.count > 0 && sites.is_torn() {
+            return Err(DataError::TooLongToDraw);
+        }
+        Ok(Self { sites, trend: design.extend(columns)? })
     }
 
     /// What the data's vectors would be at a new site whose value is zero.

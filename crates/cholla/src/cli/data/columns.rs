@@ -1,10 +1,10 @@
 //! How the user's columns become those that the cluster reads: renamed, without gaps, and with factors expanded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use covariance::MAX_COVARIATES;
-use geometry::{CellProblem, DataError, Table};
+use geometry::{CellProblem, DataError, Labels, Table};
 
 use super::File;
 use crate::api::{Error, invalid};
@@ -13,7 +13,7 @@ use crate::api::{Error, invalid};
 const RESERVED: [&str; 7] = ["x", "y", "z", "lon", "lat", "value", "intercept"];
 
 /// One of the user's columns, and what it becomes.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Column {
     /// Its name in the user's file.
     pub source: String,
@@ -22,7 +22,7 @@ pub struct Column {
     /// For a factor, in order. The first is the reference, and each other becomes a column of zeros and ones.
     levels: Option<Vec<String>>,
     /// For labels that are text, the number that stands for each.
-    codes: Option<BTreeMap<String, usize>>,
+    codes: Option<Labels>,
     /// Whether its numbers are squared.
     is_squared: bool,
 }
@@ -37,16 +37,16 @@ impl Column {
         Self { is_squared: true, ..Self::renamed(source, name) }
     }
 
-    /// Numbers its labels if any is text, as new sites can have only numbers.
+    /// Numbers its labels if any is text or a long serial number, as new sites and folds can have only doubles.
     pub fn code_labels(&mut self, csv: &[u8]) -> Result<(), DataError> {
         let mut table = Table::open(csv)?;
-        let (place, mut codes, mut has_text) = (table.find(&self.source)?, BTreeMap::new(), false);
+        let (place, mut codes) = (table.find(&self.source)?, Labels::default());
         while table.advance()? {
-            let (cell, next) = (table.measurement(place), codes.len());
-            has_text |= cell.is_err() && !is_gap(&cell);
-            codes.entry(table.text(place).into_owned()).or_insert(next);
+            if !self.is_missing(&table, place) {
+                codes.add(&table, place)?;
+            }
         }
-        self.codes = has_text.then_some(codes);
+        self.codes = Some(codes).filter(Labels::has_text);
         Ok(())
     }
 
@@ -54,7 +54,7 @@ impl Column {
     fn converted(&self, table: &Table, place: usize) -> Result<String, CellProblem> {
         match (&self.codes, table.measurement(place)) {
             (Some(codes), _) => {
-                codes.get(&*table.text(place)).map(usize::to_string).ok_or(CellProblem::UnknownReplicate)
+                codes.find(table, place).map(|code| code.to_string()).ok_or(CellProblem::UnknownReplicate)
             }
             (None, Ok(number)) if self.is_squared && number >= 0.0 => Ok(format!("{:?}", number * number)),
             (None, _) => Ok(table.text(place).into()),
@@ -64,8 +64,7 @@ impl Column {
     /// A covariate. `others` are the coordinates and the value, which it may repeat.
     pub fn covariate(source: &str, is_factor: bool, others: &[Self]) -> Self {
         let is_itself = others.iter().any(|other| other.source == source && other.name == source);
-        let is_taken = RESERVED.contains(&source) || others.iter().any(|other| other.name == source);
-        let is_reserved = is_taken && !is_itself;
+        let is_reserved = RESERVED.contains(&source) && !is_itself;
         let name = if is_reserved && !is_factor { format!("({source})") } else { source.into() };
         Self { levels: is_factor.then(Vec::new), ..Self::renamed(source, &name) }
     }
@@ -97,6 +96,24 @@ impl Column {
             // `none` and `null` may well be levels.
             Some(_) => ["", "NA", "NaN"].contains(&&*table.text(place)),
             None => is_gap(&table.measurement(place)),
+        }
+    }
+}
+
+/// Puts brackets round the name of each column that would otherwise share it with a different, earlier one.
+pub fn name_apart(columns: &mut [Column]) {
+    for at in 0..columns.len() {
+        let (earlier, [column, ..]) = columns.split_at_mut(at) else { return };
+        let clashes = |column: &Column| {
+            let names = column.names();
+            earlier
+                .iter()
+                .filter(|other| *other != column)
+                .flat_map(Column::names)
+                .any(|name| names.contains(&name))
+        };
+        while clashes(column) {
+            column.name = format!("({})", column.name);
         }
     }
 }

@@ -7,15 +7,15 @@ use std::path::Path;
 
 use bytes::Bytes;
 use covariance::{Extension, Model};
-use geometry::{Columns, Dataset, MarkedSites, Marks, TIME, Table};
+use geometry::{Centre, Columns, Dataset, MarkedSites, Marks, TIME, Table};
 use serde::{Deserialize, Serialize};
 
 pub use self::columns::Rows;
-use self::columns::{Column, holds_only_text};
+use self::columns::{Column, holds_only_text, name_apart};
 use self::parquet::{Parquet, is_parquet};
 use super::output::note;
 use super::{invalid, read};
-use crate::api::Error;
+use crate::api::{Error, Fit};
 
 /// Which columns to read. `cholla fit --json` prints these, so that `--fit` finds the same ones.
 #[derive(clap::Args, Clone, Default, Serialize, Deserialize)]
@@ -54,9 +54,20 @@ pub struct ColumnOptions {
     #[serde(skip_serializing_if = "Option::is_none")]
     replicate: Option<String>,
 
+    /// Where anisotropy on the sphere takes east and north [default: the mean direction of the sites]
+    #[arg(long, alias = "center", value_name = "LON,LAT", value_parser = centre, allow_hyphen_values = true)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    centre: Option<Centre>,
+
     /// Drop the rows that lack a coordinate, the value or a covariate, and say how many
     #[arg(long)]
     drop_missing: bool,
+}
+
+fn centre(text: &str) -> Result<Centre, String> {
+    let degrees = |(lon, lat): (&str, &str)| Some([lon.trim().parse().ok()?, lat.trim().parse().ok()?]);
+    let degrees: [f64; 2] = text.split_once(',').and_then(degrees).ok_or("write it like 10,51")?;
+    Centre::try_from(degrees).map_err(|error| error.to_string())
 }
 
 /// The columns of the mean, by the user's names.
@@ -71,7 +82,9 @@ pub struct Terms {
 pub struct Data {
     pub csv: Bytes,
     pub dataset: Dataset,
-    /// As the cluster names them.
+    /// How the file was read, with the coordinates and the centre filled in.
+    pub columns: ColumnOptions,
+    /// The same for the cluster, under its names.
     pub marks: Marks,
     /// The sites, with all that the model reads of their rows.
     pub marked: MarkedSites,
@@ -81,7 +94,6 @@ pub struct Data {
     /// The time and the replicate, which new sites need too.
     beside: Vec<Column>,
     terms: Vec<Column>,
-    drop_missing: bool,
 }
 
 impl Data {
@@ -90,8 +102,7 @@ impl Data {
         let mut columns = options.sites_and_value(&file.header)?;
         let (axes, has_time) = (columns.len() - 1, model.has(Extension::Spacetime));
         let [time, replicate, noise] = options.further(has_time)?;
-        let name = |column: &Option<Column>| column.as_ref().map(|column| column.names().remove(0));
-        let marks = Marks { noise: name(&noise), replicate: name(&replicate) };
+        let (has_replicate, has_noise) = (replicate.is_some(), noise.is_some());
         columns.extend([time, replicate].into_iter().flatten());
         let beside = axes + 1..columns.len();
         columns.extend(noise);
@@ -105,7 +116,7 @@ impl Data {
         }
         let csv =
             file.csv(&Vec::from_iter(columns.iter().map(|it| &*it.source).chain(named.iter().copied())))?;
-        if marks.replicate.is_some() {
+        if has_replicate {
             columns[beside.end - 1].code_labels(&csv).map_err(invalid)?;
         }
         for name in named {
@@ -117,33 +128,47 @@ impl Data {
         }
         let rows = Rows::find(&csv, &columns, options.drop_missing)?;
         rows.find_levels(&csv, &mut columns)?;
+        name_apart(&mut columns);
         rows.report(&columns).into_iter().for_each(note);
         for (column, level) in columns.iter().filter_map(|column| Some((&column.source, column.reference()?)))
         {
             note(format_args!("`{column}` is a factor; its levels are compared with {level:?}"));
         }
         // An unchanged file is the same dataset for the cluster, whichever covariates a command uses.
-        let is_ready = options.coordinates.is_empty() && options.lon_lat.is_empty() && rows.dropped() == 0;
+        let is_ready = rows.dropped() == 0
+            && Dataset::axes_among(&file.header)
+                .is_ok_and(|found| found.iter().eq(columns[..axes].iter().map(|it| &it.source)));
         let csv = if is_ready && columns.iter().all(Column::is_unchanged) {
             csv
         } else {
             rows.write(&csv, &columns)?.into()
         };
         let dataset = Dataset::from_csv(&csv).map_err(|error| rows.locate(error, &columns))?;
+        let name = |at: usize| columns[at].names().remove(0);
+        let marks = Marks {
+            noise: has_noise.then(|| name(beside.end)),
+            replicate: has_replicate.then(|| name(beside.end - 1)),
+            new_replicates: false,
+            centre: options.centre,
+        };
         let marked =
             MarkedSites::read(&dataset, &marks, has_time).map_err(|error| rows.locate(error, &columns))?;
+        let marks = marked.resolved_marks(&model.metric()).map_err(invalid)?;
+        let sources = Vec::from_iter(columns[..axes].iter().map(|axis| axis.source.clone()));
+        let (lon_lat, coordinates) =
+            if dataset.is_geographic() { (sources, Vec::new()) } else { (Vec::new(), sources) };
         let [axes, beside, terms] =
             [0..axes, beside, first_term..columns.len()].map(|part| columns[part].to_vec());
         let data = Self {
             csv,
             dataset,
+            columns: ColumnOptions { coordinates, lon_lat, centre: marks.centre, ..options.clone() },
             marks,
             marked,
             rows,
             axes,
             beside,
             terms,
-            drop_missing: options.drop_missing,
         };
         data.dataset.columns(&data.covariates()).map_err(|error| data.rows.locate(error, &columns))?;
         Ok(data)
@@ -170,7 +195,7 @@ impl Data {
     pub fn new_sites(&self, path: &Path) -> Result<(Columns, Rows), Error> {
         let (file, columns) = (File::open(path)?, [&self.axes[..], &self.beside, &self.terms].concat());
         let csv = file.csv(&Vec::from_iter(columns.iter().map(|column| &*column.source)))?;
-        let rows = Rows::find(&csv, &columns, self.drop_missing)?;
+        let rows = Rows::find(&csv, &columns, self.columns.drop_missing)?;
         rows.report(&columns).into_iter().for_each(|report| note(format_args!("In the new sites: {report}")));
         let names = Vec::from_iter(columns.iter().flat_map(Column::names));
         let sites = Columns::from_csv(&rows.write(&csv, &columns)?, &names);
@@ -191,6 +216,16 @@ impl Data {
 }
 
 impl ColumnOptions {
+    /// Of a fit that another client started, for a file that has the cluster's names.
+    pub fn of_fit(fit: &Fit) -> Self {
+        Self {
+            noise: fit.noise.clone(),
+            replicate: fit.replicate.clone(),
+            centre: fit.centre,
+            ..Self::default()
+        }
+    }
+
     /// These flags, with what they leave open taken from `earlier`.
     pub fn or(&self, earlier: Self) -> Self {
         let sites = if self.coordinates.is_empty() && self.lon_lat.is_empty() { &earlier } else { self };
@@ -202,6 +237,7 @@ impl ColumnOptions {
             noise: errors.noise.clone(),
             noise_sd: errors.noise_sd.clone(),
             replicate: self.replicate.clone().or_else(|| earlier.replicate.clone()),
+            centre: self.centre.or(earlier.centre),
             drop_missing: self.drop_missing || earlier.drop_missing,
             ..sites.clone()
         }

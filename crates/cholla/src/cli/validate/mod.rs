@@ -106,7 +106,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
-    let mut predictor = Predictor::new(options.how.request(&model, &data, mean), session.dataset.id.clone());
+    // A fold may hold all the rows of a replicate.
+    let new_replicates = folds.is_some() && data.marks.replicate.is_some();
+    let request = api::NewEvaluation { new_replicates, ..options.how.request(&model, &data, mean) };
+    let mut predictor = Predictor::new(request, session.dataset.id.clone());
     let work = async |client: &mut _| match &folds {
         None => leave_one_out(client, &mut predictor, &data).await,
         Some(folds) => hold_out(client, &mut predictor, (&data, &table, &model), folds).await,

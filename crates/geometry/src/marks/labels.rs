@@ -1,0 +1,79 @@
+//! The labels of replicates, and the numbers that stand for them.
+
+use std::collections::HashMap;
+
+use crate::{CellProblem, DataError, Table};
+
+/// From here on, several whole numbers round to one double.
+const INEXACT: f64 = (1_u64 << 53) as f64;
+
+/// Numbers labels from 0, in the order in which they first appear. A label is any text, but `1` and `1.0` are the same.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Labels {
+    numbers: HashMap<String, u32>,
+    has_text: bool,
+}
+
+impl Labels {
+    /// The number of the label in this column of the table's current row. A new label gets the next number.
+    pub fn add(&mut self, table: &Table, column: usize) -> Result<u32, DataError> {
+        let (label, is_text) = read(table, column)?;
+        self.has_text |= is_text;
+        Ok(self.number(label))
+    }
+
+    /// The same, but nothing for a new label.
+    pub fn find(&self, table: &Table, column: usize) -> Option<u32> {
+        self.numbers.get(&read(table, column).ok()?.0).copied()
+    }
+
+    /// Whether a column of doubles could not hold them: some are text, or serial numbers with too many digits.
+    pub fn has_text(&self) -> bool {
+        self.has_text
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.numbers.len()
+    }
+
+    /// The numbers of the labels of new sites, from the column with this name. Labels that are not among these are
+    /// refused, unless `may_be_new`: then they are numbered after these.
+    pub(super) fn of_new_sites(
+        &self,
+        name: &str,
+        labels: &[f64],
+        may_be_new: bool,
+    ) -> Result<Vec<u32>, DataError> {
+        let mut new = Self::default();
+        let number = |(&label, row): (&f64, usize)| {
+            let text = label_of(label);
+            let problem = match self.numbers.get(&text) {
+                _ if label.abs() >= INEXACT => CellProblem::LongLabel,
+                Some(&known) => return Ok(known),
+                None if may_be_new => return Ok(self.count() as u32 + new.number(text)),
+                None => CellProblem::UnknownReplicate,
+            };
+            Err(DataError::Cell { row, column: name.into(), text, problem })
+        };
+        labels.iter().zip(1..).map(number).collect()
+    }
+
+    fn number(&mut self, label: String) -> u32 {
+        let next = self.count() as u32;
+        *self.numbers.entry(label).or_insert(next)
+    }
+}
+
+/// A cell's label, and whether it had to be kept as text.
+fn read(table: &Table, column: usize) -> Result<(String, bool), DataError> {
+    match table.measurement(column) {
+        Ok(number) if number.abs() < INEXACT => Ok((label_of(number), false)),
+        Err(gap @ DataError::Cell { problem: CellProblem::Missing, .. }) => Err(gap),
+        _ => Ok((table.text(column).into(), true)),
+    }
+}
+
+/// Adding zero makes the two zeros of floating point one.
+fn label_of(number: f64) -> String {
+    (number + 0.0).to_string()
+}
