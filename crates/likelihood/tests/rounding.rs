@@ -237,3 +237,37 @@ fn a_fault_while_measuring_again_is_stopped_or_within_the_bound() {
         assert!(stopped > 0, "{place:?}");
     }
 }
+
+/// Subtracting the mean rounds the two middle values to one number. Their sites are so close that the lost difference
+/// counts, though only at second order (Lemma 16 of `docs/method.md`).
+#[test]
+fn rounding_the_centred_values_is_within_the_bound() {
+    for gap in [1e-18, 1e-19, 1e-20, 1e-21] {
+        let (places, values) = ([-1.0, 0.0, gap, 1.0], [1e8, 0.0, 3e-9, 1e8]);
+        let rows: String =
+            places.iter().zip(values).map(|(x, value)| format!("{x:e},0,{value:e}\n")).collect();
+        let problem = Problem::new(Dataset::from_csv(format!("x,y,value\n{rows}").as_bytes()).unwrap());
+        // On a line the exponential covariance is Markov, so each value is whitened by the one before.
+        let steps = [f64::INFINITY, 1.0, gap, 1.0];
+        let variances = steps.map(|step| -(-2.0 * step).exp_m1());
+        let whiten = |v: [f64; 4]| -> [f64; 4] {
+            let before = [0.0, v[0], v[1], v[2]];
+            std::array::from_fn(|i| {
+                (v[i] - before[i] - (-steps[i]).exp_m1() * before[i]) / variances[i].sqrt()
+            })
+        };
+        let (v, one) = (whiten(values), whiten([1.0; 4]));
+        let quadratic = tile::dot(&v, &v) - tile::dot(&v, &one).powi(2) / tile::dot(&one, &one);
+        let exact = -(4.0 * TAU.ln() + variances.map(f64::ln).iter().sum::<f64>() + quadratic) / 2.0;
+
+        let mean = Mean { intercept: true, covariates: Vec::new() };
+        let request = Request { mean, ..Request::at(Model::matern(1.0, 1.0, 0.5, 0.0)) };
+        let answer = Trial::on(1).answer(&problem, in_double(request));
+        let error = (answer.loglik / exact - 1.0).abs();
+        assert!(
+            error <= answer.error_bound + 2e-15,
+            "{gap:e}: off by {error:e}, over {:e}",
+            answer.error_bound
+        );
+    }
+}

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
 
-use super::{NORM_MARGIN, PROBES, accumulate};
+use super::{NORM_MARGIN, PROBES, ROUNDOFF, accumulate};
 
 /// Matrices with a row and a column for each vector `v`. With `w = inv(L) v`, `x = inv(L)' w` and
 /// `z = inv(L) (Sigma x - v)`:
@@ -44,6 +44,7 @@ pub(crate) struct Direction {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reach {
     pub whitened: f64,
+    pub residual: f64,
     /// In the 1-norm.
     pub solution: f64,
     /// Zero for a zero mean, whose values are exactly as given.
@@ -82,7 +83,7 @@ impl Grams {
 
     /// Generalized least squares. Returns the residual of the first vector on the others, and a basis of
     /// those others that is orthonormal under `inv(Sigma)`. Nothing if they seem to have none.
-    pub fn regress(&self) -> Option<(Direction, Vec<Direction>)> {
+    pub fn regress(&self, sum_error: f64) -> Option<(Direction, Vec<Direction>)> {
         let vectors = self.quadratic.len().isqrt();
         let unit = |index| (0..vectors).map(|other| f64::from(other == index)).collect::<Vec<_>>();
         let mut basis = Vec::new();
@@ -94,29 +95,34 @@ impl Grams {
             let mut inverse = Dense::from_fn(terms, terms, |r, c| f64::from(r == c));
             inverse.solve_transposed(Original::new(factor, Precision::F64).whole());
             let weights = |c| [0.0].into_iter().chain((0..terms).map(|r| inverse.get(r, c))).collect();
-            basis.extend((0..terms).map(|c| self.direction(weights(c))));
+            basis.extend((0..terms).map(|c| self.direction(weights(c), sum_error)));
         }
         let mut weights = unit(0);
         for direction in &basis {
             let overlap = form(&self.quadratic, &weights, &direction.weights).hi;
             weights.iter_mut().zip(&direction.weights).for_each(|(weight, its)| *weight -= overlap * its);
         }
-        Some((self.direction(weights), basis))
+        Some((self.direction(weights, sum_error), basis))
     }
 
     /// The first vector alone.
-    pub fn values(&self) -> Direction {
-        self.direction((0..self.quadratic.len().isqrt()).map(|index| f64::from(index == 0)).collect())
+    pub fn values(&self, sum_error: f64) -> Direction {
+        self.direction(
+            (0..self.quadratic.len().isqrt()).map(|index| f64::from(index == 0)).collect(),
+            sum_error,
+        )
     }
 
-    fn direction(&self, weights: Vec<f64>) -> Direction {
-        let length = |gram: &[f64]| {
-            let rows = gram.chunks(weights.len()).zip(&weights);
-            rows.map(|(row, weight)| weight * dot(&weights, row)).sum::<f64>().abs().sqrt()
-        };
-        let reach = |gram: &[f64]| {
+    fn direction(&self, weights: Vec<f64>, sum_error: f64) -> Direction {
+        let reach = |gram: &[f64]| -> f64 {
             let diagonal = gram.iter().step_by(weights.len() + 1);
             weights.iter().zip(diagonal).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
+        };
+        let length = |gram: &[f64]| {
+            let rows = gram.chunks(weights.len()).zip(&weights);
+            let square: f64 = rows.map(|(row, weight)| weight * dot(&weights, row)).sum();
+            let rounding = sum_error + 2.0 * weights.len() as f64 * ROUNDOFF;
+            (square.abs() + rounding * reach(gram).powi(2)).sqrt()
         };
         let asymmetry = |probe: usize| dot(&weights, self.asymmetry[probe..].iter().step_by(PROBES)).powi(2);
         Direction {
@@ -126,6 +132,7 @@ impl Grams {
             solution: length(&self.solution),
             reach: Reach {
                 whitened: reach(&self.quadratic.iter().map(|entry| entry.hi).collect::<Vec<_>>()),
+                residual: reach(&self.residual),
                 solution: weights.iter().zip(&self.absolute).map(|(weight, norm)| weight.abs() * norm).sum(),
                 data: if weights.len() > 1 { reach(&self.data) } else { 0.0 },
             },

@@ -46,6 +46,11 @@ pub(crate) const TOLERANCE: f64 = 5e-9;
 /// mere rounding. So its margin can be widened until its chance of failing counts for nothing.
 const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
+/// For each rotation `R` of the wavelet basis, no computed entry of `R R' - I` may exceed this. That is tested after use.
+pub(crate) const ORTHOGONALITY: f64 = 1e-14;
+/// A bound on the log-determinant of `W'W` for each site, where `W` is the wavelet basis (Lemma 12). All its rotations
+/// together have two rows a site, and the test of one rounds 34 times.
+const BASIS_VOLUME: f64 = 2.0 * (ORTHOGONALITY + 34.0 * ROUNDOFF);
 
 /// What the sweeps measure, summed over sites.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -148,6 +153,12 @@ impl Setting {
         self.entry_error.min(Precise::ACCURACY * self.diagonal + self.placement_error)
     }
 
+    /// The relative error of a sum over the sites that is taken in double, after this many `additions` of partial sums.
+    fn error_of_double_sum(&self, additions: u32) -> f64 {
+        let longest = if self.longest_sum == 0 { self.padded } else { self.longest_sum };
+        (longest as f64 + f64::from(additions) + 4.0) * ROUNDOFF
+    }
+
     fn log_scale(&self) -> Twofold {
         Twofold::LN_2 * f64::from(self.doublings)
     }
@@ -175,6 +186,8 @@ struct Defects {
     precise_error: Option<f64>,
     /// What the rounding of a sum over the sites can be, as a share of the sizes of its terms.
     sum_error: f64,
+    /// The same for the sums that are taken in double even when the rest is in double-double.
+    gram_error: f64,
     sites: f64,
     /// Unless the product was by every entry.
     far_field: Option<FarFieldBounds>,
@@ -203,12 +216,11 @@ impl Defects {
             }
         };
         let norm = seen + unseen.norm;
-        let sum_error = match setting.longest_sum {
-            0 => 0.0,
-            longest => (longest as f64 + f64::from(sums.additions) + 4.0) * ROUNDOFF,
-        };
+        let gram_error = setting.error_of_double_sum(sums.additions);
+        let sum_error = if setting.longest_sum == 0 { 0.0 } else { gram_error };
         // The pivots' squares add up to at most the trace, which limits how much of their logarithms can cancel.
-        let terms = 4.0 * sites + log_pivots.hi.abs();
+        let terms = 4.0 * setting.padded as f64 + log_pivots.hi.abs();
+        let of_basis = if second_order.is_some() { BASIS_VOLUME * setting.padded as f64 } else { 0.0 };
         // A smaller budget makes the expansions more accurate too.
         let is_measured = setting.measures_expansions && sums.remeasured.parts.has(Parts::FACTOR);
         let expanded =
@@ -220,7 +232,8 @@ impl Defects {
             factor_error: error + expanded + moved + (sums.by_weights - sums.by_checksums).abs(),
             rounding_error: unseen.trace
                 + unseen.norm * (size + unseen.norm) / (1.0 - norm)
-                + sum_error * terms,
+                + sum_error * terms
+                + of_basis,
         };
         let precise_error = sums.remeasured.parts.has(Parts::FORMS).then(|| setting.precise_error());
         let (remainder, entry_error) = (remainder / (1.0 - norm), setting.entry_error);
@@ -233,6 +246,7 @@ impl Defects {
                 entry_error,
                 precise_error,
                 sum_error,
+                gram_error,
                 sites,
                 far_field,
             },
@@ -248,7 +262,8 @@ impl Defects {
     /// A bound on how far a direction's `z` is from what exact entries and exact arithmetic would give.
     fn slack(&self, along: &Direction) -> f64 {
         let far_field = self.far_field.as_ref().map_or(0.0, |far| far.slack(along, self.absolute(along)));
-        along.z_error + self.unseen.whitened * self.absolute(along) + far_field
+        let of_data = self.unseen.whitened / self.entry_error * ROUNDOFF * along.reach.data;
+        along.z_error + self.unseen.whitened * self.absolute(along) + far_field + of_data
     }
 
     /// Bounds the error in `a' inv(Sigma) b`: what a better factor would remove, and what rounding adds.
@@ -262,8 +277,10 @@ impl Defects {
             Some(error) => error * norms,
             // The error in `z` is measured, and is taken to line up with the data.
             None => {
-                let length = both_ways(|a, b| a.z_error * b.quadratic.hi.abs().sqrt());
-                entries + length + self.sum_error * both_ways(|a, b| a.reach.whitened * b.residual)
+                let length = both_ways(|a, b| {
+                    a.z_error * (b.quadratic.hi.abs().sqrt() + 3.0 * b.residual + 7.0 * b.z_error)
+                });
+                entries + length + self.gram_error * both_ways(|a, b| a.reach.whitened * b.reach.residual)
             }
         };
         let (slack_a, slack_b) = (self.slack(a), self.slack(b));
@@ -271,7 +288,11 @@ impl Defects {
             (slack_a * b.residual + slack_b * a.residual + slack_a * slack_b) / (1.0 - self.norm);
         // With a mean, the data's vectors are themselves rounded.
         let vectors = 2.0 * ROUNDOFF * both_ways(|a, b| a.solution * b.reach.data);
-        (a.residual * b.residual * self.remainder + interpolated, first_order + second_order + vectors)
+        let squares = self.gram_error * a.reach.residual * b.reach.residual;
+        (
+            a.residual * b.residual * self.remainder + interpolated,
+            first_order + second_order + vectors + squares,
+        )
     }
 
     /// The Frobenius norm of those bounds between some directions and others, which should be orthogonal to them.
@@ -312,9 +333,9 @@ impl Checked {
         let (mut grams, &Setting { log_volume, restricted, .. }) = (sums.grams.clone(), setting);
         let log_scale = setting.log_scale().hi;
         let (defects, logdet) = Defects::measure(sums, &mut grams, setting);
-        let regression = grams.regress();
+        let regression = grams.regress(defects.gram_error);
         let is_usable = regression.is_some() && defects.norm < 0.5;
-        let (residual, basis) = regression.unwrap_or_else(|| (grams.values(), Vec::new()));
+        let (residual, basis) = regression.unwrap_or_else(|| (grams.values(defects.gram_error), Vec::new()));
         let basis_error = defects.block_error(&basis, &basis);
         let is_usable = is_usable && basis_error < 0.5;
         let coupling = defects.block_error(std::slice::from_ref(&residual), &basis);
@@ -437,6 +458,16 @@ pub(crate) mod tests {
         };
         assert!(passes(1e-9));
         assert!(!passes(1e-6));
+    }
+
+    /// The two vectors have the same `z` and `x` to sixteen digits, so their Gram matrices cancel to zero.
+    #[test]
+    fn a_length_that_cancels_is_not_taken_for_zero() {
+        let quadratic = twofold(&[101.0, 1.0, 1.0, 1.0]);
+        let grams = Grams { quadratic, residual: vec![1e-12; 4], solution: vec![1e20; 4], ..Grams::zeros(2) };
+        let residual = Checked::new(&Sums { grams, ..Sums::default() }, &PLAIN).residual;
+        assert_eq!(residual.weights, [1.0, -1.0]);
+        assert!(residual.solution >= 1e10 * ROUNDOFF.sqrt() && residual.residual >= 1e-6 * ROUNDOFF.sqrt());
     }
 
     #[test]

@@ -8,8 +8,9 @@ use tile::{Dense, PANEL};
 
 use super::{Grams, PROBES, Probes, TRACE_MARGIN, accumulate};
 
-/// Damage to the sweeps is taken to be at most this many times the asymmetry that it leaves.
-const DAMAGE_MARGIN: f64 = 100.0;
+/// The root mean square error of the probes' images is at most this many times the overlap margin, times the root mean
+/// square of their asymmetry (Lemma 5).
+const DAMAGE_MARGIN: f64 = 1.05;
 
 /// Products of the rows of `[w G]` and of `D = U' (Sigma X - [v 0]) - [0 G]`, which is `F [w G]`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -86,14 +87,18 @@ impl Moments {
             (pairs.sum::<f64>() / (count * (count - 1.0) / 2.0)).sqrt()
         };
         let squared_norm = (data..vectors).map(|probe| squares(probe, probe)).sum::<f64>() / count;
-        let of_square = probes.overlap_margin * over_pairs(&squares);
+        // The images `Fg` are themselves computed, with errors. Those move each of the three statistics below.
+        let damage = DAMAGE_MARGIN * probes.overlap_margin * over_pairs(&|a, b| across(a, b) - across(b, a));
+        let moved = damage * (2.0 * squared_norm.sqrt() + damage);
+        let of_square =
+            probes.overlap_margin * (over_pairs(&squares) + moved * (count / (count - 1.0)).sqrt());
         let least = (data..vectors).map(|probe| squares(probe, probe)).fold(squared_norm, f64::min);
+        let least = (least.sqrt() - count.sqrt() * damage).max(0.0).powi(2);
         let (above, below) = (
-            probes.mean_margin * of_square,
+            moved + probes.mean_margin * of_square,
             squared_norm - (least - probes.least_margin * of_square).max(0.0),
         );
-        let damage = DAMAGE_MARGIN * over_pairs(&|a, b| across(a, b) - across(b, a));
-        let second = above.max(below) + damage * (2.0 * squared_norm.sqrt() + damage);
+        let second = above.max(below);
         // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
         let largest = of_square.sqrt();
         let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
@@ -136,6 +141,21 @@ mod tests {
             let f = judged(&measured_by(probes, &eigenvalues, seed));
             let beyond_trace: f64 = eigenvalues.iter().map(|f| f.ln_1p() - f).sum();
             assert!((beyond_trace + f.squared_norm / 2.0).abs() <= f.error && f.largest >= spike);
+        }
+    }
+
+    /// The worst damage is that which hides the factor's error: here it erases one probe's image.
+    #[test]
+    fn the_bounds_hold_when_an_image_is_erased() {
+        for (probes, seed) in itertools::iproduct!(Probes::ALL, 0..20) {
+            let mut moments = measured_by(probes, &[0.01, -0.01], seed);
+            let vectors = 1 + probes.count;
+            for other in 0..vectors {
+                moments.across[other * vectors + 1] = 0.0;
+                (moments.squares[other * vectors + 1], moments.squares[vectors + other]) = (0.0, 0.0);
+            }
+            let f = judged(&moments);
+            assert!((f64::ln_1p(-1e-4) + f.squared_norm / 2.0).abs() <= f.error && f.largest >= 0.01);
         }
     }
 

@@ -18,11 +18,9 @@ use super::mixed::UNDOING_ERROR;
 use super::store::tables;
 use super::table::Table;
 use super::{Extent, Matrix, Purpose};
+use crate::check::ORTHOGONALITY;
 use crate::graph::Failure;
 use crate::methods::multiscale::shape::Shape;
-
-/// A rotation is made orthogonal to a few roundings.
-pub(super) const ORTHOGONALITY: f64 = 1e-14;
 
 /// What a second generation says of a pair of cells.
 #[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
