@@ -27,6 +27,7 @@ first from 6,000 sites.
 | [ordering](ordering.md) † | coarse to fine |
 | [families](families.md) | a covariance in one file, with named parameters |
 | [matern](matern.md) | a Bessel function in a nanosecond |
+| [paper](paper.md) | writing the proof down: the terms that it found missing, and what asymmetry does and does not show |
 | [half-precision](half-precision.md) † | rounding once |
 | [kernels](kernels.md), [real-mix](real-mix.md) † | the products, alone and in an evaluation |
 

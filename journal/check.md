@@ -3,6 +3,8 @@
 **Problem.** The precision rule, the scouts and the network can all be wrong. An answer needs a bound that trusts
 none of them.
 
+The present bound is stated and proved in [the method](../docs/method.md). This entry is its history.
+
 ## Derivation
 
 For any invertible `L`, let `F = inv(L) Sigma inv(L)' - I`, which is symmetric; `|F|` is its Frobenius norm.

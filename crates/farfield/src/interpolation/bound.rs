@@ -1,4 +1,4 @@
-//! A proved bound on the error of interpolating a covariance between two frames. `journal/far-field.md` derives it.
+//! A proved bound on the error of interpolating a covariance between two frames. It is Lemma 13 of `docs/method.md`.
 //!
 //! The covariance is a mixture of Gaussians, so its error along one side is at most the sum of their weights times
 //! [their errors](super::gaussians). Its [branch cut](super::cut) often gives less. The sides are interpolated one after another, and each magnifies the errors of

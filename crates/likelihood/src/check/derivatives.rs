@@ -1,4 +1,5 @@
-//! What the graph measures for the gradient, summed over sites. `queries/gradient.rs` says what becomes of it.
+//! What the graph measures for the gradient, summed over sites. `queries/gradient.rs` turns it into
+//! the gradient and its bound (Lemma 22).
 
 use std::collections::BTreeMap;
 
@@ -120,7 +121,7 @@ impl DerivativeSums {
 }
 
 impl Checked {
-    /// A bound on `|inv(U) (x - inv(Sigma) v)|`, for a direction of the data.
+    /// A bound on `|inv(U) (x - inv(Sigma) v)|`, for a direction of the data (Lemma 22).
     pub fn solution_error(&self, along: &Direction) -> f64 {
         (along.residual + along.z_error) / (1.0 - self.defects.norm)
             + self.coefficient_error
@@ -135,7 +136,7 @@ impl Checked {
         (unseen.norm.max(unseen.trace) + entry_error * forms.sum::<f64>()) / 2.0
     }
 
-    /// A bound on `|inv(U) (Q - inv(Sigma)) inv(U)'|`, for the `Q` behind the traces.
+    /// A bound on `|inv(U) (Q - inv(Sigma)) inv(U)'|`, for the `Q` behind the traces (Lemma 22).
     pub fn inverse_error(&self, sums: &DerivativeSums) -> f64 {
         let vectors = sums.inverse_defect.len().isqrt();
         let unit = |vector| (0..vectors).map(|other| f64::from(other == vector)).collect::<Vec<_>>();

@@ -1,4 +1,4 @@
-//! What a product by the far field adds to the error. `journal/far-field.md` derives these bounds.
+//! The error that is added when the check multiplies by an interpolated matrix, the far field (Lemma 14).
 //!
 //! The probes are multiplied by a rough operator, with error `R`, and so measure `F - U'RU` in place of `F`. The data's
 //! solutions `x` are multiplied by a fine one, with error `E`, and by the rough one too.
@@ -10,8 +10,8 @@ use tile::{Strided, add_matrix_product, dot};
 use super::grams::Direction;
 use super::{Grams, PROBES, Sensitivity, Setting, accumulate};
 
-/// With this many probes, `|UU'|` is at most this many times the root mean square of `Ug . Uh`, but for a chance
-/// that counts for nothing. Further probes are not used.
+/// Counts of probes, each with its margin of Lemma 3: `|UU'|` is at most that many times the root mean square of `Ug . Uh`,
+/// except with a chance of `exp(-38)`. Further probes are not used.
 const OVERLAPPING: [(usize, f64); 2] = [(PROBES, 37.0), (62, INVERSE_MARGIN)];
 /// That margin for the usual probes.
 pub(crate) const INVERSE_MARGIN: f64 = 8.6;
@@ -21,7 +21,7 @@ const GROUP: usize = 1_024;
 /// Sums over regions. A list has a number for each of the data's vectors, unless it says otherwise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FarFieldSums {
-    /// Of the rough operator and of the fine.
+    /// The proved errors of the rough operator and of the fine one.
     errors: [Errors; 2],
     /// `|x'Ey|^2` is at most the product of these for `x` and for `y`.
     forms: Vec<f64>,
@@ -36,8 +36,8 @@ pub(crate) struct FarFieldSums {
 }
 
 impl FarFieldSums {
-    /// Over one region. `X` has a row of `width` for each site: first the data's vectors, for each of which the site
-    /// has one of the `differences`, and then the `probes`.
+    /// The sums over one region. `X` has a row of `width` for each site: first the data's vectors, then the `probes`.
+    /// `differences` has the fine product less the rough one, for each site and each of the data's vectors.
     pub fn measure(
         (x, width): (&[f64], usize),
         probes: usize,
@@ -80,12 +80,13 @@ impl FarFieldSums {
         accumulate(&mut self.overlaps, &other.overlaps);
     }
 
-    /// The probes show damage by an asymmetry. This takes out the part that comes of there being two operators.
+    /// The asymmetry of Lemma 5 assumes that the data and the probes were multiplied by one matrix. This subtracts the known
+    /// effect of their having been multiplied by two.
     pub(super) fn restore_symmetry(&self, grams: &mut Grams) {
         grams.asymmetry.iter_mut().zip(&self.skews).for_each(|(asymmetry, skew)| *asymmetry -= skew);
     }
 
-    /// If the eigenvalues of the `F` that the probes saw are at most `seen`.
+    /// Lemma 14. `seen` bounds the spectral norm of the `F` that the probes saw.
     pub(super) fn bounds(&self, sensitivity: &Sensitivity, setting: &Setting, seen: f64) -> FarFieldBounds {
         let ([rough, fine], sites, pairs) = (&self.errors, setting.padded as f64, self.overlaps.len());
         let (_, margin) = OVERLAPPING[usize::from(pairs > PROBES * PROBES)];
@@ -112,7 +113,7 @@ impl FarFieldSums {
     }
 }
 
-/// What follows from those sums. A list has a number for each of the data's vectors.
+/// The bounds of Lemma 14. A list has a number for each of the data's vectors.
 #[derive(Clone, Debug)]
 pub(super) struct FarFieldBounds {
     /// On `|U'RU|`.
@@ -127,18 +128,18 @@ pub(super) struct FarFieldBounds {
     fine_norm: f64,
     /// Errors in the generated entries move `Sigma x` by at most this times the [weight](Self::weight) of `x`.
     entry_gain: f64,
-    /// Those in the interpolated blocks move `z` by at most this times the 1-norm of `x`.
+    /// Errors in the entries between interpolation nodes move `z` by at most this times the 1-norm of `x`.
     whitened: f64,
     forms: Vec<f64>,
     differences: Vec<f64>,
     weights: Vec<f64>,
-    /// For each pair of them.
+    /// [`FarFieldSums::witness`], for each pair of the data's vectors.
     witness: Vec<f64>,
 }
 
 impl FarFieldBounds {
-    /// On what interpolation does to `x_a' Sigma x_b`. The difference between the two products counts in full in each
-    /// group of sites, and so covers a fault in the fine one and the rounding of its sums.
+    /// Bounds the fine operator's error in `x_a' Sigma x_b` (Lemma 14). To the proved error of interpolation we add the
+    /// difference between the two operators, as a measure of the fine one's rounding and of any fault in it.
     pub fn form(&self, a: &Direction, b: &Direction) -> f64 {
         let rows = |direction| {
             self.witness.chunks(self.forms.len()).map(|row| along(direction, row)).collect::<Vec<_>>()
@@ -152,14 +153,14 @@ impl FarFieldBounds {
         along(direction, &self.weights)
     }
 
-    /// On what interpolation, or a fault in the fine product, does to a direction's `z`, given the 1-norm of its `x`.
+    /// Bounds the fine operator's error in a direction's `z`, given the 1-norm of its `x` (Lemma 14).
     pub fn slack(&self, direction: &Direction, absolute: f64) -> f64 {
         let rounded = (self.factor * self.entry_gain * self.weight(direction)).min(self.whitened * absolute);
         self.factor * (self.fine_norm * direction.solution + along(direction, &self.differences)) + rounded
     }
 }
 
-/// From a seminorm of each vector, a bound on that of a combination.
+/// Bounds a seminorm of a direction by the triangle inequality, given that seminorm of each of the data's vectors.
 fn along(direction: &Direction, norms: &[f64]) -> f64 {
     direction.weights.iter().zip(norms).map(|(weight, norm)| weight.abs() * norm).sum()
 }
@@ -169,7 +170,7 @@ mod tests {
     use super::*;
     use crate::check::probes::tests::log_chance_of_overlap;
 
-    /// As for the margin on `|F^2|` in `journal/check.md`, with `exp(-38)` in place of `exp(-28.3)`.
+    /// Lemma 3, with `exp(-38)` in place of `exp(-28.3)`.
     #[test]
     fn the_margin_has_the_stated_confidence() {
         for ((probes, margin), theta) in OVERLAPPING.into_iter().zip([42.0, 1.0]) {

@@ -1,6 +1,7 @@
-//! What the sweeps measure about the data's vectors, two at a time.
+//! Gram matrices of the data's vectors, which are the values and the terms of the mean.
 //!
-//! Every sweep is linear, so these also give what it would have measured of any combination of them.
+//! The solves are linear, so these matrices also give the sums for any linear combination of the vectors, which we call a
+//! *direction*. The mean is fitted that way, after the graph has run (Lemmas 17 and 18).
 
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
@@ -21,26 +22,28 @@ pub(crate) struct Grams {
     pub absolute: Vec<f64>,
     /// `v'v`.
     pub data: Vec<f64>,
-    /// `g'z - w'Fg`, a column for each probe. `F` is symmetric, so this is `g'` times the error in `z`.
+    /// `g'z - w'Fg`, a column for each probe. In exact arithmetic it is zero, as `F` is symmetric. So it measures
+    /// the error in `z` (Lemma 5).
     pub asymmetry: Vec<f64>,
 }
 
-/// A combination of the vectors, and its lengths.
+/// A linear combination of the data's vectors, with bounds on the lengths of what the solves made of it.
 #[derive(Clone, Debug)]
 pub(crate) struct Direction {
     pub weights: Vec<f64>,
     /// `v'x - w'z`.
     pub quadratic: Twofold,
-    /// `|z|`.
+    /// A bound on `|z|`.
     pub residual: f64,
-    /// A bound on the error in `z`.
+    /// A bound on the error that the solves left in `z`: `delta` of Lemma 5.
     pub z_error: f64,
-    /// `|x|`.
+    /// A bound on `|x|`.
     pub solution: f64,
-    /// What `|w|`, `|x|` and `|v|` would be if nothing in the combination cancelled. Roundings do not.
     pub reach: Reach,
 }
 
+/// The lengths of a direction's `w`, `z`, `x` and `v` by the triangle inequality, as if nothing in the combination
+/// cancelled. Rounding errors are in proportion to these, and not to the true lengths.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reach {
     pub whitened: f64,
@@ -74,15 +77,15 @@ impl Grams {
         }
     }
 
-    /// Takes `2 v'x - x' Sigma x` in place of `v'x - w'z`, which it equals but for rounding.
+    /// Replaces `v'x - w'z` by `2 v'x - x' Sigma x` from double-double (Lemma 19). The two are equal in exact arithmetic.
     pub(super) fn replace_quadratic(&mut self, forms: &[Twofold], counts_residual: bool) {
         let counted =
             |(&form, &residual): (&Twofold, &f64)| if counts_residual { form + residual } else { form };
         self.quadratic = forms.iter().zip(&self.residual).map(counted).collect();
     }
 
-    /// Generalized least squares. Returns the residual of the first vector on the others, and a basis of
-    /// those others that is orthonormal under `inv(Sigma)`. Nothing if they seem to have none.
+    /// Generalized least squares (Lemma 18). Returns the residual of the values on the mean's terms, and a basis of those
+    /// terms that is orthonormal under `inv(Sigma)`. `None` if their Gram matrix is not positive definite.
     pub fn regress(&self, sum_error: f64) -> Option<(Direction, Vec<Direction>)> {
         let vectors = self.quadratic.len().isqrt();
         let unit = |index| (0..vectors).map(|other| f64::from(other == index)).collect::<Vec<_>>();
@@ -105,7 +108,7 @@ impl Grams {
         Some((self.direction(weights, sum_error), basis))
     }
 
-    /// The first vector alone.
+    /// The values themselves, as a direction.
     pub fn values(&self, sum_error: f64) -> Direction {
         self.direction(
             (0..self.quadratic.len().isqrt()).map(|index| f64::from(index == 0)).collect(),
@@ -113,6 +116,7 @@ impl Grams {
         )
     }
 
+    /// Lemma 17. An entry of a Gram matrix is off by at most `sum_error` times the lengths of its two vectors.
     fn direction(&self, weights: Vec<f64>, sum_error: f64) -> Direction {
         let reach = |gram: &[f64]| -> f64 {
             let diagonal = gram.iter().step_by(weights.len() + 1);

@@ -1,4 +1,4 @@
-//! Universal kriging from what the sweeps measured, and bounds on its errors. See `journal/kriging.md`.
+//! Universal kriging by a triangular solve with the whole factor, and bounds on its errors (Lemma 20).
 
 use serde::{Deserialize, Serialize};
 use tile::dot;
@@ -21,7 +21,7 @@ pub(crate) struct Kriged {
 }
 
 impl Kriged {
-    /// With the slip that is shown by the `gaps` between `c' inv(L)' g` and `W'g`.
+    /// Bounds the error in `W` by Lemma 1, from the `gaps` between `c' inv(L)' g` and `W'g` for each probe.
     pub fn new(vectors: Vec<f64>, explained: f64, gaps: impl Iterator<Item = f64>) -> Self {
         let slip = NORM_MARGIN * (gaps.map(|gap| gap * gap).sum::<f64>() / PROBES as f64).sqrt();
         Self { vectors, explained, slip }
@@ -34,12 +34,13 @@ pub(crate) struct Predicted {
     pub variance: f64,
     pub mean_error: f64,
     pub variance_error: f64,
-    /// The error over what is allowed.
+    /// The bound on the variance's error, divided by what is allowed. Above 1 the attempt fails.
     pub excess: f64,
 }
 
 impl Checked {
-    /// At a site where the field has variance `sill`, and the data's vectors would be `trend` for a value of 0.
+    /// Lemma 20. `sill` is the field's variance at the new site. `trend` holds the entries that the data's vectors would
+    /// have there, if its value were 0.
     pub fn predict(&self, site: &Kriged, trend: &[f64], sill: f64) -> Predicted {
         let Defects { norm, unseen, entry_error, sum_error, .. } = self.defects;
         // The site's own covariances are rounded too.
@@ -56,7 +57,7 @@ impl Checked {
                 + (entry_error + sum_error * sill) * self.defects.absolute(along)
                 + (trend.len() + 3) as f64 * ROUNDOFF * size
         };
-        // What not knowing the coefficients adds to the variance.
+        // Estimating the mean's coefficients adds this to the variance.
         let doubt: f64 = self.basis.iter().map(|along| gap(along).powi(2)).sum();
         let doubt_error = self.basis.iter().map(|along| gap_error(along).powi(2)).sum::<f64>().sqrt();
         let most_doubt = (doubt.sqrt() + doubt_error).powi(2);

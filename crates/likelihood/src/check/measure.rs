@@ -1,11 +1,14 @@
-//! Taking the check's sums from blocks of vectors, which have a vector to a row: the data first, then the probes.
+//! Computes the sums that Lemmas 7 and 16 need, from the vectors on one block of sites.
+//!
+//! Each row of a block is one vector: first the data's, then the probes. `X = U [w G]`, and `Z = U' (Sigma X - [v 0])`.
 
 use tile::{Cast, Dense, Twofold, vectorized};
 
 use super::{Grams, PROBES, Sensitivity, Sums};
 
 impl Grams {
-    /// The sums over some sites that take only `X` and the `value` of each of the `data` vectors in each column.
+    /// The sums that need only `X` and the data: `v'x`, `x'x`, `v'v` and the 1-norm of `x`. `value(a, c)` is the entry of
+    /// data vector `a` at column `c`.
     pub fn of_solution(data: usize, x: &Cast, value: impl Fn(usize, usize) -> f64) -> Self {
         let mut grams = Self::zeros(data);
         let (mut values, mut solution) = (vec![0.0; data], vec![0.0; data]);
@@ -41,8 +44,8 @@ impl Grams {
 }
 
 impl Sums {
-    /// What the probes show of a Cholesky factor, from a block of `g = [w G]`, `X` and `Z`. The asymmetry is added
-    /// to `grams`, which may be empty.
+    /// The sums of the first-order check (Lemma 7), from a block of `g = [w G]`, `X` and `Z`. The asymmetry of Lemma 5 is
+    /// added to `grams`, which may be empty.
     pub(crate) fn of_probes(grams: Grams, g: &Dense, x: &Cast, z: &Dense) -> Self {
         let data = g.rows() - PROBES;
         Self::of_defects(grams, g, x, |r, c| if r < data { z.get(r, c) } else { z.get(r, c) - g.get(r, c) })

@@ -1,8 +1,10 @@
-//! The check: a bound on the error of the log-likelihood, from the matrix itself.
+//! The check: a bound on the error of the log-likelihood that does not trust the factorization.
 //!
-//! For any factor `L`, let `F = inv(L) Sigma inv(L)' - I`. The sweeps apply `F` to Gaussian probes `g`, and to
-//! the whitened data, with `Sigma` generated afresh in double. `journal/check.md` derives the bound,
-//! and `journal/mean-model.md` what a mean adds to it.
+//! For any approximate inverse factor `U` of the covariance matrix, let `F = U' Sigma U - I`. The task graph applies `F`
+//! to Gaussian random vectors `g`, the *probes*, and to the whitened data `w = U'v`, with `Sigma` generated afresh. It
+//! returns [`Sums`]. This module turns those into a log-likelihood and its bound, and runs no task itself.
+//!
+//! Every "Lemma" here is one of `docs/method.md`, which has the proofs. `|F|` is the Frobenius norm.
 
 mod derivatives;
 mod far_field;
@@ -33,17 +35,18 @@ pub(crate) use self::remeasured::{Parts, Remeasured};
 pub(crate) use self::rounding::Sensitivity;
 use self::rounding::Unseen;
 
-/// The probes that the check of first order takes. Where there are more, for that of second order, it leaves them out.
+/// How many probes the first-order check uses. The second-order check draws [more](Probes), and these are the first of them.
 pub(crate) const PROBES: usize = 30;
-/// `|F|` is at most this many times the root mean square of `|Fg|`.
+/// `|F|` is at most this many times the root mean square of `|Fg|` (Lemma 1).
 pub(crate) const NORM_MARGIN: f64 = 4.13;
-/// The mean of `g'Fg` is within this many times that root mean square of the trace. The two margins fail
-/// with a chance of 2e-12 in all, whatever `F` is; a test below does the sums.
+/// The mean of `g'Fg` differs from `tr F` by at most this many times the root mean square of `|Fg|` (Lemma 2). The two
+/// margins fail with a chance of 2e-12 in all, whatever `F` is; a test below does the sums.
 const TRACE_MARGIN: f64 = 4.62;
-/// Half of the promised 1e-8. The other half is left to the reference's own rounding.
+/// An answer is accepted if its relative bound is at most this. It is half of the promised 1e-8, so that a user who
+/// compares with a dense computation in double, which rounds too, still finds the promise kept.
 pub(crate) const TOLERANCE: f64 = 5e-9;
-/// In the multiscale method only the coarse part of the trace is left to the probes, and that part of `F` is
-/// mere rounding. So its margin can be widened until its chance of failing counts for nothing.
+/// The margin of Lemma 2 for the coarse matrix of the multiscale method. That matrix is factored in double, so its part of
+/// `F` is tiny, and we can afford a margin that fails with a chance of only `4 exp(-40)`.
 const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// For each rotation `R` of the wavelet basis, no computed entry of `R R' - I` may exceed this. That is tested after use.
@@ -52,19 +55,20 @@ pub(crate) const ORTHOGONALITY: f64 = 1e-14;
 /// together have two rows a site, and the test of one rounds 34 times.
 const BASIS_VOLUME: f64 = 2.0 * (ORTHOGONALITY + 34.0 * ROUNDOFF);
 
-/// What the sweeps measure, summed over sites.
+/// Everything that the task graph measures for the check, summed over sites.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sums {
     /// `2 sum log L_ii`.
     pub(crate) log_pivots: Twofold,
-    /// The regressions' share of the log-determinant, with their part of `tr F`: from their weights and the matrix.
+    /// The regressions' share of `tr F - 2 log det U`, computed from their weights and the matrix.
     pub(crate) by_weights: f64,
-    /// The same from the traces' [second witness](tile::Trace::again). No one fault spoils both, so the difference counts as an error.
+    /// The same number, [computed a second way](tile::Trace::again). A single fault cannot change both alike, so their
+    /// difference is added to the bound.
     pub(crate) by_checksums: f64,
-    /// The fingerprint of the entries behind the regressions and the coarse matrix, less that of another
-    /// generation of them. Unless it is zero, nothing else here means anything.
+    /// The entries behind the regressions and the coarse matrix are generated twice. This is the difference of the two
+    /// checksums. Unless it is zero, memory was corrupted and the attempt is repeated.
     pub(crate) unmatched: Fingerprint,
-    /// The most by which the errors of expansions can have moved the regressions' traces.
+    /// The most by which the errors of expansions can have moved the regressions' traces (Lemma 15).
     pub(crate) expanded: f64,
     /// The square of a bound on the Frobenius norm of those errors in the coarse matrix.
     pub(crate) expanded_coarse: f64,
@@ -76,12 +80,12 @@ pub struct Sums {
     /// `|Fg|^2`, over all probes.
     pub(crate) defect: f64,
     pub(crate) sensitivity: Sensitivity,
-    /// Unless the product was by every entry.
+    /// `None` if the product with `Sigma` took every entry.
     pub(crate) far_field: Option<FarFieldSums>,
     pub(crate) remeasured: Remeasured,
     /// How many other sums have been added into these. Each addition rounds.
     pub(crate) additions: u32,
-    /// Of the factor's tiles.
+    /// A checksum of the factor's tiles.
     pub(crate) checksum: u64,
     /// One for each new site.
     pub(crate) kriged: Vec<Kriged>,
@@ -117,25 +121,25 @@ fn accumulate<T: AddAssign + Copy + Default>(sums: &mut Vec<T>, more: &[T]) {
     sums.iter_mut().zip(more).for_each(|(sum, &more)| *sum += more);
 }
 
-/// What the check needs to know besides its sums. The matrix is the scaled one.
+/// What the check needs to know besides its sums. All refers to the matrix after it was scaled to a diagonal near 1.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Setting {
     pub sites: usize,
-    /// With the padding.
+    /// The sites, and the dummy ones that fill the last cells.
     pub padded: usize,
-    /// Its largest entry.
+    /// The largest entry of the matrix.
     pub diagonal: f64,
-    /// With the least known noise.
+    /// The nugget plus the least known noise. No eigenvalue of the matrix is smaller.
     pub nugget: f64,
-    /// The most by which an entry that the sweeps used is off.
+    /// A bound on the error of any generated entry (Lemma 9).
     pub entry_error: f64,
-    /// The part of that which is there in any precision.
+    /// The part of `entry_error` that comes from rounding the sites' coordinates. Higher precision does not remove it.
     pub placement_error: f64,
     /// The most terms that one task adds up in double. Zero if all sums are in double-double.
     pub longest_sum: usize,
     /// The diagonal was brought near 1 by dividing the matrix by two to this power.
     pub doublings: i32,
-    /// That of the [design](covariance::Design::log_volume).
+    /// The [log-determinant](covariance::Design::log_volume) of the Gram matrix of the mean's terms.
     pub log_volume: f64,
     pub restricted: bool,
     pub predicts: bool,
@@ -148,12 +152,13 @@ pub(crate) struct Setting {
 }
 
 impl Setting {
-    /// The most by which an entry is off when something is measured again.
+    /// A bound on the error of an entry that is generated in double-double (Lemma 19).
     fn precise_error(&self) -> f64 {
         self.entry_error.min(Precise::ACCURACY * self.diagonal + self.placement_error)
     }
 
-    /// The relative error of a sum over the sites that is taken in double, after this many `additions` of partial sums.
+    /// The relative error of a sum over the sites that is taken in double, after this many `additions` of partial sums
+    /// (Lemma 12).
     fn error_of_double_sum(&self, additions: u32) -> f64 {
         let longest = if self.longest_sum == 0 { self.padded } else { self.longest_sum };
         (longest as f64 + f64::from(additions) + 4.0) * ROUNDOFF
@@ -170,31 +175,32 @@ struct LogDeterminant {
     rounding_error: f64,
 }
 
-/// What is wrong with the factor and the matrix, whatever the data.
+/// Bounds on the errors of the factor and of the generated matrix. The bound on each quadratic form is built from them.
 #[derive(Clone, Debug)]
 struct Defects {
-    /// A bound on `|F|`, or at least on its eigenvalues.
+    /// A bound on the spectral norm of `F`, which the paper calls `m`.
     norm: f64,
-    /// A bound on `|F|` itself.
+    /// A bound on the Frobenius norm of `F`.
     size: f64,
-    /// The share of `z'z` that the quadratic form may be off by.
+    /// The computed quadratic form leaves out a term of at most this times `z'z`.
     remainder: f64,
     unseen: Unseen,
-    /// The most by which an entry of `Sigma` is off, which no factor can mend or see.
+    /// As in [`Setting`].
     entry_error: f64,
-    /// That of the entries behind the quadratic forms, if these were measured again.
+    /// The error of an entry in the quadratic forms, if those were computed again in double-double.
     precise_error: Option<f64>,
-    /// What the rounding of a sum over the sites can be, as a share of the sizes of its terms.
+    /// A bound on the rounding error of a sum over the sites, divided by the sum of its terms' absolute values.
     sum_error: f64,
     /// The same for the sums that are taken in double even when the rest is in double-double.
     gram_error: f64,
     sites: f64,
-    /// Unless the product was by every entry.
+    /// `None` if the product with `Sigma` took every entry.
     far_field: Option<FarFieldBounds>,
 }
 
 impl Defects {
-    /// Completes `grams` if the check is of second order, or its forms were measured again.
+    /// Also gives the log-determinant and its bound: Lemma 7 or 8 for the matrix that the probes saw, and then Lemma 6 to
+    /// get from there to the exact matrix. Updates `grams` if the check is of second order, or the forms were measured again.
     fn measure(sums: &Sums, grams: &mut Grams, setting: &Setting) -> (Self, LogDeterminant) {
         let (probes, sites, log_pivots) =
             (PROBES as f64, setting.sites as f64, sums.log_pivots + sums.by_weights);
@@ -218,14 +224,14 @@ impl Defects {
         let norm = seen + unseen.norm;
         let gram_error = setting.error_of_double_sum(sums.additions);
         let sum_error = if setting.longest_sum == 0 { 0.0 } else { gram_error };
-        // The pivots' squares add up to at most the trace, which limits how much of their logarithms can cancel.
+        // A bound on the sum of the absolute values of the pivots' logarithms (Lemma 12).
         let terms = 4.0 * setting.padded as f64 + log_pivots.hi.abs();
         let of_basis = if second_order.is_some() { BASIS_VOLUME * setting.padded as f64 } else { 0.0 };
-        // A smaller budget makes the expansions more accurate too.
+        // The expansions' error (Lemma 15) counts as the factor's, because a retry with a smaller budget reduces it.
         let is_measured = setting.measures_expansions && sums.remeasured.parts.has(Parts::FACTOR);
         let expanded =
             sums.expanded + if is_measured { 0.0 } else { unseen.inverse_norm * sums.expanded_coarse.sqrt() };
-        // So does it the far field, which moves the measure of `|F|^2`.
+        // The probes saw the interpolated matrix, not the true one (Lemma 14). A retry reduces that error too.
         let (moved, size) = (interpolated * (size + interpolated) / (1.0 - norm), size + interpolated);
         let logdet = LogDeterminant {
             value: log_pivots + (sums.trace / probes + second_term) + setting.log_scale() * sites,
@@ -259,14 +265,16 @@ impl Defects {
         along.reach.solution.min(self.sites.sqrt() * along.solution)
     }
 
-    /// A bound on how far a direction's `z` is from what exact entries and exact arithmetic would give.
+    /// A bound on the distance from a direction's computed residual `z` to the exact one: `d` of Lemma 16. Its terms are for
+    /// the solves, the entries, the far field, and the rounding of the data when the mean was subtracted.
     fn slack(&self, along: &Direction) -> f64 {
         let far_field = self.far_field.as_ref().map_or(0.0, |far| far.slack(along, self.absolute(along)));
         let of_data = self.unseen.whitened / self.entry_error * ROUNDOFF * along.reach.data;
         along.z_error + self.unseen.whitened * self.absolute(along) + far_field + of_data
     }
 
-    /// Bounds the error in `a' inv(Sigma) b`: what a better factor would remove, and what rounding adds.
+    /// Bounds the error in `a' inv(Sigma) b` (Lemma 16). Returns the part that a better factor would remove, and the part
+    /// that is rounding.
     fn error(&self, a: &Direction, b: &Direction) -> (f64, f64) {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
         let norms = self.absolute(a) * self.absolute(b);
@@ -275,7 +283,7 @@ impl Defects {
             .map_or((0.0, self.entry_error * norms), |far| (far.form(a, b), far.weight(a) * far.weight(b)));
         let first_order = match self.precise_error {
             Some(error) => error * norms,
-            // The error in `z` is measured, and is taken to line up with the data.
+            // We know only the length of the error in `z`, so we bound its product with `w` by Cauchy and Schwarz.
             None => {
                 let length = both_ways(|a, b| {
                     a.z_error * (b.quadratic.hi.abs().sqrt() + 3.0 * b.residual + 7.0 * b.z_error)
@@ -286,7 +294,7 @@ impl Defects {
         let (slack_a, slack_b) = (self.slack(a), self.slack(b));
         let second_order =
             (slack_a * b.residual + slack_b * a.residual + slack_a * slack_b) / (1.0 - self.norm);
-        // With a mean, the data's vectors are themselves rounded.
+        // Subtracting the mean rounded the data's vectors.
         let vectors = 2.0 * ROUNDOFF * both_ways(|a, b| a.solution * b.reach.data);
         let squares = self.gram_error * a.reach.residual * b.reach.residual;
         (
@@ -295,7 +303,7 @@ impl Defects {
         )
     }
 
-    /// The Frobenius norm of those bounds between some directions and others, which should be orthogonal to them.
+    /// Bounds the Frobenius norm of the error in the Gram matrix between `some` directions and `others`: `h` and `k` of Lemma 18.
     fn block_error(&self, some: &[Direction], others: &[Direction]) -> f64 {
         let square = |(a, b): (&Direction, &Direction)| {
             let (factor, rounding) = self.error(a, b);
@@ -313,15 +321,15 @@ pub(crate) struct Checked {
     pub loglik: f64,
     pub logdet: f64,
     pub logdet_information: f64,
-    /// The values less their fitted mean.
+    /// The direction of the values less their fitted mean.
     pub residual: Direction,
-    /// Of the mean's terms, orthonormal under `inv(Sigma)`.
+    /// A basis of the mean's terms, orthonormal under `inv(Sigma)`.
     pub basis: Vec<Direction>,
     /// The error that a better factor would remove. Infinite if the factor is no good at all.
     pub factor_error: f64,
-    /// The error that comes of the matrix and the check being in double themselves. Likewise.
+    /// The error from rounding in the entries and in the check itself. Also infinite if the factor is no good.
     pub rounding_error: f64,
-    /// In standard errors.
+    /// A bound on the error of the mean's coefficients, in standard errors.
     pub coefficient_error: f64,
     /// How far the basis may be from orthonormal.
     basis_error: f64,
@@ -329,6 +337,7 @@ pub(crate) struct Checked {
 }
 
 impl Checked {
+    /// The paper's Theorem: the bounds on the log-determinant and on the quadratic form, joined by Lemma 18.
     pub fn new(sums: &Sums, setting: &Setting) -> Self {
         let (mut grams, &Setting { log_volume, restricted, .. }) = (sums.grams.clone(), setting);
         let log_scale = setting.log_scale().hi;
@@ -346,7 +355,7 @@ impl Checked {
         factor += coupling * coupling / (1.0 - basis_error);
         rounding += logdet.rounding_error;
 
-        // The basis is triangular in the terms.
+        // The basis is a triangular combination of the mean's terms, so its diagonal gives the determinant that REML needs.
         let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
         let logdet_information = pivots.clone().sum::<Twofold>().hi - log_volume;
         if restricted {
@@ -382,7 +391,7 @@ impl Checked {
         self.factor_error + self.rounding_error
     }
 
-    /// About how much of the factor's error, and of the rounding's, a product by every entry would not have.
+    /// Estimates the far field's part of `factor_error` and of `rounding_error`, so that a retry can choose to do without it.
     pub fn far_field_errors(&self) -> [f64; 2] {
         let (Some(far), along) = (&self.defects.far_field, &self.residual) else { return [0.0; 2] };
         [
@@ -391,7 +400,7 @@ impl Checked {
         ]
     }
 
-    /// False for anything that is not a number.
+    /// Whether the bound is within the tolerance. False if anything is not a number.
     pub fn passes(&self) -> bool {
         self.loglik.is_finite() && self.error() <= TOLERANCE * self.loglik.abs()
     }
@@ -434,14 +443,14 @@ pub(crate) mod tests {
 
     #[test]
     fn the_margins_have_the_stated_confidence() {
-        // Four tails of exp(-t) each. The names are those of `journal/check.md`.
+        // Four tails of exp(-t) each. See Lemmas 1 and 2, where `u` is called lambda.
         let (t, k, u) = (28.3, PROBES as f64 / 2.0, 1.89_f64);
         assert!(4.0 * f64::exp(-t) < 2.1e-12);
         for r in [1.0 / NORM_MARGIN, 2.09] {
             assert!(k * (r * r - 1.0 - 2.0 * r.ln()) >= t);
             assert!(t / (k * u * r) + r * (u.exp() - 1.0 - u) / u <= TRACE_MARGIN);
         }
-        // The same four for the coarse trace, with a chance that counts for nothing beside those.
+        // The same four for the coarse trace, each with a chance of exp(-40).
         let (t, u) = (40.0, 2.0_f64);
         for r in [0.15, 2.5_f64] {
             assert!(k * (r * r - 1.0 - 2.0 * r.ln()) >= t);

@@ -1,7 +1,7 @@
-//! The check of second order, for a factor whose `tr F` is known.
+//! The second-order check, for a factor whose `tr F` has been computed directly (Lemma 8).
 //!
-//! `logdet(I + F) = tr F - |F|^2 / 2` but for third powers. The probes measure `|F|^2`, and show by how little
-//! their images overlap that no one direction can have hidden from them. `journal/check.md` has the proof.
+//! Up to terms of third order, `logdet(I + F) = tr F - |F|^2 / 2`. The mean of `|Fg|^2` over the probes estimates `|F|^2`.
+//! The error of that estimate is in proportion to `|F^2|`, which we bound from the products `Fg . Fh` of different probes.
 
 use serde::{Deserialize, Serialize};
 use tile::{Dense, PANEL};
@@ -34,7 +34,7 @@ pub(super) struct SecondOrder {
 }
 
 impl Moments {
-    /// Over some variables, from `g = [w G]` and `z = U' (Sigma X - [v 0])`, whose first rows are the `data`.
+    /// The sums over some variables, from `g = [w G]` and `z = U' (Sigma X - [v 0])`, whose first rows are the `data`.
     pub fn of(g: &Dense, mut z: Dense, data: usize) -> Self {
         let vectors = g.rows();
         for (panel, (z, g)) in z.panels_mut().zip(g.panels()).enumerate() {
@@ -66,7 +66,7 @@ impl Moments {
         }
     }
 
-    /// Completes `grams`, which has the sums over sites, and judges `F`. Nothing if the check is of first order.
+    /// Applies Lemma 8, and adds the terms in `z` to `grams`. Returns `None` if the check is of first order.
     pub(super) fn judge(&self, grams: &mut Grams) -> Option<SecondOrder> {
         let vectors = Some(self.squares.len().isqrt()).filter(|&vectors| vectors > 0)?;
         let data = grams.residual.len().isqrt();
@@ -75,7 +75,7 @@ impl Moments {
         let count = probes.count as f64;
         let (across, squares) = (|a, b| self.across[a * vectors + b], |a, b| self.squares[a * vectors + b]);
         for (a, b) in itertools::iproduct!(0..data, 0..data) {
-            // `z' inv(I + F) z` is `z'z` but for third powers, so it is counted too.
+            // We add `z'z` to the quadratic form, as an estimate of `z' inv(I + F) z` (Lemma 16).
             grams.quadratic[a * data + b] += squares(a, b) - across(a, b);
             grams.residual[a * data + b] = squares(a, b);
         }
@@ -102,7 +102,8 @@ impl Moments {
         // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
         let largest = of_square.sqrt();
         let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
-        // If the probes prove another trace than the regressions found, those were given another matrix.
+        // A test for faults. If the probes' estimate of `tr F` contradicts the computed trace (Lemma 2), the regressions
+        // were given a wrong matrix, and the whole difference counts as error.
         let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / count - self.known_trace;
         let surplus = if trace.abs() <= TRACE_MARGIN * squared_norm.sqrt() { 0.0 } else { trace.abs() };
         Some(SecondOrder { squared_norm, error: second / 2.0 + third + surplus, largest })

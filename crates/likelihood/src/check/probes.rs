@@ -1,19 +1,20 @@
-//! How many random probes the check of second order takes, and the margins that go with each number.
+//! How many random probes the second-order check uses, and the safety margins for each count (Lemmas 3 and 4).
 //!
-//! A margin allows for the chance that the probes all but miss one direction, which falls quickly as they grow in
-//! number. The check of first order needs only [`PROBES`] of them. `journal/check.md` has the proofs.
+//! By chance, all the probes may be nearly orthogonal to a direction in which `F` is large. A margin is the factor by
+//! which a measured number is multiplied to allow for that. More probes need smaller margins.
 
 use super::PROBES;
 
-/// With the values and an intercept, each count fills whole blocks of 32 vectors.
+/// A count of probes, with its margins. Each count is two less than a multiple of 32, to leave room for the values and an
+/// intercept in the kernels' blocks.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Probes {
     pub count: usize,
-    /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes.
+    /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes (Lemma 3).
     pub(super) overlap_margin: f64,
-    /// The mean of `|Fg|^2` is at most this many times `|F^2|` below `|F|^2`.
+    /// The mean of `|Fg|^2` is at most this many times `|F^2|` below `|F|^2` (Lemma 4).
     pub(super) mean_margin: f64,
-    /// The least of them is at most this many times `|F^2|` above `|F|^2`.
+    /// The smallest `|Fg|^2` is at most this many times `|F^2|` above `|F|^2` (Lemma 4).
     pub(super) least_margin: f64,
 }
 
@@ -29,8 +30,8 @@ impl Probes {
         self.overlap_margin * self.mean_margin
     }
 
-    /// The `|F|^2` at which the check's terms of second order, and those of third, are `allowed`. `F^2` is taken to
-    /// have this effective `rank`, and the whitened data a mean square of `misfit`.
+    /// Forecasts the largest `|F|^2` for which the terms of second and of third order in Lemma 8 each stay below `allowed`.
+    /// It assumes that `F^2` has this effective `rank`, and the whitened data a mean square of `misfit`. No bound relies on it.
     pub fn tolerated(self, allowed: f64, rank: f64, misfit: f64) -> f64 {
         let second = 2.0 * allowed * rank.sqrt() / self.margin();
         let third = ((allowed / misfit).powi(2) * rank.sqrt() / self.overlap_margin).cbrt();
@@ -55,7 +56,7 @@ pub(super) mod tests {
 
     #[test]
     fn the_margins_have_the_stated_confidence() {
-        // Three tails of exp(-t) each. The names are those of `journal/check.md`.
+        // Three tails of exp(-t) each. See Lemmas 3 and 4.
         for (probes, theta) in Probes::ALL.into_iter().zip([10.5, 0.43, 0.05]) {
             let (t, s) = (28.3, probes.count as f64);
             assert!(2.0 * (t / s).sqrt() <= probes.mean_margin);

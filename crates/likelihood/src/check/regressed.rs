@@ -1,4 +1,4 @@
-//! Predictions from a regression on nearby data, and bounds on their errors. `journal/maps.md` derives them.
+//! Predictions from a regression on nearby data, and bounds on their errors (Lemma 21).
 //!
 //! A target is a vector `c` on the data's sites, and the regression gives weights `w` that are near `Qc`, where
 //! `Q = inv(Sigma)`. Then `c'Qc` is `2 w'c - w' Sigma w` plus the *excess* `(Qc - w)' Sigma (Qc - w)`, which the probes
@@ -54,7 +54,7 @@ struct Bounded<'a> {
     absolute: f64,
 }
 
-/// A target's product with `Q` and the data, and what the doubt about the mean's coefficients comes to.
+/// `c'Qv` for a target and the residual `v`, with its error; and the variance that estimating the mean adds, the *doubt*.
 struct Products {
     residual: f64,
     residual_error: f64,
@@ -82,7 +82,8 @@ impl<'a> Judge<'a> {
         self.margin * dot(probes, probes) / probes.len() as f64
     }
 
-    /// At a site where the field has variance `sill`, and the data's vectors would be `trend` for a value of 0.
+    /// Lemma 21 for a new site. `sill` is the field's variance there. `trend` holds the entries that the data's vectors
+    /// would have there, if its value were 0.
     pub fn new_site(&self, site: &Regressed, trend: &[f64], sill: f64) -> Estimate {
         let Products { residual, residual_error, excess, doubt: [least, most] } = self.products(site, trend);
         let rounding = site.rounding + 4.0 * ROUNDOFF * (sill + most);
@@ -95,8 +96,8 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// The mean is that of the prediction less the value that was left out, and the variance that of a measurement.
-    /// Nothing if the other sites may not determine the mean's coefficients.
+    /// Lemma 21 for a site that is left out. The estimate's mean is the prediction less the site's own value, and its variance
+    /// includes the nugget. `None` if the other sites may not determine the mean's coefficients.
     pub fn left_out(&self, site: &Regressed) -> Option<Estimate> {
         let trend = vec![0.0; self.directions.len()];
         let Products { residual, residual_error, excess, doubt: [least, most] } = self.products(site, &trend);
@@ -145,7 +146,8 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// A probe's gap is `g'U'(c - Sigma w + d)`, where `d` is the errors of the two products.
+    /// A bound on the square root of the excess (Lemma 21). A probe's gap is `g'U'(c - Sigma w + d)`, where `d` is the
+    /// errors of the two products.
     fn root_excess(&self, site: &Regressed) -> f64 {
         let Defects { norm, unseen, entry_error, far_field, .. } = &self.checked.defects;
         // This bounds `|U'd|` if no entry of `d` is above 1, and so too if its length is not.

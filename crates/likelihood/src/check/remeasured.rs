@@ -1,4 +1,5 @@
-//! What was measured again with [precise](covariance::Precise) entries, where the worst case of rounding will not do.
+//! When the worst-case bound on rounding is too wide, parts of the log-likelihood are computed again from entries in
+//! [double-double](covariance::Precise). This module chooses those parts, and bounds what is then left (Lemma 19).
 
 use serde::{Deserialize, Serialize};
 use tile::Twofold;
@@ -6,7 +7,7 @@ use tile::Twofold;
 use super::{Checked, PROBES, Probes, Setting, Sums, TOLERANCE, VARIANCE_TOLERANCE, accumulate};
 
 /// The mean of `g'Ag` is within this many times `|A|` of the trace of any symmetric `A`, but for `exp(-t)` each way.
-/// It is `2 sqrt(t / 30) + 2 t / 30` at `t = 28.3` (Laurent and Massart, 2000).
+/// It is `2 sqrt(t / 30) + 2 t / 30` at `t = 28.3` (Lemma 4).
 const INDEFINITE_MARGIN: f64 = 3.83;
 
 /// A set of the parts of the log-likelihood that can be measured again. The dearer parts have the higher bits.
@@ -40,16 +41,17 @@ impl Parts {
 
 /// Sums over the matrix, where `E` is the precise entries less those that were used.
 ///
-/// Only the forms change the answer. What is found of a trace is added to the bound, so a fault there can only widen it.
+/// The new quadratic forms replace the old ones in the answer. A new trace does not: its difference from the old one is
+/// added to the bound, so that a fault in this stage cannot move the log-determinant.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Remeasured {
     /// Which parts were measured. One that has no sums here counts as having come out exactly as before.
     pub parts: Parts,
     /// `2 v'x - x' Sigma x`, for the data's vectors two at a time. Only its symmetric part counts.
     pub forms: Vec<Twofold>,
-    /// `(Ug)' E (Uh)` for the Cholesky factor and each two probes. Likewise.
+    /// `(Ug)' E (Uh)` for the Cholesky factor and each two probes. Only its symmetric part counts.
     pub probed: Vec<f64>,
-    /// Over the patches: how far each one's share of the log-determinant came out from the first.
+    /// The sum over the patches of the absolute difference between their new and old shares of the log-determinant.
     pub retraced: f64,
 }
 
@@ -69,6 +71,7 @@ impl Remeasured {
         self.retraced += other.retraced;
     }
 
+    /// Lemmas 3 and 4, applied to `U'EU`. `None` unless that part was measured.
     pub(super) fn of_factor(&self) -> Option<OfFactor> {
         let entry = |a: usize, b: usize| self.probed.get(a * PROBES + b).copied().unwrap_or(0.0);
         let pairs =
@@ -118,7 +121,7 @@ impl Checked {
         })
     }
 
-    /// What the next attempt should be planned from: this check, but with the rounding that it could expect.
+    /// The check from which a retry is planned: this one, but with the smaller rounding error that measuring again would leave.
     pub fn outlook(self, sums: &Sums, setting: &Setting) -> Self {
         if sums.remeasured.parts != Parts::NONE || self.leaves_room() {
             return self;

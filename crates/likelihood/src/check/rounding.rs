@@ -1,7 +1,8 @@
-//! What rounding can do to the log-likelihood where the probes cannot see it, however the roundings line up.
+//! Worst-case bounds on what the rounding errors of the matrix's entries do to the log-likelihood (Lemmas 10 and 11).
 //!
-//! Let `E` be the errors of the entries, none larger than `e`, and `U` the inverse factor. The check sees
-//! `F + U'EU` where it should see `F`. `journal/rounding.md` derives the bounds below.
+//! The factorization and the check use the same rounded entries, so the probes cannot detect those errors. Let `E` be
+//! the errors, none larger than `e`, and `U` the inverse factor. The check then sees `F + U'EU` in place of `F`. We assume
+//! nothing about the signs in `E`.
 
 use std::array::from_fn;
 use std::ops::AddAssign;
@@ -13,9 +14,8 @@ use tile::{Cast, PANEL, QUAD, QUADS_IN_PANEL, Square};
 use super::probes::Probes;
 use super::{Parts, ROUNDOFF, Setting, Sums, accumulate};
 
-/// Every partial sum of a product with an orthogonal matrix is, as a matrix, no larger than the other factor. So one
-/// of order `k` adds at most `k + sqrt(k)` roundoffs to the error of a square, as a share of its Frobenius norm. This
-/// is for both sides, and a cell's rotation.
+/// Multiplying a matrix by an orthogonal one of order `k` adds at most `k + sqrt(k)` roundoffs of its Frobenius norm
+/// (Lemma 11). A cell's rotation has order 16, and is applied on both sides.
 const ROTATION_ROUNDINGS: f64 = 2.0 * 20.0;
 /// Likewise for a mixing, whose order is 32.
 const MIXING_ROUNDINGS: f64 = 2.0 * 38.0;
@@ -31,11 +31,11 @@ pub(crate) struct Sensitivity {
 /// Sums over the regressions of one level.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct OfLevel {
-    /// What each makes of errors of 1 in the entries between sites.
+    /// The sum of `N^2` over their columns, where `N` bounds the 1-norm of a column's weights on the sites (Lemma 10).
     weights: f64,
-    /// The roundoffs that the rotations add to such an error. They are the same for all.
+    /// How many roundoffs the rotations up to this level add to the error of an entry.
     roundings: f64,
-    /// The most by which the rounding of its own sums has moved each one's trace.
+    /// A bound on the rounding error of summing their traces.
     traces: f64,
 }
 
@@ -48,7 +48,7 @@ impl AddAssign for OfLevel {
 }
 
 impl Sensitivity {
-    /// Of some rows of the Cholesky factor, from `X = U [w G]`, which ends with this many probes.
+    /// The products `Ug . Uh` over one block of `X = U [w G]`, whose last `count` vectors are probes.
     pub fn of_probes(x: &Cast, count: usize) -> Self {
         let (mut overlaps, mut probes) = (vec![0.0; count * (count - 1) / 2], Vec::new());
         for c in 0..x.cols() {
@@ -64,9 +64,8 @@ impl Sensitivity {
 
     /// Counts a block of regressions at the last of these `levels`, given its quads and the panels of its weights.
     ///
-    /// The quads fall into groups with the same [support](Level::support). Between groups on `s` and `t` sites the
-    /// errors have a Frobenius norm of at most `sqrt(s t)` entries' errors, times what the rotations add. So each
-    /// group's weights count by their Euclidean norm.
+    /// This computes `N` of Lemma 10. The quads are grouped by their [support](Level::support). The variables of a group are
+    /// orthonormal on `s` sites, so the 1-norm of its weights on those sites is at most `sqrt(s)` times their Euclidean norm.
     pub fn add_regressions(&mut self, levels: &[Level], quads: &[u32], weights: &[Square]) {
         let level = levels.len() - 1;
         let support = |&(_, quad): &(usize, &u32)| levels[level].support(*quad as usize / QUADS_IN_PANEL);
@@ -100,12 +99,12 @@ impl Sensitivity {
         &mut self.levels[level]
     }
 
-    /// A bound on `|U'EU|` for any `E` on this many sites whose entries are at most 1.
+    /// A bound on `|U'EU|` for any `E` on this many sites whose entries are at most 1 (Lemma 10).
     pub(super) fn gain(&self, sites: f64) -> f64 {
         sites * self.inverse_norm() + self.levels.iter().map(|level| level.weights).sum::<f64>()
     }
 
-    /// A bound on the Frobenius norm of the inverse of the matrix that has a Cholesky factor.
+    /// A bound on `|UU'|` for the Cholesky factor, whole or coarse: `kappa` of Lemma 10, by Lemma 3.
     fn inverse_norm(&self) -> f64 {
         let squares: f64 = self.overlaps.iter().map(|overlap| overlap * overlap).sum();
         let has_these = |probes: &Probes| probes.count * (probes.count - 1) / 2 == self.overlaps.len();
@@ -114,21 +113,21 @@ impl Sensitivity {
     }
 }
 
-/// Bounds on what the errors `E` of the entries do.
+/// Bounds on the effects of the errors `E` of the entries, which the probes do not see.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Unseen {
-    /// On the first order of what they do to the log-determinant, `tr U'EU`.
+    /// On the rounding error of `tr F`: `tr U'EU`, and what the rotations and the sums add (Lemma 11).
     pub trace: f64,
     /// On `|U'EU|`.
     pub norm: f64,
     /// On `|U'd|`, for any vector `d` whose entries are no larger than the error of an entry.
     pub whitened: f64,
-    /// On the Frobenius norm of the inverse of the matrix that has a Cholesky factor.
+    /// On `|UU'|` for the Cholesky factor, whole or coarse.
     pub inverse_norm: f64,
 }
 
 impl Unseen {
-    /// Where the eigenvalues of the `F` that the check saw are at most `seen`.
+    /// Lemmas 10 and 11, and Lemma 19 for the parts that were measured again. `seen` bounds the spectral norm of `F + U'EU`.
     pub fn new(sums: &Sums, setting: &Setting, seen: f64) -> Self {
         let (levels, remeasured) = (&sums.sensitivity.levels, &sums.remeasured);
         let (sites, error) = (setting.padded as f64, setting.entry_error);
@@ -138,7 +137,8 @@ impl Unseen {
         let inverse_norm = sums.sensitivity.inverse_norm().min(order.sqrt() * largest);
         let roundoff = ROUNDOFF * setting.diagonal.max(1.0);
         let rotated = |level: &OfLevel| error + level.roundings * roundoff;
-        // Made again, an entry is rounded once if the family allows, the finest level once, and any other twice.
+        // When a trace is measured again, each entry is rounded once from double-double, if the family has that. The rotations
+        // then add one roundoff at the finest level, and two at each level above.
         let sharpened =
             if setting.measurable.has(Parts::FORMS) { roundoff + setting.precise_error() } else { error };
         let exactly = |level: usize| sharpened + (1 + 2 * level) as f64 * roundoff;

@@ -80,7 +80,7 @@ impl Family for Matern {
         Some(series::octave(profile, order(profile.model.shape()), start))
     }
 
-    /// Proved in `journal/rounding.md`. With `p_k = |t^k f^(k) / k!|`, an entry is off by this many roundoffs: `2 p_0`
+    /// Lemma 9 of `docs/method.md`. With `p_k = |t^k f^(k) / k!|`, an entry is off by this many roundoffs: `2 p_0`
     /// for rounding the constant and the result, `p_1` for each of the distance's, `16 p_5` for the polynomial's
     /// degree, at most `2 p_k` for each other term, and a half for the rest. The `p_k` add up to 1.
     fn table_accuracy(&self, shape: &[f64], distance_roundings: f64) -> f64 {
