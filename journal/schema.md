@@ -63,7 +63,10 @@ We then read every place that computes something from a set of rows, and asked w
 | `--fit` on another file | a further column `z` made the model three-dimensional | the coordinates are saved |
 | Python's `load` | Parquet made a factor with numbered levels numeric | its levels are saved, and an older file that has lost them is refused |
 | formulas; R's `time` and `coords` | `I(x - mean(x))` was centred again on the new sites, as `lm` does | refused, if the term differs on the first or last two rows alone. That is a test, not a proof |
-| Python's times | numbers at new sites were read as days since the data's first date | refused |
+| times in Python and R | if the data had dates, numbers at new sites were read as days since its first date, or since 1970 | refused |
+
+A map's regressions depend on which new sites are grouped, so further sites still move an answer, but only within its bound. With 12,000 rows and 1,500 new sites,
+200 more at up to 1e45 moved the means by at most 8e-6 under bounds of 6e-4, and the variances by 4e-4 under bounds of 2e-3.
 
 The mean's orthonormal basis, the factors' levels, `scale()` and `poly()` were already kept from the data.
 The tests are in `tests/test_schema.py`, `tests/clients/test_python_schema.py` and R's `test-marks.R`.

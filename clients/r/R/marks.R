@@ -23,6 +23,8 @@ read_marks <- function(marks, data) {
 # Numbers and moments are compared as such. Their text drops digits and the time zone, which would merge replicates.
 as_labels <- function(column) if (is.numeric(column) && !is.object(column) || inherits(column, "POSIXt")) as.double(column) else as.character(column)
 
+has_dates <- function(columns) inherits(columns[["time"]], c("Date", "POSIXt"))
+
 # A column for each. Dates become days, and replicates their places among the `labels` of the data.
 mark_matrix <- function(columns, labels) {
   as_numbers <- function(column, role) {

@@ -7,6 +7,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   sites <- located$sites
   marked <- read_marks(marks, located$data)
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
+  dated <- has_dates(marked)
   marked <- mark_matrix(marked, replicates)
   frame <- do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE))
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
@@ -19,7 +20,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added,
     sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
-    marks = marks, replicates = replicates, centre = if (!is.null(centre)) as.double(centre)
+    marks = marks, replicates = replicates, dated = dated, centre = if (!is.null(centre)) as.double(centre)
   )
   evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
   model$tied <- unlist(lapply(evaluated_again, tied_variables, located$data), use.names = FALSE)

@@ -78,7 +78,12 @@ new_sites <- function(model, source) {
   frame <- stats::model.frame(terms, data, na.action = stats::na.pass, xlev = model$xlevels)
   stats::.checkMFClasses(attr(terms, "dataClasses"), frame)
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
-  marked <- mark_matrix(read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data), model$replicates)
+  marked <- read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data)
+  if (isTRUE(model[["dated"]] != has_dates(marked))) {
+    kind <- if (model$dated) "dates" else "numbers"
+    invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")
+  }
+  marked <- mark_matrix(marked, model$replicates)
   list(sites = sites, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
 }
 

@@ -18,6 +18,7 @@ test_that("known noise, replicates and times reach the cluster", {
   new <- data[1:5, c("x", "y", "run", "date")]
   expect_equal(predict(fit, new)$mean, c(field[1:5, ] %*% solve(sigma, data$value)), tolerance = 1e-6)
   expect_error(predict(fit, transform(new, run = "c")), "no replicate")
+  expect_error(predict(fit, transform(new, date = 2005)), "need dates too")
   expect_equal(dim(simulate(fit, 2, seed = 1)), c(n, 2))
 })
 
