@@ -40,7 +40,11 @@ def score(points, geographic, values, parameters, design=None, reml=False):
 
 def parts(points, geographic, values, parameters, design=None, reml=False):
     """Each derivative's quadratic form in the data and its trace, both whitened; and the information."""
-    sigma, derivatives = matrices(points, geographic, parameters)
+    return parts_of(*matrices(points, geographic, parameters), values, design, reml)
+
+
+def parts_of(sigma, derivatives, values, design, reml):
+    """The same for any matrix and its derivatives. The matrix is overwritten."""
     lower = reference.factor(sigma)
     whitened = [solve_triangular(lower, solve_triangular(lower, d, lower=True).T, lower=True) for d in derivatives]
     white = solve_triangular(lower, values, lower=True)

@@ -25,35 +25,48 @@ def differences(a, b, name):
     return np.subtract.outer(a[name].to_numpy(LONG), b[name].to_numpy(LONG))
 
 
-def gaps(new, data):
-    """East, north and up, from each row of the data to each new one. On the sphere these are taken at the data's centre."""
+def gaps(new, data, whole):
+    """East, north and up, from each row of the data to each new one. On the sphere these are taken at the centre of `whole`."""
     if "lon" not in data:
         return [differences(new, data, axis) if axis in data else 0 for axis in "xyz"]
-    x, y, z = unit_vector(data.lon, data.lat).sum(axis=1)
+    x, y, z = unit_vector(whole.lon, whole.lat).sum(axis=1)
     lon, lat = np.round(np.degrees([float(np.arctan2(y, x)), float(np.arctan2(z, np.hypot(x, y)))]))
     ends = [unit_vector(rows.lon, rows.lat) * EARTH_RADIUS_KM for rows in (new, data)]
     chords = ends[0][:, :, None] - ends[1][:, None, :]
     return [np.tensordot(axis, chords, 1) for axis in (unit_vector(lon + 90, 0), unit_vector(lon, lat + 90), unit_vector(lon, lat))]
 
 
-def between(new, data, parameters):
-    """The covariances of the field."""
-    (east, north, up), p = gaps(new, data), {name: LONG(value) for name, value in parameters.items()}
+def exact_correlation(x, smoothness):
+    distinct, where = np.unique(x, return_inverse=True)
+    return exact.correlation(distinct, smoothness)[where]
+
+
+def between(new, data, parameters, whole=None, correlation=exact_correlation):
+    """The covariances of the field. If `data` is not the model's whole dataset, `whole` is."""
+    east, north, up = gaps(new, data, data if whole is None else whole)
+    p = {name: LONG(value) for name, value in parameters.items()}
     cos, sin = np.cos(radians(p.get("angle", 0))), np.sin(radians(p.get("angle", 0)))
     squares = (east * cos + north * sin) ** 2 + ((north * cos - east * sin) / p.get("ratio", 1)) ** 2 + up**2
     if "time_range" in p:
         squares += (differences(new, data, "time") * p["range"] / p["time_range"]) ** 2
     same = np.equal.outer(new.day.to_numpy(), data.day.to_numpy()) if "day" in data else np.full(squares.shape, True)
-    distances, where = np.unique(np.sqrt(squares[same]), return_inverse=True)
-    total = np.zeros(squares.shape, LONG)
+    distances, total = np.sqrt(squares[same]), np.zeros(squares.shape, LONG)
     for k in ["", "2"][: 1 + ("variance2" in p)]:
-        total[same] += p[f"variance{k}"] * exact.correlation(distances / p[f"range{k}"], float(p[f"smoothness{k}"]))[where]
+        total[same] += p[f"variance{k}"] * correlation(distances / p[f"range{k}"], float(p[f"smoothness{k}"]))
     return total
 
 
 def matrix(data, parameters):
     known = data.noise.to_numpy(LONG) if "noise" in data else np.zeros(len(data), LONG)
     return between(data, data, parameters) + np.diag(known + LONG(parameters["nugget"]))
+
+
+def derivatives(data, parameters):
+    """Of the matrix, by each parameter in turn, from central differences."""
+    for name, value in parameters.items():
+        step = 1e-6 * {"angle": 10, "nugget": parameters["variance"]}.get(name, value)
+        up, down = (matrix(data, parameters | {name: value + by}) for by in (step, -step))
+        yield ((up - down) / (LONG(value + step) - LONG(value - step))).astype(float)
 
 
 def eliminate(sigma, columns):
@@ -78,13 +91,10 @@ class Dense:
         self.variances = LONG(parameters["variance"]) + parameters.get("variance2", 0) - (white[:, 1:] ** 2).sum(axis=0)
 
     def score(self):
-        """The gradient and Fisher's information, from central differences of the matrix."""
+        """The gradient and Fisher's information."""
         inverse = cho_solve(cho_factor(self.sigma.astype(float)), np.eye(len(self.sigma)))
         x, gradient, products = inverse @ self.data.value.to_numpy(), [], []
-        for name, value in self.parameters.items():
-            step = 1e-6 * {"angle": 10, "nugget": self.parameters["variance"]}.get(name, value)
-            up, down = (matrix(self.data, self.parameters | {name: value + by}) for by in (step, -step))
-            derivative = ((up - down) / (LONG(value + step) - LONG(value - step))).astype(float)
+        for derivative in derivatives(self.data, self.parameters):
             products.append(inverse @ derivative)
             gradient.append((x @ derivative @ x - np.trace(products[-1])) / 2)
         return np.array(gradient), np.array([[np.vdot(a, b.T) for a in products] for b in products]) / 2

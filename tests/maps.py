@@ -19,8 +19,8 @@ class Kriging:
     def __init__(self, table, parameters, mean=None):
         self.parameters, self.mean, self.values = parameters, mean, table["value"].to_numpy()
         self.axes = [name for name in ("x", "y", "z", "lon", "lat") if name in table]
-        self.points = table[self.axes].to_numpy()
-        self.lower = reference.factor(reference.lower_covariance(self.points, "lon" in table, parameters))
+        self.points = self.locate(table)
+        self.lower = reference.factor(self.matrix())
         if self.lower is None:
             raise np.linalg.LinAlgError("the matrix is singular in double")
         self.basis, self.triangle = np.linalg.qr(self.whiten(self.terms(table)))
@@ -29,6 +29,12 @@ class Kriging:
         self.residual = white - self.basis @ self.along
         self.entry_error = 2e-14 * (parameters["variance"] + parameters["nugget"])
         self.solution = self.whiten(self.residual, "T")
+
+    def locate(self, table):
+        return table[self.axes].to_numpy()
+
+    def matrix(self):
+        return reference.lower_covariance(self.points, self.axes[0] == "lon", self.parameters)
 
     def whiten(self, columns, trans="N"):
         return solve_triangular(self.lower, columns, lower=True, trans=trans, check_finite=False)
@@ -44,7 +50,7 @@ class Kriging:
 
     def parts(self, new):
         """The whitened covariances with the data, and the whitened gaps in the terms of the mean."""
-        white = self.whiten(self.covariance(self.points, new[self.axes].to_numpy()))
+        white = self.whiten(self.covariance(self.points, self.locate(new)))
         return white, np.linalg.solve(self.triangle.T, self.terms(new).T) - self.basis.T @ white
 
     def predict(self, new):
@@ -56,7 +62,7 @@ class Kriging:
         return mean, variance, *self.own_errors(weights)
 
     def conditional_covariance(self, new):
-        (white, gaps), points = self.parts(new), new[self.axes].to_numpy()
+        (white, gaps), points = self.parts(new), self.locate(new)
         return self.covariance(points, points) - white.T @ white + gaps.T @ gaps
 
     def leave_one_out(self):

@@ -1,0 +1,75 @@
+"""One case: a problem and a question, which is put once plainly and twice with changes that must not matter."""
+
+import time
+import traceback
+from dataclasses import dataclass, field
+
+import dense_models
+import numpy as np
+
+from . import problem as problems
+from .doors import Refusal
+from .problem import pick, within
+from .questions import QUESTIONS
+from .wording import CHANGES, Wording
+
+DOORS = "shell", "shell", "python", "r"
+CHANGED_WORDINGS = 2
+
+
+@dataclass
+class Outcome:
+    """`counts` names each feature, door and change that an answer was checked for."""
+
+    title: str
+    faults: list[str] = field(default_factory=list)
+    counts: list[str] = field(default_factory=list)
+    seconds: float = 0
+
+
+def draw_rows(rng, question):
+    """Draws are exact up to 2,000 sites, and the default method changes at 6,000."""
+    if rng.random() >= question.LARGE_SHARE:
+        return round(within(rng, 60, question.MOST_ROWS))
+    return int(rng.integers(6100, 6500) if rng.random() < 0.1 else rng.integers(2100, 3200))
+
+
+def is_rightly_refused(problem, refusal):
+    """An anisotropy on the sphere needs a centre, and data that go all round it have none."""
+    if problem.surface.name != "globe" or "anisotropic" not in problem.features or "centre" not in str(refusal):
+        return False
+    return np.linalg.norm(dense_models.unit_vector(problem.data.lon, problem.data.lat).mean(axis=1)) < 0.5
+
+
+def run(seed, index, doors):
+    """All that is drawn follows from `seed` and `index`. `doors` has an open door for each name."""
+    start, rng, name = time.monotonic(), np.random.default_rng([seed, index]), list(QUESTIONS)[index % len(QUESTIONS)]
+    problem = problems.draw(rng, draw_rows(rng, QUESTIONS[name]))
+    question, outcome, plain = QUESTIONS[name](rng, problem), Outcome(f"{seed}:{index} {name}: {problem}"), None
+    for nth in range(1 + CHANGED_WORDINGS):
+        changes = [change for change in CHANGES if nth and rng.random() < 0.5 and (question.new is not None or change not in ("near", "far"))]
+        wording, door = Wording(rng, problem, question.new, changes), pick(rng, *DOORS)
+        how = {
+            "method": pick(rng, None, "cholesky", "multiscale", "multiscale"),
+            "precision": "double" if rng.random() < 0.1 else "mixed",
+            "by_saved_fit": bool(rng.random() < 0.25),
+            "seed": int(rng.integers(1, 2**31)),
+        }
+        call = wording.call(how | question.options)
+        try:
+            answer = wording.restore(doors[door].ask(call), question.solution.basis.shape[1])
+            faults = [*question.check(answer), *(question.compare(plain, answer) if plain else ())]
+            plain = answer if nth == 0 else plain
+            outcome.counts += ["answers", name, door, how["method"] or "default method", problem.pattern, problem.surface.name]
+            outcome.counts += problem.features + changes + ["reml"] * problem.reml + ["covariates"] * bool(problem.covariates)
+            outcome.counts += [f"{name} with a warning"] * bool(answer["warnings"])
+        except Refusal as refusal:
+            faults = [] if is_rightly_refused(problem, refusal) else [f"refused: {' '.join(str(refusal).split())[:400]}"]
+            outcome.counts.append("refusals")
+        except Exception:  # A client's crash is a finding too, and must not end the search.
+            faults = ["crashed: " + " ".join(traceback.format_exc(-2).split())]
+        outcome.faults += [f"[{', '.join([door, *changes])}] {fault}" for fault in faults]
+        if faults:
+            outcome.faults.append(f"    asked with {({key: value for key, value in call.options.items() if value})}, of columns {list(call.data)}")
+    outcome.seconds = time.monotonic() - start
+    return outcome

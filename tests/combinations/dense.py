@@ -1,0 +1,89 @@
+"""Joins the suite's dense references: the covariances of `dense_models`, the kriging of `maps`, and `dense_gradient`."""
+
+import functools
+
+import dense_gradient
+import dense_models
+import exact
+import maps
+import numpy as np
+import reference
+from scipy.interpolate import CubicSpline
+
+# The logarithms of distance over range, between which the correlation is tabulated.
+KNOTS = np.linspace(-40, 7, 100_000)
+ROWS_AT_ONCE = 128
+
+
+@functools.lru_cache(8)
+def spline(smoothness):
+    return CubicSpline(KNOTS, exact.correlation(np.exp(KNOTS.astype(np.longdouble)), smoothness).astype(float))
+
+
+def correlation(x, smoothness):
+    """The exact correlation is too slow for millions of pairs. Its spline is good to a few roundings of a double."""
+    with np.errstate(divide="ignore"):
+        return np.where(x == 0, 1, spline(smoothness)(np.log(x.astype(float)).clip(KNOTS[0], KNOTS[-1])))
+
+
+def between(problem, parameters, a, b):
+    parts = (a[start : start + ROWS_AT_ONCE] for start in range(0, len(a), ROWS_AT_ONCE))
+    return np.vstack([dense_models.between(part, b, parameters, problem.data, correlation).astype(float) for part in parts])
+
+
+def matrix(problem, parameters):
+    """Of the measurements."""
+    data, sigma = problem.data, np.zeros((len(problem.data),) * 2)
+    for start in range(0, len(data), ROWS_AT_ONCE):
+        end = start + ROWS_AT_ONCE
+        sigma[start:end, :end] = between(problem, parameters, data[start:end], data[:end])
+        sigma[:start, start:end] = sigma[start:end, :start].T
+    sigma[np.diag_indices_from(sigma)] += parameters["nugget"] + np.asarray(data.get("noise", 0))
+    return sigma
+
+
+def design(problem, table):
+    """With an intercept the covariates are centred, which changes no result and spares the reference some rounding."""
+    columns = [np.ones(len(table))] * problem.intercept
+    for name in problem.covariates:
+        centred = table[name] - problem.intercept * problem.data[name].iloc[0]
+        columns += [table.soil == 1, table.soil == 2] if name == "soil" else [centred]
+    return np.column_stack(columns).astype(float) if columns else np.zeros((len(table), 0))
+
+
+class Solution(maps.Kriging):
+    """Given the rows that are `kept`, or all of them. The model is always that of the whole dataset."""
+
+    def __init__(self, problem, parameters=None, kept=slice(None), sigma=None):
+        self.problem, self.model = problem, parameters or problem.parameters
+        self.sigma = (matrix(problem, self.model) if sigma is None else sigma)[kept][:, kept]
+        sill = self.model["variance"] + self.model.get("variance2", 0)
+        super().__init__(problem.data[kept], {"variance": sill, "nugget": self.sigma.max() - sill})
+
+    def locate(self, table):
+        return table
+
+    def matrix(self):
+        return self.sigma.copy()
+
+    def covariance(self, a, b):
+        return between(self.problem, self.model, a, b)
+
+    def terms(self, table):
+        return design(self.problem, table)
+
+    def loglik(self):
+        """And what rounding may have done to it."""
+        n, p = self.basis.shape
+        value = reference.from_factor(self.lower, self.lower @ self.residual)
+        if self.problem.reml:
+            plain = np.linalg.qr(self.terms(self.points), mode="r")
+            value += p / 2 * np.log(2 * np.pi) - np.log(abs(self.triangle.diagonal() / plain.diagonal())).sum()
+        of_values = 1e-14 * np.linalg.norm(self.values) * np.linalg.norm(self.solution)
+        return value, self.entry_error * (self.solution @ self.solution + (self.lower.diagonal() ** -2).sum()) + of_values + 1e-14 * n
+
+    def score(self):
+        """The gradient and the information, in the order of the parameters."""
+        derivatives, terms = dense_models.derivatives(self.points, self.model), self.terms(self.points)
+        forms, traces, information = dense_gradient.parts_of(self.matrix(), derivatives, self.values, terms if terms.size else None, self.problem.reml)
+        return (forms - traces) / 2, information

@@ -1,0 +1,105 @@
+"""A model and its data, drawn at random. The columns have the names that `dense_models` reads."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import pandas as pd
+
+from . import dense, layouts
+
+EXTENSIONS = "nested", "anisotropic", "spacetime"
+DAYS = 12
+
+
+def shortened(numbers, bits=36):
+    """Rounded to so few bits that a change of units is exact."""
+    fraction, exponent = np.frexp(numbers)
+    return np.ldexp(np.round(np.ldexp(fraction, bits)), exponent - bits)
+
+
+def pick(rng, *choices):
+    return choices[rng.integers(len(choices))]
+
+
+def within(rng, least, most):
+    return float(least * (most / least) ** rng.random())
+
+
+@dataclass
+class Problem:
+    """Beside the coordinates, `data` has `value`, a covariate `height`, a factor `soil` and a label `station`.
+
+    If the model needs them, it has `time`, `noise` and the replicate `day` too.
+    """
+
+    pattern: str
+    surface: layouts.Surface
+    features: list[str]
+    parameters: dict[str, float]
+    intercept: bool
+    covariates: list[str]
+    reml: bool
+    data: pd.DataFrame
+
+    def __str__(self):
+        mean = "+".join(["1"] * self.intercept + self.covariates) or "0"
+        model = ",".join(self.features) or "plain"
+        return f"{model}, mean {mean}{' by REML' * self.reml}, {len(self.data)} rows, {self.pattern} on a {self.surface.name}"
+
+    @property
+    def covariance(self):
+        return ",".join(name for name in EXTENSIONS if name in self.features) or "matern"
+
+    def sites_at(self, rng, unit):
+        """New sites at these points of the unit cube. Their other columns are those of random rows of the data."""
+        table = self.data.iloc[rng.integers(len(self.data), size=len(unit))].reset_index(drop=True)
+        table[self.surface.axes] = shortened(self.surface.lay(unit))
+        return table
+
+    def new_sites(self, rng, count):
+        """All over the box, and one in ten at a row of the data."""
+        repeated = self.data.iloc[rng.integers(len(self.data), size=count // 10)]
+        return pd.concat([self.sites_at(rng, rng.random((count - len(repeated), 3))), repeated], ignore_index=True)
+
+
+def draw(rng, rows):
+    pattern, surface = pick(rng, *layouts.PATTERNS), layouts.Surface(rng, pick(rng, *layouts.SURFACES))
+    data = shortened(surface.lay(pattern(rng, rows)))
+    n, size = len(data), within(rng, 1e-3, 1e3)
+    features = [name for name in ("noise", "replicate", *EXTENSIONS) if rng.random() < 0.4]
+    parameters = draw_parameters(rng, features, size, surface.width)
+    data["station"] = data.groupby(surface.axes, sort=False).ngroup() % max(12, n // 5)
+    data["height"], data["soil"] = shortened(rng.normal(pick(rng, 0, 900), 50, n)), rng.permutation(n) % 3
+    if "spacetime" in features:
+        data["time"] = pick(rng, 0, 19_000) + np.round(DAYS * rng.random(n) * (steps := pick(rng, 1, 1024))) / steps
+    if "noise" in features:
+        data["noise"] = shortened(np.sqrt(size * 10 ** rng.uniform(-3, 1, n)), 16) ** 2
+    if "replicate" in features:
+        data["day"] = rng.permutation(n) % rng.integers(2, 6)
+    is_regular = pattern is layouts.grid and max(parameters["smoothness"], parameters.get("smoothness2", 0)) < 1
+    if ("noise" in features or is_regular) and rng.random() < 0.3:
+        parameters["nugget"] = 0.0
+
+    intercept = bool(rng.random() < 0.75)
+    candidates = ["height", surface.axes[1]] + ["soil"] * intercept + ["time"] * ("time" in data)
+    covariates = [name for name in candidates if rng.random() < 0.25]
+    reml = bool((intercept or covariates) and rng.random() < 0.4)
+    problem = Problem(pattern.__name__, surface, features, parameters, intercept, covariates, reml, data)
+    design = dense.design(problem, data)
+    trend = design / abs(design).max(axis=0) @ rng.normal(0, pick(rng, 1, 30) * np.sqrt(size), design.shape[1])
+    data["value"] = shortened(trend + np.linalg.cholesky(dense.matrix(problem, parameters)) @ rng.standard_normal(n))
+    return problem
+
+
+def draw_parameters(rng, features, size, width):
+    def smoothness():
+        return pick(rng, 0.5, 1.5, 2.5, within(rng, 0.3, 3), within(rng, 0.3, 3))
+
+    p = {"variance": size, "range": width * within(rng, 0.005, 0.3), "smoothness": smoothness(), "nugget": size * within(rng, 1e-3, 2)}
+    if "nested" in features:
+        p |= {"variance2": size * within(rng, 0.1, 10), "range2": p["range"] * within(rng, 2, 20), "smoothness2": smoothness()}
+    if "anisotropic" in features:
+        p |= {"ratio": within(rng, 0.1, 0.9), "angle": pick(rng, 0, 90, *rng.uniform(-180, 180, 4))}
+    if "spacetime" in features:
+        p["time_range"] = DAYS * within(rng, 0.05, 5)
+    return {name: float(shortened(value, 24)) for name, value in p.items()}

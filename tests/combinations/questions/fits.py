@@ -1,0 +1,72 @@
+"""A fit of a few parameters, with a likelihood-ratio test."""
+
+from scipy import stats
+
+from .. import dense
+from ..problem import pick
+from .question import Question, beyond
+
+# A search ends when it expects to gain less than 0.002. A step of STEP in one parameter may gain this much.
+GAIN, STEP = 0.02, 0.03
+
+
+class RatioTest(Question):
+    LARGE_SHARE, MOST_ROWS = 0, 300
+
+    def __init__(self, rng, problem):
+        super().__init__(problem)
+        truth = problem.parameters
+        hypotheses = [{name: truth[name]} for name in ("range", "smoothness", "time_range") if name in truth]
+        hypotheses += [{"range": truth["range"], "smoothness": truth["smoothness"]}]
+        hypotheses += [{"ratio": 1.0}] * 3 * ("ratio" in truth) + [{"nugget": 0.0}] * 2 * ("noise" in problem.data)
+        self.hypothesis = pick(rng, *hypotheses)
+        self.free = {"variance", *self.hypothesis, *(name for name in ("range", "nugget") if rng.random() < 0.5)}
+        self.free |= {"angle"} if "ratio" in self.free and rng.random() < 0.7 else set()
+        self.fixed = {name: value for name, value in truth.items() if name not in self.free}
+        self.options = {"verb": "fit", "fixed": self.fixed, "test": self.hypothesis, "by_saved_fit": False}
+
+    def p_value(self, statistic):
+        if "ratio" in self.hypothesis and "angle" in self.free:
+            # The ratio and the angle are polar coordinates of a plane, and isotropy is a point inside it.
+            return stats.chi2.sf(statistic, 2)
+        is_on_bound = bool({"ratio", "nugget"} & set(self.hypothesis))
+        return stats.chi2.sf(statistic, len(self.hypothesis)) / (2 if is_on_bound and statistic > 0 else 1)
+
+    def loglik(self, parameters):
+        return dense.Solution(self.problem, parameters).loglik()
+
+    def check_peak(self, parameters, free, loglik):
+        for name in sorted(free):
+            for step in -STEP, STEP:
+                moved = parameters[name] + 30 * step if name == "angle" else parameters[name] * (1 + step)
+                if moved <= {"ratio": 1, "smoothness": 10}.get(name, moved):
+                    yield from beyond(f"a step in {name} gains", self.loglik(parameters | {name: moved})[0] - loglik, GAIN)
+
+    def check_held(self, parameters, held):
+        for name, value in held.items():
+            gap = (parameters[name] - value + 90) % 180 - 90 if name == "angle" else parameters[name] - value
+            yield from beyond(f"{name} was not held", abs(gap), 1e-12 * (180 if name == "angle" else value))
+
+    def check(self, answer):
+        (loglik, own_error), is_clean = self.loglik(answer["parameters"]), answer["converged"] and not answer["warnings"]
+        # The promise is relative to the log-likelihood in the user's units, which is at most about 30 for each row.
+        allowed = 1e-8 * 30 * len(self.problem.data) + own_error
+        yield from beyond("the fit's log-likelihood is off", abs(answer["loglik"] - loglik), allowed)
+        yield from self.check_held(answer["parameters"], self.fixed)
+        if is_clean:
+            yield from self.check_peak(answer["parameters"], self.free, loglik)
+        if "statistic" not in answer:
+            yield from ["there is no test, and no warning"] * is_clean
+            return
+        null, null_error = self.loglik(answer["null_parameters"])
+        yield from self.check_held(answer["null_parameters"], self.fixed | self.hypothesis)
+        yield from beyond("the statistic is off", abs(answer["statistic"] - max(2 * (loglik - null), 0)), 4 * allowed + 2 * null_error)
+        if is_clean:
+            yield from beyond("the hypothesis fits better than the fit", null - loglik, GAIN)
+            yield from self.check_peak(answer["null_parameters"], self.free - set(self.hypothesis), null)
+            yield from beyond("the p-value is off", abs(answer["p_value"] - self.p_value(answer["statistic"])), 1e-6)
+
+    def compare(self, one, other):
+        if all(it["converged"] and not it["warnings"] for it in (one, other)):
+            yield from beyond("the maximum changed", abs(one["loglik"] - other["loglik"]), 5 * GAIN)
+            yield from beyond("the statistic changed", abs(one["statistic"] - other["statistic"]), 10 * GAIN)

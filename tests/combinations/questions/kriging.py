@@ -1,0 +1,43 @@
+"""Means and variances at new sites."""
+
+import numpy as np
+
+from ..problem import pick
+from .question import Question, beyond
+
+# What docs/maps.md promises at each site, unless the answer warns: of the variance, and of the standard error for a mean.
+VARIANCE_SHARE, MEAN_SHARE = 0.01, 0.01
+# Without a nugget a variance can be zero. No share of less than this part of the field's variance is asked for.
+LEAST_VARIANCE = 1e-6
+
+
+def check_sites(answer, expected, sill):
+    """`expected` has the means, the variances, and the reference's own error in each."""
+    mean, variance, of_mean, of_variance = expected
+    off, excess = abs(answer["mean"] - mean), abs(answer["variance"] - variance)
+    if "mean_bound" in answer:
+        yield from beyond("a mean is beyond its bound", off, answer["mean_bound"] + of_mean)
+        yield from beyond("a variance is beyond its bound", excess, answer["variance_bound"] + of_variance)
+    scale = np.maximum(variance, LEAST_VARIANCE * sill)
+    yield from beyond("a mean is off", off, MEAN_SHARE * np.sqrt(scale) + of_mean)
+    yield from beyond("a variance is too small", variance - answer["variance"], VARIANCE_SHARE * scale + of_variance)
+    if not answer["warnings"]:
+        yield from beyond("a variance is too large, with no warning", answer["variance"] - variance, VARIANCE_SHARE * scale + of_variance)
+
+
+class Map(Question):
+    options = {"verb": "predict", "draws": 0}
+
+    def __init__(self, rng, problem, count=None):
+        super().__init__(problem)
+        # More than 4,096 sites travel as a dataset, and take another route.
+        self.new = problem.new_sites(rng, count or pick(rng, 1, 20, 20, 300, 300, 4500))
+        self.expected = self.solution.predict(self.new)
+
+    def check(self, answer):
+        yield from check_sites(answer, self.expected, self.solution.parameters["variance"])
+
+    def compare(self, one, other):
+        for part in "mean", "variance":
+            allowed = one[f"{part}_bound"] + other[f"{part}_bound"] + 1e-15 * abs(one[part])
+            yield from beyond(f"a {part} changed", abs(one[part] - other[part]), allowed)
