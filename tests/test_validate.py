@@ -47,6 +47,12 @@ def test_leave_one_out_scores_and_finds_a_bad_sensor(tmp_path):
     assert len(Image.open(tmp_path / "sheet.png").getcolors(1 << 20)) > 100
 
 
+def test_a_third_coordinate_is_told_from_the_residual(tmp_path):
+    table = draw(100).assign(z=np.linspace(0, 1, 100))
+    printed("validate", saved(table, tmp_path / "data.csv"), *MODEL, "--out", tmp_path / "out.csv")
+    assert list(pd.read_csv(tmp_path / "out.csv")) == ["row", "x", "y", "(z)", "value", "mean", "variance", "z"]
+
+
 @pytest.mark.parametrize("scheme", [["--folds", 3], ["--group", "station", "--folds", 4], ["--blocks", 0.5]])
 def test_folds_are_predicted_from_the_rest(tmp_path, scheme):
     table = draw(300).assign(station=[f"s{row % 17}" for row in range(300)])

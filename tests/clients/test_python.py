@@ -106,6 +106,12 @@ def dense(sites):
     return POINT.variance * np.exp(-np.linalg.norm(points[:, None] - points, axis=2) / POINT.range)
 
 
+def test_a_third_coordinate_is_told_from_the_residual(survey, connection):
+    found = cholla.Model(survey.assign(z=survey["slope"]), cluster=connection).validate(POINT)
+    assert found.rows["(z)"].equals(survey["slope"].rename("(z)"))
+    assert found.scores()["mean_squared_z"] == pytest.approx(np.mean(found.rows["z"] ** 2))
+
+
 def test_validation_matches_the_dense_solution(survey, connection):
     model = cholla.Model(survey, intercept=False, cluster=connection)
     inverse = np.linalg.inv(dense(survey) + POINT.nugget * np.eye(len(survey)))

@@ -34,8 +34,12 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
   residual <- ifelse(is.finite(found$variance), model$columns$value - found$mean, NA)
   deviation <- sqrt(found$variance)
   z <- residual / deviation
-  rows <- data.frame(model$sites, value = response_of(fit), mean = response_of(fit) - residual, variance = found$variance, z, check.names = FALSE)
+  rows <- data.frame(value = response_of(fit), mean = response_of(fit) - residual, variance = found$variance, z)
   rows$fold <- fold
+  # A third coordinate is usually called z too.
+  axes <- colnames(model$sites)
+  sites <- `colnames<-`(model$sites, ifelse(axes %in% names(rows), paste0("(", axes, ")"), axes))
+  rows <- data.frame(sites, rows, check.names = FALSE)
   scores <- colMeans(na.rm = TRUE, cbind(
     rmse = residual^2, mae = abs(residual),
     crps = deviation * (z * (2 * stats::pnorm(z) - 1) + 2 * stats::dnorm(z) - 1 / sqrt(pi)),

@@ -409,6 +409,7 @@ class Model:
         rows = hold_out(
             self._placement, request, self._data.table(), deal(sites, folds, groups, blocks, seed), progress
         )
+        sites = sites.rename(columns={name: f"({name})" for name in rows.columns})
         return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic)
 
     def grid(self, size: int | tuple[int, int] = 100, bounds: Sequence[float] | None = None) -> pd.DataFrame:

@@ -27,6 +27,7 @@ class Validation:
     Attributes:
         rows: The coordinates, `value`, `mean`, the `variance` of the measurement, the standardized residual `z`, and
             perhaps the `fold`. A row that alone determines a coefficient has no mean, and is not scored.
+            A coordinate with one of those names is put in brackets, as in `(z)`.
     """
 
     rows: pd.DataFrame = field(repr=False)

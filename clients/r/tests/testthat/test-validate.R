@@ -5,6 +5,13 @@ fit <- cholla(value ~ 0, survey, fixed = point[-1], cluster = cluster)
 covariance <- function(sites) fit$parameters[["variance"]] * exp(-as.matrix(dist(sites)) / 0.2)
 sigma <- unname(covariance(survey[1:2])) + diag(0.2, 600)
 
+test_that("a third coordinate is told from the residual", {
+  solid <- cholla(value ~ 0, transform(survey, z = x * y), ~ x + y + z, fixed = point, cluster = cluster)
+  rows <- cholla_validate(solid)$rows
+  expect_equal(rows[["(z)"]], survey$x * survey$y)
+  expect_equal(rows$z, (rows$value - rows$mean) / sqrt(rows$variance))
+})
+
 test_that("leave-one-out and folds match the dense solution", {
   inverse <- solve(sigma)
   residual <- c(inverse %*% survey$value) / diag(inverse)

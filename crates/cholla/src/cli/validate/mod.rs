@@ -268,9 +268,12 @@ fn write_csv(
     folds: Option<&Folds>,
 ) -> io::Result<()> {
     let mut file = csv::Writer::from_writer(file);
-    let (axes, fold) = (data.axis_names(), folds.map(|_| "fold"));
-    let names = axes.iter().map(String::as_str).chain(["value", "mean", "variance", "z"]);
-    file.write_record(["row"].into_iter().chain(names).chain(fold))?;
+    let results = Vec::from_iter(["value", "mean", "variance", "z"].into_iter().chain(folds.map(|_| "fold")));
+    // A coordinate that shares a name with another column, as a third one usually does with `z`, gets brackets.
+    let distinct =
+        |name: String| if name == "row" || results.contains(&&*name) { format!("({name})") } else { name };
+    let axes = Vec::from_iter(data.axis_names().into_iter().map(distinct));
+    file.write_record(["row"].into_iter().chain(axes.iter().map(String::as_str)).chain(results))?;
     for (index, held) in rows.iter().enumerate() {
         let site = Vec::from_iter(coordinates.iter().map(|axis| axis[index]));
         let (mean, z) = (held.is_scored().then_some(held.mean), held.is_scored().then(|| held.z()));
