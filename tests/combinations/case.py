@@ -35,10 +35,10 @@ def draw_rows(rng, question):
 
 
 def is_rightly_refused(problem, refusal):
-    """An anisotropy on the sphere needs a centre, and data that go all round it have none."""
-    if problem.surface.name != "globe" or "anisotropic" not in problem.features or "centre" not in str(refusal):
+    """An anisotropy on the sphere needs a centre, and data that surround it evenly have none."""
+    if not problem.surface.geographic or "anisotropic" not in problem.features or "centre" not in str(refusal):
         return False
-    return np.linalg.norm(dense_models.unit_vector(problem.data.lon, problem.data.lat).mean(axis=1)) < 0.5
+    return np.linalg.norm(dense_models.unit_vector(problem.data.lon, problem.data.lat).mean(axis=1)) < 1e-5
 
 
 def run(seed, index, doors):
@@ -52,6 +52,7 @@ def run(seed, index, doors):
         how = {
             "method": pick(rng, None, "cholesky", "multiscale", "multiscale"),
             "precision": "double" if rng.random() < 0.1 else "mixed",
+            "product": pick(rng, None, None, "far_field", "every_entry"),
             "by_saved_fit": bool(rng.random() < 0.25),
             "seed": int(rng.integers(1, 2**31)),
         }

@@ -126,6 +126,7 @@ class Wording:
             "parameters": problem.parameters,
             "group": names.get(asked.get("group")),
             "blocks": asked.get("blocks") and asked["blocks"] * self.length,
+            "limit": asked.get("limit", 0) * self.value,
         }
         for key in {"parameters", "fixed", "test"} & set(options):
             options[key] = {name: value * self.unit_of(name) for name, value in options[key].items()}
@@ -134,16 +135,16 @@ class Wording:
     def restore(self, answer, terms):
         """A door's answer in the problem's units and order, without the added sites. The mean has so many `terms`."""
         answer, counted = dict(answer), len(self.problem.data) - self.problem.reml * terms
-        for key in {"loglik", "null_loglik"} & set(answer):
-            answer[key] += counted * np.log(self.value)
+        if "loglik" in answer:
+            answer["loglik"] += counted * np.log(self.value)
         for key, power in ("parameters", -1), ("null_parameters", -1), ("gradient", 1):
             if key in answer:
                 answer[key] = {name: value * float(self.unit_of(name)) ** power for name, value in answer[key].items()}
-        powers = dict.fromkeys(["mean", "mean_bound", "draws", "region_means", "region_errors", "rmse"], 1)
+        powers = dict.fromkeys(["mean", "mean_bound", "upper", "draws", "region_means", "region_errors", "rmse"], 1)
         for key, power in (powers | {"variance": 2, "variance_bound": 2}).items():
             if key in answer:
                 answer[key] = np.asarray(answer[key], float) / float(self.value) ** power
         rows = np.argsort(self.order) if self.new is None else np.argsort(self.new_order)[: self.new_count]
-        for key in {"mean", "variance", "draws", "fold"} & set(answer):
+        for key in {"mean", "variance", "upper", "exceedance", "draws", "fold"} & set(answer):
             answer[key] = np.asarray(answer[key])[rows]
         return answer

@@ -1,7 +1,7 @@
 """The three ways to ask Cholla. Each door takes a `wording.Call`, and gives a dictionary with the same keys.
 
     likelihood, gradient   loglik, loglik_bound (absolute), gradient, gradient_bound
-    map, draws             mean, variance, mean_bound, variance_bound, draws, region_means, region_errors
+    map, draws             mean, variance, mean_bound, variance_bound, upper, exceedance, draws, region_means, region_errors
     folds                  mean, variance, fold, rmse, mean_squared_z, columns; the bounds if the door tells them
     test                   parameters, loglik, null_parameters, statistic, degrees_of_freedom, p_value, converged
 

@@ -19,7 +19,7 @@ model <- list(
   reformulate(c(if (o$intercept) "1" else "0", quoted(c(o$covariates, o$factors))), as.name(o$value)), data,
   coords = if (o$states_axes || length(o$coordinates) == 3) one_sided(o$coordinates), geographic = if (o$states_axes) o$geographic,
   time = one_sided(o$time), noise = one_sided(o[["noise"]], if (o$noise_is_sd) "^2" else ""), replicate = one_sided(o$replicate),
-  covariance = o$covariance, reml = o$reml, method = o$method, precision = o$precision
+  covariance = o$covariance, reml = o$reml, method = o$method, precision = o$precision, product = o$product
 )
 
 # R predicts and validates only from a fit, so that fit holds every parameter fixed.
@@ -35,9 +35,10 @@ verbs <- list(
   },
   predict = function() {
     new <- users_table("new.csv")
-    found <- predict(given(), new, nsim = o$draws, precision = o$precision)
+    found <- predict(given(), new, "prediction", o$level, nsim = o$draws, limit = o$limit, precision = o$precision)
     bounds <- attr(found, "error_bound")
     answer <- list(mean = I(found$mean), variance = I(found$variance), mean_bound = bounds[["mean"]], variance_bound = bounds[["variance"]])
+    answer <- c(answer, list(upper = I(found$upr), exceedance = I(found$exceedance)))
     if (!o$draws) return(answer)
     writeBin(unlist(found[paste0("draw", seq_len(o$draws))], use.names = FALSE), "draws.bin")
     regions <- cholla_regions(found, new$region, new$weight)

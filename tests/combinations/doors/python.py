@@ -34,7 +34,7 @@ class Python:
         return answer | {"warnings": [str(it.message) for it in caught if "missing values" not in str(it.message)]}
 
     def model(self, data, o):
-        same = "time", "noise", "replicate", "covariance", "intercept", "reml", "drop_missing", "method", "precision"
+        same = "time", "noise", "replicate", "covariance", "intercept", "reml", "drop_missing", "method", "precision", "product"
         axes = {name: o[name] for name in ("coordinates", "geographic") if o["states_axes"]}
         options = {name: o[name] for name in same} | axes | {"covariates": o["covariates"] + o["factors"]}
         model = self.cholla.Model(users_table(data, o), o["value"], **options, cluster=self.connection)
@@ -51,6 +51,7 @@ class Python:
     def predict(self, model, call, o):
         found = model.predict(o["parameters"], users_table(call.new, o), draws=o["draws"], seed=o["seed"], precision=o["precision"], progress=False)
         answer = {"mean": found.mean, "variance": found.variance, "mean_bound": found.mean_error_bound, "variance_bound": found.variance_error_bound}
+        answer["exceedance"] = found.exceedance(o["limit"])
         if o["draws"]:
             regions = found.regions(call.new["region"], call.new["weight"])
             answer |= {"draws": found.draws, "region_means": regions["mean"], "region_errors": regions["standard_error"]}

@@ -35,7 +35,8 @@ class Shell:
         self.folder, self.environment = folder, {"CHOLLA_SERVER": ",".join(cluster.urls), "CHOLLA_TOKEN": cluster.token}
 
     def run(self, command, o, *flags):
-        words = [command, self.folder / "data.csv", *flags, *stated({"method": o["method"], "precision": o["precision"]}), "--json"]
+        product = command in ("loglik", "fit") and o["product"] and o["product"].replace("_", "-")
+        words = [command, self.folder / "data.csv", *flags, *stated({"method": o["method"], "precision": o["precision"], "product": product}), "--json"]
         (self.folder / "command.txt").write_text(repr(list(map(str, words))))
         done = cholla(*words, env=self.environment)
         if done.returncode:
@@ -67,9 +68,10 @@ class Shell:
 
     def predict(self, o):
         flags = stated({"draws": o["draws"], "seed": o["seed"], "regions": "region", "weights": "weight"}) if o["draws"] else []
+        flags += ["--interval=measurement", f"--level={o['level']}", f"--limit={o['limit']!r}"]
         found = self.run("predict", o, *self.given(o), f"--at={self.folder / 'new.csv'}", f"--out={self.folder / 'out.csv'}", *flags)
         rows = pd.read_csv(self.folder / "out.csv", float_precision="round_trip")
-        answer = {"mean": rows["mean"], "variance": rows["variance"]}
+        answer = {name: rows[name] for name in ("mean", "variance", "upper", "exceedance")}
         if o["draws"]:
             regions = pd.DataFrame(found["regions"]).astype({"name": float}).sort_values("name")
             answer |= {"draws": rows.filter(regex=r"^draw\d+$"), "region_means": regions["mean"], "region_errors": regions["standard_error"]}

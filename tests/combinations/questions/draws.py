@@ -19,7 +19,7 @@ class Draws(Map):
 
     def __init__(self, rng, problem):
         super().__init__(rng, problem, pick(rng, 40, 150, 400))
-        self.options, count = {"verb": "predict", "draws": pick(rng, 1000, 2000)}, len(self.new)
+        self.options["draws"], count = pick(rng, 1000, 2000), len(self.new)
         strips = self.new[problem.surface.axes[0]].rank(method="first").to_numpy(int) - 1
         self.new = self.new.assign(region=strips * REGIONS // count, weight=rng.uniform(0.5, 2, count))
         self.covariance = self.solution.conditional_covariance(self.new)

@@ -19,6 +19,7 @@ class RatioTest(Question):
         hypotheses = [{name: truth[name]} for name in ("range", "smoothness", "time_range") if name in truth]
         hypotheses += [{"range": truth["range"], "smoothness": truth["smoothness"]}]
         hypotheses += [{"ratio": 1.0}] * 3 * ("ratio" in truth) + [{"nugget": 0.0}] * 2 * ("noise" in problem.data)
+        hypotheses += [{"variance2": 0.0}] * 2 * ("variance2" in truth)
         self.hypothesis = pick(rng, *hypotheses)
         self.free = {"variance", *self.hypothesis, *(name for name in ("range", "nugget") if rng.random() < 0.5)}
         self.free |= {"angle"} if "ratio" in self.free and rng.random() < 0.7 else set()
@@ -29,7 +30,7 @@ class RatioTest(Question):
         if "ratio" in self.hypothesis and "angle" in self.free:
             # The ratio and the angle are polar coordinates of a plane, and isotropy is a point inside it.
             return stats.chi2.sf(statistic, 2)
-        is_on_bound = bool({"ratio", "nugget"} & set(self.hypothesis))
+        is_on_bound = bool({"ratio", "nugget", "variance2"} & set(self.hypothesis))
         return stats.chi2.sf(statistic, len(self.hypothesis)) / (2 if is_on_bound and statistic > 0 else 1)
 
     def loglik(self, parameters):
@@ -45,7 +46,9 @@ class RatioTest(Question):
     def check_held(self, parameters, held):
         for name, value in held.items():
             gap = (parameters[name] - value + 90) % 180 - 90 if name == "angle" else parameters[name] - value
-            yield from beyond(f"{name} was not held", abs(gap), 1e-12 * (180 if name == "angle" else value))
+            # A field's variance must be positive, so a tiny one stands for zero.
+            allowed = {"angle": 1e-10, "variance2": 1e-12 * value or 1e-6 * self.problem.data["value"].var()}.get(name, 1e-12 * value)
+            yield from beyond(f"{name} was not held", abs(gap), allowed)
 
     def check(self, answer):
         (loglik, own_error), is_clean = self.loglik(answer["parameters"]), answer["converged"] and not answer["warnings"]

@@ -1,6 +1,7 @@
 """Means and variances at new sites."""
 
 import numpy as np
+from scipy import stats
 
 from ..problem import pick
 from .question import Question, beyond
@@ -26,16 +27,23 @@ def check_sites(answer, expected, sill):
 
 
 class Map(Question):
-    options = {"verb": "predict", "draws": 0}
-
     def __init__(self, rng, problem, count=None):
         super().__init__(problem)
         # More than 4,096 sites travel as a dataset, and take another route.
         self.new = problem.new_sites(rng, count or pick(rng, 1, 20, 20, 300, 300, 4500))
         self.expected = self.solution.predict(self.new)
+        self.options = {"verb": "predict", "draws": 0, "level": pick(rng, 0.5, 0.99), "limit": float(problem.data["value"].median())}
 
     def check(self, answer):
         yield from check_sites(answer, self.expected, self.solution.parameters["variance"])
+        mean, variance = answer["mean"], answer["variance"]
+        if "upper" in answer:
+            half = stats.norm.isf((1 - self.options["level"]) / 2) * np.sqrt(variance + self.problem.parameters["nugget"])
+            yield from beyond("an interval is off", abs(answer["upper"] - mean - half), 1e-8 * half + 1e-14 * abs(mean))
+        # Where the variance is zero, a rounding of the mean decides the chance.
+        is_clear = variance > LEAST_VARIANCE * self.solution.parameters["variance"]
+        chance = stats.norm.sf(self.options["limit"], mean[is_clear], np.sqrt(variance[is_clear]))
+        yield from beyond("a chance of exceeding is off", abs(answer["exceedance"][is_clear] - chance), 1e-7)
 
     def compare(self, one, other):
         for part in "mean", "variance":
