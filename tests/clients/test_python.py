@@ -106,6 +106,14 @@ def dense(sites):
     return POINT.variance * np.exp(-np.linalg.norm(points[:, None] - points, axis=2) / POINT.range)
 
 
+def test_covariates_may_have_the_names_that_the_client_gives_to_other_columns(survey, connection):
+    table, names = survey.assign(error=0.1, tilt=survey["x"]), {"height": "(noise)", "slope": "(x)", "tilt": "x"}
+    plain = cholla.Model(table, covariates=list(names), noise="error", cluster=connection)
+    renamed = table.drop(columns="tilt").rename(columns=names)
+    awkward = cholla.Model(renamed, covariates=list(names.values()), noise="error", cluster=connection)
+    assert awkward.loglik(POINT) == pytest.approx(plain.loglik(POINT), rel=2e-8)
+
+
 def test_a_third_coordinate_is_told_from_the_residual(survey, connection):
     found = cholla.Model(survey.assign(z=survey["slope"]), cluster=connection).validate(POINT)
     assert found.rows["(z)"].equals(survey["slope"].rename("(z)"))

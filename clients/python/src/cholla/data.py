@@ -8,7 +8,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from .errors import InvalidInput
-from .marks import Marks
+from .marks import SENT, Marks
 from .sites import EUCLIDEAN, GEOGRAPHIC, Axes
 from .sources import Source
 from .table import complete_rows, numeric, require
@@ -36,9 +36,14 @@ class Data:
 
     @property
     def sent_covariates(self) -> list[str]:
-        names = (str(name).strip() for name in self.covariates)
-        reserved = RESERVED if self.marks.time is None else RESERVED | {"time"}
-        return [f"({name})" if name.lower() in reserved else name for name in names]
+        """The cluster's names for the covariates. Brackets set one apart from any column that it would be taken for."""
+        taken, sent = RESERVED | {SENT[role] for role in self.marks.columns()}, []
+        for covariate in self.covariates:
+            name = str(covariate).strip()
+            while name.lower() in taken or name in sent:
+                name = f"({name})"
+            sent.append(name)
+        return sent
 
     def table(self) -> pd.DataFrame:
         """The cluster's columns."""
