@@ -25,12 +25,18 @@ def differences(a, b, name):
     return np.subtract.outer(a[name].to_numpy(LONG), b[name].to_numpy(LONG))
 
 
+def centre(data):
+    """In whole degrees, with halves away from zero. Sites that surround a pole evenly have it at longitude 0."""
+    x, y, z = unit_vector(data.lon, data.lat).mean(axis=1).astype(float)
+    degrees = np.degrees([np.arctan2(y, x) * (np.hypot(x, y) >= 1e-6), np.arctan2(z, np.hypot(x, y))]).round(6)
+    return np.trunc(degrees + np.copysign(0.5, degrees))
+
+
 def gaps(new, data, whole):
     """East, north and up, from each row of the data to each new one. On the sphere these are taken at the centre of `whole`."""
     if "lon" not in data:
         return [differences(new, data, axis) if axis in data else 0 for axis in "xyz"]
-    x, y, z = unit_vector(whole.lon, whole.lat).sum(axis=1)
-    lon, lat = np.round(np.degrees([float(np.arctan2(y, x)), float(np.arctan2(z, np.hypot(x, y)))]))
+    lon, lat = centre(whole)
     ends = [unit_vector(rows.lon, rows.lat) * EARTH_RADIUS_KM for rows in (new, data)]
     chords = ends[0][:, :, None] - ends[1][:, None, :]
     return [np.tensordot(axis, chords, 1) for axis in (unit_vector(lon + 90, 0), unit_vector(lon, lat + 90), unit_vector(lon, lat))]

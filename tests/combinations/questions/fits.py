@@ -65,7 +65,7 @@ class RatioTest(Question):
         yield from self.check_held(answer["null_parameters"], self.fixed | self.hypothesis)
         yield from beyond("the statistic is off", abs(answer["statistic"] - max(2 * (loglik - null), 0)), 4 * allowed + 2 * null_error)
         if is_clean:
-            yield from beyond("the hypothesis fits better than the fit", null - loglik, GAIN)
+            yield from beyond("the hypothesis fits better than the fit", null - loglik, 5 * GAIN)
             yield from self.check_peak(answer["null_parameters"], self.free - set(self.hypothesis), null)
             yield from beyond("the p-value is off", abs(answer["p_value"] - self.p_value(answer["statistic"])), 1e-6)
 

@@ -31,11 +31,12 @@ class Gradient(Likelihood):
     def __init__(self, rng, problem):
         super().__init__(rng, problem)
         self.gradient, information = self.solution.score()
-        # The data say next to nothing about some parameters, such as the range of sites that are all far apart. The floor
-        # treats such a parameter as known to a million times its size, so that its derivative is not held to its last bits.
+        # The data say next to nothing about some parameters, such as the range of sites that are all far apart. We cap each
+        # standard error at 10,000 times the parameter's size, since the reference cannot resolve a flatter likelihood.
         sizes = np.array([{"angle": 90, "nugget": problem.parameters["variance"]}.get(name, value) for name, value in problem.parameters.items()])
-        self.lengths = np.sqrt(information.diagonal() + (1e-6 / sizes) ** 2)
-        self.correlations = information / np.outer(self.lengths, self.lengths) + 1e-10 * np.eye(len(sizes))
+        information += np.diag((1e-4 / sizes) ** 2)
+        self.lengths = np.sqrt(information.diagonal())
+        self.correlations = information / np.outer(self.lengths, self.lengths)
 
     def slopes(self, answer):
         return np.array([answer["gradient"][name] for name in self.problem.parameters])
