@@ -1,6 +1,7 @@
 """The command line as a user or a script meets it."""
 
 import contextlib
+import gzip
 import itertools
 import json
 import os
@@ -100,6 +101,24 @@ def test_every_failure_is_one_json_object(data, tmp_path):
         error = refusal(*arguments)
         assert error["code"] == "invalid_input" and culprit in error["message"]
     assert refusal("status", "--server", "127.0.0.1:1", env={"CHOLLA_TOKEN": "x"})["code"] == "unavailable"
+
+
+def test_a_file_holds_what_its_name_says_or_is_refused_before_any_work(data, tmp_path):
+    # The data is not even read.
+    absent = tmp_path / "absent.csv"
+    for *arguments, name, ending in [
+        ("predict", absent, *POINT, "--grid", 3, "--out", "x.tif", ".csv"),
+        ("predict", absent, *POINT, "--grid", 3, "--map", "x.jpg", ".png"),
+        ("validate", absent, *POINT, "--out", "x.parquet", ".csv"),
+        ("validate", absent, *POINT, "--sheet", "x.pdf", ".png"),
+        ("simulate", "--sites", 10, "--output", "x.nc", ".csv"),
+        ("loglik", absent, *POINT, "--trace", "x.csv", ".json"),
+    ]:
+        assert f"end the name in {ending}" in refusal(*arguments, tmp_path / name)["message"]
+    assert not list(tmp_path.iterdir())
+    for name in "x.csv", "x.CSV.gz":
+        printed("predict", data, *POINT, "--grid", 3, "--threads", 1, "--out", tmp_path / name)
+    assert gzip.decompress((tmp_path / "x.CSV.gz").read_bytes()) == (tmp_path / "x.csv").read_bytes()
 
 
 def test_simulate_repeats_a_seed_and_completions_name_the_commands():

@@ -105,6 +105,36 @@ def test_a_map_is_written_where_it_belongs(fit, tmp_path):
         fit.predict(grid.assign(east=np.sqrt(grid.east) * 670)).save(tmp_path / "bent.tif")
 
 
+def test_every_date_replicate_and_draw_is_saved(survey, connection, tmp_path):
+    dates = pd.date_range("2005-01-01", periods=3)
+    table = survey[:120].assign(date=np.resize(dates, 120), run=np.resize(["a", "b"], 120))
+    options = {"covariance": "spacetime", "time": "date", "replicate": "run", "crs": UTM, "cluster": connection}
+    model, point = cholla.Model(table, **options), POINT._asdict() | {"range": 0.3, "time_range": 2}
+    new = model.grid((4, 3)).merge(table[["date", "run"]].drop_duplicates(), how="cross").sample(frac=1, random_state=1)
+    prediction = model.predict(point, new, draws=2, seed=1)
+    for ending in "nc", "tif", "gpkg", "parquet":
+        prediction.save(tmp_path / f"map.{ending}")
+
+    cube = xarray.load_dataset(tmp_path / "map.nc").sel({name: xarray.DataArray(new[name].to_numpy()) for name in new})
+    assert (cube["mean"] == prediction.mean).all() and (cube["variance"] == prediction.variance).all()
+    assert (cube["draws"].T == prediction.draws).all()
+    with rasterio.open(tmp_path / "map.tif") as raster:
+        assert raster.count == 6 * 4 and raster.crs == UTM
+        for row, mean, cell in zip(new.itertuples(), prediction.mean, raster.sample(new[["x", "y"]].values), strict=True):
+            assert cell[raster.descriptions.index(f"mean date={row.date:%F} run={row.run}")] == mean
+    for saved in geopandas.read_file(tmp_path / "map.gpkg"), pd.read_parquet(tmp_path / "map.parquet"):
+        assert (list(saved.date), list(saved.run)) == (list(new.date), list(new.run))
+        assert list(saved.draw2) == list(prediction.draws[:, 1])
+
+    with pytest.raises(cholla.InvalidInput, match="hide all layers"):
+        prediction.plot()
+    with pytest.raises(cholla.InvalidInput, match="2 of the sites share their x, y, run, date"):
+        model.predict(point, pd.concat([new, new[:2]])).save(tmp_path / "repeats.nc")
+    one = model.predict(point, new[(new.date == dates[1]) & (new.run == "b")])
+    assert one.to_xarray()["mean"].dims == ("y", "x") and one.to_xarray().date == dates[1]
+    one.save(tmp_path / "one.tif")
+
+
 def test_rasters_go_in_and_come_back(connection, tmp_path):
     rng, point = np.random.default_rng(2), POINT._replace(range=100)
     axes = {"lon": np.linspace(5, 9, 20), "lat": np.linspace(50, 52, 15)}

@@ -25,7 +25,7 @@ LISTED_NUMBERS <- 27 * 4096
 #' @param what The mean or its standard deviation.
 #' @param col The colours, from low to high.
 #' @param ... For `plot()`, passed to [image()] or [plot()]. Otherwise not used, and a warning says so.
-#' @return `predict()` returns a data frame of the coordinates, `mean` and `variance`, whose attribute `error_bound`
+#' @return `predict()` returns a data frame of the coordinates, any `time` and `replicate`, `mean` and `variance`, whose attribute `error_bound`
 #'   bounds their absolute numerical errors. The variance includes the coefficients' uncertainty; add the nugget for
 #'   that of a new measurement. For points it returns points, and for a raster a raster. [cholla_write()] writes GeoTIFF and NetCDF.
 #' @importFrom stats predict
@@ -52,13 +52,15 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   if (!is.null(limit)) columns$exceedance <- stats::pnorm(limit, columns$mean, sqrt(columns$variance), lower.tail = FALSE)
   if (nsim > 0) columns <- cbind(columns, found[-(1:2)] + new$offset)
   prediction <- if (is.null(source[["sites"]])) {
-    table <- data.frame(new$sites, columns, check.names = FALSE)
+    table <- data.frame(with_marks(new$sites, new[["marks"]]), columns, check.names = FALSE)
     structure(table, geographic = model$geographic, crs = model[["crs"]], class = c("cholla_prediction", "data.frame"))
   } else {
-    like_source(source, columns)
+    like_source(source, columns, new[["marks"]])
   }
   `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
 }
+
+with_marks <- function(table, marks) if (length(marks)) data.frame(table, marks, check.names = FALSE) else table
 
 fitted_sites <- function(model) {
   list(sites = model$sites, columns = model$columns[names(model$columns) != "value"], offset = offset_of(model$frame))
@@ -78,13 +80,13 @@ new_sites <- function(model, source) {
   frame <- stats::model.frame(terms, data, na.action = stats::na.pass, xlev = model$xlevels)
   stats::.checkMFClasses(attr(terms, "dataClasses"), frame)
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
-  marked <- read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data)
-  if (isTRUE(model[["dated"]] != has_dates(marked))) {
+  marks <- read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data)
+  if (isTRUE(model[["dated"]] != has_dates(marks))) {
     kind <- if (model$dated) "dates" else "numbers"
     invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")
   }
-  marked <- mark_matrix(marked, model$replicates)
-  list(sites = sites, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
+  marked <- mark_matrix(marks, model$replicates)
+  list(sites = sites, marks = marks, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
 }
 
 krige <- function(fit, columns, options, cluster, progress) {
@@ -134,6 +136,9 @@ cholla_grid <- function(fit, size = 100, bounds = NULL) {
 #' @export
 plot.cholla_prediction <- function(x, what = c("mean", "sd"), col = hcl.colors(64), ...) {
   what <- match.arg(what)
+  if (length(layer_rows(x)) > 1 && anyDuplicated(stats::na.omit(as.data.frame(x)[1:2]))) {
+    invalid("one map would hide all layers but the last; plot some of the rows, or cholla_raster() of them all")
+  }
   values <- if (what == "mean") x$mean else sqrt(x$variance)
   draw_map(as.matrix(as.data.frame(x)[1:2]), values, what, isTRUE(attr(x, "geographic")), col, ...)
   invisible(x)

@@ -2,7 +2,8 @@
 #'
 #' `cholla_read()` reads a file of the kind that its ending names. [cholla()] and [predict()][predict.cholla] call it
 #' when they are given a path. `cholla_raster()` turns a prediction on a regular grid into a raster, and
-#' `cholla_write()` writes one to a file.
+#' `cholla_write()` writes one to a file. If the grid was predicted at several times, replicates or heights, each has its
+#' own layers, with names such as `mean_time_3`.
 #'
 #' Parquet is read by the `cholla` program, whose columns of text become numbers if they all look like numbers. Points and
 #' coordinate systems need the package sf, rasters terra, and writing NetCDF ncdf4.
@@ -35,18 +36,35 @@ cholla_raster <- function(prediction) {
   need("terra")
   if (inherits(prediction, "SpatRaster")) return(prediction)
   if (!inherits(prediction, "cholla_prediction")) invalid("give what predict() returned for a grid or a raster")
-  layers <- names(prediction)[match("mean", names(prediction)):ncol(prediction)]
-  sites <- as.matrix(as.data.frame(prediction)[1:2])
+  table <- as.data.frame(prediction)
+  variables <- names(table)[match("mean", names(table)):ncol(table)]
+  sites <- as.matrix(table[1:2])
   x <- grid_lines(sites[, 1])
   y <- grid_lines(sites[, 2])
-  if (anyDuplicated(sites)) invalid("a raster has one site in each cell; predict at one level, without repeats")
+  layers <- layer_rows(table)
+  if (length(layers) * x$count * y$count > 1000 * nrow(table)) off_grid()
   raster <- terra::rast(
-    terra::ext(c(x$edges, y$edges)), ncols = x$count, nrows = y$count, nlyrs = length(layers),
+    terra::ext(c(x$edges, y$edges)), ncols = x$count, nrows = y$count, nlyrs = length(variables) * length(layers),
     crs = c(attr(prediction, "crs"), "")[1]
   )
-  values <- matrix(NA_real_, terra::ncell(raster), length(layers))
-  values[terra::cellFromXY(raster, sites), ] <- as.matrix(as.data.frame(prediction)[layers])
-  stats::setNames(terra::setValues(raster, values), layers)
+  cells <- terra::cellFromXY(raster, sites)
+  values <- array(NA_real_, c(terra::ncell(raster), length(layers), length(variables)))
+  for (layer in seq_along(layers)) {
+    rows <- layers[[layer]]
+    if (anyDuplicated(cells[rows])) invalid("a raster has one value in each cell of a layer; drop the repeated sites")
+    values[cells[rows], layer, ] <- as.matrix(table[rows, variables])
+  }
+  bands <- paste0(rep(variables, each = length(layers)), names(layers))
+  stats::setNames(terra::setValues(raster, matrix(values, terra::ncell(raster))), bands)
+}
+
+# The rows of each height, time and replicate, under the suffix that its bands get.
+layer_rows <- function(prediction) {
+  keys <- as.data.frame(prediction)[seq_len(match("mean", names(prediction)) - 1)][-(1:2)]
+  keys <- keys[vapply(keys, function(key) length(unique(stats::na.omit(key))) > 1, NA)]
+  if (!length(keys)) return(list(seq_len(nrow(prediction))))
+  named <- Map(function(name, key) `levels<-`(factor(key), paste0("_", name, "_", levels(factor(key)))), names(keys), keys)
+  split(seq_len(nrow(prediction)), named, drop = TRUE, sep = "", lex.order = TRUE)
 }
 
 #' @rdname cholla_read
@@ -58,7 +76,7 @@ cholla_write <- function(prediction, path) {
     nc = {
       need("ncdf4")
       layers <- terra::sds(lapply(names(raster), function(name) raster[[name]]))
-      names(layers) <- names(raster)
+      names(layers) <- gsub("/", "-", names(raster), fixed = TRUE)
       terra::writeCDF(layers, path, prec = "double", overwrite = TRUE)
     },
     invalid(path, " must end in .tif or .nc")
@@ -77,11 +95,11 @@ grid_lines <- function(coordinates) {
   gaps <- diff(sort(unique(coordinates)))
   steps <- if (length(gaps)) sum(round(gaps / min(gaps))) else 0
   place <- (coordinates - min(coordinates)) / sum(gaps) * steps
-  if (!steps || steps > 1000 * length(gaps) || !isTRUE(max(abs(place - round(place))) < 1e-3)) {
-    invalid("the sites are not on a regular grid; predict on cholla_grid() or on a raster")
-  }
+  if (!steps || steps > 1000 * length(gaps) || !isTRUE(max(abs(place - round(place))) < 1e-3)) off_grid()
   list(count = steps + 1, edges = range(coordinates) + c(-0.5, 0.5) * sum(gaps) / steps)
 }
+
+off_grid <- function() invalid("the sites are not on a regular grid; predict on cholla_grid() or on a raster")
 
 # A data frame, and what its container said of where the rows are: their `sites`, and a `crs` as text.
 as_source <- function(data) {
@@ -129,12 +147,12 @@ project <- function(source, model) {
 }
 
 # Predictions in the kind of container that the new sites came in.
-like_source <- function(source, columns) {
+like_source <- function(source, columns, marks) {
   given <- source$given
   if (inherits(given, "SpatRaster")) {
     raster <- terra::setValues(terra::rast(given, nlyrs = ncol(columns)), as.matrix(columns))
     return(stats::setNames(raster, names(columns)))
   }
-  points <- sf::st_sf(columns, geometry = sf::st_geometry(sf::st_as_sf(given)))
+  points <- sf::st_sf(with_marks(columns, marks), geometry = sf::st_geometry(sf::st_as_sf(given)))
   if (inherits(given, "SpatVector")) terra::vect(points) else points
 }

@@ -25,7 +25,8 @@ or \code{.nc}. To write: \code{.tif} (GeoTIFF) or \code{.nc} (NetCDF).}
 \description{
 \code{cholla_read()} reads a file of the kind that its ending names. \code{\link[=cholla]{cholla()}} and \link[=predict.cholla]{predict()} call it
 when they are given a path. \code{cholla_raster()} turns a prediction on a regular grid into a raster, and
-\code{cholla_write()} writes one to a file.
+\code{cholla_write()} writes one to a file. If the grid was predicted at several times, replicates or heights, each has its
+own layers, with names such as \code{mean_time_3}.
 }
 \details{
 Parquet is read by the \code{cholla} program, whose columns of text become numbers if they all look like numbers. Points and

@@ -60,7 +60,7 @@ nugget too (\code{"prediction"}). The covariance's parameters are taken as known
 \item{col}{The colours, from low to high.}
 }
 \value{
-\code{predict()} returns a data frame of the coordinates, \code{mean} and \code{variance}, whose attribute \code{error_bound}
+\code{predict()} returns a data frame of the coordinates, any \code{time} and \code{replicate}, \code{mean} and \code{variance}, whose attribute \code{error_bound}
 bounds their absolute numerical errors. The variance includes the coefficients' uncertainty; add the nugget for
 that of a new measurement. For points it returns points, and for a raster a raster. \code{\link[=cholla_write]{cholla_write()}} writes GeoTIFF and NetCDF.
 }

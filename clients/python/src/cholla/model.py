@@ -381,6 +381,7 @@ class Model:
             geographic=self.geographic if source.crs is None else is_geographic(source.crs),
             crs=source.crs or self.crs,
             raster=source.raster,
+            marks=source.frame.filter([*self._data.marks.columns(of_new_sites=True).values()]),
             mean=rows[:, 0],
             variance=rows[:, 1],
             draws=rows[:, 2:] if draws else None,

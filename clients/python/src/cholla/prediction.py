@@ -10,15 +10,11 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import extras
+from . import extras, rasters
 from .errors import InvalidInput
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
-
-# How far from a grid line, in cells, a site may be.
-OFF_GRID = 1e-3
-MOST_CELLS_A_SITE = 1000
 
 
 @dataclass(frozen=True, eq=False)
@@ -28,6 +24,7 @@ class Prediction:
     The variance is the field's, with the coefficients' uncertainty. Add the nugget for a new measurement.
     The `sites` and their `crs` are as they were given, and a site with a missing value is predicted as NaN.
     Any `draws` have a row for each site, and each column is one joint draw of the field.
+    The `marks` are the sites' times and replicates, as they were given, if the model has any.
     """
 
     sites: pd.DataFrame = field(repr=False)
@@ -39,9 +36,15 @@ class Prediction:
     crs: str | None = field(default=None, repr=False)
     raster: tuple[Any, Any] | None = field(default=None, repr=False)
     draws: NDArray[np.float64] | None = field(default=None, repr=False)
+    marks: pd.DataFrame = field(default_factory=pd.DataFrame, repr=False)
+
+    def places(self) -> pd.DataFrame:
+        """What tells the rows apart: the sites, with any times and replicates."""
+        marks = self.marks.drop(columns=self.sites.columns, errors="ignore")
+        return pd.concat([self.sites, marks.set_axis(self.sites.index)], axis=1) if marks.shape[1] else self.sites
 
     def to_frame(self) -> pd.DataFrame:
-        frame = self.sites.assign(mean=self.mean, variance=self.variance)
+        frame = self.places().assign(mean=self.mean, variance=self.variance)
         if self.draws is None:
             return frame
         names = [f"draw{nth + 1}" for nth in range(self.draws.shape[1])]
@@ -75,43 +78,26 @@ class Prediction:
         return found if limit is None else found.assign(exceedance=exceedance(mean, variance, limit))
 
     def to_geopandas(self) -> Any:
-        """A GeoDataFrame of points, with `mean` and `variance`."""
+        """A GeoDataFrame of points, with the other columns of `to_frame`."""
         geopandas = extras.geographic("geopandas")
         points = geopandas.points_from_xy(*self.sites.to_numpy().T, crs=self.crs)
-        return geopandas.GeoDataFrame(self.to_frame()[["mean", "variance"]], geometry=points)
+        return geopandas.GeoDataFrame(self.to_frame().drop(columns=self.sites.columns), geometry=points)
 
     def to_xarray(self) -> Any:
-        """A Dataset of `mean` and `variance`. The sites must be a raster's cells, or lie on a regular grid."""
-        xarray, _ = extras.geographic("xarray"), extras.geographic("rioxarray")
-        if self.sites.shape[1] == 3 and self.sites.iloc[:, 2].nunique() > 1:
-            raise InvalidInput("a raster has one level; predict at a single value of the third coordinate")
-        if self.raster:
-            (xs, ys), names = self.raster, list(self.sites.columns[:2])
-            row, column = np.divmod(np.arange(len(self.mean)), len(xs))
-        else:
-            (xs, column), (ys, row) = (_grid_lines(self.sites.iloc[:, axis].to_numpy(float)) for axis in (0, 1))
-            ys, row, names = ys[::-1], len(ys) - 1 - row, ["lon", "lat"] if self.geographic else ["x", "y"]
-            if len(xs) * len(ys) > MOST_CELLS_A_SITE * len(self.mean):
-                raise _off_grid()
-        layers = np.full((2, len(ys), len(xs)), np.nan)
-        layers[:, row, column] = self.mean, self.variance
-        bounds = {"mean": self.mean_error_bound, "variance": self.variance_error_bound}
-        variables = {
-            name: (names[::-1], layer, {"error_bound": bounds[name]})
-            for name, layer in zip(bounds, layers, strict=True)
-        }
-        raster = xarray.Dataset(variables, dict(zip(names, (xs, ys), strict=True))).rio.set_spatial_dims(*names)
-        return raster.rio.write_crs(self.crs).rio.write_coordinate_system() if self.crs else raster
+        """A Dataset of `mean`, `variance` and any `draws`. The sites must be a raster's cells, or on a regular grid.
+
+        A time, a replicate or a third coordinate that varies is a further dimension.
+        """
+        return rasters.to_xarray(self)
 
     def save(self, path: str | PathLike[str]) -> None:
-        """Writes a file of the kind that its ending names: .tif (GeoTIFF), .nc (NetCDF), .gpkg, .parquet or .csv."""
+        """Writes a file of the kind that its ending names: .tif (GeoTIFF), .nc (NetCDF), .gpkg, .parquet or .csv.
+
+        Every time, replicate, height and draw is kept: as a band of a GeoTIFF, or along a dimension of a NetCDF file.
+        """
         match Path(path).suffix.lower():
             case ".tif" | ".tiff":
-                raster = self.to_xarray()
-                y, x = raster["mean"].dims
-                bands = raster.rename({x: "x", y: "y"}).sortby("y", ascending=False).to_dataarray("band")
-                bands.attrs["long_name"] = ("mean", "variance")
-                bands.rio.write_nodata(np.nan).rio.to_raster(path, compress="deflate")
+                rasters.write_geotiff(self.to_xarray(), path)
             case ".nc":
                 self.to_xarray().to_netcdf(path)
             case ".gpkg":
@@ -127,6 +113,8 @@ class Prediction:
         """Maps the mean or its standard deviation: as an image for a grid, and otherwise as points."""
         from . import plots
 
+        if (self.places().iloc[:, 2:].nunique() > 1).any() and self.sites.iloc[:, :2].dropna().duplicated().any():
+            raise InvalidInput("one map would hide all layers but the last; plot one of `to_xarray()`, with `.sel`")
         values = {"mean": self.mean, "sd": np.sqrt(self.variance)}[what]
         return plots.surface(self.sites, values, what, self.geographic, ax, style)
 
@@ -135,19 +123,3 @@ def exceedance(mean: NDArray[np.float64], variance: ArrayLike, limit: float) -> 
     """The chance that normal variables are above a limit."""
     scaled = (limit - mean) / np.maximum(np.sqrt(variance) * math.sqrt(2), 1e-150)
     return np.array([math.erfc(z) / 2 for z in scaled])
-
-
-def _grid_lines(coordinates: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.intp]]:
-    """Evenly spaced lines through all the coordinates, and the line of each. Some lines may be empty."""
-    distinct = np.unique(coordinates)
-    if len(distinct) < 2 or not np.isfinite(distinct).all():
-        raise _off_grid()
-    steps = np.round(np.diff(distinct) / np.diff(distinct).min()).sum()
-    place = (coordinates - distinct[0]) / (distinct[-1] - distinct[0]) * steps
-    if steps > MOST_CELLS_A_SITE * len(distinct) or np.abs(place - np.round(place)).max() > OFF_GRID:
-        raise _off_grid()
-    return np.linspace(distinct[0], distinct[-1], int(steps) + 1), np.round(place).astype(np.intp)
-
-
-def _off_grid() -> InvalidInput:
-    return InvalidInput("the sites are not on a regular grid; predict on `model.grid()`, or use `to_geopandas`")

@@ -40,6 +40,22 @@ test_that("a map is written where it belongs", {
   expect_error(cholla_raster(predict(fit, own[1:20, ])), "regular grid")
 })
 
+test_that("every date has its own layers, and repeats are refused", {
+  dates <- as.Date("2005-01-01") + 0:2
+  timed <- cholla(y ~ 1, transform(own[1:90, ], day = dates), ~ east + north, crs = "EPSG:25832", covariance = "spacetime",
+                  time = ~day, fixed = c(point, time_range = 2), cluster = cluster)
+  grid <- merge(cholla_grid(timed, c(4, 3)), data.frame(day = dates))
+  prediction <- predict(timed, grid)
+  expect_equal(prediction$time, grid$day)
+  for (path in tempfile(fileext = c(".tif", ".nc"))) {
+    cholla_write(prediction, path)
+    cells <- terra::extract(cholla_read(path), as.matrix(grid[1:2]))
+    expect_identical(cells[cbind(1:36, match(paste0("mean_time_", grid$day), names(cells)))], prediction$mean)
+  }
+  expect_error(cholla_raster(prediction[c(1:36, 1), ]), "repeated")
+  expect_error(plot(prediction), "hide all layers")
+})
+
 test_that("rasters go in and come back", {
   height <- terra::rast(terra::ext(4e5, 5e5, 56e5, 57e5), nrows = 12, ncols = 15, crs = "EPSG:25832", names = "height")
   height <- terra::setValues(height, replace(survey$height[1:180], 17, NA))

@@ -5,22 +5,66 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use tempfile::NamedTempFile;
 
-use super::cannot;
+use super::{cannot, invalid};
 use crate::api::Error;
 
-pub struct Destination(PathBuf);
+/// What a command writes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Format {
+    Csv,
+    Png,
+    Json,
+}
 
-impl Destination {
-    /// Fails at once if the path is given and cannot be written, so that no computation is wasted.
-    pub fn of(path: &Option<PathBuf>) -> Result<Option<Self>, Error> {
-        path.as_deref().map(Self::new).transpose()
+impl Format {
+    /// The endings that a file of it may have, the usual one first.
+    fn endings(self) -> &'static [&'static str] {
+        match self {
+            Self::Csv => &["csv", "csv.gz", "txt"],
+            Self::Png => &["png"],
+            Self::Json => &["json", "json.gz"],
+        }
     }
 
-    fn new(path: &Path) -> Result<Self, Error> {
+    /// Refuses a path whose ending promises other contents. One without an ending promises nothing.
+    fn check(self, path: &Path) -> Result<(), Error> {
+        let name = path.to_string_lossy().to_lowercase();
+        if path.extension().is_none() || self.endings().iter().any(|it| name.ends_with(&format!(".{it}"))) {
+            return Ok(());
+        }
+        let (usual, all) = (self.endings()[0], self.endings().join(" or ."));
+        let elsewhere = match self {
+            Self::Csv => ". For GeoTIFF or NetCDF, use `save` in Python or `cholla_write` in R",
+            Self::Png | Self::Json => "",
+        };
+        Err(invalid(format!(
+            "{} would hold {}, which is not what its name says; end the name in .{all}{elsewhere}",
+            path.display(),
+            usual.to_uppercase()
+        )))
+    }
+}
+
+pub struct Destination {
+    path: PathBuf,
+    is_gzipped: bool,
+}
+
+impl Destination {
+    /// Fails at once if the path is given and cannot be written in this format, so that no computation is wasted.
+    pub fn of(path: &Option<PathBuf>, format: Format) -> Result<Option<Self>, Error> {
+        path.as_deref().map(|path| Self::new(path, format)).transpose()
+    }
+
+    fn new(path: &Path, format: Format) -> Result<Self, Error> {
+        format.check(path)?;
+        let is_gzipped = path.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("gz"));
         // Through a link, it is the file that is replaced.
-        let destination = Self(path.canonicalize().unwrap_or_else(|_| path.into()));
+        let destination = Self { path: path.canonicalize().unwrap_or_else(|_| path.into()), is_gzipped };
         let tried = match destination.is_special() {
             true if path.is_dir() => Err(io::ErrorKind::IsADirectory.into()),
             true => Ok(()),
@@ -32,26 +76,31 @@ impl Destination {
 
     pub fn write(&self, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<(), Error> {
         let write_to = |file: &File| {
+            if self.is_gzipped {
+                let mut file = BufWriter::new(GzEncoder::new(file, Compression::default()));
+                fill(&mut file)?;
+                return file.into_inner()?.finish().map(drop);
+            }
             let mut file = BufWriter::new(file);
             fill(&mut file).and_then(|()| file.flush())
         };
         let written = match self.is_special() {
-            true => File::create(&self.0).and_then(|file| write_to(&file)),
+            true => File::create(&self.path).and_then(|file| write_to(&file)),
             false => self.draft().and_then(|draft| {
                 write_to(draft.as_file())?;
-                draft.persist(&self.0).map(drop).map_err(|failure| failure.error)
+                draft.persist(&self.path).map(drop).map_err(|failure| failure.error)
             }),
         };
-        written.map_err(cannot(format!("write {}", self.0.display())))
+        written.map_err(cannot(format!("write {}", self.path.display())))
     }
 
     /// A pipe or a device cannot be replaced.
     fn is_special(&self) -> bool {
-        self.0.metadata().is_ok_and(|metadata| !metadata.is_file())
+        self.path.metadata().is_ok_and(|metadata| !metadata.is_file())
     }
 
     fn draft(&self) -> io::Result<NamedTempFile> {
-        let folder = self.0.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+        let folder = self.path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
         tempfile::Builder::new()
             .suffix(".partial")
             .permissions(Permissions::from_mode(0o666))

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use indicatif::HumanBytes;
 
-use super::cannot;
+use super::destination::{Destination, Format};
 use super::evaluation::{MethodOptions, Pending};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count};
@@ -39,6 +39,7 @@ pub struct Options {
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let MethodOptions { precision, method, product, tile } = options.how;
+    let timeline = Destination::of(&options.trace, Format::Json)?;
     let Given { data, model, mean } = options.given.load()?;
     let mean = mean.filter(|_| options.given.has_mean());
     let request = api::NewEvaluation {
@@ -57,9 +58,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let outcome = session.attend(&mut interrupts, async |client| {
         let pending = Pending::submit(client, &fit, request).await?;
         let evaluation = pending.finish(client, &progress::bar(), |share| share).await?;
-        if let (Some(path), None) = (&options.trace, &evaluation.error) {
+        if let (Some(timeline), None) = (&timeline, &evaluation.error) {
             let trace = client.trace(&fit, evaluation.seq).await?;
-            std::fs::write(path, trace.get()).map_err(cannot(format!("write {}", path.display())))?;
+            timeline.write(|file| file.write_all(trace.get().as_bytes()))?;
         }
         Ok(evaluation)
     });

@@ -1,12 +1,12 @@
 //! `cholla simulate`: datasets drawn from the model.
 
-use std::fs::File;
 use std::path::PathBuf;
 
 use covariance::simulate::{Case, Layout, Simulation, draws_at};
 use serde_json::json;
 
 use super::data::{ColumnOptions, Data, Terms};
+use super::destination::{Destination, Format};
 use super::model::ParameterOptions;
 use super::output::{Output, count};
 use super::progress;
@@ -56,6 +56,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     if let (None, Output::Json) = (&options.output, output) {
         return Err(invalid("--json takes standard output; give the CSV a place with --output FILE"));
     }
+    let destination = Destination::of(&options.output, Format::Csv)?;
     let model = options.parameters.or(options.case.model())?;
     let layout = options.layout.unwrap_or(options.case.layout());
     let (sites, seed) =
@@ -71,11 +72,11 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let sample = Simulation { layout, model, sites, seed }.draw().map_err(invalid)?;
     drop(spinner);
 
-    let Some(path) = &options.output else {
+    let Some((destination, path)) = destination.zip(options.output.as_ref()) else {
         return sample.write_csv(std::io::stdout().lock()).map_err(cannot("write the data"));
     };
     let file = path.display().to_string();
-    File::create(path).and_then(|file| sample.write_csv(file)).map_err(cannot(format!("write {file}")))?;
+    destination.write(|file| sample.write_csv(file))?;
     let layout = layout.to_string();
     let record = json!({
         "output": file, "n": sites, "seed": seed, "layout": layout,

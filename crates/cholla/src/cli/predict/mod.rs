@@ -12,7 +12,7 @@ use serde::Serialize;
 use self::places::Places;
 use self::regions::{Region, Regions};
 use self::request::Predictor;
-use super::destination::Destination;
+use super::destination::{Destination, Format};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::picture::{self, Ground, Map};
@@ -33,7 +33,7 @@ pub struct Options {
     #[command(flatten, next_help_heading = "The prediction")]
     places: places::Options,
 
-    /// Write the coordinates, mean and variance here [default: standard output, without --map, --regions or --json]
+    /// Write the coordinates, mean and variance as CSV [default: standard output, without --map, --regions or --json]
     #[arg(long, short, alias = "output", value_name = "FILE")]
     out: Option<PathBuf>,
 
@@ -113,6 +113,8 @@ struct Summary {
 type Column = (String, Vec<f64>);
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    let (out, map) =
+        (Destination::of(&options.out, Format::Csv)?, Destination::of(&options.map, Format::Png)?);
     let Given { data, model, mean } = options.given.load()?;
     let places = Places::new(&options.places, &data)?;
     if options.map.is_some() && places.axes.len() > 2 {
@@ -124,7 +126,6 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         let read = |labels| Regions::read(path, rows, labels, options.weights.as_deref());
         regions = options.regions.as_deref().map(read).transpose()?;
     }
-    let (out, map) = (Destination::of(&options.out)?, Destination::of(&options.map)?);
     let draws = options.draws.map(usize::from).or(regions.as_ref().map(|_| DRAWS_FOR_REGIONS));
     let seed = draws.map(|_| options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
 

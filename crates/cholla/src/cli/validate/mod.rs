@@ -16,7 +16,7 @@ use serde::Serialize;
 use self::folds::Folds;
 use self::scores::{Held, Scores};
 use super::data::Data;
-use super::destination::Destination;
+use super::destination::{Destination, Format};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::picture::Ground;
@@ -43,7 +43,7 @@ pub struct Options {
     #[arg(long, default_value_t = 0.95, value_parser = normal::level)]
     level: f64,
 
-    /// Write each row's value, prediction, variance and standardized residual here
+    /// Write each row's value, prediction, variance and standardized residual as CSV
     #[arg(long, short, alias = "output", value_name = "FILE")]
     out: Option<PathBuf>,
 
@@ -100,9 +100,10 @@ struct Outcome {
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    let (out, sheet) =
+        (Destination::of(&options.out, Format::Csv)?, Destination::of(&options.sheet, Format::Png)?);
     let Given { data, model, mean } = options.given.load()?;
     let (folds, table) = (options.folds.deal(&data, options.given.path())?, data.table()?);
-    let (out, sheet) = (Destination::of(&options.out)?, Destination::of(&options.sheet)?);
 
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
