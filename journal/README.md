@@ -59,6 +59,7 @@ first from 6,000 sites.
 |---|---|
 | [gradient](gradient.md) | the gradient and the information, from the factor that was checked |
 | [scoring](scoring.md) | a fit in two or three evaluations; intervals and tests |
+| [hypothesis-tests](hypothesis-tests.md) | null distributions at isotropy, on edges and without a field, with their measured sizes |
 | [optimizer](optimizer.md) | the former search, without gradients |
 | [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |
 | [models](models.md) | richer models, by placing the sites and leaving the numerics alone |

@@ -51,6 +51,18 @@ quadratic model, so no profile is maximized on its own, and all ends run side by
 The first version lost 14 of 480 ends (`drawn-2-0..59@2000`). It went to and fro, as the variance is itself curved in the coordinates. With
 a trust region, the secant taken on the Lagrangian and the second row above, it lost one.
 
+The null distributions of the tests have [their own entry](hypothesis-tests.md).
+
+## Two tests that the change to scoring had weakened
+
+- **Fixing parameters at their estimates finds the same peak.** This allowed 0.001 before scoring, and 0.01 after. A climb now stops when it
+  predicts a gain below 0.002, so two climbs may rightly differ by that much, and at 0.001 the test fails with the smoothness fixed. The test now
+  allows exactly that tolerance. Stopping later would cost whole evaluations, for estimates that are already within 0.06 standard errors.
+- **A fit takes the same path on any CPU.** The former test compared first models, which now may differ, as the warm start uses the tile kernels.
+  A takeover needs only that the same outcomes lead to the same models. `a_search_takes_the_same_path_on_any_cpu` records a search with its
+  stencil, intervals and test. It replays that in a process with the portable kernels and with the C library's AVX2 and FMA functions turned off,
+  and compares every model and the result exactly. No other architecture is tried.
+
 ## Results
 
 All on a 32-core machine with a load of 50 to 100, so only counts and processor times mean anything.

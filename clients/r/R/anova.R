@@ -1,8 +1,10 @@
 #' Compare spatial models
 #'
-#' With several fits, each is compared with the one before it by a likelihood-ratio test, for which they must be nested.
-#' The test is conservative if the smaller model has a parameter on a bound, such as a nugget of zero. With one fit, each
-#' term of the mean gets a Wald test, given all the others.
+#' With several fits, each is compared with the one before it by a likelihood-ratio test. With one fit, each term of the
+#' mean gets a Wald test, given all the others.
+#'
+#' The null distributions are those of `test` in [cholla()]. Two fits get no p-value unless one is a special case of the
+#' other, nor if the smaller lacks a whole field. The table's heading then says why.
 #'
 #' @param object,... Fits from [cholla()], of the same data.
 #' @param test Only `"Chisq"`, which may also be called `"LRT"`.
@@ -22,7 +24,8 @@ wald_tests <- function(fit) {
   statistic <- function(at) drop(fit$coefficients[at] %*% solve(fit$vcov$mean[at, at], fit$coefficients[at]))
   chisq <- vapply(seq_along(labels), function(index) statistic(term == index), 0)
   df <- tabulate(term, length(labels))[seq_along(labels)]
-  as_anova(data.frame(Df = df, Chisq = chisq, row.names = labels), "Wald tests of the mean's terms, each given the others\n")
+  table <- data.frame(Df = df, Chisq = chisq, row.names = labels)
+  as_anova(table, stats::pchisq(chisq, df, lower.tail = FALSE), "Wald tests of the mean's terms, each given the others\n")
 }
 
 ratio_tests <- function(fits) {
@@ -36,14 +39,69 @@ ratio_tests <- function(fits) {
   each <- function(f) vapply(fits, f, 0)
   table <- data.frame(npar = each(function(fit) fit$df), AIC = each(stats::AIC), BIC = each(stats::BIC))
   table$logLik <- each(function(fit) fit$loglik)
-  table$Df <- c(NA, abs(diff(table$npar)))
-  table$Chisq <- c(NA, pmax(2 * diff(table$logLik) * sign(diff(table$npar)), 0))
-  table$Chisq[table$Df %in% 0] <- NA
+  tests <- lapply(seq_along(fits)[-1], function(nth) {
+    pair <- fits[nth - 1:0][order(table$npar[nth - 1:0])]
+    ratio_test(pair[[1]], pair[[2]])
+  })
+  column <- function(name) c(NA, vapply(tests, `[[`, 0, name))
+  table[c("Df", "Chisq")] <- list(column("df"), column("statistic"))
   formulas <- vapply(fits, function(fit) deparse1(stats::formula(fit)), "")
-  as_anova(table, c("Likelihood-ratio tests\n", sprintf("Model %d: %s", seq_along(fits), formulas)))
+  notes <- Map(function(test, nth) sprintf("Models %d and %d: %s", nth, nth + 1, test$remarks), tests, seq_along(tests))
+  as_anova(table, column("p"), c("Likelihood-ratio tests\n", sprintf("Model %d: %s", seq_along(fits), formulas), unlist(notes)))
 }
 
-as_anova <- function(table, heading) {
-  table[["Pr(>Chisq)"]] <- stats::pchisq(table$Chisq, table$Df, lower.tail = FALSE)
+# The cases are those of the cluster's own tests; see journal/hypothesis-tests.md.
+ratio_test <- function(small, large) {
+  df <- large$df - small$df
+  statistic <- max(2 * (large$loglik - small$loglik), 0)
+  none <- function(why) list(df = df, statistic = statistic, p = NA_real_, remarks = paste("no p-value, as", why))
+  # The values that turn the larger model into the smaller.
+  held <- c(small$fixed, c(ratio = 1, variance2 = 0)[setdiff(c("ratio", "variance2"), names(small$parameters))])
+  if (!df || !is_special_case(small, large, held)) return(replace(none("neither is a special case of the other"), "statistic", NA_real_))
+  free <- setdiff(names(large$parameters), names(large$fixed))
+  tested <- held[intersect(names(held), free)]
+  is_zero <- function(name) isTRUE(tested[name] <= 1e-8 * sum(large$parameters[c("variance", "nugget")]))
+  for (field in c("", "2")) {
+    if (is_zero(paste0("variance", field)) && any(paste0(c("range", "smoothness"), field) %in% free)) {
+      return(none("a field without variance has no range or smoothness, and the statistic is then not chi-squared"))
+    }
+  }
+  is_polar <- all(c("ratio", "angle") %in% free)
+  is_isotropy <- isTRUE(tested["ratio"] == 1)
+  at_limit <- vapply(names(tested), function(name) identical(tested[[name]], as.double(large$domains[[name]]$upper$value)), NA)
+  edges <- sum(vapply(c("nugget", "variance", "variance2"), is_zero, NA), at_limit) - (is_polar && is_isotropy)
+  # With one of ratio and angle held, the hypothesis may be too near isotropy for a single degree of freedom.
+  is_half_polar <- is_polar && !is_isotropy && sum(c("ratio", "angle") %in% names(tested)) == 1
+  is_planar <- !large$spatial$geographic && ncol(large$spatial$sites) == 2
+  is_cone <- is_polar && is_isotropy && (!is_planar || any(c("range", "range2") %in% names(large$fixed)))
+  has_no_nugget <- function(fit) fit$parameters[["nugget"]] <= 2e-8 * fit$parameters[["variance"]]
+  loses_nugget <- "nugget" %in% setdiff(free, names(tested)) && has_no_nugget(small) && !has_no_nugget(large)
+  df <- df + is_half_polar + loses_nugget
+  tail <- function(df) if (statistic > 0) stats::pchisq(statistic, df, lower.tail = FALSE) else 1
+  p <- (tail(df) + tail(df - (edges > 0))) / 2
+  list(df = df, statistic = statistic, p = p, remarks = remarks(edges > 0, edges > 1 || is_half_polar || is_cone || loses_nugget))
+}
+
+is_special_case <- function(small, large, held) {
+  marks <- function(fit) fit$spatial$columns[MARKS[names(fit$spatial$marks)]]
+  # An extension that the smaller model lacks has further parameters, which may be fixed at anything.
+  binding <- large$fixed[names(large$fixed) %in% c(names(small$parameters), names(held))]
+  mean <- stats::model.matrix(small)
+  offset <- offset_of(small$spatial$frame) - offset_of(large$spatial$frame)
+  beyond <- qr.resid(qr(cbind(0, stats::model.matrix(large))), cbind(mean, offset))
+  all(names(small$parameters) %in% names(large$parameters)) && identical(marks(small), marks(large)) &&
+    small$spatial$geographic == large$spatial$geographic && isTRUE(all(held[names(binding)] == binding)) &&
+    all(colSums(beyond^2) <= 1e-14 * colSums(cbind(mean, offset)^2))
+}
+
+remarks <- function(is_mixture, is_conservative) {
+  c(
+    if (is_mixture) "a value is at an end of its domain, so p is the mean of two tails, one with a degree of freedom fewer",
+    if (is_conservative) "p is an upper bound, as the statistic has no simple distribution"
+  )
+}
+
+as_anova <- function(table, p, heading) {
+  table[["Pr(>Chisq)"]] <- p
   structure(table, heading = heading, class = c("anova", "data.frame"))
 }

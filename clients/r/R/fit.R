@@ -70,7 +70,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
     information = fit[["information"]], intervals = interval_ends(fit[["intervals"]]), test = as_htest(fit[["test"]]),
-    loglik = fit$loglik, df = fit$degrees_of_freedom, reml = reml, converged = fit$converged,
+    loglik = fit$loglik, df = fit$degrees_of_freedom, reml = reml, fixed = unlist(optimize$fixed), converged = fit$converged,
     evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster)
   ))
 }
@@ -127,7 +127,8 @@ as_htest <- function(json) {
   if (is.null(json)) return(NULL)
   hypothesis <- unlist(json$hypothesis)
   structure(class = "htest", list(
-    method = "Likelihood-ratio test", data.name = toString(paste(names(hypothesis), "=", hypothesis)),
+    method = paste(c("Likelihood-ratio test", remarks(isTRUE(json$mixture), isTRUE(json$conservative))), collapse = "; "),
+    data.name = toString(paste(names(hypothesis), "=", hypothesis)),
     statistic = c(Chisq = json$statistic), parameter = c(df = json$degrees_of_freedom), p.value = json$p_value,
     estimate = unlist(json$parameters)
   ))

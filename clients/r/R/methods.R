@@ -4,7 +4,8 @@
 #' [anova()][anova.cholla] and [predict()][predict.cholla].
 #'
 #' `confint()` gives Wald intervals. Those of positive parameters are symmetric in the logarithm, and end at the
-#' parameter's limit. `sigma()` is the root of the nugget, and `deviance()` is minus twice the log-likelihood.
+#' parameter's limit. They are too short for a `ratio` near 1 and for its `angle`; give [cholla()] `intervals` for those.
+#' `sigma()` is the root of the nugget, and `deviance()` is minus twice the log-likelihood.
 #'
 #' @param object,x,fit,formula A fit from [cholla()].
 #' @param which `"mean"` for the coefficients, or `"covariance"` for the covariance's parameters.
@@ -120,7 +121,7 @@ confint.cholla <- function(object, parm, level = 0.95, which = c("mean", "covari
     error <- sqrt(diag(stats::vcov(object, kind)))[name]
     if (is.na(error)) warning(name, " has no standard error: it is fixed, on a bound, or none was found", call. = FALSE)
     domain <- if (kind == "covariance") object$domains[[name]]
-    if (!isTRUE(domain$lower$value == 0)) return(estimate + quantiles * error)
+    if (!isTRUE(domain$lower$value >= 0)) return(estimate + quantiles * error)
     pmin(estimate * exp(quantiles * error / estimate), c(domain$upper$value, Inf)[1])
   }
   `colnames<-`(t(vapply(parm, interval, c(0, 0))), paste(format(100 * stats::pnorm(quantiles), trim = TRUE, digits = 3), "%"))

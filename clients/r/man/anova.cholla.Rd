@@ -15,7 +15,10 @@
 A table of class \code{anova}.
 }
 \description{
-With several fits, each is compared with the one before it by a likelihood-ratio test, for which they must be nested.
-The test is conservative if the smaller model has a parameter on a bound, such as a nugget of zero. With one fit, each
-term of the mean gets a Wald test, given all the others.
+With several fits, each is compared with the one before it by a likelihood-ratio test. With one fit, each term of the
+mean gets a Wald test, given all the others.
+}
+\details{
+The null distributions are those of \code{test} in \code{\link[=cholla]{cholla()}}. Two fits get no p-value unless one is a special case of the
+other, nor if the smaller lacks a whole field. The table's heading then says why.
 }

@@ -70,5 +70,6 @@ What the generic returns. A summary has the tables \code{coefficients} and \code
 }
 \details{
 \code{confint()} gives Wald intervals. Those of positive parameters are symmetric in the logarithm, and end at the
-parameter's limit. \code{sigma()} is the root of the nugget, and \code{deviance()} is minus twice the log-likelihood.
+parameter's limit. They are too short for a \code{ratio} near 1 and for its \code{angle}; give \code{\link[=cholla]{cholla()}} \code{intervals} for those.
+\code{sigma()} is the root of the nugget, and \code{deviance()} is minus twice the log-likelihood.
 }

@@ -61,7 +61,13 @@ class Evaluation:
 
 @dataclass(frozen=True)
 class RatioTest:
-    """A likelihood-ratio test of a `hypothesis`, with the estimates and the log-likelihood under it."""
+    """A likelihood-ratio test of a `hypothesis`, with the estimates and the log-likelihood under it.
+
+    Attributes:
+        mixture: The p-value is the mean of two tails, the second with one degree of freedom fewer, because a tested
+            value is at an end of its domain.
+        conservative: The p-value is only an upper bound, because the statistic has no simple distribution.
+    """
 
     hypothesis: Mapping[str, float]
     statistic: float
@@ -69,3 +75,5 @@ class RatioTest:
     p_value: float
     parameters: Mapping[str, float] = field(repr=False)
     loglik: float = field(repr=False)
+    mixture: bool = False
+    conservative: bool = False

@@ -28,6 +28,21 @@ test_that("what cannot be compared or estimated says so", {
   expect_equal(rownames(confint(fit, c("height", "range"), level = 0.5)), c("height", "range"))
 })
 
+test_that("anova() has the null distributions of the cluster's tests, and no p-value where there is none", {
+  p <- function(...) anova(...)[["Pr(>Chisq)"]][2]
+  turned <- update(smaller, covariance = "anisotropic", test = c(ratio = 1))
+  expect_equal(p(smaller, turned), turned$test$p.value, tolerance = 0.02)
+  expect_equal(p(update(turned, fixed = c(exponential, ratio = 1), test = NULL), turned), turned$test$p.value, tolerance = 0.02)
+  noisy <- update(smaller, test = c(nugget = 0))
+  expect_equal(log(p(noisy, update(smaller, fixed = c(exponential, nugget = 0)))), log(noisy$test$p.value), tolerance = 0.005)
+  nested <- suppressWarnings(update(smaller, covariance = "nested", fixed = c(exponential, smoothness2 = 1.5)))
+  expect_true(is.na(p(smaller, nested)))
+  expect_output(print(anova(smaller, nested)), "not chi-squared")
+  others <- list(update(fit, . ~ soil), update(fit, fixed = c(smoothness = 1.5)), update(fit, replicate = ~soil))
+  for (other in others) expect_true(is.na(p(smaller, other)))
+  expect_true(all(confint(turned, c("range", "ratio"), level = 0.9999) > 0) && confint(turned, "ratio")[2] <= 1)
+})
+
 test_that("intervals have the widths that they should", {
   field <- predict(fit, survey[201:600, ], interval = "confidence", level = 0.8, se.fit = TRUE)
   expect_equal(field$upr - field$mean, qnorm(0.9) * field$se.fit)

@@ -29,9 +29,16 @@ pub struct RatioTest {
     pub loglik: f64,
     /// Twice the amount by which that is below the fit's.
     pub statistic: f64,
-    /// The number of parameters that are tested.
+    /// Of the chi-squared distribution: one for each tested parameter, and one for each other that the hypothesis
+    /// leaves without meaning or drives on to a bound.
     pub degrees_of_freedom: u64,
-    /// From the chi-squared distribution. If a value is at an end of its domain, such as a nugget of zero, from an even
-    /// mixture with one degree of freedom fewer.
+    /// The chance of so large a statistic under the hypothesis, for a large dataset.
     pub p_value: f64,
+    /// Whether the distribution is an even mixture with that of one degree of freedom fewer. It is when a tested value
+    /// is at an end of its domain, such as a nugget of zero.
+    #[serde(default)]
+    pub mixture: bool,
+    /// Whether `p_value` is only an upper bound, because the statistic has no simple distribution.
+    #[serde(default)]
+    pub conservative: bool,
 }

@@ -240,11 +240,22 @@ fn remarks(inference: &api::Inference) -> String {
         let percent = (1e4 * first.level).round() / 1e2;
         text += &format!("\n\n{percent}% profile likelihood intervals:\n\n{}", output::table(rows));
     }
-    if let Some(api::RatioTest { hypothesis, statistic, degrees_of_freedom, p_value, .. }) = &inference.test {
-        let (hypothesis, degrees) = (output::point(hypothesis), count(*degrees_of_freedom, "degree"));
+    if let Some(test) = &inference.test {
+        let api::RatioTest { statistic, p_value, .. } = test;
+        let (hypothesis, degrees) =
+            (output::point(&test.hypothesis), count(test.degrees_of_freedom, "degree"));
+        let relation = if test.conservative { "<=" } else { "=" };
         text += &format!(
-            "\n\nLikelihood-ratio test of {hypothesis}: statistic {statistic:.2} on {degrees} of freedom, p = {p_value:.2e}"
+            "\n\nLikelihood-ratio test of {hypothesis}: statistic {statistic:.2} on {degrees} of freedom, \
+             p {relation} {p_value:.2e}"
         );
+        if test.mixture {
+            text += "\nA tested value is at an end of its domain, so p is the mean of that tail and the one with a \
+                     degree fewer.";
+        }
+        if test.conservative {
+            text += "\nThe statistic has no simple distribution here, so the test is conservative.";
+        }
     }
     text
 }

@@ -1,19 +1,17 @@
 //! What follows the climb: standard errors, intervals and a likelihood-ratio test, side by side, and then the result.
 
-use std::ops::Bound;
+use covariance::{Model, Role};
 
-use covariance::Model;
-
+use super::hypothesis::Hypothesis;
 use super::intervals::{End, State};
 use super::scales::Scales;
 use super::scoring::{Climb, Next};
 use super::space::{Point, Space};
-use super::uncertainty::Directions;
+use super::uncertainty::{Directions, Isotropy};
 use super::value::Value;
 use super::{Estimate, TOLERANCE, chi_squared};
 use crate::api::{
-    Error, Estimates, Inference, Information, Interval, Mean, Optimize, Parameters, RatioTest, covariance_of,
-    invalid,
+    Error, Estimates, Inference, Information, Interval, Mean, Optimize, RatioTest, covariance_of, invalid,
 };
 
 const DEFAULT_LEVEL: f64 = 0.95;
@@ -21,6 +19,8 @@ const DEFAULT_LEVEL: f64 = 0.95;
 const PROMISED: f64 = 1e-8;
 /// The most evaluations of the climb under a test's hypothesis.
 const MOST_FOR_A_TEST: usize = 50;
+/// A maximum under a hypothesis that is this far above the fit's shows that the fit found a lesser peak.
+const HIGHER_PEAK: f64 = 0.1;
 
 /// What an evaluation after the climb is for.
 #[derive(Clone, Copy, Debug)]
@@ -45,8 +45,16 @@ pub struct Ending {
     stencil: Vec<(Model, Option<Result<Point, Error>>)>,
     /// The lower and the upper end of each interval in turn.
     ends: Vec<End>,
-    /// With the evaluations that it has had.
-    test: Option<(Climb, usize)>,
+    isotropy: Option<Isotropy>,
+    test: Option<Test>,
+}
+
+/// The climb to the maximum under a hypothesis.
+#[derive(Clone, Debug)]
+struct Test {
+    hypothesis: Hypothesis,
+    climb: Climb,
+    evaluations: usize,
 }
 
 /// Refuses intervals and tests that could not be carried out.
@@ -57,27 +65,26 @@ pub fn check(options: &Optimize, scales: &Scales, space: &Space) -> Result<(), E
         return Err(invalid("there are more intervals than free parameters; name each once"));
     }
     for name in options.intervals.iter().map(String::as_str).chain(options.test.iter().map(|pair| pair.0)) {
-        space.guess.index(name).map_err(invalid)?;
+        let index = space.guess.index(name).map_err(invalid)?;
         if options.fixed.get(name).is_some() {
             return Err(invalid(format!("`{name}` is fixed, so it has no interval or test; free it")));
+        } else if !space.parameters().contains(&index) {
+            return Err(invalid(format!(
+                "`{name}` means nothing while the ratio is fixed at 1; free the ratio"
+            )));
         }
     }
-    hypothesis(options, scales).map(drop)
-}
-
-/// The space in which the tested parameters are fixed too.
-fn hypothesis(options: &Optimize, scales: &Scales) -> Result<Space, Error> {
-    let fixed = options.fixed.iter().chain(options.test.iter()).collect();
-    Space::new(scales, &Optimize { fixed, ..options.clone() })
+    Hypothesis::new(options, scales, space).map(drop)
 }
 
 impl Ending {
     /// After a climb that has a best point.
     pub fn new(options: &Optimize, scales: &Scales, climb: &Climb) -> Self {
         let (space, best) = (climb.space.clone(), climb.best().expect("the climb has a point").clone());
-        let (directions, stencil, ends, test) = Default::default();
+        let (directions, stencil, ends, isotropy, test) = Default::default();
         let warnings = space.bounds_met(&best.x);
-        let mut ending = Self { space, best, converged: false, warnings, directions, stencil, ends, test };
+        let mut ending =
+            Self { space, best, converged: false, warnings, directions, stencil, ends, isotropy, test };
         match (climb.next(), climb.refusals().last()) {
             (Next::Peak(limit), _) => ending.plan(options, scales, limit),
             (Next::Stuck, Some(error)) => {
@@ -95,19 +102,27 @@ impl Ending {
     fn plan(&mut self, options: &Optimize, scales: &Scales, limit: &[f64]) {
         let (space, best) = (&self.space, &self.best);
         (self.converged, self.warnings) = (true, space.bounds_met(limit));
-        self.directions = Directions::new(space, best, limit).filter(|_| options.standard_errors);
+        let directions = Directions::new(space, best, limit);
+        self.isotropy = Isotropy::of(space, best, directions.as_ref());
+        self.directions = directions.filter(|_| options.standard_errors);
         if let (Some(directions), Some(Information::Observed)) = (&self.directions, options.information) {
             self.stencil = directions.stencil(space, best).into_iter().map(|model| (model, None)).collect();
         }
-        let drop = chi_squared::quantile(options.level.unwrap_or(DEFAULT_LEVEL)) / 2.0;
+        let level = options.level.unwrap_or(DEFAULT_LEVEL);
+        let drop = chi_squared::quantile(level) / 2.0;
         let axis =
             |name: &String| space.parameters().iter().position(|&it| space.guess.index(name) == Ok(it));
         let both_ends = |axis| [-1.0, 1.0].map(|side| End::new(space, best, axis, side, drop));
         self.ends = options.intervals.iter().filter_map(axis).flat_map(both_ends).collect();
-        self.test = hypothesis(options, scales).ok().filter(|_| !options.test.is_empty()).map(|mut space| {
+        if self.isotropy.is_some_and(|it| chi_squared::tail(it.statistic, 2) > 1.0 - level) {
+            self.ends = self.ends.drain(..).map(|end| end.admitting_isotropy(space)).collect();
+        }
+        let hypothesis = Hypothesis::new(options, scales, space).ok().filter(|_| !options.test.is_empty());
+        self.test = hypothesis.map(|hypothesis| {
+            let mut space = hypothesis.space.clone();
             space.centre_on(&best.value);
             let start = space.nearest(&best.value.model);
-            (Climb::new(space, start, TOLERANCE), 0)
+            Test { hypothesis, climb: Climb::new(space, start, TOLERANCE), evaluations: 0 }
         });
     }
 
@@ -118,8 +133,8 @@ impl Ending {
             State::Try(model) => Some((Errand::End(nth), model)),
             _ => None,
         });
-        let test = self.test.iter().filter_map(|(climb, told)| match climb.next() {
-            &Next::Try(model) if *told < MOST_FOR_A_TEST => Some((Errand::Test, model)),
+        let test = self.test.iter().filter_map(|test| match test.climb.next() {
+            &Next::Try(model) if test.evaluations < MOST_FOR_A_TEST => Some((Errand::Test, model)),
             _ => None,
         });
         stencil.map(|(nth, &(model, _))| (Errand::Stencil(nth), model)).chain(ends).chain(test).collect()
@@ -131,9 +146,9 @@ impl Ending {
         match (errand, &mut self.test) {
             (Errand::Stencil(nth), _) => self.stencil[nth].1 = Some(point(outcome)),
             (Errand::End(nth), _) => self.ends[nth].tell(&self.space, point(outcome)),
-            (Errand::Test, Some((climb, told))) => {
-                climb.tell(outcome);
-                *told += 1;
+            (Errand::Test, Some(test)) => {
+                test.climb.tell(outcome);
+                test.evaluations += 1;
             }
             (Errand::Test, None) => unreachable!("only a test has such errands"),
         }
@@ -162,7 +177,7 @@ impl Ending {
             aic: Some(2.0 * (freedom as f64 - loglik)),
             error_bound: Some(error / loglik.abs()).filter(|bound| bound.is_finite()),
             intervals: self.intervals(options, &mut warnings),
-            test: self.test(&options.test, &mut warnings),
+            test: self.test(&mut warnings),
         };
         let (covariance, parameters) = (covariance_of(&model), (&model).into());
         Estimate { covariance, parameters, loglik, converged: self.converged, warnings, inference }
@@ -187,7 +202,8 @@ impl Ending {
         let interval = |(name, ends): (&String, &[End])| {
             let [lower, upper] = [(&ends[0], "lower"), (&ends[1], "upper")].map(|(end, side)| {
                 let why = match end.state {
-                    State::Found(value) => return Some(value),
+                    State::Found(value) => return Some(self.unwrapped(name, value)),
+                    State::Anywhere => "does not exist, as the data do not exclude isotropy",
                     State::Open => "lies beyond the bound of the search",
                     State::Try(_) | State::Lost => "was not found; the likelihood may be too flat there",
                 };
@@ -199,29 +215,32 @@ impl Ending {
         options.intervals.iter().zip(self.ends.chunks(2)).map(interval).collect()
     }
 
-    fn test(&self, tested: &Parameters, warnings: &mut Vec<String>) -> Option<RatioTest> {
-        let (climb, _) = self.test.as_ref()?;
+    /// An angle is taken within 90 degrees of its estimate, so that its interval holds the estimate.
+    fn unwrapped(&self, name: &str, value: f64) -> f64 {
+        let model = &self.best.value.model;
+        match model.parameters().zip(model.values()).find(|(its, _)| its.name == name) {
+            Some((its, estimate)) if matches!(its.role, Role::Angle(_)) => {
+                estimate + libm::remainder(value - estimate, 180.0)
+            }
+            _ => value,
+        }
+    }
+
+    fn test(&self, warnings: &mut Vec<String>) -> Option<RatioTest> {
+        let Test { hypothesis, climb, .. } = self.test.as_ref()?;
         let (Next::Peak(_), Some(Point { value, .. })) = (climb.next(), climb.best()) else {
             let why = climb.refusals().last().map(|error| format!(": {error}")).unwrap_or_default();
             warnings
                 .push(format!("there is no test, as the maximum under its hypothesis was not found{why}"));
             return None;
         };
-        let (statistic, degrees) =
-            ((2.0 * (self.best.value.loglik - value.loglik)).max(0.0), tested.iter().count());
-        let is_on_edge = value.model.parameters().any(|parameter| {
-            let ends = [parameter.domain.lower, parameter.domain.upper];
-            tested.get(parameter.name).is_some_and(|value| ends.contains(&Bound::Included(value)))
-        });
-        // On the edge of a domain, half of all estimates fall on it (Self and Liang, 1987).
-        let tails = [degrees, degrees - usize::from(is_on_edge)].map(|it| chi_squared::tail(statistic, it));
-        Some(RatioTest {
-            hypothesis: tested.clone(),
-            parameters: (&value.model).into(),
-            loglik: value.loglik,
-            statistic,
-            degrees_of_freedom: degrees as u64,
-            p_value: (tails[0] + tails[1]) / 2.0,
-        })
+        if value.loglik > self.best.value.loglik + HIGHER_PEAK {
+            warnings.push(
+                "the likelihood is higher under the test's hypothesis, so the fit found a lesser peak; start another \
+                 from the test's parameters"
+                    .into(),
+            );
+        }
+        Some(hypothesis.test(value, &self.best, &self.space, self.isotropy))
     }
 }

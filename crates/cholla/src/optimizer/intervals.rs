@@ -4,7 +4,7 @@
 //! *floor*. As in Venzon and Moolgavkar (1988), each step solves that problem for the quadratic model, and so moves
 //! all parameters at once. No profile is ever maximized on its own.
 
-use covariance::Model;
+use covariance::{Model, Role};
 use tile::dot;
 
 use super::quadratic::{Quadratic, Room};
@@ -49,6 +49,8 @@ pub enum State {
     Found(f64),
     /// The interval reaches a bound of the search.
     Open,
+    /// The parameter is an angle, and the data do not exclude isotropy.
+    Anywhere,
     /// It has given up.
     Lost,
 }
@@ -72,6 +74,16 @@ impl End {
         };
         end.state = end.plan(space, &peak.local);
         end
+    }
+
+    /// The same end, if the data do not exclude isotropy. That is one point in the two dimensions of ratio and angle,
+    /// so a floor for one degree of freedom would miss it too often, and every angle meets there.
+    pub fn admitting_isotropy(self, space: &Space) -> Self {
+        match space.guess.role(space.parameters()[self.axis]) {
+            Role::Ratio(_) if self.side > 0.0 => Self { state: State::Found(1.0), ..self },
+            Role::Angle(_) => Self { state: State::Anywhere, ..self },
+            _ => self,
+        }
     }
 
     /// Takes the outcome of what it wanted to try.

@@ -7,13 +7,15 @@
 //! | `scoring`     | Fisher scoring, with steps from a `quadratic` model                        |
 //! | `uncertainty` | standard errors                                                            |
 //! | `intervals`   | profile likelihood intervals                                               |
-//! | `ending`      | what follows the climb: those two, a likelihood-ratio test, and the result |
+//! | `hypothesis`  | what a likelihood-ratio test assumes, and its null distribution            |
+//! | `ending`      | what follows the climb: those three, and the result                        |
 //!
 //! A [`Search`] does no I/O, and what it asks for depends only on its first model and on what it has been told, on
 //! any CPU. So a node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
 
 pub mod chi_squared;
 mod ending;
+mod hypothesis;
 mod intervals;
 mod quadratic;
 mod scales;

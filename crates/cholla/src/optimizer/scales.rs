@@ -9,10 +9,14 @@ use crate::api::Optimize;
 
 /// How many sites have their nearest neighbour sought.
 const SAMPLED: usize = 101;
+/// A second field's variance is sought within this factor of the values' mean square.
+const VARIANCES: f64 = 1e8;
 
 #[derive(Clone, Debug)]
 pub struct Scales {
     pub sites: usize,
+    /// Whether the sites have two Euclidean coordinates.
+    pub is_planar: bool,
     /// Zero if all rows are at one site.
     pub diameter: f64,
     /// The median distance to the nearest other site.
@@ -32,6 +36,7 @@ impl Scales {
             Sites::from_points(dataset.times().unwrap_or(&[0.0]).iter().map(|&time| [time, 0.0, 0.0]));
         Self {
             sites: values.len(),
+            is_planar: dataset.sites().points().all(|site| site[2] == 0.0),
             duration: times.diameter(),
             time_step: spacing(&times).unwrap_or(1.0),
             diameter: dataset.sites().diameter(),
@@ -39,6 +44,21 @@ impl Scales {
             mean: values.iter().sum::<f64>() / sites,
             mean_square: values.iter().map(|value| value * value).sum::<f64>() / sites,
         }
+    }
+
+    /// The least variance of a field that is worth telling from zero.
+    pub fn least_variance(&self) -> f64 {
+        self.mean_square / VARIANCES
+    }
+
+    /// The greatest variance that a second field is given.
+    pub fn greatest_variance(&self) -> f64 {
+        self.mean_square * VARIANCES
+    }
+
+    /// At a shorter range, most sites are uncorrelated with all others.
+    pub fn least_range(&self) -> f64 {
+        self.spacing / 10.0
     }
 
     /// A model without an intercept can only explain an offset by a huge variance and range.

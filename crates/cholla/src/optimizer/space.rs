@@ -36,8 +36,8 @@ const LEAST_OFFSET: f64 = 0.01;
 const LEAST_RATIO: f64 = 1e-8;
 /// Within the domain of a variance, with room for an evaluation at another scale.
 const VARIANCES: (f64, f64) = (1e-98, 1e98);
-/// A second field's variance is sought within this factor of the values' mean square.
-const SECOND_VARIANCES: f64 = 1e8;
+/// The ratio that a search starts from at most. At 1 the derivative by a free angle vanishes, and it would never leave.
+const ROUNDEST_START: f64 = 0.99;
 /// The step of the differences that take a gradient from parameters to coordinates.
 const DIFFERENCE: f64 = 1e-4;
 
@@ -52,7 +52,7 @@ pub struct Space {
     /// The square of the frequency at which the density is taken, in units of one over two spacings. At most 1.
     pivot: f64,
     /// The axes of the ratio and the angle, if both are free.
-    polar: Option<[usize; 2]>,
+    pub polar: Option<[usize; 2]>,
 }
 
 /// The coordinate that stands for one free parameter.
@@ -135,23 +135,25 @@ impl Space {
             space.guess = guess.with("nugget", nugget);
         }
         let all = guess.parameters().zip(guess.values()).enumerate();
-        for (parameter, (its, &value)) in all.filter(|(_, (its, _))| fixed.get(its.name).is_none()) {
+        let is_idle = |its: &Parameter| matches!(its.role, Role::Angle(_)) && fixed.get("ratio") == Some(1.0);
+        for (parameter, (its, &value)) in
+            all.filter(|(_, (its, _))| fixed.get(its.name).is_none() && !is_idle(its))
+        {
             let by_logarithm = |least, most| Search { start: value, least, most, transform: Transform::Log };
             let as_shape = |it: Search| {
                 let it = Search { least: it.least.min(value), most: it.most.max(value), ..it };
                 (Role::Shape(it), [it.least, it.most].map(|end| weight(it) * it.transform.forward(end)))
             };
             let (role, [lower, upper]) = match its.role {
-                Role::Variance if parameter > 0 => as_shape(by_logarithm(
-                    scales.mean_square / SECOND_VARIANCES,
-                    scales.mean_square * SECOND_VARIANCES,
-                )),
+                Role::Variance if parameter > 0 => {
+                    as_shape(by_logarithm(scales.least_variance(), scales.greatest_variance()))
+                }
                 Role::TimeRange => {
                     as_shape(by_logarithm(scales.time_step / 10.0, scales.duration * LONGEST_RANGE))
                 }
                 Role::Variance => (its.role, [f64::NEG_INFINITY, f64::INFINITY]),
                 Role::Range => {
-                    let ends = [value.min(scales.spacing / 10.0), value.max(scales.diameter * LONGEST_RANGE)];
+                    let ends = [value.min(scales.least_range()), value.max(scales.diameter * LONGEST_RANGE)];
                     (its.role, ends.map(log))
                 }
                 Role::Shape(it) | Role::Ratio(it) | Role::Angle(it) => as_shape(it),
@@ -166,6 +168,8 @@ impl Space {
                 (space.axes[axis].lower, space.axes[axis].upper) = (-most, most);
             }
             space.polar = Some([ratio, angle]);
+            let start = guess.values()[space.axes[ratio].parameter];
+            space.guess = space.guess.with("ratio", start.min(ROUNDEST_START));
         }
         Ok(space)
     }
@@ -186,7 +190,8 @@ impl Space {
         self.pivot = ((pow(at_zero, 1.0 / (smoothness + 1.0)) - 1.0) / square).clamp(0.0, 1.0);
     }
 
-    /// The place in the model of each axis's parameter. These are all that are not fixed.
+    /// The place in the model of each axis's parameter. These are all that are not fixed, but an isotropic
+    /// model's angle.
     pub fn parameters(&self) -> Vec<usize> {
         self.axes.iter().map(|axis| axis.parameter).collect()
     }

@@ -144,7 +144,10 @@ fn fixing_any_parameters_at_their_estimates_finds_the_same_peak() {
             let held = top.iter().enumerate().filter(|(bit, _)| subset >> bit & 1 == 1);
             let fixed: Parameters = held.map(|(_, pair)| pair).collect();
             let estimate = data.fit(&Optimize { fixed: fixed.clone(), ..Optimize::default() });
-            assert!(estimate.converged && (estimate.loglik - loglik).abs() < 0.01, "{fixed:?}: {estimate:?}");
+            assert!(
+                estimate.converged && (estimate.loglik - loglik).abs() < TOLERANCE,
+                "{fixed:?}: {estimate:?}"
+            );
             assert!(fixed.iter().all(|(name, value)| estimate.parameters.get(name) == Some(value)));
         }
     }
@@ -281,4 +284,47 @@ fn a_test_compares_two_maxima_and_halves_the_tail_on_an_edge() {
         assert!((test.statistic - 2.0 * (loglik - data.profile(name, value))).abs() < 0.02);
         assert_eq!(test.p_value, share * chi_squared::tail(test.statistic, 1));
     }
+}
+
+/// A node that takes over a fit tells a fresh search the saved outcomes, and must be asked for the same models. So this
+/// test runs itself again, with other kernels and with the C library's functions for an older CPU, to replay its record.
+#[test]
+fn a_search_takes_the_same_path_on_any_cpu() {
+    const RECORD: &str = "CHOLLA_TEST_RECORD";
+    let data = Problem::new(1.0);
+    let options = Optimize {
+        standard_errors: true,
+        information: Some(Information::Observed),
+        intervals: vec!["range".into(), "nugget".into()],
+        test: Parameters::from_iter([("smoothness", 0.5)]),
+        ..Optimize::default()
+    };
+    if let Ok(path) = std::env::var(RECORD) {
+        let (record, estimate): (Vec<(Model, f64, f64, likelihood::Gradient)>, Estimate) =
+            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        let (search, told) = (data.search(&options).starting_at(record[0].0), Cell::new(0));
+        let replay = |asked| {
+            let (model, loglik, quadratic, gradient) = record[told.replace(told.get() + 1)].clone();
+            assert_eq!(asked, model);
+            Ok(Value { model, loglik, quadratic, error: 0.0, gradient, coefficients: None })
+        };
+        assert_eq!(run(search, replay).0.unwrap(), estimate);
+        return std::fs::write(path, "replayed").unwrap();
+    }
+    let evaluate =
+        |model| data.evaluate(model).map(|value| Value { error: 0.0, coefficients: None, ..value });
+    let (estimate, path) =
+        run(data.search(&options).starting_at(Model::matern(1.0, 2.0, 4.0, 1.0)), evaluate);
+    let values = path.into_iter().map(|model| evaluate(model).unwrap());
+    let record = Vec::from_iter(values.map(|it| (it.model, it.loglik, it.quadratic, it.gradient)));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    serde_json::to_writer(&file, &(record, estimate.unwrap())).unwrap();
+    let replay = std::process::Command::new(std::env::current_exe().unwrap())
+        .arg("a_search_takes_the_same_path_on_any_cpu")
+        .env(RECORD, file.path())
+        .envs([("CHOLLA_KERNELS", "portable"), ("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-AVX2,-FMA,-AVX512F")])
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&replay.stdout);
+    assert!(std::fs::read(file.path()).unwrap() == b"replayed", "{said}");
 }

@@ -20,6 +20,32 @@ pub struct Directions {
     steps: Vec<Vec<f64>>,
 }
 
+/// How a peak lies to isotropy, in the plane of `log(ratio) * (cos 2 angle, sin 2 angle)`.
+#[derive(Clone, Copy, Debug)]
+pub struct Isotropy {
+    /// The largest standard error along any direction of that plane.
+    pub error: f64,
+    /// Wald's statistic for isotropy, which has two degrees of freedom.
+    pub statistic: f64,
+}
+
+impl Isotropy {
+    /// Nothing unless the ratio and the angle are both free. Without `directions`, isotropy cannot be excluded.
+    pub fn of(space: &Space, peak: &Point, directions: Option<&Directions>) -> Option<Self> {
+        let [a, b] = space.polar?;
+        let Some(Directions { steps, .. }) = directions else {
+            return Some(Self { error: f64::INFINITY, statistic: 0.0 });
+        };
+        let covariance = |a: usize, b: usize| steps.iter().map(|step| step[a] * step[b]).sum::<f64>();
+        let ([aa, ab, bb], x) = ([covariance(a, a), covariance(a, b), covariance(b, b)], &peak.x);
+        Some(Self {
+            error: ((aa + bb) / 2.0 + libm::hypot((aa - bb) / 2.0, ab)).sqrt(),
+            // An axis on its bound has no variance. The statistic is then infinite, as befits so extreme a ratio.
+            statistic: (bb * x[a] * x[a] - 2.0 * ab * x[a] * x[b] + aa * x[b] * x[b]) / (aa * bb - ab * ab),
+        })
+    }
+}
+
 impl Directions {
     /// `limit` is where the search would have ended. Nothing if the likelihood is flat in some direction.
     pub fn new(space: &Space, peak: &Point, limit: &[f64]) -> Option<Self> {

@@ -1,0 +1,151 @@
+//! The hypothesis of a likelihood-ratio test: the models that it allows, and the null distribution of its statistic.
+//!
+//! The statistic is chi-squared, with a degree of freedom for each tested parameter, only if the hypothesis lies inside
+//! the space of models and leaves every other parameter its meaning. This file handles the other cases, which
+//! `journal/hypothesis-tests.md` derives and checks by simulation.
+
+use covariance::{Extension, Model, Role};
+use itertools::Itertools;
+
+use super::chi_squared;
+use super::scales::Scales;
+use super::space::{Point, Space};
+use super::uncertainty::Isotropy;
+use super::value::Value;
+use crate::api::{Error, Optimize, Parameters, RatioTest, invalid};
+
+/// A tested ratio within this many standard errors of 1 leaves the angle too poorly known for one degree of freedom.
+const NEARLY_ISOTROPIC: f64 = 2.0;
+
+/// That some parameters have given values.
+#[derive(Clone, Debug)]
+pub struct Hypothesis {
+    tested: Parameters,
+    /// The models that it allows.
+    pub space: Space,
+    /// A variance of at most this is taken for zero.
+    least_variance: f64,
+    /// Whether the models near isotropy form a plane. They form a cone if a ratio below 1 also changes something that no
+    /// free parameter can undo: the mean range against a fixed one, or against the range along a third axis.
+    is_flat_at_isotropy: bool,
+}
+
+/// The distribution that a statistic is referred to.
+#[derive(Clone, Copy, Debug)]
+struct Null {
+    degrees: usize,
+    /// Whether it is an even mixture with one degree of freedom fewer.
+    is_mixture: bool,
+    /// Whether its tail is only an upper bound on the true one.
+    is_conservative: bool,
+}
+
+impl Hypothesis {
+    /// That of `options`, in a fit over the `whole` space. It is refused if its statistic has no known distribution.
+    pub fn new(options: &Optimize, scales: &Scales, whole: &Space) -> Result<Self, Error> {
+        let (model, least_variance) = (whole.guess, scales.least_variance());
+        let is_fixed = |name: &str| options.fixed.get(name).is_some();
+        let mut held = Vec::from_iter(options.fixed.iter());
+        for (name, value) in options.test.iter() {
+            let index = model.index(name).map_err(invalid)?;
+            let is_zero_variance =
+                model.role(index) == Role::Variance && (0.0..=least_variance).contains(&value);
+            let is_zero_range = model.role(index) == Role::Range && value < scales.least_range();
+            if is_zero_range {
+                return Err(invalid(format!(
+                    "a {name} of {value:?} is far below the spacing of the sites, so the field could not be told from \
+                     the nugget and the test has no known distribution; test that the field's variance is 0 instead"
+                )));
+            }
+            let lost = Vec::from_iter(describing(&model, index).filter(|name| !is_fixed(name)));
+            if is_zero_variance && !lost.is_empty() {
+                return Err(invalid(format!(
+                    "there is no p-value for {name}=0, as a field without variance has no {lost}, and the likelihood \
+                     ratio is then not chi-squared; fix {lost} at values chosen before seeing the data, or compare \
+                     the log-likelihoods of fits with and without that field",
+                    lost = lost.iter().join(", ")
+                )));
+            }
+            held.push((name, if is_zero_variance { least_variance } else { value }));
+        }
+        Ok(Self {
+            tested: options.test.clone(),
+            space: Space::new(scales, &Optimize { fixed: held.into_iter().collect(), ..options.clone() })?,
+            least_variance,
+            is_flat_at_isotropy: scales.is_planar && !is_fixed("range") && !is_fixed("range2"),
+        })
+    }
+
+    /// The test, from the maximum `under` the hypothesis and the `peak` of the `whole` space.
+    pub fn test(&self, under: &Value, peak: &Point, whole: &Space, isotropy: Option<Isotropy>) -> RatioTest {
+        let (model, loglik) = (under.model, under.loglik);
+        let statistic = (2.0 * (peak.value.loglik - loglik)).max(0.0);
+        let Null { degrees, is_mixture, is_conservative } = self.null(&model, peak, whole, isotropy);
+        let tails = [degrees, degrees - usize::from(is_mixture)].map(|it| chi_squared::tail(statistic, it));
+        RatioTest {
+            hypothesis: self.tested.clone(),
+            parameters: (&model).into(),
+            loglik,
+            statistic,
+            degrees_of_freedom: degrees as u64,
+            p_value: (tails[0] + tails[1]) / 2.0,
+            mixture: is_mixture,
+            conservative: is_conservative,
+        }
+    }
+
+    /// `model` is the estimate under the hypothesis. There is an `isotropy` if the fit had both ratio and angle free.
+    fn null(&self, model: &Model, peak: &Point, whole: &Space, isotropy: Option<Isotropy>) -> Null {
+        let (x, mut edges) = (whole.coordinates(model), 0);
+        let mut null =
+            Null { degrees: self.tested.iter().count(), is_mixture: false, is_conservative: false };
+        for (axis, index) in whole.parameters().into_iter().enumerate() {
+            let is_on_bound = whole.bound(&x, axis).is_some();
+            let Some(value) = model.names().nth(index).and_then(|name| self.tested.get(name)) else {
+                // A parameter that the hypothesis drives on to a bound, as a low smoothness does the nugget, is lost
+                // to it as if it were tested.
+                let is_lost = is_on_bound && whole.bound(&peak.x, axis).is_none();
+                null.degrees += usize::from(is_lost);
+                null.is_conservative |= is_lost;
+                continue;
+            };
+            match model.role(index) {
+                Role::Variance => edges += usize::from(value <= self.least_variance),
+                Role::Ratio(_) if isotropy.is_some() => {}
+                Role::Nugget | Role::Shape(_) | Role::Ratio(_) => edges += usize::from(is_on_bound),
+                // Zero and infinity are edges too, but the likelihood has no slope there, so no mixture is claimed.
+                Role::Range | Role::TimeRange => null.is_conservative |= is_on_bound,
+                Role::Angle(_) => {}
+            }
+        }
+        // On one edge, half of all estimates fall on it (Self and Liang, 1987). On several, the same mixture bounds
+        // the true one (Kodde and Palm, 1986).
+        null.is_mixture = edges > 0;
+        null.is_conservative |= edges > 1;
+
+        // Ratio and angle are polar coordinates, and isotropy is their origin: a point inside two dimensions.
+        if let (Some(isotropy), Some(under)) = (isotropy, model.metric().anisotropy) {
+            let is_origin = under.ratio > 1.0 - 1e-9;
+            let (more, is_bound) = match ["ratio", "angle"].map(|name| self.tested.get(name).is_some()) {
+                [true, has_angle] if is_origin => (!has_angle, !self.is_flat_at_isotropy),
+                // A small circle about the origin is much like the origin.
+                [true, false] if -libm::log(under.ratio) < NEARLY_ISOTROPIC * isotropy.error => (true, true),
+                // The best model along the tested angle is the origin.
+                [false, true] if is_origin => (true, true),
+                _ => (false, false),
+            };
+            null.degrees += usize::from(more);
+            null.is_conservative |= is_bound;
+        }
+        null
+    }
+}
+
+/// The parameters that mean nothing once the variance at `index` is zero.
+fn describing(model: &Model, index: usize) -> impl Iterator<Item = &'static str> {
+    let is_of_field =
+        move |other| !model.has(Extension::Nested) || model.field_of(other).0 == model.field_of(index).0;
+    let others =
+        model.parameters().enumerate().filter(move |&(other, _)| other != index && is_of_field(other));
+    others.filter(|(_, it)| it.role != Role::Nugget).map(|(_, it)| it.name)
+}

@@ -1,0 +1,56 @@
+# Null distributions of likelihood-ratio tests
+
+**Problem.** `--test ratio=1` rejected true isotropy in a fifth to a third of datasets at the 5% level. There was one rule for all tests: a
+degree of freedom for each tested parameter, and half a degree less if a value was at an end of its domain. The unit test checked that formula,
+and nobody had simulated it. R's `anova` counted parameters, and did not ask whether the models were nested.
+
+The rules are now in `optimizer/hypothesis.rs`, and [docs/models.md](../docs/models.md#tests-and-intervals) lists them for users.
+
+## The cases
+
+For a large dataset the estimate is a normal vector, and the statistic is the difference of its squared distances to two sets: the models of the
+hypothesis, and all models. So the distribution follows from the shapes of those sets near the truth.
+
+**Isotropy.** The covariance is smooth in `log(ratio) * (cos 2a, sin 2a)`, for the angle `a`. Isotropy is the origin of that plane, and not an edge,
+so there are two degrees of freedom. A fixed angle leaves a half-line, and then the even mixture is right.
+
+**Isotropy on a cone.** A ratio below 1 also shortens the mean range in the plane. A free range undoes that. But if a range is fixed, or a third axis
+keeps the long range (`x,y,z`, and the vertical part of a chord), the models form a cone in three dimensions with isotropy at its tip. The statistic is then
+`u^2`, for the largest score `u` along a closed convex curve on the unit sphere. For a curve of length `L`, Rice's formula bounds the tail by
+`L / 2 pi * exp(-u^2 / 2)`, plus the chance that the score exceeds `u` all the way round. The latter needs a normal vector in the dual cone, which
+is a share `(2 pi - L) / 4 pi` of all directions, and at least `u` long inside it. Shifting that cone shows, for a circular one, that this chance is at most
+its share times `exp(-u^2 / 2)`. So two degrees of freedom are conservative there. We did not prove the last step for an elliptic cone; the simulation covers it.
+
+**A ratio near 1** is a small circle about the origin. Its tail at 3.84 goes from 15% for a radius of zero to 5% at about one standard error.
+Two degrees always bound it, as the distance to the circle is at most that to the true point. We use them within two standard errors.
+
+**A parameter that the hypothesis drives on to a bound.** If the true nugget is zero, a test of the smoothness has a corner in its null set. So has
+a test of the angle, if the truth is isotropic. When the estimate under the hypothesis is in that corner and the fit is not, the statistic
+is a squared distance in one more dimension, and we count that degree. We had guessed that this effect was too small to matter. With one degree, the test of
+the smoothness rejected 6.8% at the 5% level, and 26% at the 20% level.
+
+**Several edges** give a mixture whose weights depend on the information. The even mixture of the two largest degrees bounds it (Kodde and Palm, 1986).
+
+**A field without variance** has no range or smoothness, and the statistic is the supremum of a random field over those (Davies, 1987).
+
+| Option | |
+|---|---|
+| A parametric bootstrap | Right in every case, but it takes a hundred fits or more, where the test takes a few evaluations |
+| Davies' bound | It needs the score along the whole range of the lost parameters, which is dozens of evaluations with two of them |
+| The statistic, without a p-value | A second search, for a number that two plain fits give. R's `anova` has both fits, and does this |
+| **Refuse before any work, and say what to fix** | With those parameters fixed, zero is a plain edge |
+
+## Intervals
+
+The search for the upper end of the ratio's interval had no direction at the origin, and ended as "not found". A floor for one degree of freedom also
+excludes true isotropy in 15% of datasets. Now, if Wald's test in the plane does not reject isotropy, the ratio's interval reaches 1 and the angle has
+none. Wald's test is free, where the likelihood ratio would take another search.
+
+## Does the search find the maximum near isotropy?
+
+From its own start it does: `tests/test_hypotheses.py` compares the statistic with SciPy's on the dense likelihood. From `--start ratio=1` it did not.
+The angle's derivative vanishes there, so the search stayed, said that it had converged, and gave a statistic of 0 where 6.7 was right. A search now
+starts from a ratio of at most 0.99.
+
+**Still open.** On a cone the maximum can be the tip itself, where the likelihood has no gradient. The search then ends at a ratio of nearly 1, says
+that it has not converged, and gives no test. The statistic would be about zero, so no rejection is lost.
