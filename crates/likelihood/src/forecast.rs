@@ -103,7 +103,12 @@ impl<'a> Forecast<'a> {
             ),
         };
         let cost = if targets > swept {
-            with_map(cost, [self.n, targets, vectors, request.draws.count], nodes, self.machine)
+            with_map(
+                cost,
+                [self.n, targets, vectors, request.draws.count, request.model.fields().count()],
+                nodes,
+                self.machine,
+            )
         } else {
             cost
         };

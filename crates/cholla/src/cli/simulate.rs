@@ -65,7 +65,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     if let Some(path) = &options.like {
         let data = Data::read(path, &options.columns, &Terms::default(), &model)?;
         let sites = data.marked.place(&model.metric()).map_err(invalid)?;
-        let draws = Vec::from_iter(draws_at(&sites, model, seed).take(options.draws.into()));
+        let draws = draws_at(&sites, model, options.draws.into(), seed);
         drop(spinner);
         return print_columns(&draws).map_err(cannot("write the draws"));
     }

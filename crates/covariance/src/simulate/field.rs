@@ -1,7 +1,8 @@
 //! Sequential conditional simulation.
 //!
 //! The first sites are drawn exactly and fix the large scales. Each later one is drawn given its
-//! nearest predecessors, which screen off the rest. The sites must come in random order.
+//! nearest predecessors, which screen off the rest. The sites must come in random order, and fill their space: on
+//! a line, the nearest screen badly.
 
 use std::ops::Range;
 
@@ -24,54 +25,35 @@ const JITTER: f64 = 1e-11;
 
 /// Noisy neighbours screen badly, so the noise is added last.
 pub(super) fn draw(sites: &Sites, model: &Model, random: &mut impl Rng) -> Vec<f64> {
-    let field = fields(&sites.clone().with_noise(None), model, [1, EXACT_SITES], random);
+    let field = field(&sites.clone().with_noise(None), model, random);
     let noise = |site: usize| model.nugget() + sites.noise().map_or(0.0, |all| all[site]);
-    let noisy =
-        |(site, value)| value + deviation(noise(site), model) * random.sample::<f64, _>(StandardNormal);
+    let deviation = |site| (noise(site) - JITTER * model.sill()).max(0.0).sqrt();
+    let noisy = |(site, value)| value + deviation(site) * random.sample::<f64, _>(StandardNormal);
     field.into_iter().enumerate().map(noisy).collect()
 }
 
-/// What a site's field is still to get, if its measurement has an error of this `variance`.
-pub(super) fn deviation(variance: f64, model: &Model) -> f64 {
-    (variance - JITTER * model.sill()).max(0.0).sqrt()
-}
-
-/// A row of `count` draws of the field for each site, of which the first `exact` are drawn exactly.
-pub(super) fn fields(
-    sites: &Sites,
-    model: &Model,
-    [count, exact]: [usize; 2],
-    random: &mut impl Rng,
-) -> Vec<f64> {
+fn field(sites: &Sites, model: &Model, random: &mut impl Rng) -> Vec<f64> {
     let (sill, mut values) = (model.sill(), model.values().to_vec());
     let variances = model.parameters().zip(&mut values).filter(|pair| pair.0.role == Role::Variance);
     variances.for_each(|(_, variance)| *variance /= sill);
     let covariance = Covariance::new(&model.with_values(&values).with("nugget", JITTER));
     let mut normal = || random.sample::<f64, _>(StandardNormal);
 
-    let exact = sites.len().min(exact);
+    let exact = sites.len().min(EXACT_SITES);
     let factor = cholesky(&covariance, sites, exact);
-    let shocks: Vec<Vec<f64>> = (0..count).map(|_| (0..exact).map(|_| normal()).collect()).collect();
-    let mut fields = Vec::with_capacity(sites.len() * count);
-    (0..exact)
-        .for_each(|site| fields.extend(shocks.iter().map(|shocks| dot_by_fours(factor.row(site), shocks))));
-    while let done = fields.len() / count
+    let shocks: Vec<f64> = (0..exact).map(|_| normal()).collect();
+    let mut field = Vec::from_iter((0..exact).map(|site| dot_by_fours(factor.row(site), &shocks)));
+    while let done = field.len()
         && done < sites.len()
     {
         let batch = done..sites.len().min(done + done.min(BATCH));
         for Conditional { weights, deviation } in conditionals(&covariance, sites, batch) {
-            let mut means = vec![0.0; count];
-            for (site, weight) in weights {
-                means
-                    .iter_mut()
-                    .zip(&fields[site as usize * count..])
-                    .for_each(|(sum, value)| *sum += weight * value);
-            }
-            fields.extend(means.into_iter().map(|mean| mean + deviation * normal()));
+            let mean = weights.iter().fold(0.0, |sum, &(site, weight)| sum + weight * field[site as usize]);
+            field.push(mean + deviation * normal());
         }
     }
-    fields.iter_mut().for_each(|value| *value *= sill.sqrt());
-    fields
+    field.iter_mut().for_each(|value| *value *= sill.sqrt());
+    field
 }
 
 /// A site's distribution, given the values at earlier sites.

@@ -1,46 +1,148 @@
-//! Measurements and the field at new sites, drawn together. Kriging turns them into conditional draws.
+//! Draws at sites that a user gives, which may lie along lines, in clusters or on top of each other.
+//!
+//! They are kept in single precision. That rounding adds a thousandth of the [`JITTER`].
 
 use geometry::Sites;
-use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
-use super::field;
+use super::blocks::Blocks;
+use super::conditional::{Field, JITTER};
 use crate::Model;
 
-/// So many distinct sites are drawn exactly.
-const EXACT_SITES: usize = 2_000;
+/// So many draws of a block are made at once, which bounds the memory that they take in double.
+const AT_ONCE: usize = 256;
 
-/// A row of `count` draws for each site: of the measurements at those of the `data`, and then of the field at the `new`
-/// ones. Last come `spare` rows of standard normals. `noise` gives the whole error variance of a measurement.
+/// Measurements and the field at new sites, drawn together. Kriging turns them into conditional draws.
+///
+/// Fills `draws` with a row of `count` for each site: of the measurements at those of the `data`, and then of the field
+/// at the `new` ones. Any further rows get standard normals. `noise` gives the whole error variance of a measurement,
+/// and the variances should be near one. Each field but the first takes as much memory again, for a while.
+///
+/// Returns how *unsettled* the simulation is: the most that the further half of a site's neighbours explained, as a
+/// share of the variance that they left. That is 0.01 or less, unless a limit on the work was reached.
 pub fn joint_draws(
     [data, new]: [&Sites; 2],
     (model, noise): (&Model, impl Fn(usize) -> f64),
-    count: usize,
-    spare: usize,
-    seed: u64,
-) -> Vec<f64> {
-    let place =
-        |row: usize| row.checked_sub(data.len()).map_or_else(|| data.placed(row), |site| new.placed(site));
-    let key = |&row: &usize| place(row).map(|x| [x.hi, x.lo].map(|part| (part + 0.0).to_bits()));
-    let mut rows = Vec::from_iter(0..data.len() + new.len());
-    rows.sort_by_key(key);
-    // A place is drawn once, or the rows of one station would be all the neighbours of the sites near it.
-    let mut places = Vec::from_iter(rows.chunk_by(|a, b| key(a) == key(b)));
+    (count, seed): (usize, u64),
+    draws: &mut [f32],
+) -> f64 {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    places.shuffle(&mut random);
-    let sites = Sites::from_placed(places.iter().map(|rows| place(rows[0])), Default::default());
-    let fields = field::fields(&sites, model, [count, EXACT_SITES], &mut random);
+    let (at_sites, spare) = draws.split_at_mut((data.len() + new.len()) * count);
+    // Even if they were all at one place, the measurements would leave this much doubt.
+    let least_variance = (0..data.len()).map(|site| noise(site).recip()).sum::<f64>().recip();
+    let unsettled = fields(&[data, new], (model, least_variance), count, &mut random, at_sites);
+    let measured = (0..data.len()).map(|site| deviation(noise(site), model)).zip(at_sites.chunks_mut(count));
+    spare.fill(0.0);
+    for (deviation, row) in measured.chain([(1.0, spare)]) {
+        row.iter_mut().for_each(|draw| *draw += (deviation * random.sample::<f64, _>(StandardNormal)) as f32);
+    }
+    unsettled
+}
 
-    let mut draws = vec![0.0; (rows.len() + spare) * count];
-    for (rows, field) in places.iter().zip(fields.chunks(count)) {
-        rows.iter().for_each(|&row| draws[row * count..][..count].copy_from_slice(field));
+/// `count` draws of a valid model's field plus noise, at sites that were placed for it.
+pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Vec<Vec<f64>> {
+    let (mut random, mut field) = (ChaCha8Rng::seed_from_u64(seed), vec![0.0; sites.len() * count]);
+    let (sill, least_variance) = (model.sill(), model.nugget() / sites.len() as f64);
+    fields(&[sites], (&model.scaled(sill.recip()), least_variance / sill), count, &mut random, &mut field);
+    let mut measure = |site: usize, draw: usize| {
+        let noise = model.nugget() + sites.noise().map_or(0.0, |known| known[site]);
+        sill.sqrt() * f64::from(field[site * count + draw])
+            + deviation(noise, &model) * random.sample::<f64, _>(StandardNormal)
+    };
+    (0..count).map(|draw| (0..sites.len()).map(|site| measure(site, draw)).collect()).collect()
+}
+
+/// What a site's field is still to get, if its measurement has an error of this `variance`.
+fn deviation(variance: f64, model: &Model) -> f64 {
+    (variance - JITTER * model.sill()).max(0.0).sqrt()
+}
+
+/// Writes a row of the sum of the model's fields for each site of the `lists` in turn.
+///
+/// The fields are drawn one by one and without noise, since a rough part keeps near neighbours from screening off far ones.
+fn fields(
+    lists: &[&Sites],
+    (model, least_variance): (&Model, f64),
+    count: usize,
+    random: &mut impl Rng,
+    draws: &mut [f32],
+) -> f64 {
+    let (places, copies) = Places::of(lists);
+    let (blocks, mut unsettled) = (Blocks::new(&places.sites), 0.0_f64);
+    for (nth, model) in model.fields().enumerate() {
+        let field = Field::new(&blocks, &places.sites, model, least_variance);
+        let mut further = vec![0.0; if nth > 0 { draws.len() } else { 0 }];
+        let own = if nth > 0 { &mut further[..] } else { &mut *draws };
+        unsettled = unsettled.max(places.draw(&field, model.variance().sqrt(), count, random, own));
+        draws.iter_mut().zip(further).for_each(|(sum, further)| *sum += further);
     }
-    let deviations = (0..data.len()).map(|site| (site, field::deviation(noise(site), model)));
-    for (row, deviation) in deviations.chain((rows.len()..).take(spare).map(|row| (row, 1.0))) {
-        let draws = draws[row * count..][..count].iter_mut();
-        draws.for_each(|draw| *draw += deviation * random.sample::<f64, _>(StandardNormal));
+    for [from, to] in copies.into_iter().map(|rows| rows.map(|row| row as usize * count)) {
+        draws.copy_within(from..from + count, to);
     }
-    draws
+    unsettled
+}
+
+/// The distinct sites, in an order that does not depend on how they were listed.
+struct Places {
+    sites: Sites,
+    /// The row that each is drawn in.
+    rows: Vec<u32>,
+}
+
+impl Places {
+    /// Also gives each further row of a place, after the row that it is a copy of.
+    fn of(lists: &[&Sites]) -> (Self, Vec<[u32; 2]>) {
+        let place = |row: u32| {
+            let mut row = row as usize;
+            let list = lists.iter().find(|list| row.checked_sub(list.len()).map(|rest| row = rest).is_none());
+            list.expect("the row is in a list").placed(row)
+        };
+        let key = |&row: &u32| place(row).map(|x| [x.hi, x.lo].map(|part| (part + 0.0).to_bits()));
+        let mut all = Vec::from_iter(0..lists.iter().map(|list| list.len() as u32).sum());
+        all.sort_by_key(key);
+        let (mut rows, mut copies) = (Vec::new(), Vec::new());
+        for alike in all.chunk_by(|a, b| key(a) == key(b)) {
+            rows.push(alike[0]);
+            copies.extend(alike[1..].iter().map(|&row| [alike[0], row]));
+        }
+        (
+            Self { sites: Sites::from_placed(rows.iter().map(|&row| place(row)), Default::default()), rows },
+            copies,
+        )
+    }
+
+    /// Writes the places' rows, with `deviation` times the field. Returns how unsettled that is.
+    fn draw(
+        &self,
+        field: &Field,
+        deviation: f64,
+        count: usize,
+        random: &mut impl Rng,
+        draws: &mut [f32],
+    ) -> f64 {
+        let (mut inputs, mut unsettled) = (Vec::new(), 0.0_f64);
+        for block in field.conditionals() {
+            for first in (0..count).step_by(AT_ONCE) {
+                let (width, start) = (AT_ONCE.min(count - first), |place: &u32| {
+                    self.rows[*place as usize] as usize * count + first
+                });
+                inputs.clear();
+                for start in block.sites[..block.neighbours].iter().map(start) {
+                    inputs.extend(draws[start..][..width].iter().copied().map(f64::from));
+                }
+                inputs.resize_with(block.sites.len() * width, || {
+                    deviation * random.sample::<f64, _>(StandardNormal)
+                });
+                for (start, values) in
+                    block.members().iter().map(start).zip(block.apply(&inputs, width).chunks(width))
+                {
+                    draws[start..].iter_mut().zip(values).for_each(|(draw, &value)| *draw = value as f32);
+                }
+            }
+            unsettled = unsettled.max(block.unsettled);
+        }
+        unsettled
+    }
 }

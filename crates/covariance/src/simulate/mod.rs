@@ -1,15 +1,22 @@
 //! Seeded data sets drawn from the model, the benchmark cases among them.
+//!
+//! There are two simulators. `field` draws the built-in layouts, with the same bits on every CPU and in every version.
+//! `joint` draws at a user's sites, however they lie, and is accurate enough for conditional draws.
 
+mod blocks;
+mod conditional;
 mod field;
 mod joint;
 mod layout;
+#[cfg(test)]
+mod tests;
+mod tree;
 
 use std::io::{self, BufWriter, Write};
 
 use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
-pub use joint::joint_draws;
+pub use joint::{draws_at, joint_draws};
 pub use layout::{Case, Layout, UnknownName};
-use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -59,20 +66,6 @@ impl Simulation {
         sample.values = field::draw(&placed, &self.model, &mut random);
         Ok(sample)
     }
-}
-
-/// Endless draws of a valid model's field plus noise, at sites in any order, which were placed for it.
-pub fn draws_at(sites: &Sites, model: Model, seed: u64) -> impl Iterator<Item = Vec<f64>> {
-    let (mut random, mut order) = (ChaCha8Rng::seed_from_u64(seed), Vec::from_iter(0..sites.len() as u32));
-    order.shuffle(&mut random);
-    let shuffled = sites.select(&order);
-    std::iter::repeat_with(move || {
-        let mut values = vec![0.0; order.len()];
-        for (&site, value) in order.iter().zip(field::draw(&shuffled, &model, &mut random)) {
-            values[site as usize] = value;
-        }
-        values
-    })
 }
 
 /// Simulated measurements, in no spatial order.

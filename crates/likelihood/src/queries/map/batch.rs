@@ -52,7 +52,8 @@ struct Batch<'a> {
     /// `Sigma X - [v 0]`.
     residuals: &'a [f64],
     /// See [`Mapping::simulated`].
-    simulated: &'a [f64],
+    simulated: &'a [f32],
+    unsettled: f64,
     /// `c'X` for each target.
     products: &'a [f64],
     /// A bound on the Euclidean norm of the errors of any `c` in that.
@@ -129,6 +130,7 @@ impl TaskClass<1> for Batches {
         let (Mapping { setup, setting, .. }, width, part) = (mapping, mapping.width(), mapping.batch(index));
         let (x, rest) = steps[0].operand(0).carried().split_at(setting.sites * width);
         let (residuals, simulated) = rest.split_at(x.len());
+        let (unsettled, simulated) = (simulated[0], bytemuck::cast_slice(&simulated[1..]));
         let &Sizes { absolute, tolerance } = self.sizes(x, checked);
         let (products, slip) = match mapping.new_sites() {
             Some(sites) => {
@@ -139,7 +141,7 @@ impl TaskClass<1> for Batches {
         };
         let judge = Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
-        Batch { mapping, judge, part, residuals, simulated, products: &products, slip }
+        Batch { mapping, judge, part, residuals, simulated, unsettled, products: &products, slip }
             .predict(part, &mut rows)?;
         finish(Summary::Something, node.keep(Dense::carrying_numbers(&[&rows]))?)
     }
@@ -178,6 +180,7 @@ impl Batch<'_> {
                 let errors =
                     self.errors(target, &kriged[nth * draws.count..], self.judge.doubts(gaps, &trend));
                 rows.extend(errors.into_iter().map(|error| (estimate.mean + error) * unit));
+                rows.push(self.unsettled);
             }
         }
         Ok(())
@@ -188,9 +191,10 @@ impl Batch<'_> {
     fn errors(&self, target: usize, kriged: &[f64], doubts: impl Iterator<Item = f64>) -> Vec<f64> {
         let Mapping { setting, targets, draws, .. } = self.mapping;
         let row = |row: usize| &self.simulated[(setting.sites + row) * draws.count..][..draws.count];
-        let mut errors = Vec::from_iter(row(target).iter().zip(kriged).map(|(field, kriged)| field - kriged));
+        let mut errors =
+            Vec::from_iter(row(target).iter().zip(kriged).map(|(&field, kriged)| f64::from(field) - kriged));
         for (doubt, normals) in doubts.zip((targets.rows.len()..).map(row)) {
-            errors.iter_mut().zip(normals).for_each(|(error, normal)| *error += doubt * normal);
+            errors.iter_mut().zip(normals).for_each(|(error, &normal)| *error += doubt * f64::from(normal));
         }
         errors
     }

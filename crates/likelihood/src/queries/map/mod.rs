@@ -12,6 +12,7 @@
 
 mod batch;
 mod collected;
+mod draws;
 mod predictors;
 mod regression;
 mod solutions;
@@ -34,7 +35,8 @@ use crate::setup::Setup;
 use crate::tiled::Machine;
 use crate::tiled::forecast::Cost;
 
-/// A target's row has its mean, its variance, and the bounds on their errors. Any draws follow.
+/// A target's row has its mean, its variance, and the bounds on their errors. Any draws follow, and then how
+/// [unsettled](covariance::simulate::joint_draws) their simulation was.
 const ESTIMATES: usize = 4;
 /// The row of a site that is left out, if the other sites do not determine the coefficients of the mean.
 const UNDETERMINED: [f64; ESTIMATES] = [0.0, f64::INFINITY, 0.0, 0.0];
@@ -102,7 +104,12 @@ impl Mapping {
             }
             let mean = if self.new.is_some() { mean } else { self.values[index] + mean };
             all.push(mean, variance, [mean_error + f64::EPSILON * mean.abs(), variance_error]);
-            all.draws.extend(draws);
+            all.draws.extend(&draws[..self.draws.count]);
+        }
+        if self.draws.count > 0 {
+            let (rows, sill) =
+                (&rows[..all.mean.len() * self.columns()], self.sill() * self.setup.unit().powi(2));
+            all.warnings.extend(draws::warnings(rows, self.draws.count, sill));
         }
         Some(all)
     }
@@ -130,15 +137,16 @@ impl Mapping {
         self.setup.vectors().next_multiple_of(8)
     }
 
-    /// The numbers of the [joint draws](covariance::simulate::joint_draws): a row for each site, each target and each
-    /// term of the mean.
+    /// The doubles that the [joint draws](covariance::simulate::joint_draws) take. The first says how unsettled they are.
+    /// The others hold two singles each: a row for each site, each target and each term of the mean.
     fn simulated(&self) -> usize {
-        (self.setting.sites + self.targets.rows.len() + self.setup.data_vectors() - 1) * self.draws.count
+        let rows = self.setting.sites + self.targets.rows.len() + self.setup.data_vectors() - 1;
+        1 + (rows * self.draws.count).div_ceil(2)
     }
 
     /// The numbers in a target's row.
     fn columns(&self) -> usize {
-        ESTIMATES + self.draws.count
+        ESTIMATES + self.draws.count + usize::from(self.draws.count > 0)
     }
 
     fn batches(&self) -> usize {
@@ -169,13 +177,14 @@ impl Mapping {
 /// Adds to the `cost` of a factor what predicting at this many `targets` takes.
 pub(crate) fn with_map(
     cost: Cost,
-    [sites, targets, vectors, draws]: [usize; 4],
+    [sites, targets, vectors, draws, fields]: [usize; 5],
     nodes: usize,
     machine: Machine,
 ) -> Cost {
     let (copy, rows) = ((16 * sites * (vectors + 8)) as f64, (8 * (ESTIMATES + draws) * targets) as f64);
-    // Each node simulates all the sites, and holds that three times over for a moment.
-    let simulated = if draws > 0 { ((sites + targets) * (24 * draws + SIMULATED_BYTES)) as f64 } else { 0.0 };
+    // Each node simulates all the sites, and holds each of the model's fields in single.
+    let simulated =
+        if draws > 0 { ((sites + targets) * (4 * fields * draws + SIMULATED_BYTES)) as f64 } else { 0.0 };
     Cost {
         seconds: cost.seconds
             + FLOPS_A_TARGET * targets as f64 / (machine.flops * (nodes * machine.threads) as f64),

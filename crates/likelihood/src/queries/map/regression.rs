@@ -7,7 +7,6 @@ use rand_chacha::ChaCha8Rng;
 use tile::{Dense, Original, PANEL};
 
 use super::predictors::{Boxes, Predictors, Use};
-use crate::operator::add;
 
 /// Random vectors that are solved for beside the targets, to tell how much each predictor adds to the others.
 const TRIALS: usize = PANEL;
@@ -85,10 +84,12 @@ impl Regression {
     }
 
     /// The predictions from vectors on the data, which have a row of `width` for each site. Likewise for each target.
-    pub fn predict(&self, vectors: &[f64], width: usize) -> Vec<f64> {
+    pub fn predict(&self, vectors: &[impl Copy + Into<f64>], width: usize) -> Vec<f64> {
         let mut means = vec![0.0; self.predictors.0.len() * width];
         for (mean, predictor) in means.chunks_mut(width).zip(&self.predictors.0) {
-            predictor.sites().for_each(|site| add(mean, &vectors[site * width..][..width]));
+            for row in predictor.sites().map(|site| &vectors[site * width..]) {
+                mean.iter_mut().zip(row).for_each(|(sum, &entry)| *sum += entry.into());
+            }
             mean.iter_mut().for_each(|sum| *sum /= predictor.samples as f64);
         }
         let mut predicted = vec![0.0; self.explained.len() * width];

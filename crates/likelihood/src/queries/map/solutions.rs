@@ -81,10 +81,14 @@ impl TaskClass<1> for Solutions {
                 }
                 if draws.count > 0 {
                     let model = (setup.covariance.model(), |site| setup.noise(&data.sites, site).hi);
-                    let terms = setup.data_vectors() - 1;
-                    let drawn =
-                        joint_draws([&data.sites, &targets.sites], model, draws.count, terms, draws.seed);
-                    simulated[..drawn.len()].copy_from_slice(&drawn);
+                    let (sites, singles) =
+                        ([&*data.sites, &targets.sites], &mut simulated[1..self.mapping.simulated()]);
+                    simulated[0] = joint_draws(
+                        sites,
+                        model,
+                        (draws.count, draws.seed),
+                        bytemuck::cast_slice_mut(singles),
+                    );
                 }
                 return finish(Summary::Something, tile.into());
             };
