@@ -4,17 +4,17 @@ use super::squared_distance;
 
 /// The smallest box round some points.
 #[derive(Clone, Copy, Debug)]
-pub struct Bounds {
-    low: [f64; 3],
-    high: [f64; 3],
+pub struct Bounds<const AXES: usize = 3> {
+    low: [f64; AXES],
+    high: [f64; AXES],
 }
 
-impl Bounds {
+impl<const AXES: usize> Bounds<AXES> {
     /// Round these points.
-    pub fn of(points: impl Iterator<Item = [f64; 3]>) -> Self {
-        let (mut low, mut high) = ([f64::INFINITY; 3], [f64::NEG_INFINITY; 3]);
+    pub fn of(points: impl Iterator<Item = [f64; AXES]>) -> Self {
+        let (mut low, mut high) = ([f64::INFINITY; AXES], [f64::NEG_INFINITY; AXES]);
         for point in points {
-            for axis in 0..3 {
+            for axis in 0..AXES {
                 low[axis] = low[axis].min(point[axis]);
                 high[axis] = high[axis].max(point[axis]);
             }
@@ -25,7 +25,7 @@ impl Bounds {
     /// No two points of these boxes are nearer than the root of this.
     pub fn squared_gap(&self, other: &Self) -> f64 {
         let gap = |axis: usize| (self.low[axis] - other.high[axis]).max(other.low[axis] - self.high[axis]);
-        squared_distance([0, 1, 2].map(|axis| gap(axis).max(0.0)), [0.0; 3])
+        (0..AXES).map(|axis| gap(axis).max(0.0)).map(|gap| gap * gap).sum()
     }
 
     /// The smallest box round both.
@@ -33,20 +33,23 @@ impl Bounds {
         Self::of([self.low, self.high, other.low, other.high].into_iter())
     }
 
-    pub(crate) fn centre(&self) -> [f64; 3] {
-        [0, 1, 2].map(|axis| self.low[axis] / 2.0 + self.high[axis] / 2.0)
+    /// Halfway along each side.
+    pub fn centre(&self) -> [f64; AXES] {
+        std::array::from_fn(|axis| self.low[axis] / 2.0 + self.high[axis] / 2.0)
     }
 
     /// The length of each side.
-    pub fn sides(&self) -> [f64; 3] {
-        [0, 1, 2].map(|axis| (self.high[axis] - self.low[axis]).max(0.0))
+    pub fn sides(&self) -> [f64; AXES] {
+        std::array::from_fn(|axis| (self.high[axis] - self.low[axis]).max(0.0))
     }
 
     /// No two of its points are further apart.
     pub fn diagonal(&self) -> f64 {
-        squared_distance(self.sides(), [0.0; 3]).sqrt()
+        self.sides().iter().map(|side| side * side).sum::<f64>().sqrt()
     }
+}
 
+impl Bounds {
     pub(crate) fn squared_distance_to(&self, point: [f64; 3]) -> f64 {
         squared_distance(point, [0, 1, 2].map(|axis| point[axis].clamp(self.low[axis], self.high[axis])))
     }

@@ -18,8 +18,10 @@ pub(crate) struct Regressed<'a> {
     pub gaps: &'a [f64],
     /// `2 w'c - w' Sigma w`.
     pub explained: f64,
-    /// A bound on the rounding of that.
+    /// A bound on the error of that.
     pub rounding: f64,
+    /// At least the root of `w' Sigma w`.
+    pub deviation: f64,
     /// A bound on the Euclidean norm of the errors of `c` in `c'X`.
     pub slip: f64,
     /// At least the Euclidean norm of `w`.
@@ -42,7 +44,8 @@ pub(crate) struct Judge<'a> {
     checked: &'a Checked,
     /// The residual, and then the basis of the mean.
     directions: Vec<Bounded<'a>>,
-    margin: f64,
+    /// How many times their true size the probes may have to show excesses.
+    pub margin: f64,
     /// What rounding can add to an entry of `Sigma X`, for any probe.
     noise: f64,
 }
@@ -76,8 +79,13 @@ impl<'a> Judge<'a> {
         Self { checked, directions, margin: margin(probes), noise: defects.sum_error * absolute * diagonal }
     }
 
-    /// The excess that the probes show, times their margin. More predictors would lower it.
-    pub fn measured_excess(&self, gaps: &[f64]) -> f64 {
+    /// The excess that the probes show, times their margin, at the most that the factor's defect can hide.
+    /// More predictors would lower it.
+    pub fn reducible_excess(&self, gaps: &[f64]) -> f64 {
+        self.measured_excess(gaps) / (1.0 - self.checked.defects.norm)
+    }
+
+    fn measured_excess(&self, gaps: &[f64]) -> f64 {
         let probes = &gaps[self.directions.len()..];
         self.margin * dot(probes, probes) / probes.len() as f64
     }
@@ -121,7 +129,7 @@ impl<'a> Judge<'a> {
     fn products(&self, site: &Regressed, trend: &[f64]) -> Products {
         let (Checked { basis_error, coefficient_error, .. }, defects) = (self.checked, &self.checked.defects);
         let (root_excess, shrink) = (self.root_excess(site), (1.0 - defects.norm).sqrt());
-        let whitened = (site.explained + site.rounding).sqrt() / shrink;
+        let whitened = site.deviation / shrink;
         let error = |&Bounded { along, slack, absolute }: &Bounded| {
             let terms = itertools::izip!(&along.weights, trend, site.gaps);
             let size: f64 = terms.map(|(weight, term, gap)| weight.abs() * (term.abs() + gap.abs())).sum();

@@ -12,18 +12,23 @@
 
 mod batch;
 mod collected;
+mod cover;
 mod draws;
+mod gains;
+mod loose;
 mod predictors;
+mod quadrature;
 mod regression;
 mod solutions;
+mod stations;
 
 use std::sync::Arc;
 
-use geometry::{Half, Sites};
+use geometry::{Dataset, Half, Sites, halving_order};
 use ptg::Home;
 use tile::STRIP;
 
-use self::predictors::Boxes;
+use self::loose::Loose;
 use super::prediction::{Prediction, Targets};
 use crate::check::{Checked, Setting};
 use crate::graph::class::doubles;
@@ -49,6 +54,32 @@ const FLOPS_A_TARGET: f64 = 6e6;
 
 /// What a site takes while it is simulated, beside its draws.
 const SIMULATED_BYTES: usize = 200;
+
+fn knob(name: &str, usual: f64) -> f64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+}
+
+/// Sites in halving order.
+struct Boxes {
+    /// The original index of each site.
+    rows: Vec<u32>,
+    sites: Arc<Sites>,
+}
+
+impl Boxes {
+    fn of_data(problem: &Problem) -> Arc<Self> {
+        problem.cached(|_| true, || Self::new(Dataset::sites(problem.dataset())))
+    }
+
+    fn new(sites: &Sites) -> Self {
+        let rows = halving_order(sites);
+        Self { sites: Arc::new(sites.select(&rows)), rows }
+    }
+
+    fn whole(&self) -> Half {
+        Half::whole(self.rows.len())
+    }
+}
 
 /// What the task classes share.
 pub(crate) struct Mapping {
@@ -96,7 +127,8 @@ impl Mapping {
 
     /// From the numbers of the `Map` tile. Nothing unless they are all numbers.
     pub fn prediction(&self, rows: &[f64]) -> Option<Prediction> {
-        let mut all = Prediction::default();
+        let (mut all, mut loose) =
+            (Prediction::default(), Loose::new(self.sill() * self.setup.unit().powi(2)));
         for (index, row) in rows.chunks(self.columns()).take(self.targets.rows.len()).enumerate() {
             let (&[mean, variance, mean_error, variance_error], draws) = row.split_first_chunk()?;
             if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
@@ -105,12 +137,14 @@ impl Mapping {
             let mean = if self.new.is_some() { mean } else { self.values[index] + mean };
             all.push(mean, variance, [mean_error + f64::EPSILON * mean.abs(), variance_error]);
             all.draws.extend(&draws[..self.draws.count]);
+            loose.add(variance, variance_error);
         }
         if self.draws.count > 0 {
             let (rows, sill) =
                 (&rows[..all.mean.len() * self.columns()], self.sill() * self.setup.unit().powi(2));
             all.warnings.extend(draws::warnings(rows, self.draws.count, sill));
         }
+        all.warnings.extend(loose.warning(self.new.is_some()));
         Some(all)
     }
 

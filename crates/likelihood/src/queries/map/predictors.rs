@@ -1,162 +1,342 @@
-//! What a group of targets is regressed on: boxes that cover all the data, each giving the mean of some of its sites.
+//! The predictors of a [`Cover`]: for each box the mean of some of its stations, and perhaps their slopes.
 //!
-//! Boxes start small near the targets and large far away. They are then cut, and take more of their sites, where the
-//! last regression leant on them most. So the predictors find the rim of a gap, or average out noise, by themselves.
+//! Where noise dominates, the kriging weights are the stations' precisions times a smooth function. Means follow that
+//! function in steps. With slopes, boxes can be several times as wide.
 
-use std::collections::BinaryHeap;
-use std::sync::Arc;
+use std::ops::Range;
 
-use geometry::{Bounds, Dataset, Half, Sites, halving_order};
+use covariance::Covariance;
+use geometry::{Half, Sites};
+use itertools::izip;
+use tile::{Dense, PANEL, Strided, add_matrix_product, dot};
 
-use crate::problem::Problem;
+use super::cover::{Cover, ENTRY_FLOPS, Piece, flops};
+use super::quadrature::Quadrature;
+use super::stations::{AXES, Stations};
 
-/// At first a box is cut until its diagonal is at most this many times its distance from the targets.
-const OPENING: f64 = 1.5;
-/// The bounds of boxes with more sites than this are kept.
-const SMALL: usize = 16;
-/// Each refinement multiplies the predictors by this, and at most doubles the sites that they take.
-const GROWTH: f64 = 1.5;
-/// A half is taken to matter this many times less than its box: it has half the weight, and is smaller.
-const HALVING: f64 = 8.0;
+/// A slope is left out if the mean and the slopes before it leave less than this share of its sum of squares.
+const INDEPENDENT: f64 = 1e-3;
+/// A [`Quadrature`] is tried for runs of so many stations of a box.
+const IN_QUADRATURE: Range<usize> = 12..256;
 
-/// Sites in halving order.
-pub(super) struct Boxes {
-    /// The original index of each site.
-    pub rows: Vec<u32>,
-    pub sites: Arc<Sites>,
-    /// By [`Half::index`].
-    bounds: Vec<Bounds>,
+/// Each is a weighted sum of the stations that are taken from one box. The 1-norm of its weights is 1.
+pub(super) struct Predictors<'a> {
+    pub stations: &'a Stations,
+    taken: Sums,
+    /// The sums that stand for those in covariances of the field. They are the same but for any quadratures.
+    nodes: Sums,
+    /// Where the nodes are.
+    sites: Sites,
+    /// For each predictor: a bound on the standard deviation of what its nodes miss.
+    pub misses: Vec<f64>,
+    /// The entries that the quadratures took.
+    entries: usize,
 }
 
-impl Boxes {
-    pub fn of_data(problem: &Problem) -> Arc<Self> {
-        problem.cached(|_| true, || Self::new(Dataset::sites(problem.dataset())))
+/// Weighted sums of stations, box by box.
+#[derive(Default)]
+struct Sums {
+    stations: Vec<usize>,
+    blocks: Vec<Block>,
+    weights: Vec<f64>,
+}
+
+/// The sums of one box.
+struct Block {
+    stations: Range<usize>,
+    /// The first is the mean.
+    predictors: Range<usize>,
+    /// A row for each predictor, with a number for each station.
+    weights: Range<usize>,
+}
+
+impl Sums {
+    fn count(&self) -> usize {
+        self.blocks.last().map_or(0, |last| last.predictors.end)
     }
 
-    pub fn new(sites: &Sites) -> Self {
-        let rows = halving_order(sites);
-        let bounds = vec![Bounds::of([].into_iter()); 2 * rows.len().div_ceil(SMALL).next_power_of_two()];
-        let mut boxes = Self { sites: Arc::new(sites.select(&rows)), rows, bounds };
-        boxes.fill_bounds(boxes.whole());
-        boxes
+    /// Adds a block.
+    fn push(&mut self, stations: &[usize], weights: &[f64]) {
+        let after = |first: usize, count: usize| first..first + count;
+        self.blocks.push(Block {
+            stations: after(self.stations.len(), stations.len()),
+            predictors: after(self.count(), weights.len() / stations.len()),
+            weights: after(self.weights.len(), weights.len()),
+        });
+        self.stations.extend(stations);
+        self.weights.extend(weights);
     }
 
-    pub fn whole(&self) -> Half {
-        Half::whole(self.rows.len())
+    /// Each predictor of a block, with its weights.
+    fn rows(&self, block: &Block) -> impl Iterator<Item = (usize, &[f64])> {
+        block.predictors.clone().zip(self.weights[block.weights.clone()].chunks(block.stations.len()))
     }
 
-    pub fn bounds(&self, part: Half) -> Bounds {
-        match part.count() {
-            ..=SMALL => Bounds::of(part.range().map(|site| self.sites.point(site))),
-            _ => self.bounds[part.index],
+    /// Each block with its stations.
+    fn boxes(&self) -> impl Iterator<Item = (&Block, &[usize])> {
+        self.blocks.iter().map(|block| (block, &self.stations[block.stations.clone()]))
+    }
+
+    /// From a column for each station of the first so many blocks, one for each of their predictors.
+    fn combine(&self, blocks: usize, columns: &[[f64; PANEL]], sums: &mut [[f64; PANEL]]) {
+        for Block { stations, predictors, weights } in &self.blocks[..blocks] {
+            match (&columns[stations.clone()], &self.weights[weights.clone()]) {
+                ([column], [1.0]) => sums[predictors.start] = *column,
+                (columns, weights) => {
+                    let sums = sums[predictors.clone()].as_flattened_mut();
+                    sums.fill(0.0);
+                    let weights = Strided::by_rows(weights, columns.len());
+                    add_matrix_product(sums, weights, columns.as_flattened(), PANEL);
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Predictors<'a> {
+    /// The `field` is the covariance, and a bound on the error of its entries.
+    pub fn new(stations: &'a Stations, cover: &Cover, field: (&Covariance, f64)) -> Self {
+        let (taken, nodes, misses, entries) = Default::default();
+        let mut it = Self { stations, taken, nodes, sites: stations.select(&[]), misses, entries };
+        let mut sample = Vec::new();
+        for piece in &cover.0 {
+            sample.clear();
+            sample.extend(stations.sample(piece.cell, piece.samples));
+            let weights: &[f64] =
+                if sample.len() == 1 { &[1.0] } else { &mean_and_slopes(stations, piece, &sample) };
+            it.taken.push(&sample, weights);
+            it.misses.resize(it.taken.count(), 0.0);
+            if sample.len() < IN_QUADRATURE.start {
+                it.nodes.push(&sample, weights);
+            } else {
+                it.push_nodes(field, (sample.clone(), weights.to_vec()), piece.tolerance);
+            }
+        }
+        Self { sites: stations.select(&it.nodes.stations), ..it }
+    }
+
+    /// Adds the nodes of the last box that was taken. Quadratures thin runs of its stations, and then runs of their nodes.
+    fn push_nodes(
+        &mut self,
+        field: (&Covariance, f64),
+        (taken, weights): (Vec<usize>, Vec<f64>),
+        tolerance: f64,
+    ) {
+        let (runs, misses) =
+            (taken.len().div_ceil(IN_QUADRATURE.end), &mut self.misses[self.nodes.count()..]);
+        let for_each = if runs > 1 { tolerance / 2.0 / runs as f64 } else { tolerance };
+        let (mut nodes, mut rows) = (Vec::new(), vec![Vec::new(); misses.len()]);
+        for run in (0..runs).map(|nth| nth * taken.len() / runs..(nth + 1) * taken.len() / runs) {
+            let sums = Vec::from_iter(weights.chunks(taken.len()).map(|row| &row[run.clone()]));
+            let own = &taken[run];
+            self.entries += own.len() * own.len();
+            match Quadrature::new(field, &self.stations.select(own), &sums, for_each) {
+                Some(found) => {
+                    nodes.extend(found.nodes.iter().map(|&node| own[node]));
+                    izip!(&mut rows, found.weights).for_each(|(row, weights)| row.extend(weights));
+                    izip!(&mut *misses, found.misses).for_each(|(sum, miss)| *sum += miss);
+                }
+                None => {
+                    nodes.extend(own);
+                    izip!(&mut rows, sums).for_each(|(row, weights)| row.extend(weights));
+                }
+            }
+        }
+        if runs > 1 && (IN_QUADRATURE.start..taken.len() / 2).contains(&nodes.len()) {
+            self.push_nodes(field, (nodes, rows.concat()), tolerance / 2.0);
+        } else {
+            self.nodes.push(&nodes, &rows.concat());
         }
     }
 
-    fn fill_bounds(&mut self, part: Half) -> Bounds {
-        if part.count() > SMALL {
-            let [low, high] = part.halves().map(|half| self.fill_bounds(half));
-            self.bounds[part.index] = low.joined(&high);
+    pub fn count(&self) -> usize {
+        self.taken.count()
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.sites.len()
+    }
+
+    /// Those of each piece of the cover. The first is its mean.
+    pub fn by_piece(&self) -> impl Iterator<Item = Range<usize>> {
+        self.taken.blocks.iter().map(|block| block.predictors.clone())
+    }
+
+    /// About what they and a regression of this many targets take. Finding nodes doubles the cost of an entry.
+    pub fn flops(&self, targets: usize) -> f64 {
+        flops(self.count(), self.sites.len(), targets) + 2.0 * ENTRY_FLOPS * self.entries as f64
+    }
+
+    /// The predictor that is this station by itself.
+    pub fn of_station(&self, station: usize) -> usize {
+        let Sums { stations, blocks, .. } = &self.taken;
+        blocks[blocks.partition_point(|it| stations[it.stations.start] < station)].predictors.start
+    }
+
+    /// No predictor sums more sites.
+    pub fn longest(&self) -> usize {
+        let sites = |&station: &usize| self.stations.members(station).len();
+        self.taken.boxes().map(|(_, stations)| stations.iter().map(sites).sum()).max().unwrap_or(1)
+    }
+
+    /// For each predictor: the 1-norm of its weights on the nodes, if that is above 1.
+    pub fn gains(&self) -> Vec<f64> {
+        let rows = self.nodes.blocks.iter().flat_map(|block| self.nodes.rows(block));
+        rows.map(|(_, weights)| weights.iter().map(|it| it.abs()).sum::<f64>().max(1.0)).collect()
+    }
+
+    /// Any combination of predictors has weights on the sites whose squares sum to at most its squared coefficients
+    /// times these.
+    pub fn squared_lengths(&self) -> Vec<f64> {
+        let of_station =
+            |station| self.stations.members(station).iter().map(|it| it.share * it.share).sum::<f64>();
+        let mut lengths = Vec::with_capacity(self.count());
+        for (block, stations) in self.taken.boxes() {
+            for (_, weights) in self.taken.rows(block) {
+                let squares: f64 = izip!(weights, stations).map(|(w, &at)| w * w * of_station(at)).sum();
+                lengths.push(block.predictors.len() as f64 * squares);
+            }
         }
-        self.bounds(part)
-    }
-}
-
-/// The mean of some sites, evenly spread over a box.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Predictor {
-    pub part: Half,
-    pub samples: usize,
-}
-
-impl Predictor {
-    pub fn sites(self) -> impl Iterator<Item = usize> {
-        let Self { part, samples } = self;
-        (0..samples).map(move |nth| part.range().start + (2 * nth + 1) * part.count() / (2 * samples))
-    }
-}
-
-/// What a regression says of one of its predictors.
-pub(super) struct Use {
-    /// What dropping it would add to a target's variance, as a share.
-    pub importance: f64,
-    /// How many sites it should take, if their noise is not to matter.
-    pub samples: f64,
-}
-
-/// In the order of their sites.
-pub(super) struct Predictors(pub Vec<Predictor>);
-
-impl Predictors {
-    /// Every site by itself.
-    pub fn all(data: &Boxes) -> Self {
-        Self::cut(data, usize::MAX, |_| true).expect("there is no limit")
+        lengths
     }
 
-    /// The first choice for targets within `bounds`, unless that is more than the `most`. Sites that are `left_out` are
-    /// predictors by themselves.
-    pub fn around(data: &Boxes, bounds: &Bounds, left_out: Option<Half>, most: usize) -> Option<Self> {
-        Self::cut(data, most, |part| {
-            let (own, sites) = (data.bounds(part), part.range());
-            left_out.is_some_and(|it| it.range().start < sites.end && sites.start < it.range().end)
-                || own.diagonal() > OPENING * own.squared_gap(bounds).sqrt()
+    /// The lower half of their covariance matrix.
+    pub fn among(&self, covariance: &Covariance) -> Dense {
+        let (Self { nodes, sites, .. }, count) = (self, self.count());
+        let (mut entries, mut sums) = (vec![[0.0; PANEL]; sites.len()], vec![[0.0; PANEL]; count]);
+        let mut matrix = Dense::zeros(count, count);
+        let mut panels: Vec<_> = matrix.panels_mut().collect();
+        for first in (0..sites.len()).step_by(PANEL) {
+            let end = sites.len().min(first + PANEL);
+            let blocks = &nodes.blocks[..nodes.blocks.partition_point(|it| it.stations.start < end)];
+            let columns = blocks.last().expect("every node is in a block").stations.end;
+            covariance.panels_between((sites, first..end), (sites, 0..columns))(0, &mut entries[..columns]);
+            nodes.combine(blocks.len(), &entries, &mut sums);
+            for block in blocks.iter().rev().take_while(|it| it.stations.end > first) {
+                let own = block.stations.start.max(first)..block.stations.end.min(end);
+                let lanes = own.start - first..own.end - first;
+                for (row, weights) in nodes.rows(block) {
+                    let weights = &weights[own.start - block.stations.start..][..own.len()];
+                    let pairs = panels[row / PANEL].iter_mut().zip(&sums[..=row]);
+                    match *weights {
+                        [weight] => pairs.for_each(|(to, sum)| to[row % PANEL] += weight * sum[lanes.start]),
+                        _ => pairs.for_each(|(to, sum)| to[row % PANEL] += dot(weights, &sum[lanes.clone()])),
+                    }
+                }
+            }
+        }
+        for (block, stations) in self.taken.boxes() {
+            for (row, a) in self.taken.rows(block) {
+                for (column, b) in self.taken.rows(block).take_while(|it| it.0 <= row) {
+                    let noise: f64 =
+                        izip!(a, b, stations).map(|(a, b, &at)| a * b * self.stations.noise(at)).sum();
+                    panels[row / PANEL][column][row % PANEL] += noise;
+                }
+            }
+        }
+        matrix
+    }
+
+    /// Their covariances with some new sites, a row for each. Further rows up to `rows` are left for the caller to set.
+    pub fn with(&self, covariance: &Covariance, (new_sites, part): (&Sites, Half), rows: usize) -> Dense {
+        let fill = covariance.panels_between((new_sites, part.range()), (&self.sites, 0..self.sites.len()));
+        let mut entries = vec![[0.0; PANEL]; self.sites.len()];
+        Dense::from_panels(rows, self.count(), |p, panel| {
+            if p * PANEL < part.count() {
+                fill(p, &mut entries);
+                self.nodes.combine(self.nodes.blocks.len(), &entries, panel);
+            }
         })
     }
 
-    fn cut(data: &Boxes, most: usize, is_too_large: impl Fn(Half) -> bool) -> Option<Self> {
-        let (mut open, mut predictors) = (vec![data.whole()], Vec::new());
-        while let Some(part) = open.pop() {
-            if part.count() > 1 && is_too_large(part) {
-                open.extend(part.halves().into_iter().rev());
-            } else if predictors.len() < most {
-                predictors.push(Predictor { part, samples: 1 });
-            } else {
-                return None;
+    /// For a panel of combinations of the predictors: their covariances with the field at some other `sites`.
+    pub fn at(
+        &self,
+        covariance: &Covariance,
+        combinations: &[[f64; PANEL]],
+        sites: &Sites,
+    ) -> Vec<[f64; PANEL]> {
+        let mut on_nodes = vec![[0.0; PANEL]; self.sites.len()];
+        for block in &self.nodes.blocks {
+            for (predictor, weights) in self.nodes.rows(block) {
+                for (sums, weight) in izip!(&mut on_nodes[block.stations.clone()], weights) {
+                    izip!(sums, combinations[predictor]).for_each(|(sum, share)| *sum += weight * share);
+                }
             }
         }
-        Some(Self(predictors))
+        covariances(covariance, sites, (&self.sites, 0..on_nodes.len()), &on_nodes)
     }
 
-    /// How many sites they take.
-    pub fn samples(&self) -> usize {
-        self.0.iter().map(|predictor| predictor.samples).sum()
-    }
-
-    /// About what a regression of this many targets takes.
-    pub fn flops(&self, targets: usize) -> f64 {
-        flops(self.0.len(), self.samples(), targets)
-    }
-
-    /// The next choice. Nothing if every site is a predictor already.
-    pub fn refined(&self, uses: &[Use]) -> Option<Self> {
-        // Positive floats are ordered as their bits are.
-        let entry = |part, importance: f64, samples: f64| (importance.to_bits(), part, samples.to_bits());
-        let entries = self.0.iter().zip(uses).map(|(old, it)| entry(old.part, it.importance, it.samples));
-        let (mut open, mut boxes): (BinaryHeap<_>, Vec<_>) = (entries.collect(), Vec::new());
-        let count = (GROWTH * self.0.len() as f64).ceil() as usize;
-        while let Some((importance, part, samples)) = open.pop() {
-            let [importance, samples] = [importance, samples].map(f64::from_bits);
-            if part.count() > 1 && open.len() + boxes.len() + 1 < count {
-                open.extend(part.halves().map(|half| entry(half, importance / HALVING, samples / 2.0)));
-            } else {
-                boxes.push((part, samples.min(part.count() as f64)));
+    /// Their values for vectors on the data, which have a row of `width` for each site. Likewise for each predictor.
+    pub fn of_vectors(&self, vectors: &[impl Copy + Into<f64>], width: usize) -> Vec<f64> {
+        let mut values = vec![0.0; self.count() * width];
+        for (block, stations) in self.taken.boxes() {
+            for (predictor, weights) in self.taken.rows(block) {
+                let value = &mut values[predictor * width..][..width];
+                for (weight, &station) in izip!(weights, stations) {
+                    for member in self.stations.members(station) {
+                        let (weight, row) = (weight * member.share, &vectors[member.site as usize * width..]);
+                        value.iter_mut().zip(row).for_each(|(sum, &entry)| *sum += weight * entry.into());
+                    }
+                }
             }
         }
-        let taking = |share: f64| {
-            let predictor = move |&(part, samples): &(Half, f64)| Predictor {
-                part,
-                samples: ((share * samples) as usize).max(1),
-            };
-            Self(boxes.iter().map(predictor).collect())
-        };
-        let shares = std::iter::successors(Some(1.0), |share| Some(share * 0.8));
-        let mut next = shares.map(taking).find(|next| next.samples() <= 2 * self.samples() + count)?;
-        next.0.sort_unstable();
-        (next.0.len() > self.0.len()).then_some(next)
+        values
     }
 }
 
-/// Of a regression. Generating an entry takes about as long as 50 flops.
-pub(super) fn flops(predictors: usize, samples: usize, targets: usize) -> f64 {
-    let [k, s, m] = [predictors, samples, targets].map(|count| count as f64);
-    k * k * (k / 3.0 + 2.0 * m) + 50.0 * s * (s / 2.0 + m)
+/// A row of weights on the `taken` stations for each predictor of a piece. Their noises are about independent.
+fn mean_and_slopes(stations: &Stations, piece: &Piece, taken: &[usize]) -> Vec<f64> {
+    // In a sample, a station also stands for its share of those that are passed over.
+    let is_sample = taken.len() < piece.cell.count();
+    let least = if is_sample { stations.total_precision(piece.cell) / piece.samples as f64 } else { 0.0 };
+    let masses: Vec<_> = taken.iter().map(|&station| stations.precision(station).max(least)).collect();
+    let weights = |function: &Vec<f64>| {
+        let norm: f64 = function.iter().zip(&masses).map(|(value, mass)| (value * mass).abs()).sum();
+        Vec::from_iter(function.iter().zip(&masses).map(|(value, mass)| value * mass / norm))
+    };
+    linear_functions(stations, piece, taken, &masses).iter().flat_map(weights).collect()
+}
+
+/// A constant and the piece's slopes at the `taken` stations. They are orthogonal if those have these `masses`.
+pub(super) fn linear_functions(
+    stations: &Stations,
+    piece: &Piece,
+    taken: &[usize],
+    masses: &[f64],
+) -> Vec<Vec<f64>> {
+    let product = |a: &[f64], b: &[f64]| izip!(a, b, masses).map(|(a, b, m)| a * b * m).sum::<f64>();
+    // A precise station as the origin keeps the coordinates nearly orthogonal to the mean.
+    let heaviest = (0..taken.len()).max_by(|&a, &b| masses[a].total_cmp(&masses[b]));
+    let origin = stations.point(taken[heaviest.expect("some are taken")]);
+    let mut functions = vec![vec![1.0; taken.len()]];
+    for axis in (0..AXES).filter(|&axis| piece.slopes[axis]) {
+        let mut along = Vec::from_iter(taken.iter().map(|&it| stations.point(it)[axis] - origin[axis]));
+        let squares = product(&along, &along);
+        for earlier in &functions {
+            let share = product(&along, earlier) / product(earlier, earlier);
+            along.iter_mut().zip(earlier).for_each(|(it, earlier)| *it -= share * earlier);
+        }
+        if product(&along, &along) > INDEPENDENT * squares {
+            functions.push(along);
+        }
+    }
+    functions
+}
+
+/// The covariances of the field at some `sites` with a panel of weighted sums of it at `others`.
+pub(super) fn covariances(
+    covariance: &Covariance,
+    sites: &Sites,
+    others: (&Sites, Range<usize>),
+    weights: &[[f64; PANEL]],
+) -> Vec<[f64; PANEL]> {
+    let fill = covariance.panels_between((sites, 0..sites.len()), others);
+    let (mut entries, mut all) = (vec![[0.0; PANEL]; weights.len()], vec![[0.0; PANEL]; sites.len()]);
+    for (p, rows) in all.chunks_mut(PANEL).enumerate() {
+        fill(p, &mut entries);
+        let entries = Strided::by_rows(entries.as_flattened(), PANEL).transposed();
+        add_matrix_product(rows.as_flattened_mut(), entries, weights.as_flattened(), PANEL);
+    }
+    all
 }

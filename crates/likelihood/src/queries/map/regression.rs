@@ -1,4 +1,6 @@
-//! The best linear predictor of a group of targets from some [`Predictors`], and its exact mean squared error.
+//! The best linear predictor of a group of targets from the [`Predictors`] of a cover, and its exact mean squared error.
+
+use std::ops::Range;
 
 use covariance::Covariance;
 use geometry::{Half, Sites};
@@ -6,7 +8,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tile::{Dense, Original, PANEL};
 
-use super::predictors::{Boxes, Predictors, Use};
+use super::cover::{Cover, MISSED, Piece, Use};
+use super::predictors::Predictors;
 
 /// Random vectors that are solved for beside the targets, to tell how much each predictor adds to the others.
 const TRIALS: usize = PANEL;
@@ -21,8 +24,8 @@ pub(super) struct Group<'a> {
     pub part: Half,
 }
 
-pub(super) struct Regression {
-    pub predictors: Predictors,
+pub(super) struct Regression<'a> {
+    pub predictors: Predictors<'a>,
     /// A row for each target, and then for each trial. A column for each predictor.
     weights: Dense,
     /// For each target: `w'c`.
@@ -31,34 +34,31 @@ pub(super) struct Regression {
     pub absolute: Vec<f64>,
     /// For each target: the Euclidean norm of its weights on the sites.
     pub length: Vec<f64>,
+    /// For each target: a bound on the error of its explained variance.
+    pub error: Vec<f64>,
+    /// For each target: a bound on the root of `w' Sigma w`.
+    pub deviation: Vec<f64>,
 }
 
-impl Regression {
-    /// Nothing if the predictors' covariance matrix has no Cholesky factor in double.
-    pub fn new(covariance: &Covariance, data: &Boxes, predictors: Predictors, group: Group) -> Option<Self> {
-        let (count, targets) = (predictors.0.len(), group.part.count());
-        let sampled: Vec<_> = predictors.0.iter().flat_map(|it| it.sites()).map(|site| site as u32).collect();
-        let sampled = data.sites.select(&sampled);
-        let mut factor = among(covariance, &sampled, &predictors);
+impl<'a> Regression<'a> {
+    /// Nothing if the predictors' covariance matrix has no Cholesky factor in double. No entry is above the `diagonal`.
+    pub fn new(
+        (covariance, entry_error): (&Covariance, f64),
+        diagonal: f64,
+        predictors: Predictors<'a>,
+        group: Group,
+    ) -> Option<Self> {
+        let (count, targets) = (predictors.count(), group.part.count());
+        let mut factor = predictors.among(covariance);
         factor.cholesky().ok()?;
         let factor = Original::from(factor);
         let mut weights = match group.new_sites {
-            Some(new_sites) => {
-                let fill =
-                    covariance.panels_between((new_sites, group.part.range()), (&sampled, 0..sampled.len()));
-                let mut entries = vec![[0.0; PANEL]; sampled.len()];
-                Dense::from_panels(targets + TRIALS, count, |p, panel| {
-                    if p * PANEL < targets {
-                        fill(p, &mut entries);
-                        panel.iter_mut().zip(means(&entries, &predictors)).for_each(|(to, mean)| *to = mean);
-                    }
-                })
-            }
+            Some(new_sites) => predictors.with(covariance, (new_sites, group.part), targets + TRIALS),
             None => {
-                let first =
-                    predictors.0.partition_point(|it| it.part.range().start < group.part.range().start);
                 let mut units = Dense::zeros(targets + TRIALS, count);
-                (0..targets).for_each(|target| units.set(target, first + target, 1.0));
+                for (target, site) in group.part.range().enumerate() {
+                    units.set(target, predictors.of_station(predictors.stations.of_site(site)), 1.0);
+                }
                 units
             }
         };
@@ -70,40 +70,50 @@ impl Regression {
         }
         weights.solve(factor.whole());
         let absolute = row_sums(&weights, targets, |_, entry| entry.abs());
-        let squares = row_sums(&weights, targets, |c, entry| entry * entry / predictors.0[c].samples as f64);
+        let (lengths, gains) = (predictors.squared_lengths(), predictors.gains());
+        let squares = row_sums(&weights, targets, |c, entry| entry * entry * lengths[c]);
         let length = squares.into_iter().map(f64::sqrt).collect();
-        Some(Self { predictors, weights, explained, absolute, length })
-    }
-
-    /// A bound on the rounding of a target's explained variance, by the backward errors of the factor, the solves
-    /// and the means.
-    pub fn rounding(&self, target: usize, entry_error: f64, diagonal: f64) -> f64 {
-        let longest = self.predictors.0.iter().map(|it| it.samples).max().unwrap_or(1);
-        let roundings = (4 * self.predictors.0.len() + 2 * longest + 8) as f64 * f64::EPSILON / 2.0;
-        (entry_error + roundings * diagonal.max(1.0)) * (1.0 + self.absolute[target]).powi(2)
+        // The backward errors of the factor, the solves and the predictors' sums.
+        let roundings = (4 * count + 4 * predictors.longest() + 12) as f64 * f64::EPSILON / 2.0;
+        let of_entry = entry_error + roundings * diagonal.max(1.0);
+        let on_nodes = row_sums(&weights, targets, |c, entry| entry.abs() * gains[c]);
+        let missed = row_sums(&weights, targets, |c, entry| entry.abs() * predictors.misses[c]);
+        let sill = covariance.at_squared_distance(0.0);
+        let bounds = |(&explained, on_nodes, missed): (&f64, f64, f64)| {
+            let rounding = of_entry * (1.0 + on_nodes).powi(2);
+            // The variance of the prediction's error, or of `w'y` if a site is left out. By the triangle inequality,
+            // the quadratures change its root by no more than they miss.
+            let variance = group.new_sites.map_or(explained, |_| sill - explained).max(0.0) + rounding;
+            (rounding + missed * (2.0 * variance.sqrt() + missed), (explained + rounding).sqrt() + missed)
+        };
+        let (error, deviation) = itertools::izip!(&explained, on_nodes, missed).map(bounds).unzip();
+        Some(Self { predictors, weights, explained, absolute, length, error, deviation })
     }
 
     /// The predictions from vectors on the data, which have a row of `width` for each site. Likewise for each target.
     pub fn predict(&self, vectors: &[impl Copy + Into<f64>], width: usize) -> Vec<f64> {
-        let mut means = vec![0.0; self.predictors.0.len() * width];
-        for (mean, predictor) in means.chunks_mut(width).zip(&self.predictors.0) {
-            for row in predictor.sites().map(|site| &vectors[site * width..]) {
-                mean.iter_mut().zip(row).for_each(|(sum, &entry)| *sum += entry.into());
-            }
-            mean.iter_mut().for_each(|sum| *sum /= predictor.samples as f64);
-        }
+        let values = self.predictors.of_vectors(vectors, width);
         let mut predicted = vec![0.0; self.explained.len() * width];
         for (rows, panel) in predicted.chunks_mut(PANEL * width).zip(self.weights.panels()) {
             let weights = tile::Strided::by_rows(panel.as_flattened(), PANEL).transposed();
-            tile::add_matrix_product(rows, weights, &means, width);
+            tile::add_matrix_product(rows, weights, &values, width);
         }
         predicted
     }
 
-    /// What each predictor does for the target that needs it most. Errors count as shares of the targets' `scales`.
-    /// `error` gives the error variance of the measurement at a site.
-    pub fn uses(&self, scales: &[f64], error: impl Fn(usize) -> f64) -> Vec<Use> {
-        let (targets, count) = (scales.len(), self.predictors.0.len());
+    /// The weights of a panel of mixtures of the targets, which have a row for each target.
+    pub fn mixed(&self, mixtures: &[[f64; PANEL]]) -> Vec<[f64; PANEL]> {
+        let mut mixed = vec![[0.0; PANEL]; self.predictors.count()];
+        for (mixtures, panel) in mixtures.chunks(PANEL).zip(self.weights.panels()) {
+            let weights = tile::Strided::by_rows(panel.as_flattened(), PANEL);
+            tile::add_matrix_product(mixed.as_flattened_mut(), weights, mixtures.as_flattened(), PANEL);
+        }
+        mixed
+    }
+
+    /// What each piece of their `cover` does for the target that needs it most. Errors count as shares of the targets' `scales`.
+    pub fn uses(&self, cover: &Cover, scales: &[f64], gains: &[f64], margin: f64) -> Vec<Use> {
+        let (targets, count) = (scales.len(), self.predictors.count());
         let mut largest = vec![[0.0_f64; 2]; count];
         for (p, panel) in self.weights.panels().take(targets.div_ceil(PANEL)).enumerate() {
             let lanes = |of: &dyn Fn(usize) -> f64| -> [f64; PANEL] {
@@ -119,51 +129,32 @@ impl Regression {
                 }
             }
         }
-        let usage = |(column, [square, noise]): (usize, [f64; 2])| {
+        let importance = |column: usize| {
             // The trials' mean square estimates the diagonal of the inverse.
-            let trials: f64 =
-                (targets..targets + TRIALS).map(|row| self.weights.get(row, column).powi(2)).sum();
-            let predictor = self.predictors.0[column];
-            let error = predictor.sites().map(&error).sum::<f64>() / predictor.samples as f64;
-            Use { importance: square * TRIALS as f64 / trials, samples: noise * error / UNSAMPLED }
+            let trials = (targets..targets + TRIALS).map(|row| self.weights.get(row, column).powi(2));
+            largest[column][0] * TRIALS as f64 / trials.sum::<f64>()
         };
-        largest.into_iter().enumerate().map(usage).collect()
-    }
-}
-
-/// The lower half of the predictors' covariance matrix.
-fn among(covariance: &Covariance, sampled: &Sites, predictors: &Predictors) -> Dense {
-    let (count, all) = (predictors.0.len(), &predictors.0);
-    let owners: Vec<_> =
-        (0..count).flat_map(|owner| std::iter::repeat_n(owner, all[owner].samples)).collect();
-    let (mut matrix, mut entries) = (Dense::zeros(count, count), vec![[0.0; PANEL]; owners.len()]);
-    let mut panels: Vec<_> = matrix.panels_mut().collect();
-    for (p, of_rows) in owners.chunks(PANEL).enumerate() {
-        let columns = owners.partition_point(|owner| Some(owner) <= of_rows.last());
-        let entries = &mut entries[..columns];
-        covariance.panels(sampled, 0..owners.len(), 0..columns)(p, entries);
-        let means: Vec<_> = means(entries, predictors).collect();
-        for (lane, &row) in of_rows.iter().enumerate() {
-            let share = (all[row].samples as f64).recip();
-            for (sums, mean) in panels[row / PANEL].iter_mut().zip(&means[..=row]) {
-                sums[row % PANEL] += share * mean[lane];
+        let beside = super::knob("BESIDE", 0.01);
+        let unsampled = super::knob("UNSAMPLED", 2e-3) / margin;
+        let (old, new) = (super::knob("OLD", 0.0), super::knob("NEW", 1.0));
+        // Half of what quadratures may miss is spread evenly over the weights, and half over the pieces.
+        let steepest =
+            self.absolute.iter().zip(scales).map(|(sum, scale)| sum / scale.sqrt()).fold(0.0, f64::max);
+        let missed = super::knob("MISSED", MISSED);
+        let usage = |(piece, predictors, gain): (&Piece, Range<usize>, &f64)| {
+            let lean: f64 = largest[predictors.clone()].iter().map(|it| it[0].sqrt()).sum();
+            let slopes: f64 = predictors.clone().skip(1).map(importance).sum();
+            let of_mean = if predictors.len() > 1 { beside } else { 1.0 };
+            let weight: f64 = largest[predictors.clone()].iter().map(|it| it[1]).sum();
+            let noise = piece.cell.count() as f64 / self.predictors.stations.total_precision(piece.cell);
+            Use {
+                importance: new * gain + old * (slopes + of_mean * importance(predictors.start)),
+                samples: weight * noise / unsampled,
+                tolerance: missed / 2.0 * (steepest.recip() + (lean * cover.0.len() as f64).recip()),
             }
-        }
+        };
+        itertools::izip!(&cover.0, self.predictors.by_piece(), gains).map(usage).collect()
     }
-    matrix
-}
-
-/// Averages the columns of each predictor's sites, as far as there are columns.
-fn means<'a>(
-    mut columns: &'a [[f64; PANEL]],
-    predictors: &'a Predictors,
-) -> impl Iterator<Item = [f64; PANEL]> {
-    predictors.0.iter().map_while(move |predictor| {
-        let (first, rest) = columns.split_off(..predictor.samples)?.split_first()?;
-        let sums = rest.iter().fold(*first, |sums, more| std::array::from_fn(|lane| sums[lane] + more[lane]));
-        let share = (predictor.samples as f64).recip();
-        Some(sums.map(|sum| share * sum))
-    })
 }
 
 /// For each of the first `rows`, the sum of a term for each column and entry.
