@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import resource
 import subprocess
 import tempfile
@@ -147,6 +148,12 @@ def draw(seed, index, count, new_sites):
     return Case(f"{layout}, {feature}", places, rng.permutation(rows), known, new, parameters)
 
 
+def admitted(summary):
+    """How many variances may be more than 1% too large, and the largest share by which any may be."""
+    found = re.search(r"variances at (\d+) of .* at most ([\d.]+)%", " ".join(summary.get("warnings", [])))
+    return (int(found[1]), float(found[2]) / 100) if found else (0, 0.01)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, usual in ("seed", 1), ("first", 0), ("cases", 40), ("places", 9000), ("new", 6000), ("threads", 4):
@@ -163,12 +170,12 @@ def main():
             if found is None:
                 print(f"REFUSED {index} {command} {case}: {summary}", flush=True)
                 continue
-            excess, loose, rounding = found[some] / exact - 1, summary.get("loose_variances"), 1e-11 * case.parameters["variance"] / exact
+            excess, (loose, most), rounding = found[some] / exact - 1, admitted(summary), 1e-11 * case.parameters["variance"] / exact
             is_right = (excess >= -rounding).all() and (excess <= summary["variance_error_bound"] / exact + rounding).all()
-            is_right &= (excess > 0.01).sum() <= (loose["sites"] if loose else 0)
+            is_right &= (excess > 0.01).sum() <= loose and excess.max() <= most
             is_wrong |= not is_right
             figures = f"median {np.median(excess):8.1e} worst {excess.max():8.1e} {seconds:6.1f} core-s"
-            print("ok   " if is_right else "WRONG", f"{index:3} {command:8}", figures, loose or "", case, flush=True)
+            print("ok   " if is_right else "WRONG", f"{index:3} {command:8}", figures, f"{loose} loose, by {most:.1%};" * bool(loose), case, flush=True)
     raise SystemExit(is_wrong)
 
 

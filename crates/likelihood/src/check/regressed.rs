@@ -44,7 +44,7 @@ pub(crate) struct Judge<'a> {
     checked: &'a Checked,
     /// The residual, and then the basis of the mean.
     directions: Vec<Bounded<'a>>,
-    /// How many times their true size the probes may have to show excesses.
+    /// What the excess that the probes show is multiplied by, to bound it.
     pub margin: f64,
     /// What rounding can add to an entry of `Sigma X`, for any probe.
     noise: f64,
@@ -79,12 +79,12 @@ impl<'a> Judge<'a> {
         Self { checked, directions, margin: margin(probes), noise: defects.sum_error * absolute * diagonal }
     }
 
-    /// The excess that the probes show, times their margin, at the most that the factor's defect can hide.
-    /// More predictors would lower it.
+    /// The part of the bound on the excess that the probes show. More predictors would lower it.
     pub fn reducible_excess(&self, gaps: &[f64]) -> f64 {
         self.measured_excess(gaps) / (1.0 - self.checked.defects.norm)
     }
 
+    /// The excess that the probes show, times their margin.
     fn measured_excess(&self, gaps: &[f64]) -> f64 {
         let probes = &gaps[self.directions.len()..];
         self.margin * dot(probes, probes) / probes.len() as f64

@@ -3,31 +3,18 @@
 use std::sync::{Arc, OnceLock};
 
 use farfield::{Sources, Treecode};
-use geometry::{Bounds, Half};
-use itertools::Itertools;
+use geometry::Half;
 use ptg::{Form, Home};
 use tile::{Dense, Precision};
 
 use super::Mapping;
-use super::cover::{Cover, flops};
-use super::knob;
-use super::loose::{LEAST_VARIANCE, TOLERANCE};
-use super::predictors::Predictors;
-use super::regression::{Group, Regression};
-use super::stations::{Stations, point};
+use super::group::{Groups, Measured};
+use super::regression::Errors;
+use super::stations::Stations;
 use crate::check::{Checked, Estimate, Judge, Regressed};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs, whole};
 use crate::graph::{Class, Failure, Stage, Summary};
 
-/// A small map is given about this many flops whatever the tolerance, as nobody waits for them.
-const FREE_FLOPS: f64 = 5e10;
-/// A regression takes at most this many flops for each target, and for [`MORE_TARGETS`] more.
-const MOST_FLOPS: f64 = 1e8;
-const MORE_TARGETS: usize = 100;
-/// A group is halved if it has more targets than this,
-const MOST_TARGETS: usize = 512;
-/// or more first predictors than this.
-const MOST_AT_FIRST: usize = 400;
 /// The treecode aims to move a mean by at most this share of a standard error, for each box.
 const INTERPOLATED: f64 = 1e-5;
 
@@ -49,11 +36,9 @@ struct Sizes {
 /// One batch under way.
 struct Batch<'a> {
     mapping: &'a Mapping,
-    stations: &'a Stations,
-    judge: Judge<'a>,
+    groups: Groups<'a>,
+    judge: &'a Judge<'a>,
     part: Half,
-    /// `Sigma X - [v 0]`.
-    residuals: &'a [f64],
     /// See [`Mapping::simulated`].
     simulated: &'a [f32],
     unsettled: f64,
@@ -151,20 +136,11 @@ impl TaskClass<1> for Batches {
             }
             None => (x[part.range().start * width..part.range().end * width].to_vec(), 0.0),
         };
-        let judge = Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
+        let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
-        Batch {
-            mapping,
-            stations: self.stations(),
-            judge,
-            part,
-            residuals,
-            simulated,
-            unsettled,
-            products: &products,
-            slip,
-        }
-        .predict(part, &mut rows)?;
+        let groups = Groups { mapping, stations: self.stations(), judge, residuals };
+        Batch { mapping, groups, judge, part, simulated, unsettled, products: &products, slip }
+            .predict(part, &mut rows)?;
         finish(Summary::Something, node.keep(Dense::carrying_numbers(&[&rows]))?)
     }
 }
@@ -172,19 +148,21 @@ impl TaskClass<1> for Batches {
 impl Batch<'_> {
     /// Appends a row for each target of a part, which is first cut into groups.
     fn predict(&self, part: Half, rows: &mut Vec<f64>) -> Result<(), Failure> {
-        let Some(cover) = self.first_cover(part) else {
+        let products =
+            &self.products[(part.range().start - self.part.range().start) * self.mapping.width()..];
+        let Some(Measured { regression, gaps, .. }) = self.groups.regress(part, products)? else {
             return part.halves().into_iter().try_for_each(|half| self.predict(half, rows));
         };
-        let (regression, gaps) = self.regress(part, cover)?;
         let Mapping { setup, draws, .. } = self.mapping;
         let kriged =
             if draws.count > 0 { regression.predict(self.simulated, draws.count) } else { Vec::new() };
         for (nth, (target, gaps)) in part.range().zip(gaps.chunks(self.mapping.width())).enumerate() {
+            let Errors { rounding, quadrature, deviation } = regression.errors[nth];
             let site = Regressed {
                 gaps: &gaps[..setup.vectors()],
                 explained: regression.explained[nth],
-                rounding: regression.error[nth],
-                deviation: regression.deviation[nth],
+                rounding: rounding + quadrature,
+                deviation,
                 slip: self.slip,
                 length: regression.length[nth],
                 absolute: regression.absolute[nth],
@@ -220,110 +198,5 @@ impl Batch<'_> {
             errors.iter_mut().zip(normals).for_each(|(error, &normal)| *error += doubt * f64::from(normal));
         }
         errors
-    }
-
-    /// Nothing if the part is better taken as two groups.
-    fn first_cover(&self, part: Half) -> Option<Cover> {
-        let stations = self.stations.whole().count();
-        if part.count() > knob("MT", 2048.0) as usize {
-            return None;
-        } else if flops(stations, stations, part.count()) <= 2.0 * self.free_flops(part) {
-            return Some(Cover::all(self.stations));
-        }
-        let most = if part.count() > 1 { knob("FIRST", 1200.0) as usize } else { usize::MAX };
-        let cover = self.cover_around(part, most)?;
-        let (gk, gs) = (knob("GK", 1.5), knob("GS", 2.0));
-        let cost = |cover: &Cover, part: Half| {
-            let more = knob("MORE", 600.0);
-            flops(
-                (gk * cover.predictors() as f64 + more) as usize,
-                (gs * (gk * cover.predictors() as f64 + more)) as usize,
-                part.count(),
-            )
-        };
-        let of_half = |half| self.cover_around(half, most).map_or(f64::INFINITY, |it| cost(&it, half));
-        let is_best =
-            part.count() == 1 || cost(&cover, part) <= part.halves().map(of_half).iter().sum::<f64>();
-        is_best.then_some(cover)
-    }
-
-    fn cover_around(&self, part: Half, most: usize) -> Option<Cover> {
-        let Mapping { setup, targets, new, .. } = self.mapping;
-        let bounds = Bounds::of(part.range().map(|target| point(&targets.sites, target)));
-        let left_out = match new {
-            Some(_) => Vec::new(),
-            None => part.range().map(|site| self.stations.of_site(site)).sorted_unstable().collect(),
-        };
-        Cover::around((self.stations, &setup.covariance), &bounds, &left_out, most)
-    }
-
-    fn most_flops(&self, part: Half) -> f64 {
-        let share = part.count() as f64 / self.mapping.targets.rows.len() as f64;
-        (MOST_FLOPS * (part.count() + MORE_TARGETS) as f64).max((knob("PATIENT", 1e13) * share).min(4e11))
-    }
-
-    fn free_flops(&self, part: Half) -> f64 {
-        (FREE_FLOPS * part.count() as f64 / self.mapping.targets.rows.len() as f64).min(FREE_FLOPS / 4.0)
-    }
-
-    /// Refines the predictors until they will do. The probes say only when to stop, so they stay independent of the
-    /// weights that they judge. Returns the [gaps](Regressed::gaps) too.
-    fn regress(&self, part: Half, mut cover: Cover) -> Result<(Regression<'_>, Vec<f64>), Failure> {
-        let (Mapping { setup, setting, entry_error, .. }, width) = (self.mapping, self.mapping.width());
-        let group = Group { new_sites: self.mapping.new_sites(), part };
-        let products = &self.products[(part.range().start - self.part.range().start) * width..];
-        let (field, mut best) = ((&*setup.covariance, *entry_error), None);
-        let (mut total, mut least) = (0.0, f64::INFINITY);
-        loop {
-            let predictors = Predictors::new(self.stations, &cover, field);
-            let spent = predictors.flops(part.count());
-            if spent > self.most_flops(part) && cover.thin() {
-                continue;
-            }
-            let Some(regression) = Regression::new(field, setting.diagonal, predictors, group) else { break };
-            let mut gaps = regression.predict(self.residuals, width);
-            gaps.iter_mut().zip(products).for_each(|(gap, product)| *gap = product - *gap);
-            let scales: Vec<_> =
-                regression.explained.iter().map(|&explained| self.scale(explained)).collect();
-            let excesses =
-                gaps.chunks(width).map(|gaps| self.judge.reducible_excess(&gaps[..setup.vectors()]));
-            let worst = itertools::izip!(excesses, &regression.error, &scales)
-                .map(|(excess, error, scale)| (excess + (2.0 * error).min(0.004 * scale)) / scale)
-                .fold(0.0, f64::max);
-            let will_do = worst <= 0.95 * TOLERANCE;
-            let missed = regression.error.iter().zip(&scales).map(|(e, s)| e / s).fold(0.0, f64::max);
-            if let Ok(path) = std::env::var("TRACE") {
-                use std::io::Write;
-                std::fs::OpenOptions::new().append(true).create(true).open(path).unwrap().write_all(format!("TRACE {} m {} k {} s {} worst {worst:.4} flops {:.2e} nodes {} missed {missed:.1e}\n", part.index, part.count(), regression.predictors.count(), cover.samples(), spent, regression.predictors.nodes()).as_bytes()).unwrap();
-            }
-            // The next regression takes about three times as long, and all before it half as much again.
-            let free = self.free_flops(part) / 4.5;
-            total += spent;
-            let next = ((spent < free || !will_do && total < self.most_flops(part))
-                && cover.predictors() < 3_000)
-                .then(|| {
-                    cover.refined(
-                        self.stations,
-                        &regression.uses(
-                            &cover,
-                            &scales,
-                            &super::gains::gains(field.0, (&regression, &cover), group, &scales),
-                            self.judge.margin,
-                        ),
-                    )
-                });
-            if best.is_none() || worst < least {
-                (best, least) = (Some((regression, gaps)), worst);
-            }
-            let Some(Some(next)) = next else { break };
-            cover = next;
-        }
-        best.ok_or(Failure::Unpredictable)
-    }
-
-    /// What a target's excess is measured against: its variance, or for a site that is left out its precision.
-    fn scale(&self, explained: f64) -> f64 {
-        let sill = self.mapping.sill();
-        self.mapping.new_sites().map_or(explained, |_| (sill - explained).max(LEAST_VARIANCE * sill))
     }
 }

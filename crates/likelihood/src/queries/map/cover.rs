@@ -9,19 +9,24 @@ use std::collections::BinaryHeap;
 use covariance::Covariance;
 use geometry::Bounds;
 
-use super::knob;
 use super::stations::{AXES, Cell, Stations};
 
 /// At first a box is cut until its diagonal is at most this many times its distance from the targets,
 const OPENING: f64 = 1.5;
-/// Each refinement multiplies the predictors by this, and at most doubles the stations that they take.
+/// or until the field's detail at twice its size has at most this share of the error variance of its mean.
+const UNSEEN: f64 = 0.25;
+/// Each refinement multiplies the predictors by this,
 const GROWTH: f64 = 1.5;
-/// A half is taken to matter this many times less than its box: it has half the weight, and is smaller.
+/// and the stations that they take by at most this.
+const SAMPLE_GROWTH: usize = 3;
+/// A box that takes this many stations is given slopes before it is cut.
+const FOR_SLOPES: usize = 4;
+/// A half is taken to gain this many times less than its box: it has half the stations, and is smaller.
 const HALVING: f64 = 8.0;
 /// A box has a slope along each side that is at least this share of its longest.
 const THINNEST: f64 = 0.1;
 /// The share of a target's standard error that quadratures may miss.
-pub(super) const MISSED: f64 = 3e-4;
+pub(super) const MISSED: f64 = 1e-3;
 /// Generating an entry takes about as long as this many flops.
 pub(super) const ENTRY_FLOPS: f64 = 50.0;
 
@@ -60,8 +65,8 @@ impl Piece {
 /// What a regression says of one piece.
 #[derive(Clone, Copy)]
 pub(super) struct Use {
-    /// What dropping its finest predictors would add to a target's variance, as a share.
-    pub importance: f64,
+    /// About what it adds to the targets' variances by being coarse: the sum of their shares.
+    pub gain: f64,
     /// How many stations it should take, if their noise is not to matter.
     pub samples: f64,
     /// See [`Piece::tolerance`].
@@ -85,14 +90,13 @@ impl Cover {
         left_out: &[usize],
         most: usize,
     ) -> Option<Self> {
-        let theta = knob("THETA", 0.25);
         Self::cut(stations, most, |cell, own| {
             let next_left_out = left_out.get(left_out.partition_point(|&it| it < cell.range().start));
             if next_left_out.is_some_and(|it| cell.range().contains(it)) {
                 None
             } else if own.diagonal() <= OPENING * own.squared_gap(bounds).sqrt() {
                 Some(Piece::new(cell, 1))
-            } else if roughness(covariance, 2.0 * own.diagonal()) * stations.total_precision(cell) > theta {
+            } else if roughness(covariance, 2.0 * own.diagonal()) * stations.total_precision(cell) > UNSEEN {
                 None
             } else if left_out.is_empty() {
                 // A guess: the variance is that of the mean of ten such boxes.
@@ -151,12 +155,9 @@ impl Cover {
         }
         let mut wanted = Vec::from_iter(self.0.iter().zip(uses).map(|(&piece, &it)| Wanted::new(piece, it)));
         let mut count: usize = wanted.iter().map(|it| it.piece.predictors()).sum();
-        let sg = knob("SG", 3.0) as usize;
-        let starved = wanted.iter().map(|it| it.piece.samples).sum::<usize>() > sg * self.samples();
-        let goal =
-            (if starved { knob("GL", 1.5) } else { GROWTH } * self.predictors() as f64).ceil() as usize;
+        let goal = (GROWTH * self.predictors() as f64).ceil() as usize;
         // Positive floats are ordered as their bits are.
-        let entry = |it: &Wanted, index: usize| (it.usage.importance.to_bits(), index);
+        let entry = |it: &Wanted, index: usize| (it.usage.gain.to_bits(), index);
         let mut open: BinaryHeap<_> = wanted.iter().zip(0..).map(|(it, index)| entry(it, index)).collect();
         while let Some((_, index)) = open.pop().filter(|_| count < goal) {
             let Some((first, second)) = wanted[index].finer(stations) else { continue };
@@ -178,7 +179,7 @@ impl Cover {
             Self(wanted.iter().map(taken).collect())
         };
         let shares = std::iter::successors(Some(1.0), |share| Some(share * 0.7));
-        shares.map(taking).find(|next| next.samples() <= sg * self.samples() + count)
+        shares.map(taking).find(|next| next.samples() <= SAMPLE_GROWTH * self.samples() + count)
     }
 }
 
@@ -197,13 +198,12 @@ impl Wanted {
 
     /// The same with slopes, or else its halves. Nothing if its predictors are as many as its stations.
     fn finer(self, stations: &Stations) -> Option<(Self, Option<Self>)> {
-        let (piece, usage) =
-            (self.piece, Use { importance: self.usage.importance / knob("HALVING", HALVING), ..self.usage });
+        let (piece, usage) = (self.piece, Use { gain: self.usage.gain / HALVING, ..self.usage });
         if piece.predictors() == piece.cell.count() {
             return None;
         }
         let bounds = stations.bounds(piece.cell);
-        if !piece.has_slopes() && piece.samples >= knob("FEWEST", 8.0) as usize && bounds.diagonal() > 0.0 {
+        if !piece.has_slopes() && piece.samples >= FOR_SLOPES && bounds.diagonal() > 0.0 {
             return Some((Self::new(piece.with_slopes(&bounds), usage), None));
         }
         let [low, high] = stations.halves(piece.cell, &bounds).map(|cell| {

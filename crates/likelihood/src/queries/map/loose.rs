@@ -12,38 +12,44 @@ pub(super) struct Loose {
     loose: usize,
     /// The largest bound, as a share of the least that the exact variance can be.
     worst: f64,
+    /// The largest bound of a loose variance, in the data's units.
+    largest: f64,
 }
 
 impl Loose {
     /// For a field with this variance.
     pub fn new(sill: f64) -> Self {
-        Self { least: LEAST_VARIANCE * sill, sites: 0, loose: 0, worst: 0.0 }
+        Self { least: LEAST_VARIANCE * sill, sites: 0, loose: 0, worst: 0.0, largest: 0.0 }
     }
 
     /// A variance that is too large by at most its `bound`.
     pub fn add(&mut self, variance: f64, bound: f64) {
         let share = bound / (variance - bound).max(self.least);
         self.sites += 1;
-        self.loose += usize::from(share > TOLERANCE);
-        self.worst = self.worst.max(share);
+        if share > TOLERANCE {
+            self.loose += 1;
+            (self.worst, self.largest) = (self.worst.max(share), self.largest.max(bound));
+        }
     }
 
     /// The sites `are_new`, or else they were left out.
     pub fn warning(&self, are_new: bool) -> Option<String> {
-        let Self { sites, loose, worst, .. } = self;
+        let Self { sites, loose, worst, largest, .. } = self;
         let advice = match are_new {
             true => {
-                "For closer variances predict at fewer sites at a time, which gives each more work; \
-                 or at up to 4,096 without draws by the method `cholesky`"
+                "For closer variances predict at up to 4,096 sites, without draws, by the method `cholesky`. If that \
+                 does not fit in memory, predict at fewer sites at a time, so that each gets more work"
             }
             false => "For closer variances validate by folds",
         };
         (*loose > 0).then(|| {
             format!(
-                "the variances at {loose} of {sites} sites may be more than {}% too large, by {:.1}% at most. \
-                 None is too small. {advice}",
+                "the variances at {loose} of {sites} sites may be more than {}% too large, by at most {:.1}% and by at \
+                 most {:.1e}. None is too small. {advice}",
                 100.0 * TOLERANCE,
-                (1e3 * worst).ceil() / 10.0
+                (1e3 * worst).ceil() / 10.0,
+                // Rounding to two digits must not lower it.
+                1.05 * largest,
             )
         })
     }
@@ -63,6 +69,6 @@ mod tests {
         assert_eq!(loose.warning(true), None);
         [(1.0, 0.01), (0.75, 0.25)].into_iter().for_each(|(it, by)| loose.add(it, by));
         let warning = loose.warning(true).expect("two are loose");
-        assert!(warning.contains("at 2 of 5 sites") && warning.contains("by 50.0% at most"), "{warning}");
+        assert!(warning.contains("at 2 of 5 sites") && warning.contains("at most 50.0%"), "{warning}");
     }
 }

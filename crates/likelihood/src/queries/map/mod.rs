@@ -1,7 +1,7 @@
 //! Predictions at any number of targets from one checked factor, by either method. See `journal/maps.md`.
 //!
 //! A *target* is a new site, or a site of the data that is left out. A group of targets is regressed on a few hundred
-//! means of the data. That gives variances that are never too small. The factor's solution `x` corrects the means, and
+//! local means and slopes of the data. That gives variances that are never too small. The factor's solution `x` corrects the means, and
 //! its probes measure by how much the variances are too large.
 //!
 //! | class       | a step for each            | reads                           | holds                               |
@@ -9,18 +9,22 @@
 //! | `Solutions` | tile of `X` or `Sigma X`   | the check's sums, and that tile | both on all sites, for one node     |
 //! | `MapBatch`  |                            | its node's `Solutions`          | a row of numbers for each target    |
 //! | `Map`       | batch                      | that batch                      | all rows, for the graph's last tile |
+//!
+//! Within a batch, `group` refines a `cover` of the `stations` by boxes. That gives `predictors`, with `quadrature` for
+//! their covariances, and a `regression` on them, whose `uses` say what to refine next.
 
 mod batch;
 mod collected;
 mod cover;
 mod draws;
-mod gains;
+mod group;
 mod loose;
 mod predictors;
 mod quadrature;
 mod regression;
 mod solutions;
 mod stations;
+mod uses;
 
 use std::sync::Arc;
 
@@ -54,10 +58,6 @@ const FLOPS_A_TARGET: f64 = 6e6;
 
 /// What a site takes while it is simulated, beside its draws.
 const SIMULATED_BYTES: usize = 200;
-
-fn knob(name: &str, usual: f64) -> f64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
 
 /// Sites in halving order.
 struct Boxes {

@@ -153,10 +153,6 @@ impl<'a> Predictors<'a> {
         self.taken.count()
     }
 
-    pub fn nodes(&self) -> usize {
-        self.sites.len()
-    }
-
     /// Those of each piece of the cover. The first is its mean.
     pub fn by_piece(&self) -> impl Iterator<Item = Range<usize>> {
         self.taken.blocks.iter().map(|block| block.predictors.clone())
@@ -180,7 +176,7 @@ impl<'a> Predictors<'a> {
     }
 
     /// For each predictor: the 1-norm of its weights on the nodes, if that is above 1.
-    pub fn gains(&self) -> Vec<f64> {
+    pub fn node_norms(&self) -> Vec<f64> {
         let rows = self.nodes.blocks.iter().flat_map(|block| self.nodes.rows(block));
         rows.map(|(_, weights)| weights.iter().map(|it| it.abs()).sum::<f64>().max(1.0)).collect()
     }
@@ -237,15 +233,13 @@ impl<'a> Predictors<'a> {
         matrix
     }
 
-    /// Their covariances with some new sites, a row for each. Further rows up to `rows` are left for the caller to set.
-    pub fn with(&self, covariance: &Covariance, (new_sites, part): (&Sites, Half), rows: usize) -> Dense {
+    /// Their covariances with some new sites, a row for each.
+    pub fn with(&self, covariance: &Covariance, (new_sites, part): (&Sites, Half)) -> Dense {
         let fill = covariance.panels_between((new_sites, part.range()), (&self.sites, 0..self.sites.len()));
         let mut entries = vec![[0.0; PANEL]; self.sites.len()];
-        Dense::from_panels(rows, self.count(), |p, panel| {
-            if p * PANEL < part.count() {
-                fill(p, &mut entries);
-                self.nodes.combine(self.nodes.blocks.len(), &entries, panel);
-            }
+        Dense::from_panels(part.count(), self.count(), |p, panel| {
+            fill(p, &mut entries);
+            self.nodes.combine(self.nodes.blocks.len(), &entries, panel);
         })
     }
 

@@ -12,7 +12,7 @@ use tile::{PANEL, Strided, add_matrix_product, dot};
 /// With more nodes than this share of the sites, little would be saved.
 const LARGEST_SHARE: f64 = 0.34;
 /// Looking for more nodes than this takes longer than generating the entries.
-const MOST_NODES: usize = 48;
+const MOST_NODES: usize = 64;
 /// A site is no node if the others leave less than this share of its variance, which would be mostly rounding.
 const LEAST_PIVOT: f64 = 1e-14;
 
@@ -84,9 +84,9 @@ impl Quadrature {
             let variance = dot(difference, &image) + (1.0 + roundings) * sill * total * total;
             (variance.max(0.0) + (entry_error + roundings * matrix.largest) * absolute * absolute).sqrt()
         };
-        let misses = differences.chunks(sites.len()).zip(matrix.times(&differences)).map(miss).collect();
-        let misses: Vec<f64> = misses;
-        misses.iter().all(|&miss| miss <= 4.0 * tolerance).then_some(Self { nodes, weights, misses })
+        let misses: Vec<_> =
+            differences.chunks(sites.len()).zip(matrix.times(&differences)).map(miss).collect();
+        misses.iter().all(|&miss| miss <= 2.0 * tolerance).then_some(Self { nodes, weights, misses })
     }
 }
 
