@@ -61,7 +61,7 @@ It is on `sqrt(e' inv(I) e)`, for the error `e`. The trace's part is `|F| / sqrt
 of the tile inverse added to `|F|`. The data's part is `|z| |Bw|`, with `|Bw|` from the probes, which fails with a chance below 1e-7.
 It holds in the reported information, which is itself an estimate. Three things are **not** proved:
 
-- Entries of a derivative are taken to be within 32 times the covariance's bound. That was measured for the Matérn only.
+- Entries of a derivative were taken to be within 32 times the covariance's bound, which was measured for the Matérn only. That has [since been proved](paper.md#the-entries-of-a-derivative).
 - The expansions at upper levels are a hundred times rougher for a derivative, and their error in the traces is not in the bound.
 - The traces have no second witness against a flipped bit, as the log-likelihood has.
 

@@ -36,3 +36,36 @@ The smaller margin now enters three statistics in place of one. For rounding its
 So the theorem has hypotheses, and names them.
 
 *Wrong guess:* that the asymmetry between the data and a probe measures the error in `z`. It measures the sum of the errors of three passes, of which the bound needs the last alone. That they do not cancel is H2.
+
+## How much room the hypotheses have
+
+We forced the forms to be measured again in double-double, and compared them with those of the ordinary check. The difference is all the rounding in the quadratic form: of the three passes, the entries
+and the far field. The cases were 24 drawn models on even sites and on cities, with ranges of 0.01 to 0.3, smoothness 0.4 to 2, and nuggets of 1e-5 to 0.3 of the variance. Only first attempts that passed count.
+
+| Method | Sites | Cases | That difference over the charge for H2: median; most | The charge for H1 over the tolerance: most |
+|---|---|---|---|---|
+| whole factor | 4,000 | 24 | 0.005; 0.020 | none |
+| multiscale, every entry | 8,000 | 21 | 0.003; 0.025 | 3.9e-5 |
+| multiscale, far field | 20,000 | 21 | 0.004; 0.007 | 6.0e-5 |
+
+So on scattered sites H2's charge alone is forty times all that it and H3 stand for. The errors of the images themselves were not measured: that needs the whole check in higher precision.
+
+## A fault within a rotation's checksum
+
+The checksum allows more than the rounding is charged. One such fault moves the trace by at most twice its size times `|UU'|_2`. That could be charged in every evaluation, but without a nugget the only bound
+on that norm makes the term several times the rotations' whole charge, in the cases where rounding already decides. So it is stated as open, with the nuggets for which it cannot break the promise.
+
+## The entries of a derivative
+
+`DERIVATIVE_ROUNDINGS` took them to be within 32 times the covariance's error, for any family. But an interpolated family's tables are checked only to 1e-10.
+
+| Way | |
+|---|---|
+| Count the roundings in the old tables | The derivative by the smoothness came from a sum of a hundred library exponentials, and recurrences in double |
+| Compare each table with double-double as it is built | About 25 ms an evaluation by our estimate, and still only a sample |
+| **Cut the tables from series in double-double (chosen)** | The proof for the covariance carries over (Lemma 23) |
+
+The derivative by the smoothness is now a central difference of two descents. For 33 octaves its table takes 8.4 ms where it took 5.1, and the range's 4.4 where it took 4.0 (best of 20, on a busy machine).
+At smoothness 1/2 the two bounds are 4 and 7 times the covariance's. Over 0.9 million entries, at smoothness 0.01 to 9.9, the worst error was 0.08 of its bound.
+
+The gradient's bound had also used the covariance's rounding term *after* that was measured again, though a derivative's entries never are. It now uses the worst case.

@@ -67,7 +67,7 @@ These were read but not derived again: the bound along the branch cut, the count
 
 ## What is still open
 
-None of these has given a wrong answer. Since then item 4 has been [closed, and item 2 narrowed](paper.md); [the method](../docs/method.md#12-what-is-open) keeps the present list.
+None of these has given a wrong answer. Since then item 4 has been [closed, and items 2 and 3 narrowed](paper.md); [the method](../docs/method.md#12-what-is-open) keeps the present list.
 
 1. **Maps have no witness.** A bit that flips in the copies of `X` and `Sigma X`, in the treecode or in a target's regression goes into the prediction.
    A lost step in the last sums of kriging would too.

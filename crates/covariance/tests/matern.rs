@@ -69,6 +69,41 @@ fn each_grade_is_within_its_bound_of_the_next() {
     }
 }
 
+/// The reference is a difference of fourth order in double-double, with a step of its own, at each distance.
+#[test]
+fn derivatives_are_within_their_bound() {
+    const COUNT: usize = 4_000;
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    for (smoothness, index) in itertools::iproduct!([0.01, 0.3, 0.5, 1.0, 1.7, 4.0, 9.9], [1, 2]) {
+        let points = (0..PANEL + COUNT).map(|index| {
+            let size = if index < PANEL { 1e-9 } else { rng.random_range(-25.0..6.0_f64).exp2() };
+            [size, size, 0.0].map(|size| size * rng.random_range(-1.0..1.0))
+        });
+        let sites = Sites::from_points(points);
+        let model = Model::matern(rng.random_range(1.0..1.1), rng.random_range(0.5..1.0), smoothness, 0.0);
+        let (rows, cols) = ((&sites, 0..PANEL), (&sites, PANEL..PANEL + COUNT));
+        let (name, value) = (model.names().nth(index).unwrap(), model.values()[index]);
+        let step = (value.log2().floor() - 20.0).exp2();
+        let [far_below, below, above, far_above] = [-2.0, -1.0, 1.0, 2.0].map(|steps| {
+            let mut entries = vec![TwofoldColumn::default(); COUNT];
+            let precise = Precise::new(&model.with(name, value + steps * step)).unwrap();
+            precise.full_panel(rows.clone(), cols.clone(), &mut entries);
+            entries
+        });
+        let derivative = Covariance::new(&model).relative_derivative(index);
+        let entries = derivative.between(rows, cols);
+        let error = |(r, c): (usize, usize)| {
+            let rise =
+                (above[c].get(r) - below[c].get(r)) * 8.0 - (far_above[c].get(r) - far_below[c].get(r));
+            (rise / (12.0 * step) * model.unit(index) - entries.get(r, c)).hi.abs()
+        };
+        let worst = itertools::iproduct!(0..PANEL, 0..COUNT).map(error).fold(0.0, f64::max);
+        let share = worst / derivative.derivative_error(&sites);
+        println!("smoothness {smoothness}, by {name}: off by {worst:.1e}, or {share:.2} of the bound");
+        assert!(share <= 1.0);
+    }
+}
+
 #[test]
 fn forms_keep_what_cancels_between_close_points() {
     // Two points 1e-19 apart, which one double cannot tell apart. Their difference has variance 2 (1 - exp(-d)).

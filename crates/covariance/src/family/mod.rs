@@ -115,6 +115,12 @@ pub trait Family: Sync {
         self.accuracy() + interpolate::tolerance(self.accuracy()) + STEEPEST * distance_roundings * ROUNDOFF
     }
 
+    /// The same for the table of a derivative, without the profile's factor. The default is the tolerance to which
+    /// [`Self::tabulate`] checks it, so [`Self::slope`] and [`Self::by_shape`] should be much more accurate than that.
+    fn derivative_accuracy(&self, _profile: &Profile, _distance_roundings: f64) -> f64 {
+        interpolate::DERIVATIVE_TOLERANCE
+    }
+
     /// A bound on the size of the correlation's derivative by `r = distance / range`, from this `r` on.
     fn steepest(&self, _shape: &[f64], r: f64) -> f64 {
         2.0 * STEEPEST / r

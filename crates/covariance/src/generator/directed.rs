@@ -3,15 +3,19 @@
 //! A parameter of the [metric](geometry::Metric) moves the placed sites. That changes a squared distance by a quadratic
 //! form in the gaps between the two sites, and the covariance by that times its slope.
 
-use geometry::PARTS;
+use geometry::{PARTS, Sites};
 use tile::{PANEL, vectorized};
 
 use super::kernel::{Column, Columns, Rows};
-use super::{Covariance, Profile};
+use super::{Covariance, Profile, ROUNDOFF};
 use crate::{Model, Role};
 
 /// Slopes are generated for this many columns at a time.
 const BLOCK_COLUMNS: usize = 16;
+
+/// What [`Directed::share`] and the last sum add to an entry, in roundoffs of the sill times [`Directed::size`]. They round
+/// 24 times, and no slope is above 0.54 of the sill.
+const SHARE_ROUNDINGS: f64 = 16.0;
 
 /// The part of a derivative that comes from moving the placed sites.
 pub(super) struct Directed {
@@ -29,7 +33,7 @@ impl Directed {
             Role::Ratio(_) => [-2.0 * (unit / value), 0.0, 0.0],
             Role::Angle(_) => {
                 let ratio = metric.anisotropy?.ratio;
-                [0.0, 2.0 * (ratio - 1.0 / ratio) * unit.to_radians(), 0.0]
+                [0.0, 2.0 * ((ratio - 1.0) * (ratio + 1.0) / ratio) * unit.to_radians(), 0.0]
             }
             Role::TimeRange => [0.0, 0.0, -2.0 * (unit / value)],
             // Times are placed in proportion to the first range.
@@ -44,6 +48,12 @@ impl Directed {
     /// The form is at most this many times the squared distance.
     pub fn size(&self) -> f64 {
         self.weights[0].abs() + self.weights[1].abs() / 2.0 + self.weights[2].abs()
+    }
+
+    /// A bound on the error of its entries among these sites.
+    pub fn error(&self, sites: &Sites) -> f64 {
+        self.size()
+            * (self.slope.derivative_error(sites) + SHARE_ROUNDINGS * ROUNDOFF * self.slope.model.sill())
     }
 
     /// The form over the squared distance.

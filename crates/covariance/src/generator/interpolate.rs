@@ -14,7 +14,7 @@ const NODES: usize = 2 * GROUP_TERMS + 2;
 /// What a table may add to the error of a correlation: the truncation of its polynomials, and their rounding.
 const TABLE_ERROR: f64 = 2.0 * f64::EPSILON;
 /// How far the table of a derivative may be from the family's own values, as a share of the larger of those and 1.
-const DERIVATIVE_TOLERANCE: f64 = 1e-10;
+pub(crate) const DERIVATIVE_TOLERANCE: f64 = 1e-10;
 
 /// How far a table may be from the correlations of a family of this accuracy.
 pub(crate) fn tolerance(accuracy: f64) -> f64 {

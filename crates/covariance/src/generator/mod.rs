@@ -63,8 +63,7 @@ impl Covariance {
 
     /// The derivative of the model's covariance by the parameter at `index` in [`Model::parameters`].
     ///
-    /// Every method then gives that derivative in place of the covariance. For the Matérn it is good to about 1e-14 of
-    /// the variance (over the range, for the range), and for an interpolated family to about 1e-10.
+    /// Every method then gives that derivative in place of the covariance. [`Self::derivative_error`] says how accurately.
     pub fn derivative(&self, index: usize) -> Self {
         self.derivative_times(index, 1.0)
     }
@@ -108,7 +107,18 @@ impl Covariance {
         (between + self.placement_error(sites)).max(additions * ROUNDOFF * self.largest_diagonal(sites))
     }
 
-    /// The part of that which comes from the [blur](Sites::blur) of the sites. No precision takes it away.
+    /// For a [derivative](Self::derivative), a bound on the error of every entry. It takes the sites as exactly placed.
+    pub fn derivative_error(&self, sites: &Sites) -> f64 {
+        let of_field = |profile: &Profile| {
+            profile.factor.abs()
+                * profile.model.family().derivative_accuracy(profile, sites.distance_roundings())
+        };
+        // Summing two tables rounds their coefficients again, which costs less than making them did.
+        let tables = self.profiles.len() as f64 * self.profiles.iter().map(of_field).sum::<f64>();
+        tables + self.directed.as_ref().map_or(0.0, |directed| directed.error(sites))
+    }
+
+    /// The part of [`Self::entry_error`] which comes from the [blur](Sites::blur) of the sites. No precision takes it away.
     pub fn placement_error(&self, sites: &Sites) -> f64 {
         let Blur { error, least } = sites.blur();
         let of_field = |field: Model| {

@@ -128,12 +128,13 @@ impl Checked {
             + self.basis_error
     }
 
-    /// What errors in the entries of a derivative can do to the gradient, if they are as large as the covariance's.
+    /// What errors in the entries of a derivative can do to the gradient, if they are as large as the covariance's
+    /// (Lemmas 11 and 22).
     pub fn effect_of_entries(&self) -> f64 {
         let Defects { unseen, entry_error, .. } = self.defects;
         let forms =
             self.basis.iter().chain([&self.residual]).map(|along| self.defects.absolute(along).powi(2));
-        (unseen.norm.max(unseen.trace) + entry_error * forms.sum::<f64>()) / 2.0
+        (unseen.worst_trace + entry_error * forms.sum::<f64>()) / 2.0
     }
 
     /// A bound on `|inv(U) (Q - inv(Sigma)) inv(U)'|`, for the `Q` behind the traces (Lemma 22).

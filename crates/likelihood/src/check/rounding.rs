@@ -118,6 +118,8 @@ impl Sensitivity {
 pub(super) struct Unseen {
     /// On the rounding error of `tr F`: `tr U'EU`, and what the rotations and the sums add (Lemma 11).
     pub trace: f64,
+    /// The same if nothing is measured again, as is always so for a derivative's entries.
+    pub worst_trace: f64,
     /// On `|U'EU|`.
     pub norm: f64,
     /// On `|U'd|`, for any vector `d` whose entries are no larger than the error of an entry.
@@ -143,9 +145,11 @@ impl Unseen {
             if setting.measurable.has(Parts::FORMS) { roundoff + setting.precise_error() } else { error };
         let exactly = |level: usize| sharpened + (1 + 2 * level) as f64 * roundoff;
 
+        let at_worst = |level: &OfLevel| rotated(level) * level.weights + level.traces;
+        let factor_at_worst = levels.last().map_or(error, rotated) * sites * inverse_norm;
         let of_level = |(nth, level): (usize, &OfLevel)| match remeasured.parts.has(Parts::level(nth)) {
             true => exactly(nth) * level.weights,
-            false => rotated(level) * level.weights + level.traces,
+            false => at_worst(level),
         };
         let in_regressions: f64 = levels.iter().enumerate().map(of_level).sum();
         // This bounds `|U'd|^2` for entries of `d` up to 1, and `|U'EU|` for entries of `E` up to 1.
@@ -153,7 +157,7 @@ impl Unseen {
             .min(sites * inverse_norm + levels.iter().map(|level| level.weights).sum::<f64>());
         let (mut norm, whitened) = (error * gain, error * gain.sqrt());
         let in_factor = match remeasured.of_factor() {
-            None => levels.last().map_or(error, rotated) * sites * inverse_norm,
+            None => factor_at_worst,
             Some(measured) => {
                 let rest = levels.len().checked_sub(1).map_or(setting.precise_error(), exactly)
                     * sites
@@ -164,6 +168,13 @@ impl Unseen {
                 measured.trace + rest
             }
         };
-        Self { trace: in_regressions + remeasured.retraced + in_factor, norm, whitened, inverse_norm }
+        let worst_trace = levels.iter().map(at_worst).sum::<f64>() + factor_at_worst;
+        Self {
+            trace: in_regressions + remeasured.retraced + in_factor,
+            worst_trace,
+            norm,
+            whitened,
+            inverse_norm,
+        }
     }
 }

@@ -1,4 +1,5 @@
-//! The gradient of the log-likelihood, from the factor that its value was checked with. See `journal/gradient.md`.
+//! The gradient of the log-likelihood, from the factor that its value was checked with. Its bound is Lemma 22 of
+//! `docs/method.md`.
 //!
 //! With `D` a derivative of `Sigma` and `x = inv(Sigma) v`, it is `(x'Dx - tr(inv(Sigma) D)) / 2`. Both terms take
 //! `U U'` for the inverse. Let `U' Sigma U = I + F` and `B = U'DU`. Then the trace is off by about `tr(FB)`, which is
@@ -16,9 +17,6 @@ use crate::setup::Setup;
 /// The root mean square of a vector's products with the probes is below its length by more than this factor with a
 /// chance under 1e-7.
 const PROBE_MARGIN: f64 = 2.5;
-/// An entry of a derivative is taken to be off by this many times the bound for the covariance. The Matérn's were
-/// measured at 1e-14 of the variance.
-const DERIVATIVE_ROUNDINGS: f64 = 32.0;
 
 /// The derivatives of a log-likelihood by some parameters, in their own units. Saved answers keep these field names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,8 +85,17 @@ impl Gradient {
 
         let probed = Probed::new(setup, order, sums, &forms);
         let information = probed.information(removed);
-        let is_rounded: Vec<_> = parameters.iter().map(|&index| roles[index] != Role::Nugget).collect();
-        let error_bound = error_bound(checked, sums, &probed, removed, &information, &is_rounded);
+        let (covariance, sites) = (&setup.covariance, &order.sites);
+        let of_covariance = covariance.entry_error(sites) - covariance.placement_error(sites);
+        let entry_errors = parameters.iter().map(|&index| match roles[index] {
+            _ if setup.is_generated(index) => {
+                (setup.derivative(index).derivative_error(sites) / of_covariance).max(1.0)
+            }
+            Role::Variance => 1.0,
+            _ => 0.0,
+        });
+        let entry_errors: Vec<_> = entry_errors.collect();
+        let error_bound = error_bound(checked, sums, &probed, removed, &information, &entry_errors);
         let given = model.scaled(setup.unit() * setup.unit());
         Self { parameters, of_logdet, of_quadratic, information, error_bound }
             .divided(|index| given.unit(index))
@@ -120,15 +127,15 @@ pub(super) fn padded(weights: &[f64], vectors: usize) -> Vec<f64> {
     weights.iter().copied().chain(std::iter::repeat(0.0)).take(vectors).collect()
 }
 
-/// Adds up the errors along combinations of the parameters that are each one standard error long. `is_rounded` says
-/// which derivatives have errors in their entries.
+/// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
+/// the error of each derivative's entries, as a multiple of the covariance's.
 fn error_bound(
     checked: &Checked,
     sums: &DerivativeSums,
     probed: &Probed,
     removed: &[Direction],
     information: &[Vec<f64>],
-    is_rounded: &[bool],
+    entry_errors: &[f64],
 ) -> Option<f64> {
     let count = information.len();
     let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
@@ -144,11 +151,13 @@ fn error_bound(
             let z = checked.solution_error(along);
             z * PROBE_MARGIN * probed.image(&combination, along) + z * z * (half_square / 2.0).sqrt()
         };
-        let magnified: f64 =
-            combination.iter().zip(is_rounded).map(|(weight, &is)| weight.abs() * f64::from(is)).sum();
         let interpolated: f64 =
             removed.iter().chain([&checked.residual]).map(|along| sums.interpolation_error(along)).sum();
-        let rounding = magnified * (DERIVATIVE_ROUNDINGS * checked.effect_of_entries() + interpolated);
+        let of_parameter = |(weight, error): (&f64, &f64)| {
+            weight.abs() * (error * checked.effect_of_entries() + interpolated)
+        };
+        let rounding: f64 =
+            combination.iter().zip(entry_errors).filter(|(_, error)| **error > 0.0).map(of_parameter).sum();
         squares +=
             (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding).powi(2);
     }

@@ -58,18 +58,20 @@ impl Descent {
         )
     }
 
-    /// The Taylor series in the mantissa, about the middle of each part of the octave.
+    /// The Taylor series of `f(start (middle + x))` in `x`.
+    pub fn series<const TERMS: usize>(&self, middle: f64) -> [Twofold; TERMS] {
+        let (mut terms, mut scale) = (self.at(middle), Twofold::from(1.0));
+        std::array::from_fn(|k| {
+            let coefficient = terms[0] * scale;
+            terms = [terms[1], next_term(self.smoothness, self.start * middle, k + 1, terms)];
+            scale = scale / -middle;
+            coefficient
+        })
+    }
+
+    /// That series about the middle of each part of the octave.
     pub fn expansions(&self) -> Box<Expansions> {
-        Box::new(std::array::from_fn(|index| {
-            let middle = expansion_middle(index);
-            let (mut terms, mut scale) = (self.at(middle), Twofold::from(1.0));
-            std::array::from_fn(|k| {
-                let coefficient = terms[0] * scale;
-                terms = [terms[1], next_term(self.smoothness, self.start * middle, k + 1, terms)];
-                scale = scale / -middle;
-                coefficient
-            })
-        }))
+        Box::new(std::array::from_fn(|index| self.series(expansion_middle(index))))
     }
 }
 

@@ -72,26 +72,24 @@ impl Mixture {
         Correlation { value: if lost < kept { 1.0 - lost } else { kept }, slope: slope / self.total }
     }
 
-    /// The derivatives of `f(t)` and of `t f'(t)` by the smoothness, where `known` is the correlation at `t`.
+    /// The derivative of `f(t)` by the smoothness, where `known` is the correlation at `t`.
     ///
     /// A node's weight is in proportion to `u^nu`, so its derivative is the weight times `log u` less the mean of that.
-    pub fn by_smoothness(&self, t: f64, known: f64) -> (f64, f64) {
+    pub fn by_smoothness(&self, t: f64, known: f64) -> f64 {
         let logs = (self.first_doubling * DENSITY..).map(|step| f64::from(step) * STEP);
         let nodes =
             self.nodes.iter().zip(logs).map(|(&(rate, weight), log)| (rate, weight / self.total, log));
         let below = weights_below(self.first_doubling, self.smoothness);
         let spent_log: f64 = below.map(|(weight, log)| weight / self.total * log).sum();
         let mean_log = spent_log + nodes.clone().map(|(_, weight, log)| weight * log).sum::<f64>();
-        let (mut kept, mut lost, mut slope) = (0.0, spent_log - self.spent / self.total * mean_log, 0.0);
+        let (mut kept, mut lost) = (0.0, spent_log - self.spent / self.total * mean_log);
         for (rate, weight, log) in nodes {
             let (exponent, change) = (t * rate, weight * (log - mean_log));
-            let gaussian = libm::exp(-exponent);
-            kept += change * gaussian;
+            kept += change * libm::exp(-exponent);
             lost -= change * libm::expm1(-exponent);
-            slope -= change * exponent * gaussian;
         }
         // The two add up to zero. The one with the smaller terms has the smaller rounding error.
-        (if known > 0.5 { -lost } else { kept }, slope)
+        if known > 0.5 { -lost } else { kept }
     }
 }
 

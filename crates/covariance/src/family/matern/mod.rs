@@ -11,7 +11,7 @@ use mixture::Mixture;
 use tile::Twofold;
 
 use super::{BranchCut, Family};
-use crate::generator::{Expand, Octave, Profile, ROUNDOFF};
+use crate::generator::{Curve, Expand, Octave, Profile, ROUNDOFF};
 use crate::{Domain, Parameter, Role, Search, Transform};
 
 pub(crate) struct Matern;
@@ -47,7 +47,7 @@ impl Family for Matern {
 
     fn by_shape(&self, shape: &[f64], _index: usize, t: f64) -> f64 {
         let mixture = Mixture::new(order(shape), t);
-        mixture.by_smoothness(t, mixture.at(t).value).0
+        mixture.by_smoothness(t, mixture.at(t).value)
     }
 
     fn slope(&self, shape: &[f64], t: f64) -> f64 {
@@ -88,6 +88,17 @@ impl Family for Matern {
         let peak = |order: f64| (order / TAU).sqrt().min(order);
         let (first, fifth) = (peak(shape[0]).min(1.0 / E), peak(shape[0].min(5.0)) / 5.0);
         (2.5 + (distance_roundings - 2.0) * first + 14.0 * fifth) * ROUNDOFF
+    }
+
+    /// Lemma 23. Each curve is a mixture of Gaussians, and its error is in proportion to the sum of their weights' sizes.
+    fn derivative_accuracy(&self, profile: &Profile, distance_roundings: f64) -> f64 {
+        let nu = order(profile.model.shape());
+        let weight = match profile.curve {
+            Curve::Correlation => 1.0,
+            Curve::Slope => nu.sqrt(),
+            Curve::ByShape(_) => (1.0 + nu).sqrt() / nu,
+        };
+        weight * (9.0 + distance_roundings / E) * ROUNDOFF
     }
 
     /// It is the correlation times `K_(nu-1)(r) / K_nu(r)`, which is at most 1 from `nu = 1/2` on. Below that,

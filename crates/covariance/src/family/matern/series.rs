@@ -1,35 +1,54 @@
 //! The Matérn's tables, from Taylor series. These are faster and more accurate than interpolation.
 
-use std::cell::LazyCell;
+use std::array::from_fn;
 
 use tile::Twofold;
 
 use super::descent::Descent;
-use super::mixture::Mixture;
 use crate::generator::octave::{GROUP, GROUP_TERMS, Piece, Series, group_middle, piece_offset, pieces};
 use crate::generator::{Curve, NEGLIGIBLE, Octave, Profile};
 
-/// The correlation's pieces are cut from its values in double-double, so that their error can be proved. For the
-/// derivative by the smoothness the mixture is summed, once for each group of pieces.
+/// The derivative by the smoothness is a central difference in double-double, with this relative step. The error of
+/// that is below a third of a roundoff (Lemma 23 of `docs/method.md`).
+const STEP: f64 = 1.0 / (1_u64 << 31) as f64;
+
+/// All pieces are cut from values in double-double, so that their error can be proved.
 pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<Octave> {
-    let (descent, start) = (Descent::to(smoothness, start), start.hi);
-    let mixture = LazyCell::new(|| Mixture::new(smoothness, start));
+    let descent = |smoothness| Descent::to(smoothness, start);
+    match profile.curve {
+        Curve::Correlation => {
+            let (descent, start) = (descent(smoothness), start.hi);
+            Octave::from_groups(|group| {
+                let middle = group_middle(group);
+                let [value, fall] = descent.at(middle);
+                let series = taylor(smoothness, start, middle, value.hi, -fall.hi / middle);
+                (value.hi >= NEGLIGIBLE).then(|| expand(smoothness, profile.factor, start, middle, value, &series))
+            })
+        }
+        Curve::Slope => {
+            let descent = descent(smoothness);
+            of_derivative(profile, |middle| {
+                let f: [_; GROUP_TERMS + 1] = descent.series(middle);
+                (f[0], from_fn(|k| (f[k + 1] * (middle * (k + 1) as f64) + f[k] * k as f64).hi))
+            })
+        }
+        Curve::ByShape(_) => {
+            // Adding or subtracting this step is exact.
+            let step = (smoothness + STEP * smoothness) - smoothness;
+            let descents = [smoothness - step, smoothness + step].map(descent);
+            of_derivative(profile, |middle| {
+                let [below, above] = descents.each_ref().map(|it| it.series::<GROUP_TERMS>(middle));
+                (above[0], from_fn(|k| ((above[k] - below[k]) / (2.0 * step)).hi))
+            })
+        }
+    }
+}
+
+/// `at` gives the correlation at the middle of a group, and the derivative's Taylor series there.
+fn of_derivative(profile: &Profile, at: impl Fn(f64) -> (Twofold, Series)) -> Box<Octave> {
     Octave::from_groups(|group| {
-        let middle = group_middle(group);
-        let [value, fall] = descent.at(middle);
-        let correlation = taylor(smoothness, start, middle, value.hi, -fall.hi / middle);
-        let mut series = match profile.curve {
-            _ if value.hi < NEGLIGIBLE => return None,
-            Curve::Correlation => {
-                return Some(expand(smoothness, profile.factor, start, middle, value, &correlation));
-            }
-            Curve::Slope => slope(middle, &correlation),
-            Curve::ByShape(_) => {
-                let (value, slope) = mixture.by_smoothness(start * middle, value.hi);
-                by_smoothness(smoothness, start, middle, [value, slope / middle], &correlation)
-            }
-        };
-        Some(pieces(profile.factor, std::mem::take(&mut series[0]), series))
+        let (correlation, mut series) = at(group_middle(group));
+        (correlation.hi >= NEGLIGIBLE).then(|| pieces(profile.factor, std::mem::take(&mut series[0]), series))
     })
 }
 
@@ -44,7 +63,7 @@ fn expand(
 ) -> [Piece; GROUP] {
     // Kept apart until the end, so that a piece's constant is rounded once.
     let Twofold { hi: value, lo: remainder } = correlation * variance;
-    let offsets: [f64; GROUP] = std::array::from_fn(piece_offset);
+    let offsets: [f64; GROUP] = from_fn(piece_offset);
     let (mut rises, mut slopes) = ([0.0; GROUP], [0.0; GROUP]);
     for term in series[1..].iter().rev() {
         for ((rise, slope), offset) in rises.iter_mut().zip(&mut slopes).zip(offsets) {
@@ -52,7 +71,7 @@ fn expand(
             (*rise, *slope) = (sum * offset, *slope * offset + sum);
         }
     }
-    std::array::from_fn(|piece| {
+    from_fn(|piece| {
         let mut series =
             taylor(smoothness, start, middle + offsets[piece], value + rises[piece], slopes[piece]);
         series[0] = rises[piece] + remainder;
@@ -74,24 +93,6 @@ fn taylor<const TERMS: usize>(
         let k = power as f64;
         let sum = 0.25 * start * series[power - 1] - k * (k - smoothness) * series[power];
         series[power + 1] = sum * (inverse * (1.0 / (k * (k + 1.0))));
-    }
-    series
-}
-
-/// The series of `t f'(t)`, from that of `f`.
-fn slope(middle: f64, correlation: &Series) -> Series {
-    let derivative = |power: usize| correlation.get(power).map_or(0.0, |term| power as f64 * term);
-    std::array::from_fn(|power| middle * derivative(power + 1) + derivative(power))
-}
-
-/// The series of `g = df/dnu` from its first two terms. Bessel's equation gives `4t g'' + 4(1 - nu) g' = g + 4f'`.
-fn by_smoothness(smoothness: f64, start: f64, middle: f64, first: [f64; 2], correlation: &Series) -> Series {
-    let mut series = [0.0; GROUP_TERMS];
-    series[..2].copy_from_slice(&first);
-    for power in 1..GROUP_TERMS - 1 {
-        let k = power as f64;
-        let sum = 0.25 * start * series[power - 1] - k * (k - smoothness) * series[power];
-        series[power + 1] = (sum + k * correlation[power]) / (middle * k * (k + 1.0));
     }
     series
 }
