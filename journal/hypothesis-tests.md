@@ -54,3 +54,51 @@ starts from a ratio of at most 0.99.
 
 **Still open.** On a cone the maximum can be the tip itself, where the likelihood has no gradient. The search then ends at a ratio of nearly 1, says
 that it has not converged, and gives no test. The statistic would be about zero, so no rejection is lost.
+
+## Measured sizes
+
+`bench/size.py` drew 400 datasets of 400 sites for each case, under its hypothesis. The table has the shares that were rejected at three levels. A share
+of 5% has a standard error of 1.1%. Before this change, `isotropy` rejected 26.0% at the 5% level, `isotropy-lines` 27.0% and `angle-of-isotropy` 10.8%,
+and the ratio's interval missed isotropy in 16.8%.
+
+| Case | Tests | 1% | 5% | 20% | Missed by the 95% interval |
+|---|---|---|---|---|---|
+| `isotropy` | 400 | 0.8% | 4.8% | 21.5% | ratio 5.2% |
+| `isotropy-reml` | 400 | 1.8% | 5.2% | 23.5% |  |
+| `isotropy-lines` | 400 | 2.2% | 6.5% | 23.0% |  |
+| `isotropy-angle-fixed` | 400 | 1.2% | 4.5% | 20.2% |  |
+| `isotropy-angle-tested` | 400 | 1.0% | 3.2% | 22.0% |  |
+| `isotropy-range-fixed` | 400 | 1.8% | 5.8% | 21.8% |  |
+| `isotropy-cube` | 386 | 1.3% | 4.4% | 15.3% |  |
+| `isotropy-globe` | 389 | 0.8% | 5.1% | 18.3% |  |
+| `isotropy-no-nugget` | 400 | 0.8% | 3.8% | 15.8% |  |
+| `ratio-0.9` | 400 | 0.2% | 1.0% | 6.8% | ratio 5.2%, angle 2.8% |
+| `ratio-0.7` | 400 | 1.0% | 4.8% | 17.2% | ratio 5.2%, angle 5.8% |
+| `ratio-0.4` | 400 | 1.2% | 4.5% | 16.2% | ratio 4.5%, angle 5.2% |
+| `angle` | 400 | 0.8% | 5.8% | 18.5% |  |
+| `angle-of-isotropy` | 400 | 1.2% | 6.2% | 19.2% |  |
+| `nugget-0` | 400 | 1.2% | 5.8% | 17.0% |  |
+| `nugget-0-smoothness` | 400 | 1.0% | 5.5% | 21.2% |  |
+| `nugget` | 400 | 2.0% | 6.8% | 22.0% | nugget 6.8% |
+| `smoothness` | 400 | 1.0% | 3.8% | 18.2% |  |
+| `smoothness-no-nugget` | 400 | 1.0% | 4.8% | 22.0% |  |
+| `range` | 400 | 0.2% | 5.5% | 20.0% | range 5.5% |
+| `range-reml` | 400 | 1.5% | 6.8% | 20.5% | range 6.8% |
+| `range-variance` | 400 | 1.0% | 5.0% | 21.5% |  |
+| `time-range` | 400 | 1.5% | 5.5% | 21.8% | time_range 5.5% |
+| `time-range-0` | 400 | 0.8% | 2.2% | 8.8% |  |
+| `time-range-infinite` | 400 | 0.2% | 2.0% | 7.5% |  |
+| `no-field` | 400 | 0.5% | 2.5% | 11.2% |  |
+| `no-second-field` | 400 | 0.0% | 0.0% | 5.2% |  |
+| `no-second-field-or-nugget` | 400 | 0.0% | 0.2% | 4.0% |  |
+| `range2` | 400 | 0.2% | 1.2% | 14.2% |  |
+
+**A second field is far rarer than the mixture says.** Its variance was estimated as zero in 89% of datasets, where we expected half. We suspected the search,
+but SciPy on the dense likelihood gave the same statistics to 0.003, on 30 datasets. A field of long range has few independent parts, and the intercept takes one.
+So a test of a zero variance is labelled conservative.
+
+**R's `anova`,** on 400 datasets of 300 sites, at the 5% level: isotropy 4.8%; a covariate of white noise 6.0%, and 7.2% by Wald's test; a linear trend in
+`x` and `y` **11.0%**. The last is not mended. The square spans only ten ranges, and we take the cause to be the known bias of maximum likelihood in small
+samples, where a fitted trend shortens the estimated range. The documents say so.
+
+Nothing here was simulated with the multiscale method, known noise or replicates.

@@ -97,5 +97,5 @@ def test_a_field_without_variance_has_no_p_value_unless_its_other_parameters_are
     ]:
         assert words in json.loads(cholla("fit", data, *flags.split(), "--json").stdout)["error"]["message"]
     fit = printed("fit", data, *"--covariance nested --fix smoothness=0.5,range2=0.5,smoothness2=1.5 --test variance2=0".split())
-    assert fit["test"]["mixture"]
+    assert fit["test"]["mixture"] and fit["test"]["conservative"]
     assert fit["test"]["loglik"] == pytest.approx(printed("fit", data, "--fix", "smoothness=0.5")["loglik"], abs=0.01)

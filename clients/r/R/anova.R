@@ -5,6 +5,7 @@
 #'
 #' The null distributions are those of `test` in [cholla()]. Two fits get no p-value unless one is a special case of the
 #' other, nor if the smaller lacks a whole field. The table's heading then says why.
+#' Tests of a smooth trend reject too often unless the data spans many ranges.
 #'
 #' @param object,... Fits from [cholla()], of the same data.
 #' @param test Only `"Chisq"`, which may also be called `"LRT"`.
@@ -79,7 +80,8 @@ ratio_test <- function(small, large) {
   df <- df + is_half_polar + loses_nugget
   tail <- function(df) if (statistic > 0) stats::pchisq(statistic, df, lower.tail = FALSE) else 1
   p <- (tail(df) + tail(df - (edges > 0))) / 2
-  list(df = df, statistic = statistic, p = p, remarks = remarks(edges > 0, edges > 1 || is_half_polar || is_cone || loses_nugget))
+  is_bound <- any(edges > 1, is_half_polar, is_cone, loses_nugget, is_zero("variance"), is_zero("variance2"))
+  list(df = df, statistic = statistic, p = p, remarks = remarks(edges > 0, is_bound))
 }
 
 is_special_case <- function(small, large, held) {

@@ -110,12 +110,16 @@ impl Hypothesis {
                 continue;
             };
             match model.role(index) {
-                Role::Variance => edges += usize::from(value <= self.least_variance),
+                // A field of long range has few independent parts, however many sites there are. Far more than half
+                // of the estimates of its variance are then zero (Crainiceanu and Ruppert, 2004).
+                Role::Variance if value <= self.least_variance => {
+                    (edges, null.is_conservative) = (edges + 1, true)
+                }
                 Role::Ratio(_) if isotropy.is_some() => {}
                 Role::Nugget | Role::Shape(_) | Role::Ratio(_) => edges += usize::from(is_on_bound),
                 // Zero and infinity are edges too, but the likelihood has no slope there, so no mixture is claimed.
                 Role::Range | Role::TimeRange => null.is_conservative |= is_on_bound,
-                Role::Angle(_) => {}
+                Role::Variance | Role::Angle(_) => {}
             }
         }
         // On one edge, half of all estimates fall on it (Self and Liang, 1987). On several, the same mixture bounds
