@@ -150,7 +150,7 @@ impl Cover {
 
     /// The next choice. Nothing if every station is a predictor already.
     pub fn refined(&self, stations: &Stations, uses: &[Use]) -> Option<Self> {
-        if self.predictors() == stations.whole().count() {
+        if self.0.len() == stations.whole().count() {
             return None;
         }
         let mut wanted = Vec::from_iter(self.0.iter().zip(uses).map(|(&piece, &it)| Wanted::new(piece, it)));
@@ -196,10 +196,10 @@ impl Wanted {
         Self { piece: Piece { samples, tolerance: usage.tolerance, ..piece }, usage }
     }
 
-    /// The same with slopes, or else its halves. Nothing if its predictors are as many as its stations.
+    /// The same with slopes, or else its halves. Nothing for a single station.
     fn finer(self, stations: &Stations) -> Option<(Self, Option<Self>)> {
         let (piece, usage) = (self.piece, Use { gain: self.usage.gain / HALVING, ..self.usage });
-        if piece.predictors() == piece.cell.count() {
+        if piece.cell.count() == 1 {
             return None;
         }
         let bounds = stations.bounds(piece.cell);

@@ -34,6 +34,8 @@ const MOST_TARGETS: usize = 2_048;
 const MOST_AT_FIRST: usize = 1_200;
 /// Refinement is expected to add half as many predictors again, and this many however small the group.
 const ADDED: usize = 600;
+/// Each further round asks for twice the stations, in case those that are passed over matter more than they seem to.
+const USUAL_ROUNDS: i32 = 4;
 
 /// Regresses the targets of one batch.
 pub(super) struct Groups<'a> {
@@ -70,13 +72,14 @@ impl<'a> Groups<'a> {
         let (field, group) =
             ((&*setup.covariance, *entry_error), Group { new_sites: self.mapping.new_sites(), part });
         let (mut best, mut spent, allowed) = (None::<Measured>, 0.0, self.allowed_flops(part));
+        let mut rounds = 0;
         loop {
             let predictors = Predictors::new(self.stations, &cover, field);
             let flops = predictors.flops(part.count());
             if flops > allowed && cover.thin() {
                 continue;
             }
-            spent += flops;
+            (spent, rounds) = (spent + flops, rounds + 1);
             let Some(regression) = Regression::new(field, setting.diagonal, predictors, group) else { break };
             let measured = self.measure(regression, products);
             let is_needed = spent < allowed && !best.iter().chain([&measured]).any(Measured::will_do);
@@ -87,7 +90,8 @@ impl<'a> Groups<'a> {
             // The next regression takes about three times as long, and all before it half as much again.
             let next = (has_room && (is_needed || 4.5 * flops < self.free_flops(part))).then(|| {
                 let last = (&measured.regression, &cover);
-                cover.refined(self.stations, &uses(field.0, last, group, &measured.scales, self.judge.margin))
+                let margin = self.judge.margin * 2_f64.powi((rounds - USUAL_ROUNDS).max(0));
+                cover.refined(self.stations, &uses(field.0, last, group, &measured.scales, margin))
             });
             best = best.filter(|best| best.worst <= measured.worst).or(Some(measured));
             let Some(Some(next)) = next else { break };

@@ -158,6 +158,14 @@ impl<'a> Predictors<'a> {
         self.taken.blocks.iter().map(|block| block.predictors.clone())
     }
 
+    /// For each piece: the error variance of its mean, times the stations that it takes.
+    pub fn noises(&self) -> impl Iterator<Item = f64> {
+        self.taken.boxes().map(|(block, stations)| {
+            let terms = izip!(&self.taken.weights[block.weights.clone()], stations);
+            stations.len() as f64 * terms.map(|(w, &at)| w * w * self.stations.noise(at)).sum::<f64>()
+        })
+    }
+
     /// About what they and a regression of this many targets take. Finding nodes doubles the cost of an entry.
     pub fn flops(&self, targets: usize) -> f64 {
         flops(self.count(), self.sites.len(), targets) + 2.0 * ENTRY_FLOPS * self.entries as f64

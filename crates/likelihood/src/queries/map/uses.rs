@@ -28,9 +28,8 @@ pub(super) fn uses(
     let per_variance = Vec::from_iter(izip!(&regression.absolute, scales).map(|(sum, scale)| sum / scale));
     let [for_nodes, for_samples] = [&per_deviation, &per_variance].map(|it| largest_weights(regression, it));
     let largest_sum = izip!(&regression.absolute, &per_deviation).map(|(a, b)| a * b).fold(0.0, f64::max);
-    let usage = |(piece, own, gain): (&Piece, Range<usize>, f64)| {
+    let usage = |(own, noise, gain): (Range<usize>, f64, f64)| {
         let [of_nodes, of_samples] = [&for_nodes, &for_samples].map(|it| it[own.clone()].iter().sum::<f64>());
-        let noise = piece.cell.count() as f64 / regression.predictors.stations.total_precision(piece.cell);
         Use {
             gain,
             // A weight `w` on `s` stations adds `w^2 noise / s`. The total is least if `s` is in proportion to `w`.
@@ -40,7 +39,7 @@ pub(super) fn uses(
         }
     };
     let gains = gains(covariance, (regression, cover), group, &per_deviation);
-    izip!(&cover.0, regression.predictors.by_piece(), gains).map(usage).collect()
+    izip!(regression.predictors.by_piece(), regression.predictors.noises(), gains).map(usage).collect()
 }
 
 /// For each predictor: the largest size of a target's weight times that target's factor.
