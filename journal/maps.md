@@ -61,9 +61,8 @@ The stage runs after the check's total, so an attempt that fails wastes nothing 
 ## Draws
 
 A draw is the mean plus `f - w'y`, for a field `f` and data `y` that are simulated together, plus the doubt about the coefficients. So its variance is the reported one,
-and its covariance is too large by that of the excess. The simulation is the sequential one of `cholla simulate`: exact for 2,000 places, then from 47 neighbours.
-It has no bound. Whitened by the dense conditional covariance, 48,000 numbers from 3,000 old and 1,200 new sites were standard normal within five deviations in mean, mean
-square and lag-one product. A range 10% off failed that test by more than ten.
+and its covariance is too large by that of the excess. The first simulation was that of `cholla simulate`, from 47 neighbours. It was
+biased on survey lines, which a test that averaged over sites could not see. [Its replacement](draws.md) has an entry of its own.
 
 The probes look like free draws, and are not: they give `y` and its kriging, but not `f` given `y`. Factoring old and new sites together was not tried.
 

@@ -14,7 +14,7 @@ pub(super) fn warnings(rows: &[f64], count: usize, sill: f64) -> impl Iterator<I
     let unsettled = rows[ESTIMATES + count];
     let cut_short = (unsettled > UNSETTLED).then(|| {
         "the field is too smooth for the simulation behind the draws, which reached its limit of work. The spread of \
-         the draws, and so a region's standard error, may be off by several percent. Means and variances are not affected"
+         the draws, and so a region's standard error, may be off by a percent or more. Means and variances are not affected"
             .into()
     });
     cut_short.into_iter().chain(wrong_spread(rows, count, sill))
