@@ -91,6 +91,27 @@ fn in_the_whole_factor_and_its_kriging() {
     spoil_the_last_reads(&problem(Case::Medium, 200), attempt, &[Class::Check, Class::Kriged]);
 }
 
+/// Drops one step of kriging's last sums.
+#[derive(Clone)]
+struct Lose(u32);
+
+impl Spy for Lose {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        if stint.tile.class == Class::Kriged {
+            stint.steps.retain(|step| step.index != self.0);
+        }
+    }
+}
+
+#[test]
+fn a_lost_step_of_kriging_gives_no_answer() {
+    let (problem, attempt) = (problem(Case::Medium, 200), with_new_sites(Case::Medium.model()));
+    for step in 3..6 {
+        let (verdict, _) = Trial::on(2).run(&problem, attempt.clone(), Lose(step)).unwrap();
+        assert!(matches!(verdict, Verdict::Again(_)), "step {step}: {verdict:?}");
+    }
+}
+
 #[test]
 fn in_the_multiscale_method() {
     let model = Case::Medium.model();

@@ -114,6 +114,8 @@ pub(crate) struct Products {
     corrections: Dense,
     /// `|W|^2`.
     explained: Vec<f64>,
+    /// How many steps have gone into these sums. Nothing else would show that one was lost or doubled.
+    taken: usize,
 }
 
 impl TaskClass<1> for Kriging {
@@ -163,9 +165,13 @@ impl TaskClass<1> for Kriging {
         let sums = open.get_or_insert_with(|| {
             let rows = self.width(batch);
             let [whitened, direct, corrections] = [(); 3].map(|()| Dense::zeros(rows, self.setup.vectors()));
-            Products { whitened, direct, corrections, explained: vec![0.0; rows] }
+            Products { whitened, direct, corrections, explained: vec![0.0; rows], taken: 0 }
         });
         for step in steps {
+            if step.index != sums.taken {
+                return Err(Failure::Damaged);
+            }
+            sums.taken += 1;
             let t = step.index / 3;
             match *step.task {
                 Task::Whitened => {
