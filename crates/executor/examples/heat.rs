@@ -73,7 +73,7 @@ impl Graph for Rod {
             _ => Plan::Run(None, self.inputs(tile, step).into_iter().map(|it| (it, Form::Whole)).collect()),
         }
     }
-    fn room(&self, _: Read<Self>, _: &[f64; 2]) -> u64 {
+    fn room(&self, _: &Read<Self>, _: &[f64; 2]) -> u64 {
         8 * POINTS as u64
     }
 }

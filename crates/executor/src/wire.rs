@@ -39,7 +39,7 @@ pub(crate) fn decode<P: Program>(head: &[u8], body: &[u8]) -> Result<(u64, Messa
     let message = match head {
         Head::Notes(notes) => Message::Notes(notes),
         Head::Offer(tile, summary) => Message::Offer(tile, summary, P::decode(Form::Whole, body)?),
-        Head::Copy(tile, form) => Message::Copy((tile, form), P::decode(form, body)?),
+        Head::Copy(tile, form) => Message::Copy((tile, form.clone()), P::decode(form, body)?),
     };
     Ok((run, message))
 }
@@ -71,7 +71,7 @@ impl<P: Program> Batch<P> {
                 }
                 Action::Send(order, data) => {
                     let priority = if order.priority < ptg::ROUTINE { 1 } else { 2 };
-                    let body = self.program.encode(order.tile, order.form, &data);
+                    let body = self.program.encode(order.tile, order.form.clone(), &data);
                     post(order.reader, priority, Head::Copy(order.tile, order.form), body);
                 }
             }
@@ -126,7 +126,7 @@ mod tests {
         fn steps(&self, _: usize) -> u32 { unreachable!() }
         fn inputs(&self, _: usize, _: u32) -> Inputs<Self> { unreachable!() }
         fn plan(&self, _: usize, _: u32, _: &[&Vec<u8>]) -> Plan<Self> { unreachable!() }
-        fn room(&self, _: Read<Self>, _: &Vec<u8>) -> u64 { unreachable!() }
+        fn room(&self, _: &Read<Self>, _: &Vec<u8>) -> u64 { unreachable!() }
     }
 
     #[rustfmt::skip]

@@ -77,6 +77,11 @@ impl Tree {
         Self { sites: sites.select(&rows), rows, regions, clusters }
     }
 
+    /// About how much memory it takes.
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.rows) + self.sites.heap_bytes() + size_of_val(&*self.clusters)
+    }
+
     /// How many regions there are.
     pub fn regions(&self) -> usize {
         self.regions

@@ -7,6 +7,7 @@ use geometry::Sites;
 use tile::Cast;
 
 use crate::check::{Checked, Parts, Setting, Sums};
+use crate::graph::totals::Judge;
 use crate::graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use crate::methods::Factor;
 use crate::methods::extended::Extended;
@@ -122,9 +123,7 @@ impl Evaluation {
             let solutions = self.factor.add_solutions(&mut graph);
             mapping.add_to(&mut graph, self.factor.order(), solutions);
         }
-        let setting = self.setting;
-        let decide = Box::new(move |sums: &Sums| Checked::worth_remeasuring(sums, &setting));
-        ending::add_to(&mut graph, nodes, measured, decide);
+        ending::add_to(&mut graph, nodes, measured, Arc::new(self.setting));
         Arc::new(graph)
     }
 
@@ -211,6 +210,16 @@ impl Evaluation {
             order: self.factor.order(),
             spent,
         }
+    }
+}
+
+impl Judge for Setting {
+    fn worth_remeasuring(&self, sums: &Sums) -> Parts {
+        Checked::worth_remeasuring(sums, self)
+    }
+
+    fn passes(&self, sums: &Sums) -> bool {
+        sums.unmatched.0 == 0 && Checked::new(sums, self).passes()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use crate::problem::Problem;
+use crate::problem::{Cached, Problem};
 
 /// Sites that are spread over the domain. They tell of the longest scales.
 const SPREAD: usize = 256;
@@ -14,6 +14,12 @@ const RUN: usize = tile::STRIP;
 /// Their rows in the dataset, in order.
 #[derive(Default)]
 pub(crate) struct Landmarks(Vec<u32>);
+
+impl Cached for Landmarks {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}
 
 impl Landmarks {
     pub fn of(problem: &Problem) -> std::sync::Arc<Self> {

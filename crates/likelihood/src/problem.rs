@@ -24,9 +24,19 @@ impl Ordered {
     pub fn new(dataset: &Dataset, rows: Vec<u32>) -> Self {
         Self { sites: dataset.sites().select(&rows), rows }
     }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.rows) + self.sites.heap_bytes()
+    }
 }
 
-type Slot = Arc<Mutex<Option<Arc<dyn Any + Send + Sync>>>>;
+/// Something that is kept between evaluations, and so counts against a node's memory.
+pub(crate) trait Cached: Any + Send + Sync {
+    /// About how much memory it holds now, besides its own size.
+    fn heap_bytes(&self) -> usize;
+}
+
+type Slot = Arc<Mutex<Option<Arc<dyn Cached>>>>;
 
 /// A dataset that is ready to be evaluated on.
 pub struct Problem {
@@ -94,6 +104,24 @@ impl Problem {
         Ok(design)
     }
 
+    /// About how much memory it holds now, without the dataset's file. That grows as evaluations work on it. This never
+    /// waits, so it leaves out what is being made at the moment.
+    pub fn heap_bytes(&self) -> usize {
+        let designs = self.designs.try_lock().map_or(0, |designs| {
+            designs.iter().map(|design| design.vectors().len() * size_of::<f64>() * self.dataset.len()).sum()
+        });
+        // A placement also keeps the marked sites that it was made from.
+        let placed = |it: &Placement| it.problem.own_bytes() + it.problem.dataset.sites().heap_bytes();
+        self.own_bytes() + designs + self.placements.try_lock().map_or(0, |all| all.iter().map(placed).sum())
+    }
+
+    fn own_bytes(&self) -> usize {
+        let slots: Vec<_> = lock(&self.cache).values().cloned().collect();
+        let cached =
+            slots.iter().filter_map(|slot| slot.try_lock().ok()?.clone()).map(|kept| kept.heap_bytes());
+        self.dataset.sites().heap_bytes() + size_of::<f64>() * self.dataset.len() + cached.sum::<usize>()
+    }
+
     /// Drops all that was worked out from the dataset, in case it has been damaged since.
     pub(crate) fn forget(&self) {
         lock(&self.designs).clear();
@@ -103,14 +131,14 @@ impl Problem {
 
     /// The `T` that is kept with the dataset, if it `will_do`; or else a new one, which is kept in its place.
     /// `make` must depend on nothing but the dataset and what `will_do` looks at.
-    pub(crate) fn cached<T: Any + Send + Sync>(
+    pub(crate) fn cached<T: Cached>(
         &self,
         will_do: impl FnOnce(&T) -> bool,
         make: impl FnOnce() -> T,
     ) -> Arc<T> {
         let slot = lock(&self.cache).entry(TypeId::of::<T>()).or_default().clone();
         let mut slot = lock(&slot);
-        let kept = slot.clone().and_then(|kept| kept.downcast::<T>().ok());
+        let kept = slot.clone().and_then(|kept| (kept as Arc<dyn Any + Send + Sync>).downcast::<T>().ok());
         let value = kept.filter(|kept| will_do(kept)).unwrap_or_else(|| Arc::new(make()));
         *slot = Some(value.clone());
         value

@@ -25,7 +25,7 @@ enum Harm {
     DoubledStep(u32),
     /// Narrowed, then widened again and passed off as the tile itself.
     Narrowed(Precision),
-    /// In the largest entry of this row.
+    /// In the largest entry of this row. In a tile of records, of which readers take only slices, in all its entries.
     FlippedBit {
         row: usize,
         bit: u32,
@@ -58,9 +58,12 @@ impl Spy for Tamper {
             Harm::Narrowed(precision) => numbers = Original::new(numbers, precision).whole().to_dense(),
             Harm::FlippedBit { row, bit } => {
                 let row = row % numbers.rows();
-                let column =
+                let largest =
                     (0..numbers.cols()).max_by_key(|&c| numbers.get(row, c).abs().to_bits()).unwrap();
-                numbers.set(row, column, f64::from_bits(numbers.get(row, column).to_bits() ^ 1 << bit));
+                let has_records = matches!(tile.class, Class::Branch | Class::Band);
+                for column in if has_records { 0..numbers.cols() } else { largest..largest + 1 } {
+                    numbers.set(row, column, f64::from_bits(numbers.get(row, column).to_bits() ^ 1 << bit));
+                }
             }
         }
         *held = Held::Whole(Arc::new(Original::new(numbers, Precision::F64)));
@@ -112,7 +115,9 @@ impl Victim {
 
     /// No answer may be off by more than its bound.
     fn stops(&self, tamper: Tamper) -> bool {
-        self.is_stopped(Trial::on(2).run(&self.problem, self.attempt.clone(), tamper).unwrap().0, tamper)
+        // A node is sent only the parts of the basis that it lacks.
+        let trial = Trial { is_cold: tamper.0.class == Class::Branch, ..Trial::on(2) };
+        self.is_stopped(trial.run(&self.problem, self.attempt.clone(), tamper).unwrap().0, tamper)
     }
 
     /// Shows `fault` the numbers at a place, each time with how often it was passed before.
@@ -159,8 +164,11 @@ fn one_of_each<T>(all: impl IntoIterator<Item = (Tile, T)>) -> BTreeMap<Class, (
 #[test]
 fn damage_to_any_class_of_tile_is_caught_or_bounded() {
     let victim = usual_victim();
-    let classes = one_of_each(victim.census.held.take().into_iter().sorted().map(|tile| (tile, ())));
-    assert_eq!(classes.len(), 18, "{classes:?}");
+    // The first node has the coarse matrix and the first two branches, so no other node reads those.
+    let is_read = |tile: &Tile| tile.class != Class::Branch || tile.indices() >= [2];
+    let classes =
+        one_of_each(victim.census.held.take().into_iter().filter(is_read).sorted().map(|tile| (tile, ())));
+    assert_eq!(classes.len(), 19, "{classes:?}");
     damage_tiles(&victim, classes.into_values().map(|it| it.0));
 }
 
@@ -407,7 +415,10 @@ fn far_field_victim() -> Victim {
 #[test]
 fn damage_to_a_tile_of_the_far_field_is_caught_or_bounded() {
     let victim = far_field_victim();
-    let classes = one_of_each(victim.census.held.take().into_iter().sorted().map(|tile| (tile, ())));
+    // The first node has the coarse matrix and the first two branches, so no other node reads those.
+    let is_read = |tile: &Tile| tile.class != Class::Branch || tile.indices() >= [2];
+    let classes =
+        one_of_each(victim.census.held.take().into_iter().filter(is_read).sorted().map(|tile| (tile, ())));
     damage_tiles(&victim, FAR_FIELD.iter().map(|class| classes[class].0));
 }
 

@@ -66,7 +66,7 @@ impl Graph for Scheduled {
             Plan::Conclude(task) => Plan::Conclude(task),
         }
     }
-    fn room(&self, read: Read<Self>, summary: &Summary) -> u64 {
+    fn room(&self, read: &Read<Self>, summary: &Summary) -> u64 {
         self.graph.room(read, summary)
     }
 }
@@ -133,7 +133,7 @@ impl Costs for StandIn {
     }
 
     fn transfer(&self, read: Read<Scheduled>, (): &()) -> ((), u64) {
-        ((), self.graph.room(read, &Self::summary(read.0)))
+        ((), self.graph.room(&read, &Self::summary(read.0)))
     }
 }
 
@@ -173,9 +173,13 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
         Cluster { workers: 1, latency: 50_000, bytes_per_second: 1.25e9, tick: 60_000_000_000, limits };
     let (tasks, ended) = (Rc::new(Cell::new(0)), Rc::<RefCell<HashMap<_, _>>>::default());
     let kernel = |_| StandIn { graph: graph.clone(), tasks: tasks.clone(), ended: ended.clone() };
-    let (_, measures) = Simulation::new(&graph, cluster, Faults::default(), kernel)
-        .run(Class::Ending.at([]), Time::MAX, || Time::MAX)
-        .unwrap();
+    let (_, measures) = Simulation::new(
+        (0..graph.nodes()).map(|node| (graph.clone(), kernel(node))),
+        cluster,
+        Faults::default(),
+    )
+    .run(Class::Ending.at([]), Time::MAX, || Time::MAX)
+    .unwrap();
     assert_eq!(tasks.get(), ((tiles.pow(3) - tiles) / 6 + tiles * (tiles + 1)) as u64);
     let ended = ended.take();
     let waits = (1..tiles).map(|j| ended[&(j, j)] - ended[&(j, j - 1)]);

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use common::{Spy, Trial, attempt, evaluation, far_field, multiscale, problem, road};
 use covariance::simulate::Case;
 use likelihood::graph::Tile;
-use likelihood::{Answer, Attempt, Kernels, Mode, Problem, Request, Verdict};
+use likelihood::{Answer, Attempt, Kernels, Method, Mode, Problem, Request, Verdict};
 use ptg::sim::{Faults, Measures};
 use ptg::{Node, Outcome, Stint};
 use rand::seq::IndexedRandom;
@@ -68,6 +68,7 @@ fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     let tile = if seed.is_multiple_of(25) { (problem.dataset().len() / 64).max(1) } else { tile };
     let attempt = attempt(tile);
     let mut trial = Trial::on(nodes);
+    trial.is_cold = attempt.method() == Method::Multiscale && seed % 2 == 1;
     trial.gang.fast_bf16 = rng.random();
     trial.cluster.workers = rng.random_range(1..=3);
     let limits = &mut trial.cluster.limits;

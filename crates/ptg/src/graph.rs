@@ -6,7 +6,7 @@ use std::hash::Hash;
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use crate::Home;
+use crate::{Home, Slice};
 
 /// The finished tiles that one task depends on.
 pub type Inputs<G> = ArrayVec<<G as Graph>::Tile, 2>;
@@ -50,8 +50,15 @@ pub trait Graph: Sized + 'static {
     /// A tile's place in one order of all tiles, in which inputs come before their readers.
     fn rank(&self, tile: Self::Tile) -> u64;
 
-    /// A rank after which no tile is expected to read this one. Only a hint for dropping copies.
+    /// A rank after which no tile is expected to read this one. For a copy it is only a hint.
     fn last_reader(&self, tile: Self::Tile) -> u64;
+
+    /// Whether every tile that reads this one's data has the same [`Home`], and ranks no later than its
+    /// [last reader](Self::last_reader). The owner then frees the data once they are finished. Recovery never needs
+    /// it: if the owner is lost, the readers are lost with it, and all are made again by one heir.
+    fn is_private(&self, _tile: Self::Tile) -> bool {
+        false
+    }
 
     /// Orders a task, its claim to room and its transfers among others that are ready. Smaller goes first.
     fn priority(&self, tile: Self::Tile, step: u32) -> u64;
@@ -66,16 +73,18 @@ pub trait Graph: Sized + 'static {
     fn plan(&self, tile: Self::Tile, step: u32, inputs: &[&Self::Summary]) -> Plan<Self>;
 
     /// The most bytes that a received copy can occupy.
-    fn room(&self, read: Read<Self>, summary: &Self::Summary) -> u64;
+    fn room(&self, read: &Read<Self>, summary: &Self::Summary) -> u64;
 }
 
 /// The form in which a task wants a tile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Form<F> {
     /// Bit for bit what the owner keeps. This serves for any other form too.
     Whole,
     /// Narrowed by the owner before it is sent.
     Narrowed(F),
+    /// Only these parts, bit for bit. The owner cuts them out as it sends them.
+    Sliced(Slice),
 }
 
 /// What a step comes to, once its inputs are known.

@@ -9,8 +9,10 @@ mod graph;
 mod placement;
 mod protocol;
 pub mod sim;
+mod slice;
 
 pub use engine::{Engine, Limits, Stall};
 pub use graph::{Form, Graph, Inputs, Kernel, MAX_READS, Outcome, Plan, ROUTINE, Read, Reads, Step, Stint};
 pub use placement::{Grid, Home, Node};
 pub use protocol::{Action, Note, Order};
+pub use slice::Slice;

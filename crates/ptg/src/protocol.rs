@@ -26,7 +26,7 @@ pub enum Note<T, S, F> {
 }
 
 /// A request for one copy, for which its reader has reserved room.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order<T, F> {
     /// The tile wanted.
     pub tile: T,
@@ -38,6 +38,13 @@ pub struct Order<T, F> {
     pub priority: u64,
 }
 
+impl<T: Copy, F: Clone> Order<T, F> {
+    /// The copy that it asks for.
+    pub fn read(&self) -> (T, Form<F>) {
+        (self.tile, self.form.clone())
+    }
+}
+
 pub(crate) type NoteOf<G> = Note<<G as Graph>::Tile, <G as Graph>::Summary, <G as Graph>::Format>;
 pub(crate) type OrderOf<G> = Order<<G as Graph>::Tile, <G as Graph>::Format>;
 
@@ -45,7 +52,7 @@ pub(crate) type OrderOf<G> = Order<<G as Graph>::Tile, <G as Graph>::Format>;
 pub enum Action<K: Kernel> {
     /// Send a note to a node.
     Tell(Node, NoteOf<K::Graph>),
-    /// Send data to the order's reader, narrowing it first if it is whole and the order is not.
+    /// Send data to the order's reader, narrowing or slicing it first if it is whole and the order is not.
     Send(OrderOf<K::Graph>, K::Data),
     /// Send a node a whole tile that it awaits, with its summary.
     Offer(Node, <K::Graph as Graph>::Tile, <K::Graph as Graph>::Summary, K::Data),

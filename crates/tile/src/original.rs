@@ -1,14 +1,15 @@
 //! A finished tile, from which every copy is made.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
 
-use crate::buffer::Shape;
+use crate::buffer::{Buffer, Shape};
 use crate::format::Scale;
 use crate::kernels::convert;
 use crate::wire::{Header, WireError};
-use crate::{Cast, Dense, Precision, STRIP, Singles};
+use crate::{Cast, Dense, PANEL, Precision, STRIP, Singles};
 
 /// A tile was asked for in more precision than it was kept in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -115,6 +116,22 @@ impl Original {
             let (buffer, scale) = convert::recast(&self.whole, precision);
             Cast::new(Header { precision, scale, whole: false, ..self.whole.header }, buffer)
         }))
+    }
+
+    /// Some runs of columns side by side, bit for bit. Nothing unless the tile is double and has them all.
+    pub fn select_columns(&self, runs: impl Iterator<Item = Range<usize>> + Clone) -> Option<Cast> {
+        let (Header { shape: all, precision, .. }, cols) =
+            (self.whole.header, runs.clone().map(|run| run.len()).sum());
+        if precision != Precision::F64 || cols == 0 || runs.clone().any(|run| run.end > all.cols) {
+            return None;
+        }
+        let shape = Shape { cols, ..all };
+        let mut buffer = Buffer::with_capacity::<f64>(shape.entries());
+        for panel in self.whole.buffer.entries::<[f64; PANEL]>().chunks(all.width()) {
+            runs.clone().for_each(|run| buffer.append(&panel[run]));
+            buffer.grow::<[f64; PANEL]>(shape.width() - cols);
+        }
+        Some(Cast::new(Header { shape, whole: false, ..self.whole.header }, buffer))
     }
 
     /// The bytes held now, with those of the casts made so far.

@@ -48,6 +48,10 @@ pub struct Options {
     #[arg(long, default_value_t = (Machine::USUAL_FLOPS / 1e9) as u16, value_parser = clap::value_parser!(u16).range(1..))]
     gflops: u16,
 
+    /// Forecast an evaluation with its gradient, which is what a fit needs
+    #[arg(long)]
+    gradient: bool,
+
     /// The arithmetic
     #[arg(long, value_enum, default_value_t)]
     precision: Precision,
@@ -104,9 +108,15 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
             ["at its peak".into(), format!("{} resident", HumanBytes(plan.resident_bytes))],
         ];
         format!(
-            "A forecast for one evaluation on {}:\n\n{}",
+            "A forecast for one evaluation{} on {}:\n\n{}{}",
+            if options.gradient { " with its gradient" } else { "" },
             count(sites as u64, "site"),
-            output::table(rows)
+            output::table(rows),
+            if options.gradient {
+                ""
+            } else {
+                "\n\nA fit also needs the gradient: add --gradient to plan for that."
+            }
         )
     });
     Ok(())
@@ -119,7 +129,10 @@ fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
     let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
     let precision = Mode::from(options.precision);
     let model = options.parameters.or(covariance::simulate::Case::Medium.model())?;
-    let by = |method| Attempt::first(Request { precision, method, ..Request::at(model) }, sites);
+    let gradient: Vec<_> = (0..model.names().count()).filter(|_| options.gradient).collect();
+    let by = |method| {
+        Attempt::first(Request { precision, method, gradient: gradient.clone(), ..Request::at(model) }, sites)
+    };
     let first = by(options.method.map(Into::into));
     if !options.parameters.any() {
         return Ok((sites, first, Difficulty::USUAL));

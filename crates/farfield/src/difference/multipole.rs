@@ -1,6 +1,6 @@
 //! The moments of sixteen weighted sums over some sites. They do not depend on the model.
 
-use geometry::{Bounds, PARTS, Sites};
+use geometry::{Bounds, Sites};
 use tile::{CompensatedSum, Lanes, MOST_ORDER, Monomials, PANEL, QUAD, QUADS_IN_PANEL, Square};
 
 /// Covers the rounding of a side's length.
@@ -16,7 +16,7 @@ const MOST_COST: f64 = 5.0;
 const STEP_ROUNDINGS: f64 = 160.0;
 
 /// A box, along the axes of an [`Expansion`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Cuboid {
     /// Its middle.
     pub centre: [f64; 3],
@@ -97,20 +97,39 @@ impl Expansion {
         tile::checksum(&[tile::checksum(&self.axes), self.unit.to_bits(), self.monomials.checksum()])
     }
 
+    /// The box round the sixteen sites from `first` on.
+    pub fn cuboid_of_sites(&self, sites: &Sites, first: usize) -> Cuboid {
+        let mut cuboid = Cuboid { centre: [0.0; 3], half: [0.0; 3] };
+        for (nth, axis) in self.axes.into_iter().enumerate() {
+            let along = &sites.parts()[axis][first..][..PANEL];
+            let (low, high) = along.iter().fold((f64::MAX, f64::MIN), |(a, b), &x| (a.min(x), b.max(x)));
+            cuboid.centre[nth] = low / 2.0 + high / 2.0;
+            let offsets = offsets(sites, first, axis, cuboid.centre[nth]);
+            cuboid.half[nth] = self.padded(offsets.iter().fold(0.0, |most, offset| offset.abs().max(most)));
+        }
+        cuboid
+    }
+
+    /// The box round some others.
+    pub fn cuboid_round(&self, parts: &[Cuboid; QUADS_IN_PANEL]) -> Cuboid {
+        let mut cuboid = parts[0];
+        for axis in 0..3 {
+            let sides = || parts.iter().map(|part| (part.centre[axis], part.half[axis]));
+            let (low, high) =
+                sides().fold((f64::MAX, f64::MIN), |(a, b), (x, half)| (a.min(x - half), b.max(x + half)));
+            let centre = low / 2.0 + high / 2.0;
+            cuboid.centre[axis] = centre;
+            cuboid.half[axis] =
+                self.padded(sides().fold(0.0, |most, (x, half)| ((x - centre).abs() + half).max(most)));
+        }
+        cuboid
+    }
+
     /// Of sixteen sites from `first` on, each by itself, of which those from `end` on count for nothing.
     pub fn of_sites(&self, sites: &Sites, first: usize, end: usize) -> Multipole {
-        let parts: [[f64; PANEL]; PARTS] =
-            sites.parts().map(|part| *part[first..].first_chunk().expect("a whole cell"));
-        let (mut cuboid, mut powers) =
-            (Cuboid { centre: [0.0; 3], half: [0.0; 3] }, [[Lanes::default(); MOST_ORDER]; 3]);
+        let (cuboid, mut powers) = (self.cuboid_of_sites(sites, first), [[Lanes::default(); MOST_ORDER]; 3]);
         for (nth, (axis, powers)) in self.axes.into_iter().zip(&mut powers).enumerate() {
-            let (low, high) =
-                parts[axis].iter().fold((f64::MAX, f64::MIN), |(a, b), &x| (a.min(x), b.max(x)));
-            let centre = low / 2.0 + high / 2.0;
-            let offsets: [f64; PANEL] =
-                std::array::from_fn(|r| (parts[axis][r] - centre) + parts[axis + 3][r]);
-            cuboid.centre[nth] = centre;
-            cuboid.half[nth] = self.padded(offsets.iter().fold(0.0, |most, offset| offset.abs().max(most)));
+            let offsets = offsets(sites, first, axis, cuboid.centre[nth]);
             powers[0] = Lanes(std::array::from_fn(|r| f64::from(first + r < end)));
             for power in 1..MOST_ORDER {
                 let scale = 1.0 / self.unit;
@@ -127,16 +146,7 @@ impl Expansion {
 
     /// Puts one quad of the sums of each part side by side, about a centre of them all.
     pub fn joined(&self, parts: &[Multipole; QUADS_IN_PANEL], quad: usize) -> Multipole {
-        let mut cuboid = parts[0].cuboid;
-        for axis in 0..3 {
-            let sides = || parts.iter().map(|part| (part.cuboid.centre[axis], part.cuboid.half[axis]));
-            let (low, high) =
-                sides().fold((f64::MAX, f64::MIN), |(a, b), (x, half)| (a.min(x - half), b.max(x + half)));
-            let centre = low / 2.0 + high / 2.0;
-            cuboid.centre[axis] = centre;
-            cuboid.half[axis] =
-                self.padded(sides().fold(0.0, |most, (x, half)| ((x - centre).abs() + half).max(most)));
-        }
+        let cuboid = self.cuboid_round(&parts.each_ref().map(|part| part.cuboid));
         let mut moments = vec![Lanes::default(); parts[0].moments.len()];
         for (nth, part) in parts.iter().enumerate() {
             for (to, from) in moments.iter_mut().zip(&part.moments) {
@@ -175,6 +185,12 @@ impl Expansion {
     fn padded(&self, half: f64) -> f64 {
         if half > 0.0 { (SLACK * half).max(SHORTEST * self.unit) } else { 0.0 }
     }
+}
+
+/// How far the sixteen sites from `first` on are from `centre`, along one axis.
+fn offsets(sites: &Sites, first: usize, axis: usize, centre: f64) -> [f64; PANEL] {
+    let parts = sites.parts();
+    std::array::from_fn(|r| (parts[axis][first + r] - centre) + parts[axis + 3][first + r])
 }
 
 /// What a power along an axis counts for in the degree: more if nearly all cells are thin along it. The others are

@@ -11,10 +11,12 @@ mod halving;
 mod hierarchy;
 mod maximin;
 mod neighbours;
+mod rotations;
 
 use bisection::{Site, bisect, cut};
 pub use halving::{Half, halving_order};
-pub use hierarchy::{Hierarchy, Level, SIBLINGS};
+pub use hierarchy::{Cells, Hierarchy, Level, SIBLINGS};
+pub use rotations::Rotations;
 
 use crate::Sites;
 

@@ -74,6 +74,14 @@ impl Sites {
         Self { stack, ..self }
     }
 
+    /// How much memory they take.
+    pub fn heap_bytes(&self) -> usize {
+        fn of<T>(list: &Option<Vec<T>>) -> usize {
+            list.as_deref().map_or(0, size_of_val)
+        }
+        PARTS * size_of_val(&*self.parts[0]) + of(&self.degrees) + of(&self.fourth) + of(&self.noise)
+    }
+
     /// The same sites with this [known noise](Self::noise).
     pub fn with_noise(self, noise: Option<Vec<f64>>) -> Self {
         Self { noise, ..self }

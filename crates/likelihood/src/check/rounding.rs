@@ -71,7 +71,7 @@ impl Sensitivity {
         let support = |&(_, quad): &(usize, &u32)| levels[level].support(*quad as usize / QUADS_IN_PANEL);
         let mut members: Vec<_> = quads.iter().enumerate().collect();
         members.sort_unstable_by_key(|&(_, quad)| quad);
-        let mixed = levels.iter().filter(|level| level.grains.start.is_finite()).count();
+        let mixed = levels.iter().filter(|level| level.has_mixed()).count();
         let roundings = levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS;
         for panel in weights.as_flattened().chunks(quads.len() * QUAD) {
             let mut norms = [0.0; PANEL];

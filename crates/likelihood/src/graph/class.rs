@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
 use arrayvec::ArrayVec;
-use ptg::{Form, Home, MAX_READS, ROUTINE};
+use ptg::{Form, Home, MAX_READS, ROUTINE, Slice};
 use tile::{Cast, Dense, Original, Precision};
 
 use super::failure::Failure;
@@ -69,6 +69,12 @@ pub(crate) trait TaskClass<const N: usize>: Send + Sync + 'static {
         Stage::End.start()
     }
 
+    /// Whether only tiles with the same home read a tile's numbers, none after its [last reader](Self::last_reader).
+    /// The numbers are then freed.
+    fn is_private(&self, _at: [usize; N]) -> bool {
+        false
+    }
+
     /// About what share of the tile's stage is done when a node has come to this tile.
     fn progress(&self, _at: [usize; N]) -> f64 {
         0.0
@@ -127,6 +133,16 @@ pub(crate) fn inputs(tiles: impl IntoIterator<Item = Tile>) -> Inputs {
 /// Reads some tiles whole.
 pub(crate) fn whole(tiles: impl IntoIterator<Item = Tile>) -> Reads {
     tiles.into_iter().map(|tile| (tile, Form::Whole)).collect()
+}
+
+/// Reads some columns of one tile in double, or nothing if the slice is empty.
+pub(crate) fn sliced(tile: Tile, columns: &Slice) -> Reads {
+    (!columns.is_empty()).then(|| (tile, Form::Sliced(columns.clone()))).into_iter().collect()
+}
+
+/// How many columns a copy in this form has, of a tile with `all`.
+pub(crate) fn columns_in(form: &Form<Precision>, all: usize) -> usize {
+    if let Form::Sliced(slice) = form { slice.len() } else { all }
 }
 
 /// The bytes of a tile in double.

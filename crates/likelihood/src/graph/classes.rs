@@ -4,7 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use ptg::{Form, Graph, Home, Kernel, Outcome, Read, Stint};
+use ptg::{Form, Graph, Home, Kernel, Outcome, ROUTINE, Read, Stint};
 use tile::Precision;
 
 use super::class::{Finished, Inputs, Node, Plan, Reads, Step, TaskClass, whole};
@@ -35,12 +35,24 @@ pub struct LikelihoodGraph {
     durations: Vec<(Stage, f64)>,
     /// The tiles that may add to the check's sums after their total.
     pub(super) after_total: Vec<Tile>,
+    /// By class, whether it is one of theirs.
+    reads_total: [bool; Class::COUNT],
+    /// The tiles whose sums only the gradient needs.
+    pub(super) for_gradient: Vec<Tile>,
 }
 
 impl LikelihoodGraph {
     /// With no classes yet, for a gang of `nodes`.
     pub(crate) fn new(nodes: usize) -> Self {
-        Self { nodes, classes: std::array::from_fn(|_| None), durations: Vec::new(), after_total: Vec::new() }
+        let (durations, after_total, for_gradient) = Default::default();
+        Self {
+            nodes,
+            classes: std::array::from_fn(|_| None),
+            durations,
+            after_total,
+            reads_total: [false; _],
+            for_gradient,
+        }
     }
 
     pub(super) fn has(&self, class: Class) -> bool {
@@ -54,8 +66,14 @@ impl LikelihoodGraph {
 
     /// Adds a class whose tiles read the check's total, and may add to it. Its range must list all of them.
     pub(crate) fn add_after_total<const N: usize, C: TaskClass<N>>(&mut self, class: C) {
+        self.reads_total[C::CLASS as usize] = true;
         self.after_total.extend(class.range(0).map(|at| C::CLASS.at(at)));
         self.add(class);
+    }
+
+    /// Lists tiles whose sums only the gradient needs. An attempt that fails its check does not wait for them.
+    pub(crate) fn measure_for_gradient(&mut self, tiles: impl IntoIterator<Item = Tile>) {
+        self.for_gradient.extend(tiles);
     }
 
     /// Says about how long some stages take beside the others, for [`Self::progress`].
@@ -106,8 +124,16 @@ impl Graph for LikelihoodGraph {
         self.class(tile).last_reader(tile)
     }
 
+    fn is_private(&self, tile: Tile) -> bool {
+        self.class(tile).is_private(tile)
+    }
+
     fn priority(&self, tile: Tile, step: u32) -> u64 {
-        self.class(tile).priority(tile, step as usize)
+        match step == 0 && self.reads_total[tile.class as usize] {
+            // That step only looks at the total, and most such tiles end with it.
+            true => ROUTINE,
+            false => self.class(tile).priority(tile, step as usize),
+        }
     }
 
     fn steps(&self, tile: Tile) -> u32 {
@@ -122,8 +148,8 @@ impl Graph for LikelihoodGraph {
         self.class(tile).plan(tile, step as usize, inputs)
     }
 
-    fn room(&self, (tile, form): Read<Self>, summary: &Summary) -> u64 {
-        self.class(tile).bytes(tile, form, summary)
+    fn room(&self, (tile, form): &Read<Self>, summary: &Summary) -> u64 {
+        self.class(*tile).bytes(*tile, form.clone(), summary)
     }
 }
 
@@ -164,6 +190,7 @@ trait AnyClass: Send + Sync {
     fn home(&self, tile: Tile) -> Home;
     fn rank(&self, tile: Tile) -> u64;
     fn last_reader(&self, tile: Tile) -> u64;
+    fn is_private(&self, tile: Tile) -> bool;
     fn priority(&self, tile: Tile, step: usize) -> u64;
     fn progress(&self, tile: Tile) -> f64;
     fn steps(&self, tile: Tile) -> usize;
@@ -192,6 +219,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn last_reader(&self, tile: Tile) -> u64 {
         self.0.last_reader(tile.indices())
+    }
+
+    fn is_private(&self, tile: Tile) -> bool {
+        self.0.is_private(tile.indices())
     }
 
     fn priority(&self, tile: Tile, step: usize) -> u64 {

@@ -1,4 +1,4 @@
-//! The end of every graph: add up the check's sums, then ask every node what the attempt cost it.
+//! The end of every graph: [add up the check's sums](super::totals), then ask every node what the attempt cost it.
 //!
 //! These tiles are all summary and no data. Since they are tiles, they survive a loss like any other, and a
 //! gang needs no coordinator.
@@ -14,85 +14,14 @@ use super::order::Stage;
 use super::summary::{Ending, Summary};
 use super::tally::Tally;
 use super::tile::{Class, Tile};
-use crate::check::{Parts, Sums};
-
-/// Where the total and the result live.
-pub(crate) const FIRST_NODE: Home = Home { node: 0, strand: 0 };
-
-/// Says from the check's sums which parts are to be measured again.
-pub(crate) type Decide = Box<dyn Fn(&Sums) -> Parts + Send + Sync>;
+use super::totals::{self, FIRST_NODE, Judge};
 
 /// Ends a graph whose `measured` tiles announce parts of the check's sums.
-pub(crate) fn add_to(graph: &mut LikelihoodGraph, nodes: usize, measured: Vec<Tile>, decide: Decide) {
-    let remeasured = [Class::Total.at([])].into_iter().chain(graph.after_total.drain(..)).collect();
-    graph.add(Total::<false> { measured, decide: Some(decide) });
-    graph.add(Total::<true> { measured: remeasured, decide: None });
-    let last = if graph.has(Class::Map) { Class::Map } else { Class::Remeasured };
+pub(crate) fn add_to(graph: &mut LikelihoodGraph, nodes: usize, measured: Vec<Tile>, judge: Arc<dyn Judge>) {
+    totals::add_to(graph, measured, judge);
+    let last = if graph.has(Class::Map) { Class::Map } else { Class::WithGradient };
     graph.add(Counters { nodes, last: last.at([]) });
     graph.add(Outcome { nodes, last: last.at([]) });
-}
-
-/// The check's sums over all sites. Step `k` adds those of the `k`th measured tile.
-///
-/// The `SECOND` total starts from the first, and ends there unless something is measured again.
-struct Total<const SECOND: bool> {
-    measured: Vec<Tile>,
-    decide: Option<Decide>,
-}
-
-impl<const SECOND: bool> TaskClass<0> for Total<SECOND> {
-    type Task = Option<Arc<Sums>>;
-    type State = Sums;
-
-    const CLASS: Class = if SECOND { Class::Remeasured } else { Class::Total };
-    const CAN_FAIL: bool = false;
-
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
-    fn home(&self, []: [usize; 0]) -> Home {
-        FIRST_NODE
-    }
-
-    fn rank(&self, []: [usize; 0]) -> u64 {
-        if SECOND { Stage::Remeasured.start() } else { Stage::End.start() }
-    }
-
-    fn steps(&self, []: [usize; 0]) -> usize {
-        self.measured.len()
-    }
-
-    fn inputs(&self, []: [usize; 0], step: usize) -> Inputs {
-        inputs([self.measured[step]])
-    }
-
-    fn plan(&self, []: [usize; 0], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        match inputs[0] {
-            Summary::Sums(first) if SECOND && step == 0 && first.remeasured.parts == Parts::NONE => {
-                Plan::Conclude(inputs[0].clone())
-            }
-            &Summary::Failed(failure) => Plan::Conclude(Summary::Failed(failure)),
-            summary => Plan::RunOn(summary.sums().cloned(), Reads::new()),
-        }
-    }
-
-    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
-        0
-    }
-
-    fn run(&self, _: &Node, []: [usize; 0], total: &mut Sums, steps: &[Step<Self::Task>]) -> Ran {
-        for step in steps {
-            step.task.iter().for_each(|sums| total.add(sums));
-            if step.index + 1 == self.measured.len() {
-                if let Some(decide) = &self.decide {
-                    total.remeasured.parts = decide(total);
-                }
-                return announce(Summary::of_sums(std::mem::take(total)));
-            }
-        }
-        Ok(None)
-    }
 }
 
 /// One node's counters, read once the `last` tile of the work is finished.
@@ -181,7 +110,7 @@ impl TaskClass<0> for Outcome {
 
     fn inputs(&self, []: [usize; 0], step: usize) -> Inputs {
         inputs([match step {
-            0 => Class::Remeasured.at([]),
+            0 => Class::WithGradient.at([]),
             1 => self.last,
             _ => Class::Tally.at([step - 2]),
         }])

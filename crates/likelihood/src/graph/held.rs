@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use ptg::Form;
-use tile::{Cast, Original, Precision};
+use ptg::{Form, Slice};
+use tile::{Cast, Original, PANEL, Precision};
 
 /// A finished tile, as a node holds it.
 #[derive(Clone)]
@@ -12,6 +12,8 @@ pub enum Held {
     Whole(Arc<Original>),
     /// A narrowed copy, which is good for its own precision and no other.
     Narrowed(Cast),
+    /// The columns that one reader asked for, side by side.
+    Sliced(Cast),
 }
 
 impl Held {
@@ -20,6 +22,11 @@ impl Held {
         match form {
             Form::Whole => matches!(self, Self::Whole(_)).then(|| self.clone()),
             Form::Narrowed(precision) => self.cast(precision).cloned().map(Self::Narrowed),
+            Form::Sliced(slice) => match self {
+                Self::Whole(original) => original.select_columns(slice.runs()).map(Self::Sliced),
+                Self::Sliced(cast) => (cast.cols() == slice.len()).then(|| self.clone()),
+                Self::Narrowed(_) => None,
+            },
         }
     }
 
@@ -27,8 +34,21 @@ impl Held {
     pub fn numbers(&self) -> &Cast {
         match self {
             Self::Whole(original) => original.whole(),
-            Self::Narrowed(cast) => cast,
+            Self::Narrowed(cast) | Self::Sliced(cast) => cast,
         }
+    }
+
+    /// One panel of each column in a slice. The tile is that slice, or on its owner's node the whole.
+    pub(crate) fn columns<'a>(
+        &'a self,
+        slice: &'a Slice,
+        panel: usize,
+    ) -> impl Iterator<Item = &'a [f64; PANEL]> {
+        let (all, mut next) = (self.numbers().squares(panel).as_flattened(), 0);
+        slice.runs().flat_map(move |run| {
+            next += run.len();
+            &all[if matches!(self, Self::Sliced(_)) { next - run.len()..next } else { run }]
+        })
     }
 
     /// The numbers in one precision, if this can give them.
@@ -36,6 +56,7 @@ impl Held {
         match self {
             Self::Whole(original) => original.cast(precision).ok(),
             Self::Narrowed(cast) => (cast.precision() == precision).then_some(cast),
+            Self::Sliced(_) => None,
         }
     }
 }

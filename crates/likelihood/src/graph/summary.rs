@@ -38,15 +38,8 @@ pub enum Summary {
     Sealed(Seal),
     /// Some columns of a sparse inverse factor.
     Patch(Arc<Patch>),
-    /// Covariances between near cells, for other nodes to keep.
-    Band {
-        /// The nodes that want them.
-        readers: Arc<[u32]>,
-        /// How many pairs of cells.
-        pairs: usize,
-        /// Of the tile as it was finished.
-        checksum: u64,
-    },
+    /// Covariances between these pairs of near cells, for other nodes to keep.
+    Band(Arc<[[u32; 2]]>),
     /// Vectors on some parts of the sites, side by side.
     Parts {
         /// Which parts, in order.
@@ -105,7 +98,9 @@ pub struct Patch {
     pub(crate) quads: Vec<Vec<u32>>,
     /// For each block, whether its weights are kept in single.
     pub(crate) is_single: Vec<bool>,
-    /// The cells of all those, in order.
+    /// All those quads, in order.
+    pub(crate) reached: Arc<[u32]>,
+    /// Their cells, in order.
     pub(crate) cells: Arc<[u32]>,
     /// Its share of the log-determinant, and the fingerprint of the entries that this was computed from.
     pub(crate) sums: Sums,
@@ -114,6 +109,11 @@ pub struct Patch {
 }
 
 impl Patch {
+    /// Where one block's quads are among all that are [reached](Self::reached).
+    pub(crate) fn places_among_reached(&self, block: usize) -> Vec<usize> {
+        self.quads[block].iter().map(|quad| self.reached.partition_point(|other| other < quad)).collect()
+    }
+
     /// For each block, where its quads are among those of the patch's cells.
     pub(crate) fn places(&self) -> impl Iterator<Item = Vec<usize>> {
         let place = |&quad: &u32| {

@@ -49,10 +49,12 @@ classes! {
     Sample [i, j] "scout" "the sample of tile ({i}, {j})";
     Scout [i, j] "scout" "the scout of tile ({i}, {j})";
 
+    Branch [cell] "regress" "the basis under top cell {cell}";
+    Halo [node] "regress" "the basis round the cells of node {node}";
     Patch [patch] "regress" "the regressions of patch {patch}";
     PatchProbes [patch] "back" "the probes of patch {patch}";
-    Band [patch] "regress" "the near pairs above patch {patch}";
-    Bands [level, node] "regress" "the near pairs of level {level} on node {node}";
+    Band [matrix, patch] "regress" "the near pairs of matrix {matrix} above patch {patch}";
+    Bands [matrix, level, node] "regress" "the near pairs of matrix {matrix} at level {level} on node {node}";
     Coarse [i, j] "coarse" "tile ({i}, {j}) of the coarse matrix";
     Probes [span] "back" "the probes of span {span}";
     Residual [span] "check" "the residuals of span {span}";
@@ -85,14 +87,16 @@ classes! {
     Inverse [i, j] "gradient" "tile ({i}, {j}) of the inverse factor";
     Drawn [t] "gradient" "block {t} of the drawn fields";
     InverseTrace [row, column] "gradient" "the traces over group ({row}, {column}) of the inverse";
-    PatchTrace [patch] "gradient" "the traces of patch {patch}";
+    PatchTrace [matrix, patch] "gradient" "the traces of patch {patch} against matrix {matrix}";
     DerivativeForm [row, column] "gradient" "form ({row}, {column}) of the derivatives";
 
+    Subtotal [part] "ending" "subtotal {part} of the sums";
     Total [] "ending" "the check's sums";
     Form [i] "check" "the precise quadratic forms of block {i}";
     EntryErrors [i] "check" "the errors of the entries in tile row {i}";
     Retrace [patch] "check" "the second trace of patch {patch}";
     Remeasured [] "ending" "the check's sums, with what was measured again";
+    WithGradient [] "ending" "the check's sums, with the gradient's";
     Solutions [node] "krige" "the solutions on all sites, for node {node}";
     MapBatch [batch] "krige" "batch {batch} of the map";
     Map [] "krige" "the map";

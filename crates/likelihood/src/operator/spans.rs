@@ -14,6 +14,8 @@ pub(crate) struct Spans {
     pub size: usize,
     /// Nodes in the gang.
     pub nodes: usize,
+    /// This many of the first nodes have other work, and no span.
+    pub spare: usize,
 }
 
 impl Spans {
@@ -32,9 +34,10 @@ impl Spans {
         sites.start / PANEL..sites.end / PANEL
     }
 
-    /// A node has a stretch of spans, so that most of their neighbours are its own.
+    /// A node has a stretch of spans, so that most of their neighbours are its own. If it is lost, one heir takes them
+    /// all: each heir would have to make the surroundings of its part again.
     pub fn home(&self, span: usize) -> Home {
-        Home { node: span * self.nodes / self.count(), strand: span }
+        Home { node: self.spare + span * (self.nodes - self.spare) / self.count(), strand: 0 }
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use geometry::{Bounds, Dataset};
 use tile::{Dense, Original, Precision};
 
-use crate::problem::{Ordered, Problem};
+use crate::problem::{Cached, Ordered, Problem};
 use crate::setup::Setup;
 use crate::tiled::kernels::factor;
 
@@ -35,6 +35,12 @@ struct Cells {
     curve: Vec<u32>,
     centres: Vec<[f64; 3]>,
     groups: Vec<Bounds>,
+}
+
+impl Cached for Cells {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.curve) + size_of_val(&*self.centres) + size_of_val(&*self.groups)
+    }
 }
 
 impl Cells {

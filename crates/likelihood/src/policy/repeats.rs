@@ -1,10 +1,16 @@
 //! Finding a site that a dataset has twice. Without a nugget that makes the matrix singular.
 
 use super::verdict::Refusal;
-use crate::problem::Problem;
+use crate::problem::{Cached, Problem};
 
 /// The two earliest rows of the dataset that are at one site and have no known noise, if any are.
 struct Repeat(Option<[usize; 2]>);
+
+impl Cached for Repeat {
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+}
 
 /// For a model with no nugget. It costs a sort, once for each dataset, where a factorization would cost far more.
 pub(super) fn refuse(problem: &Problem) -> Result<(), Refusal> {

@@ -18,7 +18,9 @@ use super::probing::System;
 use super::rule::Rule;
 use super::tiling::Tiling;
 use crate::check::{DerivativeSums, Sums};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs};
+use crate::graph::class::{
+    Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs, whole,
+};
 use crate::graph::{Class, Held, LikelihoodGraph, Norms, Stage, Summary, Tile};
 
 /// The tiles of `Q` are measured in at most this many groups each way, as each group announces some small matrices.
@@ -29,7 +31,7 @@ pub(crate) trait Differentiable: System {
     /// The sums over block `t` that take `X` and `A X`.
     fn measure_drawn(&self, t: usize, x: &Cast, y: &Cast, sums: &mut DerivativeSums);
 
-    /// What [`Self::measure_inverse`] reads.
+    /// What [`Self::measure_inverse`] waits for. It reads those that have data.
     fn inverse_inputs(&self, at: [usize; 2]) -> Inputs;
 
     /// Adds `weight` times the sums over tile `at`, where `q` is that tile of the inverse, unless it is zero.
@@ -312,6 +314,13 @@ impl<S: Differentiable> TaskClass<2> for Traces<S> {
         match self.part(at, step) {
             Some(([i, j], Part::Product { k })) => Update::plan(&self.rule, [u(i, k), u(j, k)], inputs, Some),
             None if step + 1 < self.steps(at) => Plan::Skip,
+            Some((tile, Part::Measure)) => {
+                let with_data = self.system.inverse_inputs(tile).into_iter().zip(inputs);
+                Plan::RunOn(
+                    None,
+                    whole(with_data.filter(|(_, it)| !matches!(it, Summary::Nothing)).map(|it| it.0)),
+                )
+            }
             _ => Plan::Run(None),
         }
     }

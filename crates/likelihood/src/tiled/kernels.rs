@@ -117,7 +117,7 @@ pub(crate) fn copy_bytes(
         (Form::Whole, Summary::Factor(norms)) => {
             rule.narrowings(norms.kept).chain([norms.kept]).map(size).sum()
         }
-        (Form::Whole, _) => size(Precision::F64),
+        (Form::Whole | Form::Sliced(_), _) => size(Precision::F64),
     }
 }
 

@@ -24,7 +24,8 @@ const AFTER_ROW: usize = 1 << 19;
 
 /// A matrix `A` and data `v`, to be factored, solved with and checked.
 pub(crate) trait System: Source + Clone {
-    /// An entry of one of the data's vectors.
+    /// An entry of one of the data's vectors. It is asked for only once any [stored](Self::stored) tile on its part of
+    /// the diagonal is finished.
     fn value(&self, vector: usize, row: usize) -> f64;
 
     /// The tile that holds `A_tk`, or its transpose if `t < k`. Nothing if the check generates it afresh.
@@ -102,8 +103,8 @@ impl<S: System> Sweep for Whiten<S> {
         Stage::Back.start()
     }
 
-    fn right_hand_input(&self, _: usize) -> Option<Tile> {
-        None
+    fn right_hand_input(&self, t: usize) -> Option<Tile> {
+        self.system.stored([t, t])
     }
 
     fn right_hand_side(&self, t: usize, _: usize, _: Option<&Cast>, vectors: &mut Dense) {
@@ -165,8 +166,8 @@ impl<S: System> Sweep for Check<S> {
         Stage::End.start()
     }
 
-    fn right_hand_input(&self, _: usize) -> Option<Tile> {
-        None
+    fn right_hand_input(&self, t: usize) -> Option<Tile> {
+        self.system.stored([t, t])
     }
 
     fn right_hand_side(&self, t: usize, _: usize, _: Option<&Cast>, vectors: &mut Dense) {

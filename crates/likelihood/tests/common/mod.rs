@@ -166,6 +166,8 @@ pub struct Trial {
     pub memory: u64,
     pub admitted: u64,
     pub ceiling: Ceiling,
+    /// Whether each node starts with nothing but the dataset. Otherwise all share what is kept with the problem.
+    pub is_cold: bool,
 }
 
 impl Trial {
@@ -178,6 +180,7 @@ impl Trial {
             memory: u64::MAX,
             admitted: 0,
             ceiling: Ceiling::NONE,
+            is_cold: false,
         }
     }
 
@@ -187,19 +190,19 @@ impl Trial {
         attempt: Attempt,
         spy: impl Spy,
     ) -> Result<(Verdict, Measures), String> {
-        let evaluation = Evaluation::new(problem, attempt, self.gang).map_err(|why| why.to_string())?;
+        let evaluation =
+            Evaluation::new(problem, attempt.clone(), self.gang).map_err(|why| why.to_string())?;
         let stints = Rc::new(Cell::new(0));
-        let kernel = |node| {
+        let machine = |node| {
             let memory = Allowance::new(Pool::new(self.memory, 1, self.ceiling), self.admitted);
-            Watched {
-                node,
-                kernels: Kernels::new(evaluation.graph(), memory, Tally::default),
-                spy: spy.clone(),
-                stints: stints.clone(),
-            }
+            let afresh =
+                || Evaluation::new(&Problem::new(problem.dataset().clone()), attempt.clone(), self.gang);
+            let graph = if self.is_cold { afresh().unwrap().graph() } else { evaluation.graph() };
+            let kernels = Kernels::new(graph.clone(), memory, Tally::default);
+            (graph, Watched { node, kernels, spy: spy.clone(), stints: stints.clone() })
         };
-        let graph = evaluation.graph();
-        let simulation = Simulation::new(&graph, self.cluster, self.faults.clone(), kernel);
+        let simulation =
+            Simulation::new((0..self.gang.nodes).map(machine), self.cluster, self.faults.clone());
         // With little look-ahead, about a ninth of all stints wait out a message's jitter one after another.
         let allowed = || 100_000_000_000 + stints.get() * self.faults.jitter / 4;
         let (summary, measures) = simulation.run(Class::Ending.at([]), 20_000_000_000, allowed)?;

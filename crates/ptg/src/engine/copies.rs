@@ -73,25 +73,25 @@ impl<K: Kernel> Copies<K> {
         self.bytes
     }
 
-    pub fn contains(&self, read: Read<K::Graph>) -> bool {
-        self.copies.contains_key(&read)
+    pub fn contains(&self, read: &Read<K::Graph>) -> bool {
+        self.copies.contains_key(read)
     }
 
-    pub fn get(&self, read: Read<K::Graph>) -> Option<&K::Data> {
-        match &self.copies.get(&read)?.content {
+    pub fn get(&self, read: &Read<K::Graph>) -> Option<&K::Data> {
+        match &self.copies.get(read)?.content {
             Content::Here(data) => Some(data),
             Content::InTransit(..) => None,
         }
     }
 
     pub fn have_come(&self, reads: &[Read<K::Graph>]) -> bool {
-        reads.iter().all(|&read| self.get(read).is_some())
+        reads.iter().all(|read| self.get(read).is_some())
     }
 
     /// The orders that have been sent and not filled.
     pub fn in_transit(&self) -> impl Iterator<Item = OrderOf<K::Graph>> {
-        self.copies.values().filter(|copy| copy.queued.is_none()).filter_map(|copy| match copy.content {
-            Content::InTransit(order, _) => Some(order),
+        self.copies.values().filter(|copy| copy.queued.is_none()).filter_map(|copy| match &copy.content {
+            Content::InTransit(order, _) => Some(order.clone()),
             Content::Here(_) => None,
         })
     }
@@ -100,10 +100,10 @@ impl<K: Kernel> Copies<K> {
     pub fn admits(
         &self,
         reads: &[Read<K::Graph>],
-        room: impl Fn(Read<K::Graph>) -> u64,
+        room: impl Fn(&Read<K::Graph>) -> u64,
         budget: u64,
     ) -> bool {
-        let extra = |&read| match self.copies.get(&read) {
+        let extra = |read| match self.copies.get(read) {
             Some(copy) if copy.pins > 0 => 0,
             Some(copy) => copy.room,
             None => room(read),
@@ -113,11 +113,11 @@ impl<K: Kernel> Copies<K> {
     }
 
     /// Pins a copy for a step of `reader`. False if there is no such copy yet.
-    pub fn pin(&mut self, read: Read<K::Graph>, reader: Tile<K>, priority: u64) -> bool {
-        let Some(copy) = self.copies.get_mut(&read) else { return false };
+    pub fn pin(&mut self, read: &Read<K::Graph>, reader: Tile<K>, priority: u64) -> bool {
+        let Some(copy) = self.copies.get_mut(read) else { return false };
         if copy.pins == 0 {
             self.by_release.remove(&copy.released);
-            self.by_expiry.remove(&(copy.last_reader, read));
+            self.by_expiry.remove(&(copy.last_reader, read.clone()));
             self.pinned_bytes += copy.room;
         }
         copy.pins += 1;
@@ -126,7 +126,7 @@ impl<K: Kernel> Copies<K> {
             if let Some(place) = copy.queued.as_mut().filter(|place| priority < place.0) {
                 self.unpulled.remove(place);
                 (place.0, order.priority) = (priority, priority);
-                self.unpulled.insert(*place, read);
+                self.unpulled.insert(*place, read.clone());
             }
         }
         true
@@ -138,7 +138,7 @@ impl<K: Kernel> Copies<K> {
         if copy.pins == 0 {
             self.releases += 1;
             copy.released = self.releases;
-            self.by_release.insert(copy.released, read);
+            self.by_release.insert(copy.released, read.clone());
             self.by_expiry.insert((copy.last_reader, read));
             self.pinned_bytes -= copy.room;
         }
@@ -146,11 +146,13 @@ impl<K: Kernel> Copies<K> {
 
     /// Sets room aside for a copy that is being pulled, pinned for a step of `reader`.
     pub fn reserve(&mut self, order: OrderOf<K::Graph>, room: u64, last_reader: u64, reader: Tile<K>) {
-        let content = Content::InTransit(order, Waiting { tiles: vec![reader], orders: Vec::new() });
         self.reservations += 1;
-        let (read, place) = ((order.tile, order.form), (order.priority, self.reservations));
-        self.copies
-            .insert(read, Copy { content, room, pins: 2, last_reader, released: 0, queued: Some(place) });
+        let (read, place) = (order.read(), (order.priority, self.reservations));
+        let content = Content::InTransit(order, Waiting { tiles: vec![reader], orders: Vec::new() });
+        self.copies.insert(
+            read.clone(),
+            Copy { content, room, pins: 2, last_reader, released: 0, queued: Some(place) },
+        );
         self.unpulled.insert(place, read);
         self.bytes += room;
         self.pinned_bytes += room;
@@ -165,17 +167,18 @@ impl<K: Kernel> Copies<K> {
         let copy = self.copies.get_mut(&next.remove()).expect("an unpulled copy has its room");
         copy.queued = None;
         self.pulled_bytes += copy.room;
-        if let Content::InTransit(order, _) = copy.content { Some(order) } else { None }
+        if let Content::InTransit(order, _) = &copy.content { Some(order.clone()) } else { None }
     }
 
     /// Keeps a copy that no step has asked for yet, if that takes no pinned copy's room.
     pub fn keep(&mut self, read: Read<K::Graph>, data: K::Data, room: u64, last_reader: u64, budget: u64) {
-        if self.contains(read) || self.pinned_bytes + room > budget {
+        if self.contains(&read) || self.pinned_bytes + room > budget {
             return;
         }
         self.make_room(room, budget);
         let content = Content::Here(data);
-        self.copies.insert(read, Copy { content, room, pins: 1, last_reader, released: 0, queued: None });
+        self.copies
+            .insert(read.clone(), Copy { content, room, pins: 1, last_reader, released: 0, queued: None });
         self.bytes += room;
         self.pinned_bytes += room;
         self.unpin(read);
@@ -198,14 +201,14 @@ impl<K: Kernel> Copies<K> {
     }
 
     /// Holds another node's order until the copy comes. False if it is not coming.
-    pub fn relay_on_arrival(&mut self, order: OrderOf<K::Graph>) -> bool {
+    pub fn relay_on_arrival(&mut self, order: &OrderOf<K::Graph>) -> bool {
         let Some(Copy { content: Content::InTransit(_, waiting), queued: None, .. }) =
-            self.copies.get_mut(&(order.tile, order.form))
+            self.copies.get_mut(&order.read())
         else {
             return false;
         };
         waiting.orders.retain(|held| held.reader != order.reader);
-        waiting.orders.push(order);
+        waiting.orders.push(order.clone());
         true
     }
 
@@ -228,17 +231,17 @@ impl<K: Kernel> Copies<K> {
     /// Drops the longest unused copies until `extra` more bytes fit.
     pub fn make_room(&mut self, extra: u64, budget: u64) {
         while self.bytes + extra > budget
-            && let Some((_, &read)) = self.by_release.first_key_value()
+            && let Some((_, read)) = self.by_release.first_key_value()
         {
-            self.evict(read);
+            self.evict(read.clone());
         }
     }
 
     /// Drops the copies whose last reader ranks before `frontier`.
     pub fn expire(&mut self, frontier: u64) {
-        while let Some(&(_, read)) = self.by_expiry.first().filter(|(last_reader, _)| *last_reader < frontier)
+        while let Some((_, read)) = self.by_expiry.first().filter(|(last_reader, _)| *last_reader < frontier)
         {
-            self.evict(read);
+            self.evict(read.clone());
         }
     }
 

@@ -119,7 +119,7 @@ impl<K: Kernel> Engine<K> {
         let chain = self.chains.get_mut(&tile).expect("only open tiles are queued");
         let mut steps = Vec::new();
         while let Some(planned) = chain.planned.pop_front_if(|planned| self.copies.have_come(&planned.pins)) {
-            let operand = |&read| self.store.get(read).or_else(|| self.copies.get(read)).cloned();
+            let operand = |read| self.store.get(read).or_else(|| self.copies.get(read)).cloned();
             let operands = planned.reads.iter().map(|read| {
                 operand(read).unwrap_or_else(|| panic!("{tile:?} reads {read:?}, which has no data"))
             });
@@ -161,7 +161,7 @@ impl<K: Kernel> Engine<K> {
             }
             Note::Finished(..) => {}
             Note::Pull(order) if order.priority < ROUTINE => self.deliver(order),
-            Note::Pull(order) => match self.store.relay_for(order, self.limits.fan_out) {
+            Note::Pull(order) => match self.store.relay_for(&order, self.limits.fan_out) {
                 Some(relay) if self.placement.is_member(relay) => self.tell(relay, Note::Deliver(order)),
                 _ => self.deliver(order),
             },
@@ -188,7 +188,7 @@ impl<K: Kernel> Engine<K> {
             return;
         }
         let read = (tile, Form::Whole);
-        let (room, last_reader) = (self.graph.room(read, &summary), self.graph.last_reader(tile));
+        let (room, last_reader) = (self.graph.room(&read, &summary), self.graph.last_reader(tile));
         self.copies.keep(read, data, room, last_reader, self.limits.receive_bytes);
         self.hear(from, Note::Finished(tile, summary));
     }
@@ -283,6 +283,9 @@ impl<K: Kernel> Engine<K> {
         chain.unplan().for_each(|read| self.copies.unpin(read));
         self.lanes[chain.lane].open -= 1;
         self.open_ranks.remove(&self.graph.rank(tile));
+        if self.graph.is_private(tile) {
+            self.store.free_after(tile, self.graph.last_reader(tile));
+        }
         for (watcher, awaits) in self.store.finish(tile, data.clone()) {
             match data.as_ref().filter(|_| awaits && self.placement.is_member(watcher)) {
                 Some(data) => self.actions.push(Action::Offer(watcher, tile, summary.clone(), data.clone())),
@@ -310,10 +313,10 @@ impl<K: Kernel> Engine<K> {
         if order.reader == self.me || !self.placement.is_member(order.reader) {
             return;
         }
-        let read = (order.tile, order.form);
-        if let Some(data) = self.store.get(read).or_else(|| self.copies.get(read)) {
+        let read = order.read();
+        if let Some(data) = self.store.get(&read).or_else(|| self.copies.get(&read)) {
             self.actions.push(Action::Send(order, data.clone()));
-        } else if !self.copies.relay_on_arrival(order) {
+        } else if !self.copies.relay_on_arrival(&order) {
             self.tell(self.owner(order.tile), Note::Deliver(order));
         }
     }

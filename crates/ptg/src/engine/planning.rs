@@ -19,7 +19,9 @@ impl<K: Kernel> Engine<K> {
                 }
             }
         }
-        self.copies.expire(self.open_ranks.first().copied().unwrap_or(u64::MAX));
+        let frontier = self.open_ranks.first().copied().unwrap_or(u64::MAX);
+        self.copies.expire(frontier);
+        self.store.expire(frontier);
         while let Some(Reverse((priority, tile))) = self.to_plan.pop() {
             let had_room = self.plan(tile, priority);
             self.queue_to_run(tile);
@@ -120,27 +122,30 @@ impl<K: Kernel> Engine<K> {
         let mut pins = Reads::<K::Graph>::new();
         for read in &mut reads {
             if self.owner(read.0) != self.me {
-                if !self.copies.contains(*read) && self.copies.contains((read.0, Form::Whole)) {
+                if !self.copies.contains(read) && self.copies.contains(&(read.0, Form::Whole)) {
                     read.1 = Form::Whole;
                 }
                 if !pins.contains(read) {
-                    pins.push(*read);
+                    pins.push(read.clone());
                 }
             }
         }
-        let room = |read: Read<K::Graph>| {
+        let room = |read: &Read<K::Graph>| {
             self.graph.room(read, self.catalog.get(read.0).expect("a step reads only its inputs"))
         };
         if !self.copies.admits(&pins, room, self.limits.receive_bytes) {
             return None;
         }
         let new: Reads<K::Graph> =
-            pins.iter().copied().filter(|&read| !self.copies.pin(read, tile, priority)).collect();
-        let rooms: ArrayVec<u64, MAX_READS> = new.iter().map(|&read| room(read)).collect();
+            pins.iter().filter(|read| !self.copies.pin(read, tile, priority)).cloned().collect();
+        let rooms: ArrayVec<u64, MAX_READS> = new.iter().map(room).collect();
         self.copies.make_room(rooms.iter().sum(), self.limits.receive_bytes);
         for ((input, form), room) in new.into_iter().zip(rooms) {
             let order = Order { tile: input, form, reader: self.me, priority };
-            self.copies.reserve(order, room, self.graph.last_reader(input), tile);
+            // A slice is cut for one reader, so it is dropped with that.
+            let is_slice = matches!(order.form, Form::Sliced(_));
+            let last_reader = if is_slice { self.graph.rank(tile) } else { self.graph.last_reader(input) };
+            self.copies.reserve(order, room, last_reader, tile);
         }
         Some([reads, pins])
     }

@@ -94,11 +94,11 @@ pub struct Simulation<K: Costs> {
 }
 
 impl<K: Costs> Simulation<K> {
-    /// Sets up one machine for each of the graph's nodes, with the kernel that `kernel` makes for it.
-    pub fn new(graph: &Arc<K::Graph>, cluster: Cluster, faults: Faults, kernel: impl Fn(Node) -> K) -> Self {
-        let machine = |node| Machine {
-            engine: Engine::new(graph.clone(), node, cluster.limits),
-            kernel: kernel(node),
+    /// Sets up one machine for each node, from that node's own graph and kernel.
+    pub fn new(nodes: impl Iterator<Item = (Arc<K::Graph>, K)>, cluster: Cluster, faults: Faults) -> Self {
+        let machine = |(node, (graph, kernel))| Machine {
+            engine: Engine::new(graph, node, cluster.limits),
+            kernel,
             free_workers: cluster.workers,
             outgoing: BTreeMap::new(),
             sending: false,
@@ -107,7 +107,7 @@ impl<K: Costs> Simulation<K> {
             cluster,
             rng: ChaCha8Rng::seed_from_u64(faults.seed),
             faults,
-            machines: (0..graph.nodes()).map(machine).collect(),
+            machines: nodes.enumerate().map(machine).collect(),
             agenda: BinaryHeap::new(),
             events: Vec::new(),
             free_places: Vec::new(),
@@ -116,7 +116,7 @@ impl<K: Costs> Simulation<K> {
             busy: 0,
             measures: Measures::default(),
         };
-        for node in 0..graph.nodes() {
+        for node in 0..simulation.machines.len() {
             simulation.schedule(0, node, Event::Tick);
             if let Some(loss) = simulation.faults.loss.filter(|loss| loss.node != node) {
                 let heard = loss.at + simulation.rng.random_range(0..=loss.noticed_within);
@@ -213,9 +213,7 @@ impl<K: Costs> Simulation<K> {
                     self.post(node, to, 0, || Event::Note(node, note.clone()));
                     continue;
                 }
-                Action::Send(order, data) => {
-                    (order.priority, (order.reader, (order.tile, order.form), data, None))
-                }
+                Action::Send(order, data) => (order.priority, (order.reader, order.read(), data, None)),
                 Action::Offer(to, tile, summary, data) => (0, (to, (tile, Form::Whole), data, Some(summary))),
             };
             self.sequence += 1;
@@ -225,12 +223,14 @@ impl<K: Costs> Simulation<K> {
         if !machine.sending
             && let Some((_, (to, read, data, summary))) = machine.outgoing.pop_first()
         {
-            let (data, bytes) = machine.kernel.transfer(read, &data);
+            let (data, bytes) = machine.kernel.transfer(read.clone(), &data);
             machine.sending = true;
             self.measures.bytes_moved += bytes;
             let on_the_wire = (bytes as f64 * 1e9 / self.cluster.bytes_per_second) as Time;
             self.schedule(self.now + on_the_wire, node, Event::LinkFree);
-            self.post(node, to, on_the_wire, || Event::Copy(node, read, data.clone(), summary.clone()));
+            self.post(node, to, on_the_wire, || {
+                Event::Copy(node, read.clone(), data.clone(), summary.clone())
+            });
         }
     }
 

@@ -1,10 +1,11 @@
 //! Counts what a run costs this node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use executor::BusyClock;
-use likelihood::graph::Tile;
+use likelihood::graph::{Class, Tile};
 use likelihood::{Interval, Tally};
 use parking_lot::Mutex;
 use tile::Precision;
@@ -17,10 +18,25 @@ pub fn resident_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64)
 }
 
+/// What the tiles of one task class have cost.
+#[derive(Default)]
+struct Cost {
+    seconds: f64,
+    bytes_sent: usize,
+}
+
 struct Counts {
     tally: Tally,
+    by_class: BTreeMap<Class, Cost>,
     since: Instant,
     busy_before: f64,
+}
+
+impl Counts {
+    fn new(clock: &BusyClock) -> Self {
+        let (tally, by_class) = Default::default();
+        Self { tally, by_class, since: Instant::now(), busy_before: clock.seconds() }
+    }
 }
 
 pub(super) struct Meter {
@@ -33,7 +49,7 @@ pub(super) struct Meter {
 
 impl Meter {
     pub fn new(clock: Arc<BusyClock>, node: usize, trace: bool) -> Self {
-        let counts = Counts { tally: Tally::default(), since: Instant::now(), busy_before: clock.seconds() };
+        let counts = Counts::new(&clock);
         Self {
             clock,
             node: node as u32,
@@ -43,7 +59,8 @@ impl Meter {
     }
 
     pub fn ran(&self, worker: usize, tile: Tile, tasks: usize, started: Instant, took: Duration) {
-        let tally = &mut self.counts.lock().tally;
+        let Counts { tally, by_class, .. } = &mut *self.counts.lock();
+        by_class.entry(tile.class).or_default().seconds += took.as_secs_f64();
         tally.task_seconds += took.as_secs_f64();
         if let Some(from) = self.traced_from.filter(|_| tally.timeline.len() < MOST_INTERVALS) {
             let (start, duration) = ((started - from).as_micros() as u64, took.as_micros() as u64);
@@ -53,7 +70,9 @@ impl Meter {
     }
 
     pub fn sent_copy(&self, tile: Tile, precision: Precision, bytes: usize) {
-        self.counts.lock().tally.bytes.count(tile, precision, bytes as u64);
+        let Counts { tally, by_class, .. } = &mut *self.counts.lock();
+        by_class.entry(tile.class).or_default().bytes_sent += bytes;
+        tally.bytes.count(tile, precision, bytes as u64);
     }
 
     pub fn sent_notes(&self, bytes: usize) {
@@ -74,10 +93,13 @@ impl Meter {
     /// All since the last call. A node that also answers for a lost one is asked twice.
     pub fn take(&self) -> Tally {
         self.sample_memory();
-        let fresh =
-            Counts { tally: Tally::default(), since: Instant::now(), busy_before: self.clock.seconds() };
+        let fresh = Counts::new(&self.clock);
         let (now, busy) = (fresh.since, fresh.busy_before);
-        let Counts { tally, since, busy_before } = std::mem::replace(&mut *self.counts.lock(), fresh);
+        let Counts { tally, by_class, since, busy_before } =
+            std::mem::replace(&mut *self.counts.lock(), fresh);
+        for (class, Cost { seconds, bytes_sent }) in by_class {
+            tracing::debug!(node = self.node, ?class, seconds, bytes_sent, "cost of a task class");
+        }
         let worker_seconds = (now - since).as_secs_f64() * self.clock.workers() as f64;
         Tally { worker_seconds, busy_seconds: busy - busy_before, ..tally }
     }

@@ -85,19 +85,23 @@ impl Program for Evaluating {
         let copy = held.in_form(form)?;
         let bytes = match &copy {
             Held::Whole(original) => original.to_wire(),
-            Held::Narrowed(cast) => cast.to_wire(),
+            Held::Narrowed(cast) | Held::Sliced(cast) => cast.to_wire(),
         };
         self.meter.sent_copy(tile, copy.numbers().precision(), bytes.len());
         Some(bytes)
     }
 
     fn decode(form: Form<Precision>, bytes: &[u8]) -> Result<Held, Malformed> {
-        let Form::Narrowed(precision) = form else {
-            return Ok(Held::Whole(Arc::new(Original::from_wire(bytes)?)));
-        };
         // The numbers say what they are, so a copy cannot pass for a wider one.
-        let cast = Some(Cast::from_wire(bytes)?).filter(|cast| cast.precision() == precision);
-        Ok(Held::Narrowed(cast.ok_or("a copy is not in the precision that it claims")?))
+        let cast = |precision| -> Result<Cast, Malformed> {
+            let cast = Some(Cast::from_wire(bytes)?).filter(|cast| cast.precision() == precision);
+            Ok(cast.ok_or("a copy is not in the precision that it claims")?)
+        };
+        Ok(match form {
+            Form::Whole => Held::Whole(Arc::new(Original::from_wire(bytes)?)),
+            Form::Narrowed(precision) => Held::Narrowed(cast(precision)?),
+            Form::Sliced(_) => Held::Sliced(cast(Precision::F64)?),
+        })
     }
 
     fn open_tiles(&self, workers: usize) -> usize {

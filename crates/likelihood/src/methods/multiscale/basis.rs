@@ -1,20 +1,22 @@
-//! The wavelet basis of a dataset, which is kept with it.
+//! The wavelet basis of a dataset, of which a node makes and keeps only the parts that it reads.
 //!
 //! The model decides which blocks are [mixed](geometry::Hierarchy): those in which noise outweighs the details of the
-//! field. The basis is a function of the sites and the model alone, whichever ones a node has kept.
+//! field. Every part is a function of the sites and the model alone, so it has the same bits whether a node makes it,
+//! has kept it from an earlier evaluation, or [is sent it](super::classes).
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use covariance::Covariance;
-use geometry::{Hierarchy, Level, SIBLINGS};
+use geometry::{Cells, Hierarchy, Level, Rotations, SIBLINGS};
 
-use super::matrix::Moments;
+use super::lazy::Lazy;
+use super::matrix::{Cuboids, Moments};
 use crate::faults::{self, Place};
-use crate::problem::{Ordered, Problem};
+use crate::problem::{Cached, Ordered, Problem};
 
-/// How many bases of one dataset are kept ready. A fit soon settles on one, but several fits may share the dataset.
-const KEPT: usize = 3;
+/// How many bases of one dataset are kept ready. Two, as a search may step to and fro across a change of basis.
+const KEPT: usize = 2;
 /// A block is mixed if the field's details have at most this many times the variance of the noise. Near this ratio
 /// both ways cost the same (`journal/wavelet-basis.md`).
 const MOST_SIGNAL: f64 = 0.2;
@@ -25,45 +27,99 @@ pub(super) struct Basis {
     /// The sites in cells, and then the padding.
     pub order: Arc<Ordered>,
     pub levels: Vec<Level>,
-    /// Made for the first model that can use them.
-    pub moments: OnceLock<Arc<Moments>>,
+    /// By level and block.
+    pub rotations: Lazy<Rotations>,
+    /// Set up for the first model that can use them.
+    moments: OnceLock<Moments>,
+    cuboids: Arc<OnceLock<Arc<Cuboids>>>,
 }
 
-/// The one used last comes first.
-#[derive(Default)]
-struct Kept(Mutex<VecDeque<Arc<Basis>>>);
+/// What all bases of a dataset share, and the last few of them.
+struct Kept {
+    order: Arc<Ordered>,
+    cells: Vec<Arc<Cells>>,
+    cuboids: Arc<OnceLock<Arc<Cuboids>>>,
+    /// The one used last comes first.
+    bases: Mutex<VecDeque<Arc<Basis>>>,
+}
+
+impl Cached for Kept {
+    fn heap_bytes(&self) -> usize {
+        let bases = self.bases.lock().unwrap_or_else(PoisonError::into_inner);
+        self.order.heap_bytes()
+            + self.cells.iter().map(|cells| cells.heap_bytes()).sum::<usize>()
+            + self.cuboids.get().map_or(0, |cuboids| cuboids.heap_bytes())
+            + bases.iter().map(|basis| basis.heap_bytes()).sum::<usize>()
+    }
+}
 
 impl Basis {
     pub fn of(problem: &Problem, covariance: &Covariance, levels: usize) -> Arc<Self> {
+        let make = || {
+            let Hierarchy { rows, sites, levels: cells } = Hierarchy::new(problem.dataset().sites(), levels);
+            Kept {
+                order: Arc::new(Ordered { rows, sites }),
+                cells,
+                cuboids: Arc::default(),
+                bases: Mutex::default(),
+            }
+        };
+        let kept = problem.cached(|kept: &Kept| kept.cells.len() == levels, make);
         let noise = covariance.usual_noise(problem.dataset().sites());
         let mut fields: Vec<_> = covariance.model().fields().collect();
         fields.sort_by(|a, b| b.range().total_cmp(&a.range()));
         let apart: Vec<_> = fields.iter().filter(|_| fields.len() > 1).map(Covariance::new).collect();
         let (longest, shorter) = apart.split_first().unwrap_or((covariance, &[]));
-        let grains: Vec<_> =
-            (0..levels).map(|level| widest_noisy_grain(longest, shorter, noise, level)).collect();
-        let will_do = |basis: &Arc<Self>| {
-            basis.levels.len() == levels
-                && basis.levels.iter().zip(&grains).all(|(level, grain)| level.grains.contains(grain))
+        let level = |(level, cells): (usize, &Arc<Cells>)| {
+            Level::new(cells.clone(), widest_noisy_grain(longest, shorter, noise, level))
         };
-        let kept = problem.cached(|_| true, Kept::default);
-        let mut kept = kept.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let found = kept.iter().position(will_do).and_then(|nth| kept.remove(nth));
-        let basis = found.unwrap_or_else(|| Arc::new(Self::new(problem, &grains)));
-        kept.push_front(basis.clone());
-        kept.truncate(KEPT);
+        let levels: Vec<_> = kept.cells.iter().enumerate().map(level).collect();
+
+        let mut bases = kept.bases.lock().unwrap_or_else(PoisonError::into_inner);
+        let will_do = |basis: &Arc<Self>| basis.levels.iter().zip(&levels).all(|(a, b)| a.mixes_like(b));
+        let found = bases.iter().position(will_do).and_then(|nth| bases.remove(nth));
+        let basis = found.unwrap_or_else(|| {
+            Arc::new(Self {
+                order: kept.order.clone(),
+                rotations: Lazy::new(levels.iter().map(|level| level.count() / SIBLINGS)),
+                levels,
+                moments: OnceLock::new(),
+                cuboids: kept.cuboids.clone(),
+            })
+        });
+        bases.push_front(basis.clone());
+        bases.truncate(KEPT);
         basis
     }
 
-    fn new(problem: &Problem, grains: &[f64]) -> Self {
-        let Hierarchy { rows, sites, mut levels } = Hierarchy::new(problem.dataset().sites(), grains);
-        for level in &mut levels {
-            let mixings = level.mixings.iter_mut().flatten().flat_map(|mixing| mixing.as_flattened_mut());
-            for rotation in level.rotations.iter_mut().chain(mixings) {
+    /// Those of one block. If the node lacks them it makes them, with all those below.
+    #[inline]
+    pub fn rotations(&self, level: usize, block: usize) -> &Rotations {
+        self.rotations.get_or_make(level, block, || {
+            let (sites, is_mixed) =
+                ((&self.order.sites, self.order.rows.len()), self.levels[level].is_mixed(block * SIBLINGS));
+            let mut made =
+                Rotations::new(sites, (level, block), is_mixed, &|level, block| self.rotations(level, block));
+            let mixings = made.mixing.iter_mut().flat_map(|mixing| mixing.as_flattened_mut());
+            for rotation in made.cells.iter_mut().chain(mixings) {
                 faults::expose(Place::Rotation, rotation.as_flattened_mut());
             }
-        }
-        Self { order: Arc::new(Ordered { rows, sites }), levels, moments: OnceLock::new() }
+            made
+        })
+    }
+
+    /// The sites must have at most three coordinates.
+    #[inline]
+    pub fn moments(&self) -> &Moments {
+        self.moments.get_or_init(|| {
+            Moments::new(
+                self.cuboids.get_or_init(|| Arc::new(Cuboids::new(&self.order, self.levels.len()))).clone(),
+            )
+        })
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.rotations.heap_bytes() + self.moments.get().map_or(0, |moments| moments.cells.heap_bytes())
     }
 }
 

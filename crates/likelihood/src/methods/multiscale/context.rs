@@ -4,9 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
 
 use super::basis::Basis;
+use super::data::BlockData;
+use super::lazy::Lazy;
 use super::matrix::Matrix;
+use super::reach::{Chosen, Reach};
 use super::shape::Shape;
-use super::wavelets;
 use crate::check::Term;
 use crate::graph::Failure;
 use crate::operator::Entries;
@@ -27,7 +29,11 @@ pub(super) struct Context {
     identity: OnceLock<Matrix>,
     exact_matrix: OnceLock<Matrix>,
     unexpanded: OnceLock<Matrix>,
-    data: OnceLock<Vec<Vec<Vec<f64>>>>,
+    /// By level and block.
+    pub data: Lazy<BlockData>,
+    /// By node. After a loss a node stands in for another.
+    reaches: Vec<OnceLock<Reach>>,
+    pub chosen: Chosen,
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
     made_room: Once,
@@ -43,7 +49,7 @@ impl Context {
         let matrix = matrix_of(&setup.covariance, allowed);
         let derivatives =
             setup.derivatives().map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * allowed))).collect();
-        let (identity, exact_matrix, unexpanded, data, has_given_up) = Default::default();
+        let (identity, exact_matrix, unexpanded, has_given_up) = Default::default();
         Self {
             setup,
             basis,
@@ -55,15 +61,22 @@ impl Context {
             identity,
             exact_matrix,
             unexpanded,
-            data,
+            data: Lazy::new((0..shape.levels).map(|level| shape.blocks_in(level))),
+            chosen: Chosen::new(&shape),
+            reaches: (0..shape.nodes).map(|_| OnceLock::new()).collect(),
             has_given_up,
             made_room: Once::new(),
         }
     }
 
-    /// The matrix, and then its derivatives.
-    pub fn matrices(&self) -> impl Iterator<Item = &Matrix> {
-        [&self.matrix].into_iter().chain(self.derivatives.iter().map(|(_, matrix)| matrix))
+    /// How many matrices there are: the covariance matrix, and then its derivatives.
+    pub fn matrices(&self) -> usize {
+        1 + self.derivatives.len()
+    }
+
+    /// One of those.
+    pub fn nth_matrix(&self, nth: usize) -> &Matrix {
+        nth.checked_sub(1).map_or(&self.matrix, |derivative| &self.derivatives[derivative].1)
     }
 
     /// The matrix with far less rounding, for measuring again.
@@ -98,19 +111,13 @@ impl Context {
         })
     }
 
-    /// The data in the wavelet basis: by vector, then by level, with the coarse variables last.
-    pub fn data(&self) -> &[Vec<Vec<f64>>] {
-        self.data.get_or_init(|| {
-            let (setup, Basis { order, levels, .. }) = (&self.setup, &*self.basis);
-            let sites =
-                |vector| (0..self.shape.padded()).map(|site| setup.value(order, vector, site)).collect();
-            (0..setup.data_vectors()).map(|vector| wavelets::analyse_vector(levels, sites(vector))).collect()
-        })
+    pub fn reach(&self, node: usize) -> &Reach {
+        self.reaches[node].get_or_init(|| Reach::new(&self.basis, &self.shape, node))
     }
 
-    /// To be called when the regressions and their audits are behind the node, so that the vectors get their memory.
+    /// To be called when the regressions are behind the node, so that the vectors get their memory.
     pub fn make_room(&self) {
-        self.made_room.call_once(|| self.matrices().for_each(Matrix::forget_first_level));
+        self.made_room.call_once(|| (1..=self.shape.levels).for_each(|level| self.matrix.forget(level)));
     }
 
     /// Stops this node's other patches, and returns the failure to announce.

@@ -35,7 +35,7 @@ impl Difficulty {
             let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
             for block in (0..tried).map(|nth| (2 * nth + 1) * blocks / (2 * tried)) {
                 let regression = Regressor::new(matrix, level, &mut workspace).regress(block, budget).ok()?;
-                let dearer = if matrix.levels()[level].mixings[block].is_some() { MIXED } else { 1.0 };
+                let dearer = if matrix.is_mixed(level, [block; 2]) { MIXED } else { 1.0 };
                 cost += (dearer * (regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
                 unexplained += regression.unexplained * blocks as f64 / tried as f64;
             }

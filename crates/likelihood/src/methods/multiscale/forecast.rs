@@ -36,8 +36,12 @@ const COPIES: f64 = 5.0;
 const DERIVATIVE_BYTES: f64 = 2_000.0;
 /// What the stages' notes take, for each other node.
 const NOTE_SECONDS: f64 = 0.005;
-/// What a node holds for each site besides what is set aside: the dataset, its order and moments, copies and freed pages.
-const UNCOUNTED_BYTES: f64 = 1_800.0;
+/// The rotations and the moments of the basis, for each site. A node has those of its own sites and round them.
+const BASIS_BYTES: f64 = 900.0;
+/// What every node has for each site of the dataset: the sites in the hierarchy's order and in the far field's.
+const ORDER_BYTES: f64 = 130.0;
+/// What a node holds for each site besides what is set aside: the dataset, copies and freed pages.
+const UNCOUNTED_BYTES: f64 = 400.0;
 
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.
 pub(crate) fn cost(
@@ -50,7 +54,7 @@ pub(crate) fn cost(
 ) -> Cost {
     let product = ProductCost::new(shape.spans, machine.threads, vectors, asked);
     let (n, copy, coarse) = (shape.n as f64, vector_bytes(shape, vectors), &shape.tiling);
-    let (products, [pairs, own_pairs]) = (product.kept * copy, Matrix::bytes(shape));
+    let (products, [pairs, own_pairs]) = (product.kept * copy, Matrix::bytes(shape, 1..=shape.levels));
     let shared = FACTOR_BYTES * difficulty.0[0] * n + COPIES * copy + products + 16.0 * coarse.entries();
     // By every entry a wider gang has more products, and the copy on each node more than allows for them.
     let reached =
@@ -59,15 +63,19 @@ pub(crate) fn cost(
         seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
             + seconds(shape, machine, vectors, difficulty, &product),
         bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors, &product),
-        bytes: shared * denser + pairs,
+        bytes: shared * denser + pairs + BASIS_BYTES * n,
         // The node has set aside the workspaces of any further workers.
-        bytes_per_node: copy * reached.min(1.0) + own_pairs + (WORKSPACE_BYTES as f64).min(40e3 * n),
+        bytes_per_node: copy * reached.min(1.0)
+            + own_pairs
+            + ORDER_BYTES * n
+            + (WORKSPACE_BYTES as f64).min(40e3 * n),
     }
 }
 
-/// With this many derivatives to generate. Each takes about half as long as the likelihood, and has a matrix of its own.
+/// With this many derivatives to generate. Each takes about half as long as the likelihood. They are taken in turn, so
+/// the pairs of level 1, which are most of a matrix, are there for one at a time.
 pub(crate) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost {
-    let (generated, [pairs, own_pairs]) = (generated as f64, Matrix::bytes(shape));
+    let (generated, [pairs, own_pairs]) = (generated as f64, Matrix::bytes(shape, 2..=shape.levels));
     Cost {
         seconds: cost.seconds * (1.0 + generated / 2.0),
         bytes_moved: cost.bytes_moved + 2.0 * shape.tiling.bytes_moved(),

@@ -11,9 +11,13 @@
 mod basis;
 mod classes;
 mod context;
+mod data;
 mod difficulty;
 pub(crate) mod forecast;
+mod lazy;
 mod matrix;
+mod placement;
+mod reach;
 mod regress;
 mod shape;
 mod tiers;
@@ -37,6 +41,9 @@ use crate::tiled::Tiling;
 
 /// From here on the precise forms, at 10 ns for each pair of sites, take longer than a whole attempt.
 const SITES_FOR_DEAR_FORMS: usize = 40_000;
+
+/// An open tile takes no memory to speak of until its first task has run.
+const LOOK_AHEAD: usize = 2_048;
 
 /// One attempt by this method.
 pub(crate) struct Multiscale {
@@ -94,9 +101,11 @@ impl Factor for Multiscale {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
         let context = Arc::new(self.context());
         graph.expect([
-            (Stage::Regress, 0.48),
-            (Stage::Coarse, 0.02),
-            (Stage::Product, 0.45),
+            (Stage::Basis, 0.03),
+            (Stage::Regress, 0.2),
+            (Stage::UpperPatches, 0.05),
+            (Stage::FinestPatches, 0.32),
+            (Stage::Product, 0.35),
             (Stage::PatchCheck, 0.05),
         ]);
         classes::add_to(graph, &context, &*self.operator())
@@ -141,8 +150,9 @@ impl Factor for Multiscale {
         sites.parts_used() > 2 && sites.degrees().is_none() && difficulty::most_blocks_fail(&self.context())
     }
 
+    /// A node goes on with its finest patches while its upper levels wait for other nodes, so it must see both.
     fn open_tiles(&self, workers: usize) -> usize {
-        self.shape.tiling.open_tiles(workers)
+        self.shape.tiling.open_tiles(workers) + LOOK_AHEAD
     }
 
     fn least_receive_bytes(&self) -> u64 {
@@ -154,6 +164,7 @@ impl Factor for Multiscale {
             .least_receive_bytes(vectors)
             .max(doubles(vectors, shape.most_read()))
             .max(product)
-            .max(classes::band::most_bytes(shape) * (1 + self.setup.derivatives().count() as u64))
+            .max(classes::band::most_bytes(shape))
+            .max(classes::branch::most_bytes(&self.context()))
     }
 }

@@ -3,21 +3,26 @@
 use std::ops::Range;
 
 use geometry::{Hierarchy, SIBLINGS};
-use ptg::Home;
 use tile::PANEL;
 
+use super::placement::spare_nodes;
 use crate::operator::Spans;
 use crate::tiled::{Arithmetic, Tiling, grid};
 
 /// Levels are added until the coarse matrix has at most this many rows. Up to twice as many would take no longer,
 /// but would have a larger inverse to magnify errors, and keep a gang waiting (`journal/upper-levels.md`).
 const MOST_COARSE: usize = 1_200;
-/// A patch of a gang whose nodes have fewer top cells than this each is cut by its size, and not where the sites were.
-const FEWEST_TOP_CELLS: usize = 8;
-/// At most this many variables make a patch.
-const PATCH: usize = 2_048;
-/// A smaller patch would take hardly less time, as it has much the same surroundings to generate.
-const FEWEST_BLOCKS: usize = 3;
+/// A span has at least this many sites, and fewer only if the dataset has.
+const SMALLEST_SPAN: usize = 512;
+/// Spans grow until there are this many, each up to [`FINEST_PATCH`] sites. Smaller patches would suit a wider gang, but
+/// each has much the same surroundings to generate.
+const FEWEST_SPANS: usize = 24;
+/// Beyond this many they grow again, up to twice that size.
+const USUAL_SPANS: usize = 96;
+/// Each span looks at every patch of its tier, so there must not be too many of both.
+const MOST_SPANS: usize = 2_048;
+/// A larger span is two patches of the finest level, so that a worker is not kept long from more urgent tasks.
+const FINEST_PATCH: usize = 2_048;
 /// Rows in a tile of the coarse matrix.
 const COARSE_TILE: usize = 128;
 /// Every node lists the tiles of the coarse matrix.
@@ -50,9 +55,12 @@ impl Shape {
             .or((1..Self::MOST_LEVELS).find(|&levels| n >> (2 * levels) <= MOST_COARSE))
             .unwrap_or(Self::MOST_LEVELS);
         let top_cell = Hierarchy::sites_in_cell(levels);
-        // Each span looks at every patch of its tier, so there must not be too many of both.
-        let size = (n / 256).clamp(512, 4_096).max(n / 2_048).next_power_of_two();
-        let spans = Spans { sites: n.next_multiple_of(top_cell), size, nodes };
+        let at_most = |sites: usize| 1_usize << sites.max(SMALLEST_SPAN).ilog2();
+        let size = (at_most(n / FEWEST_SPANS).min(FINEST_PATCH))
+            .max(at_most(n / USUAL_SPANS).min(2 * FINEST_PATCH))
+            .max((n / MOST_SPANS).next_power_of_two());
+        let sites = n.next_multiple_of(top_cell);
+        let spans = Spans { sites, size, nodes, spare: spare_nodes(sites, size, levels, nodes) };
         let order = spans.sites / SIBLINGS.pow(levels as u32);
         let tile = tile.unwrap_or(COARSE_TILE);
         let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(PANEL);
@@ -100,42 +108,30 @@ impl Shape {
         (0..self.levels).map(|level| self.patches_in(level)).sum()
     }
 
-    /// As many for each node, where there are enough blocks. No bit of the factor depends on this.
+    /// The blocks of a level in one span are a patch. So patches do not depend on the gang, and nor does any sum.
+    fn blocks_in_patch(&self, level: usize) -> usize {
+        let is_halved = level == 0 && self.spans.size > FINEST_PATCH;
+        (self.spans.size >> usize::from(is_halved)).div_ceil(Hierarchy::sites_in_cell(level + 1))
+    }
+
     pub fn patches_in(&self, level: usize) -> usize {
-        let blocks = self.blocks_in(level);
-        // The upper levels have few blocks, and a node may have many workers.
-        let most = PATCH >> level.saturating_sub(2).min(2);
-        let each = (blocks * SIBLINGS * PANEL).div_ceil(most * self.nodes).next_power_of_two();
-        (each * self.nodes).min(blocks / FEWEST_BLOCKS).max(1)
+        self.blocks_in(level).div_ceil(self.blocks_in_patch(level))
     }
 
-    /// The levels in the order of their patches. All above the first wait for what it hands up, and the finest
-    /// level, which waits for nothing, fills that time.
-    fn turns(&self) -> impl Iterator<Item = usize> + use<> {
-        let levels = self.levels;
-        [1, 0].into_iter().filter(move |&level| level < levels).chain(2..levels)
-    }
-
-    /// The patches of a level. The level above the top has none, and comes last.
+    /// The patches of a level. They are numbered from the finest level up.
     pub fn patches_of(&self, level: usize) -> Range<usize> {
-        let first =
-            self.turns().take_while(|&other| other != level).map(|other| self.patches_in(other)).sum();
-        first..first + if level < self.levels { self.patches_in(level) } else { 0 }
+        let first = (0..level).map(|below| self.patches_in(below)).sum();
+        first..first + self.patches_in(level)
     }
 
     /// The patch that has a cell.
     pub fn patch_with(&self, level: usize, cell: usize) -> usize {
-        let (mut low, mut high) = (self.patches_of(level).start, self.patches_of(level).end);
-        while high - low > 1 {
-            let middle = low.midpoint(high);
-            *(if self.patch(middle).1.start <= cell / SIBLINGS { &mut low } else { &mut high }) = middle;
-        }
-        low
+        self.patches_of(level).start + cell / SIBLINGS / self.blocks_in_patch(level)
     }
 
     /// The level of a patch, and its place among those of that level.
     pub fn level_of(&self, mut patch: usize) -> (usize, usize) {
-        for level in self.turns() {
+        for level in 0..self.levels {
             let Some(later) = patch.checked_sub(self.patches_in(level)) else { return (level, patch) };
             patch = later;
         }
@@ -145,28 +141,19 @@ impl Shape {
     /// The level of a patch, and its blocks.
     pub fn patch(&self, patch: usize) -> (usize, Range<usize>) {
         let (level, nth) = self.level_of(patch);
-        let (patches, blocks) = (self.patches_in(level), self.blocks_in(level));
-        // Top cells come in no round number, so the compact parts of the sites differ in size by one of them.
-        let first = |nth: usize| match self.cells_in(self.levels) >= FEWEST_TOP_CELLS * self.nodes {
-            true => {
-                let cuts = self.cells_in(self.levels).ilog2() + 2 * (self.levels - 1 - level) as u32;
-                Hierarchy::start_of_part(self.n, self.levels, cuts, (nth << cuts) / patches)
-                    / Hierarchy::sites_in_cell(level + 1)
-            }
-            false => nth * blocks / patches,
-        };
-        (level, first(nth)..if nth + 1 == patches { blocks } else { first(nth + 1) })
+        let each = self.blocks_in_patch(level);
+        (level, nth * each..self.blocks_in(level).min((nth + 1) * each))
     }
 
-    /// A node has a stretch of each level, and of the spans, so that most of what it reaches is its own.
-    pub fn home_of_patch(&self, patch: usize) -> Home {
-        let (level, nth) = self.level_of(patch);
-        Home { node: nth * self.nodes / self.patches_in(level), strand: patch + level }
+    /// The first site under a patch.
+    pub fn start_of_patch(&self, patch: usize) -> usize {
+        let (level, blocks) = self.patch(patch);
+        blocks.start * Hierarchy::sites_in_cell(level + 1)
     }
 
     /// The most sites on which one step reads vectors: those of three spans, or about a patch's reach.
     pub fn most_read(&self) -> usize {
-        (3 * self.spans.size).max(self.padded().min(4 * PATCH))
+        (3 * self.spans.size).max(self.padded().min(4 * FINEST_PATCH))
     }
 }
 

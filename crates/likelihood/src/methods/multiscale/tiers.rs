@@ -77,7 +77,7 @@ impl Shape {
 
     /// A span lives with the first of its sites.
     pub fn home_of_span(&self, span: usize) -> Home {
-        Home { strand: span, ..self.spans.home(self.sites_of(span).start / self.spans.size) }
+        self.home_of_site(self.sites_of(span).start)
     }
 
     fn sites_of(&self, span: usize) -> Range<usize> {

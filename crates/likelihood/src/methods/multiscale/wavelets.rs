@@ -2,18 +2,26 @@
 //!
 //! A panel of vectors has a square for each cell.
 
-use geometry::{Level, SIBLINGS};
+use std::ops::Range;
+
+use geometry::SIBLINGS;
 use tile::{QUAD, Square};
 
+use super::basis::Basis;
 use crate::operator::add;
 
 /// Each level's rotated variables, and last those of the level above, of cells from `first` on at the first level.
-pub(crate) fn analyse(levels: &[Level], mut first: usize, sites: &[Square]) -> Vec<Vec<Square>> {
+pub(super) fn analyse(
+    basis: &Basis,
+    levels: Range<usize>,
+    mut first: usize,
+    sites: &[Square],
+) -> Vec<Vec<Square>> {
     let mut all = vec![sites.to_vec()];
     for level in levels {
         let cells = all.last_mut().expect("it starts with one");
         for (block, cells) in (first / SIBLINGS..).zip(cells.as_chunks_mut().0) {
-            level.basis(block).analyse(cells);
+            basis.rotations(level, block).basis().analyse(cells);
         }
         let parent = |cells: &[Square]| std::array::from_fn(|v| cells[v / QUAD][v % QUAD]);
         let parents = cells.chunks(SIBLINGS).map(parent).collect();
@@ -24,30 +32,21 @@ pub(crate) fn analyse(levels: &[Level], mut first: usize, sites: &[Square]) -> V
 }
 
 /// The transpose of [`analyse`]: each level is added to the smooth variables of the one below.
-pub(crate) fn synthesize(levels: &[Level], first: usize, mut all: Vec<Vec<Square>>) -> Vec<Square> {
+pub(super) fn synthesize(
+    basis: &Basis,
+    levels: Range<usize>,
+    first: usize,
+    mut all: Vec<Vec<Square>>,
+) -> Vec<Square> {
     let mut parents = all.pop().expect("the coarse variables come last");
-    for (depth, (level, mut cells)) in levels.iter().zip(all).enumerate().rev() {
+    for (depth, (level, mut cells)) in levels.zip(all).enumerate().rev() {
         for (cell, smooth) in cells.iter_mut().zip(parents.as_flattened().chunks(QUAD)) {
             add(cell.as_flattened_mut(), smooth.as_flattened());
         }
         for (block, cells) in (first / SIBLINGS.pow(depth as u32 + 1)..).zip(cells.as_chunks_mut().0) {
-            level.basis(block).synthesize(cells);
+            basis.rotations(level, block).basis().synthesize(cells);
         }
         parents = cells;
     }
     parents
-}
-
-/// One vector's rotated variables at each level, and last its coarse ones.
-pub(crate) fn analyse_vector(levels: &[Level], sites: Vec<f64>) -> Vec<Vec<f64>> {
-    let mut all = vec![sites];
-    for level in levels {
-        let cells = all.last_mut().expect("it starts with one").as_chunks_mut().0;
-        for (block, cells) in cells.as_chunks_mut().0.iter_mut().enumerate() {
-            level.basis(block).analyse_vector(cells);
-        }
-        let parents = cells.iter().flat_map(|cell| &cell[..QUAD]).copied().collect();
-        all.push(parents);
-    }
-    all
 }

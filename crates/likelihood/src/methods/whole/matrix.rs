@@ -8,7 +8,7 @@ use super::sample::Sample;
 use super::scouting::Scouting;
 use crate::check::Sums;
 use crate::graph::{Failure, Summary, Tile};
-use crate::problem::{Ordered, Problem};
+use crate::problem::{Cached, Ordered, Problem};
 use crate::remeasure::Exactly;
 use crate::setup::Setup;
 use crate::tiled::probing::System;
@@ -20,6 +20,12 @@ pub(super) struct TileOrder {
     pub order: Arc<Ordered>,
     /// For each tile row.
     pub samples: Arc<[Sample]>,
+}
+
+impl Cached for TileOrder {
+    fn heap_bytes(&self) -> usize {
+        self.order.heap_bytes() + size_of_val(&*self.samples)
+    }
 }
 
 impl TileOrder {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use farfield::{ErrorBound, Operator, Tree};
 use itertools::Itertools;
 
-use crate::problem::{Ordered, Problem};
+use crate::problem::{Cached, Ordered, Problem};
 use crate::request::Product;
 use crate::setup::Setup;
 
@@ -25,6 +25,12 @@ const USUAL: [(f64, f64); 2] = [(1e-6, 1.6), (1e-12, 0.3)];
 /// A dataset's tree. It does not depend on the gang, or on the order of the method that uses it.
 pub(crate) struct Regions {
     pub(super) tree: Arc<Tree>,
+}
+
+impl Cached for Regions {
+    fn heap_bytes(&self) -> usize {
+        self.tree.heap_bytes()
+    }
 }
 
 impl Regions {
@@ -77,6 +83,12 @@ pub(super) struct Places {
     pub spans: Vec<Vec<usize>>,
     /// For each span, the regions that have some of its sites.
     pub regions: Vec<Vec<usize>>,
+}
+
+impl Cached for Places {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.sites)
+    }
 }
 
 impl Places {

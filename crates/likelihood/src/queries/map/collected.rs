@@ -7,7 +7,7 @@ use tile::{Dense, Precision};
 
 use super::Mapping;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs};
-use crate::graph::ending::FIRST_NODE;
+use crate::graph::totals::FIRST_NODE;
 use crate::graph::{Class, Stage, Summary};
 
 /// A step for each batch.

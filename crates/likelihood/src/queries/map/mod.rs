@@ -38,7 +38,7 @@ use crate::check::{Checked, Setting};
 use crate::graph::class::doubles;
 use crate::graph::{LikelihoodGraph, Stage, Summary};
 use crate::operator::Solution;
-use crate::problem::{Ordered, Problem};
+use crate::problem::{Cached, Ordered, Problem};
 use crate::request::Draws;
 use crate::setup::Setup;
 use crate::tiled::Machine;
@@ -64,6 +64,12 @@ struct Boxes {
     /// The original index of each site.
     rows: Vec<u32>,
     sites: Arc<Sites>,
+}
+
+impl Cached for Boxes {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.rows) + self.sites.heap_bytes()
+    }
 }
 
 impl Boxes {

@@ -29,7 +29,7 @@ impl TaskClass<1> for Audits {
         self.0.shape.home_of_patch(patch)
     }
 
-    /// A gang has this to do while it waits for the coarse factor.
+    /// Nothing waits for it but the total, so a node does it whenever it would otherwise be idle.
     fn rank(&self, [patch]: [usize; 1]) -> u64 {
         Stage::Audit.rank(patch, 0, 0)
     }

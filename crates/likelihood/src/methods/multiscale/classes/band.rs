@@ -1,201 +1,249 @@
 //! Making the [near pairs](crate::methods::multiscale::matrix::band) of each level once, and handing them round.
 //!
-//! These tiles only fill what each node keeps of the matrix. A node that lacks a pair, as after a loss, makes it itself.
+//! These tiles only fill what each node keeps of a matrix. A node that lacks a pair makes it itself. Their first index
+//! says which matrix: the covariance matrix, or one of its derivatives.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
+use geometry::SIBLINGS;
 use itertools::Itertools;
-use ptg::{Form, Home};
-use rustc_hash::FxHashSet;
-use tile::{Original, Precision};
+use ptg::{Form, Home, Slice};
+use tile::Precision;
 
-use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, finish, inputs};
-use crate::graph::{Class, Failure, Stage, Summary, Tile};
+use crate::graph::class::{
+    Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, columns_in, finish, inputs, sliced,
+};
+use crate::graph::{Class, Records, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
-use crate::methods::multiscale::matrix::band::Near;
+use crate::methods::multiscale::matrix::band::Smooth;
+use crate::methods::multiscale::matrix::{Extent, Pair};
+use crate::methods::multiscale::reach::{FIRST_SHARED, extent_of_pair};
 use crate::methods::multiscale::shape::Shape;
 
-/// Below this level a node makes its own pairs, which takes about as long as receiving them would.
-const FIRST_SHARED: usize = 2;
-/// The predictors of a block are seldom more neighbours away than this.
-const HOPS: usize = 5;
-/// The most pairs that a band's tile carries of one matrix, which is about twice the usual.
+/// The most pairs that a band's tile carries, which is several times the usual.
 const MOST_SENT: usize = 3_500;
 
-/// The most that a node receives of these tiles in one step, for each matrix.
+/// Each pair is two records: its smooth quad, and all of it.
+const RECORDS: [(Extent, usize); 2] =
+    [(Extent::Smooth, size_of::<Smooth>()), (Extent::All, size_of::<Pair>())];
+
+fn columns(pairs: usize) -> usize {
+    pairs * RECORDS.iter().map(|&(_, bytes)| Records::columns(bytes)).sum::<usize>()
+}
+
+/// The most that a node receives of these tiles in one step.
 pub(crate) fn most_bytes(shape: &Shape) -> u64 {
     let cells =
         if shape.nodes > 1 && shape.levels >= FIRST_SHARED { shape.cells_in(FIRST_SHARED) } else { 0 };
-    Original::size_of_bytes(MOST_SENT.min(cells * (cells + 1) / 2) * size_of::<Near>()) as u64
+    Records::size(columns(MOST_SENT.min(cells * (cells + 1) / 2)))
 }
 
 /// The tile that a node's tasks wait for before they ask for the pairs of a level, if there is one.
-pub(super) fn gathered(level: usize, node: usize) -> Option<Tile> {
-    (level >= FIRST_SHARED).then(|| Class::Bands.at([level, node]))
+pub(super) fn gathered(matrix: usize, level: usize, node: usize) -> Option<Tile> {
+    (level >= FIRST_SHARED).then(|| Class::Bands.at([matrix, level, node]))
 }
+
+/// The rank of a task on a matrix, in a `turn` of these: the patches of level 1, each with its band; then for each
+/// level above, its `Bands` and its `Band`s; and for a derivative, the other patches.
+pub(super) fn rank(matrix: usize, turn: usize, index: usize, least: usize) -> u64 {
+    match (matrix, turn) {
+        (0, 0) => Stage::Regress.rank(0, index, least),
+        (0, _) => Stage::Bands.rank(turn, index, least),
+        _ => Stage::Traces.rank(matrix * (LAST_TURN + 1) + turn, index, least),
+    }
+}
+
+/// The turn after all bands.
+pub(super) const LAST_TURN: usize = 2 * Shape::MOST_LEVELS + 2;
 
 /// A patch's blocks are cells of the next level. This makes their rows, on the node of the patch, whose index it has.
 pub(super) struct Band(pub Arc<Context>);
 
-/// Just before the first patch of a level.
-fn before(shape: &Shape, level: usize, minor: usize, least: usize) -> u64 {
-    Stage::Regress.rank(shape.patches_of(level).start - 1, 8 + minor, least)
-}
-
-impl TaskClass<1> for Band {
+impl TaskClass<2> for Band {
     type Task = ();
     type State = ();
 
     const CLASS: Class = Class::Band;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
         let shape = self.0.shape;
-        (FIRST_SHARED - 1..shape.levels).flat_map(move |level| shape.patches_of(level)).map(|patch| [patch])
+        itertools::iproduct!(0..self.0.matrices(), shape.patches_of(0).end..shape.patches()).map(Into::into)
     }
 
-    fn home(&self, [patch]: [usize; 1]) -> Home {
+    fn home(&self, [_, patch]: [usize; 2]) -> Home {
         self.0.shape.home_of_patch(patch)
     }
 
     /// The first follow their patches, whose pairs are then at hand. The others go ahead, as the gang waits for them.
-    fn rank(&self, [patch]: [usize; 1]) -> u64 {
-        match self.0.shape.patch(patch).0 {
-            level if level < FIRST_SHARED => Stage::Regress.rank(patch, 7, 0),
-            level => before(&self.0.shape, level, 1, patch),
+    fn rank(&self, [matrix, patch]: [usize; 2]) -> u64 {
+        match self.0.shape.level_of(patch).0 {
+            level if level < FIRST_SHARED => rank(matrix, 0, patch, 7),
+            level => rank(matrix, 2 * level + 1, patch, 0),
         }
     }
 
-    fn last_reader(&self, [patch]: [usize; 1]) -> u64 {
-        before(&self.0.shape, self.0.shape.patch(patch).0 + 1, 1, 0)
-    }
-
-    fn steps(&self, _: [usize; 1]) -> usize {
+    fn steps(&self, _: [usize; 2]) -> usize {
         1
     }
 
-    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        let last = if self.0.setup.gradient.is_empty() { Class::Patch } else { Class::PatchTrace };
-        inputs([gathered(self.0.shape.patch(at[0]).0, self.home(at).node).unwrap_or(last.at(at))])
+    fn inputs(&self, at @ [matrix, patch]: [usize; 2], _: usize) -> Inputs {
+        let node = self.home(at).node;
+        let own = if matrix == 0 { Class::Patch.at([patch]) } else { Class::PatchTrace.at(at) };
+        [Class::Halo.at([node]), gathered(matrix, self.0.shape.level_of(patch).0, node).unwrap_or(own)].into()
     }
 
-    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
+    fn plan(&self, _: [usize; 2], _: usize, _: &[&Summary]) -> Plan<()> {
         Plan::RunOn((), Reads::new())
     }
 
-    fn bytes(&self, _: [usize; 1], _: Form<Precision>, summary: &Summary) -> u64 {
-        let pairs = if let Summary::Band { pairs, .. } = summary { *pairs } else { 0 };
-        Original::size_of_bytes(pairs * size_of::<Near>()) as u64
+    fn bytes(&self, _: [usize; 2], form: Form<Precision>, summary: &Summary) -> u64 {
+        let pairs = if let Summary::Band(pairs) = summary { pairs.len() } else { 0 };
+        Records::size(columns_in(&form, columns(pairs)))
     }
 
-    fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
-        let (Context { shape, matrix, .. }, readers) = (&*self.0, self.readers(patch));
+    fn run(&self, node: &Node, [nth, patch]: [usize; 2], (): &mut (), _: &[Step<()>]) -> Ran {
         self.0.is_worth_going_on()?;
-        let ((below, rows), mut pairs) = (shape.patch(patch), Vec::new());
-        for (nth, matrix) in self.0.matrices().enumerate() {
-            let first = pairs.len();
-            matrix.make_band(below + 1, rows.clone(), |near| {
-                pairs.extend((!readers.is_empty()).then_some(*near))
-            });
-            pairs.truncate(first + MOST_SENT);
-            pairs[first..].iter_mut().for_each(|near| near.matrix = nth as u64);
-        }
-        matrix.check_what_was_used()?;
-        if pairs.is_empty() {
-            return announce(Summary::Nothing);
-        }
-        let tile = Original::of_bytes(bytemuck::cast_slice(&pairs));
-        node.memory.take(tile.bytes() as u64)?;
-        finish(Summary::Band { readers, pairs: pairs.len(), checksum: tile.whole().checksum() }, tile)
-    }
-}
-
-impl Band {
-    /// The other nodes that are likely to want any of its rows.
-    fn readers(&self, patch: usize) -> Arc<[u32]> {
-        let Context { shape, basis, .. } = &*self.0;
-        let ((below, rows), own) = (shape.patch(patch), shape.home_of_patch(patch).node);
-        let nodes: Vec<_> = match basis.levels.get(below + 1) {
-            _ if shape.nodes == 1 => Vec::new(),
-            None => (0..shape.nodes.min(super::coarse::all(&shape.tiling).count())).collect(),
-            Some(level) => {
-                let (mut reached, mut edge): (FxHashSet<_>, Vec<_>) =
-                    (rows.clone().collect(), rows.collect());
-                for _ in 0..HOPS {
-                    let next =
-                        edge.iter().flat_map(|&cell| &level.neighbours[cell]).map(|&cell| cell as usize);
-                    edge = next.filter(|&cell| reached.insert(cell)).collect();
-                }
-                reached
-                    .into_iter()
-                    .map(|cell| shape.home_of_patch(shape.patch_with(below + 1, cell)).node)
-                    .collect()
+        let ((below, rows), matrix) = (self.0.shape.patch(patch), self.0.nth_matrix(nth));
+        let home = self.home([nth, patch]).node;
+        let (mut records, mut pairs) = (Records::default(), Vec::new());
+        matrix.make_band(below + 1, rows, nth == 0, |smooth, pair| {
+            if pairs.len() < MOST_SENT
+                && self.0.reach(home).is_read_elsewhere(below + 1, smooth.cells[0] as usize)
+            {
+                records.push(bytemuck::bytes_of(smooth).to_vec());
+                records.push(bytemuck::bytes_of(pair).to_vec());
+                pairs.push(smooth.cells);
             }
-        };
-        nodes
-            .into_iter()
-            .filter(|&node| node != own)
-            .map(|node| node as u32)
-            .sorted_unstable()
-            .dedup()
-            .collect()
+        });
+        self.0.matrix.check_what_was_used()?;
+        let Some(tile) = records.finish() else { return announce(Summary::Nothing) };
+        node.memory.take(tile.bytes() as u64)?;
+        finish(Summary::Band(pairs.into()), tile)
     }
 }
 
-/// One node's bands of a level: a step for each band, and one to finish.
-pub(super) struct Bands(pub Arc<Context>);
+/// One node's near pairs of a level. It has a step for each tile that it [awaits](Self::awaited), and one to finish.
+pub(super) struct Bands {
+    context: Arc<Context>,
+    /// By node and level: the patches below whose bands it makes or may read.
+    bands: Vec<[OnceLock<Vec<usize>>; Shape::MOST_LEVELS + 1]>,
+}
 
-impl TaskClass<2> for Bands {
-    /// How many pairs a band has, and its checksum. The last step has none.
-    type Task = Option<(usize, u64)>;
+impl Bands {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { bands: (0..context.shape.nodes).map(|_| Default::default()).collect(), context }
+    }
+
+    fn bands(&self, level: usize, node: usize) -> &[usize] {
+        self.bands[node][level].get_or_init(|| {
+            let (shape, reach) = (&self.context.shape, self.context.reach(node));
+            let own = shape.blocks_of_node(level - 1, node);
+            let rows = (0..shape.cells_in(level))
+                .filter(|&row| own.contains(&row) || reach.predictor(level, row).is_some());
+            rows.map(|row| shape.patch_with(level - 1, row * SIBLINGS)).dedup().collect()
+        })
+    }
+
+    /// For a derivative, the node's patches of the level. It wants just the pairs that their predictors have.
+    fn patches(&self, [matrix, level, node]: [usize; 3]) -> Range<usize> {
+        let shape = &self.context.shape;
+        if matrix > 0 && level < shape.levels { shape.patches_of_node(level, node) } else { 0..0 }
+    }
+
+    /// Those patches, and then the bands. The last step awaits the matrix before, or else the node's halo, so a task
+    /// that awaits one matrix has those too.
+    fn awaited(&self, at @ [matrix, level, node]: [usize; 3], step: usize) -> Tile {
+        let patches = self.patches(at);
+        match step.checked_sub(patches.len()).map(|nth| self.bands(level, node).get(nth)) {
+            None => Class::Patch.at([patches.start + step]),
+            Some(Some(&patch)) => Class::Band.at([matrix, patch]),
+            Some(None) if matrix > 0 => Class::Bands.at([matrix - 1, level, node]),
+            Some(None) => Class::Halo.at([node]),
+        }
+    }
+
+    /// How much of each of a band's pairs the node is to be sent.
+    fn extents(&self, [matrix, level, node]: [usize; 3], pairs: &[[u32; 2]]) -> Vec<Option<Extent>> {
+        let (Context { shape, basis, chosen, .. }, reach) = (&*self.context, self.context.reach(node));
+        let blocks = if level < shape.levels { shape.blocks_of_node(level, node) } else { 0..0 };
+        let rows = blocks.start * SIBLINGS..blocks.end * SIBLINGS;
+        let of_cell = |cell| if matrix == 0 { reach.predictor(level, cell) } else { chosen.get(level, cell) };
+        let of_pair = |pair: &[u32; 2]| {
+            extent_of_pair(basis.levels.get(level), pair.map(|cell| cell as usize), &rows, of_cell)
+        };
+        pairs.iter().map(of_pair).collect()
+    }
+}
+
+impl TaskClass<3> for Bands {
+    /// How much it takes of each pair of a band, and that slice. The last step has none.
+    type Task = Option<(Vec<Option<Extent>>, Slice)>;
     type State = ();
 
     const CLASS: Class = Class::Bands;
 
-    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
-        (FIRST_SHARED..=self.0.shape.levels).map(move |level| [level, node])
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 3]> + Send + 'static {
+        itertools::iproduct!(0..self.context.matrices(), FIRST_SHARED..=self.context.shape.levels, [node])
+            .map(Into::into)
     }
 
-    fn home(&self, [level, node]: [usize; 2]) -> Home {
-        Home { node, strand: level }
+    fn home(&self, [.., node]: [usize; 3]) -> Home {
+        Home { node, strand: 0 }
     }
 
-    fn rank(&self, [level, node]: [usize; 2]) -> u64 {
-        before(&self.0.shape, level, 0, node)
+    fn rank(&self, [matrix, level, node]: [usize; 3]) -> u64 {
+        rank(matrix, 2 * level, node, 0)
     }
 
-    fn steps(&self, [level, _]: [usize; 2]) -> usize {
-        self.0.shape.patches_in(level - 1) + 1
+    fn steps(&self, at @ [_, level, node]: [usize; 3]) -> usize {
+        self.patches(at).len() + self.bands(level, node).len() + 1
     }
 
-    fn inputs(&self, [level, _]: [usize; 2], step: usize) -> Inputs {
-        inputs(self.0.shape.patches_of(level - 1).nth(step).map(|patch| Class::Band.at([patch])))
+    fn inputs(&self, at: [usize; 3], step: usize) -> Inputs {
+        inputs([self.awaited(at, step)])
     }
 
-    fn plan(&self, [_, node]: [usize; 2], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        match inputs {
-            [] => Plan::Run(None),
-            [Summary::Band { readers, pairs, checksum }] if readers.contains(&(node as u32)) => {
-                Plan::Run(Some((*pairs, *checksum)))
+    fn plan(&self, at @ [.., node]: [usize; 3], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let band = self.awaited(at, step);
+        let ([_, patch], shape) = (band.indices(), &self.context.shape);
+        match inputs[0] {
+            _ if step + 1 == self.steps(at) => Plan::RunOn(None, Reads::new()),
+            Summary::Band(pairs) if shape.home_of_patch(patch).node != node => {
+                let extents = self.extents(at, pairs);
+                let records = |&wanted| RECORDS.map(|(extent, bytes)| (bytes, Some(extent) <= wanted));
+                let slice = Records::slice(extents.iter().flat_map(records));
+                Plan::RunOn(Some((extents, slice.clone())), sliced(band, &slice))
             }
             _ => Plan::Skip,
         }
     }
 
-    fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, _: [usize; 3], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, _: &Node, [level, _]: [usize; 2], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+    fn run(&self, _: &Node, [nth, level, _]: [usize; 3], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let matrix = self.context.nth_matrix(nth);
         for step in steps {
-            let &Some((pairs, checksum)) = step.task else { return announce(Summary::Nothing) };
-            if step.operand(0).checksum() != checksum {
-                return Err(Failure::Damaged);
-            }
-            for near in
-                bytemuck::cast_slice(step.operand(0).all_squares()).chunks(size_of::<Near>()).take(pairs)
-            {
-                let near: Near = bytemuck::pod_read_unaligned(near);
-                self.0.matrices().nth(near.matrix as usize).ok_or(Failure::Damaged)?.adopt(level, &near);
+            let Some((extents, slice)) = step.task else {
+                // The patches of level 1 and their bands are behind the node.
+                if level == FIRST_SHARED {
+                    matrix.forget(level - 1);
+                }
+                return announce(Summary::Nothing);
+            };
+            let Some(tile) = step.operands.first() else { continue };
+            let mut next = Records::reader(tile, slice);
+            for &extent in extents.iter().flatten() {
+                let smooth = bytemuck::pod_read_unaligned(&next(size_of::<Smooth>())?);
+                let whole = (extent == Extent::All).then(|| next(size_of::<Pair>())).transpose()?;
+                matrix.adopt(
+                    level,
+                    &smooth,
+                    whole.as_deref().map(bytemuck::pod_read_unaligned).as_ref(),
+                    nth == 0,
+                );
             }
         }
         Ok(None)

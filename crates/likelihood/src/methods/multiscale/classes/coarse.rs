@@ -34,10 +34,9 @@ impl TaskClass<2> for Coarse {
         all(&self.0.shape.tiling)
     }
 
-    /// Over the whole gang, though only a part of it may work on the factor.
+    /// With its tile of the factor. Making it takes less time than sending its near pairs to other nodes would.
     fn home(&self, [i, j]: [usize; 2]) -> Home {
-        let (nth, nodes) = (i * (i + 1) / 2 + j, self.0.shape.nodes);
-        Home { node: nth % nodes, strand: nth / nodes }
+        Home { strand: 0, ..self.0.shape.tiling.grid.home(i, j) }
     }
 
     fn rank(&self, [i, j]: [usize; 2]) -> u64 {
@@ -57,7 +56,8 @@ impl TaskClass<2> for Coarse {
     }
 
     fn inputs(&self, at: [usize; 2], _: usize) -> Inputs {
-        inputs(gathered(self.0.shape.levels, self.home(at).node))
+        let node = self.home(at).node;
+        inputs([gathered(0, self.0.shape.levels, node).unwrap_or(Class::Halo.at([node]))])
     }
 
     fn plan(&self, _: [usize; 2], _: usize, _: &[&Summary]) -> Plan<()> {
@@ -120,7 +120,7 @@ impl Source for Coarse {
 
 impl System for Coarse {
     fn value(&self, vector: usize, row: usize) -> f64 {
-        self.0.data()[vector][self.0.shape.levels][row]
+        self.0.unrotated(vector, self.0.shape.levels, row)
     }
 
     fn stored(&self, [t, k]: [usize; 2]) -> Option<Tile> {

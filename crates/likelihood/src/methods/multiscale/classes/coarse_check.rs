@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ptg::{Form, Home};
-use tile::{Cast, Dense, Original, Precision};
+use ptg::{Form, Home, Slice};
+use tile::{Cast, Dense, Original, PANEL, Precision};
 
 use crate::check::{Moments, Sums};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs, sliced};
 use crate::graph::{Class, Held, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::tiled::Sweep;
@@ -18,8 +18,8 @@ use crate::tiled::sweep::Block;
 pub(super) struct CoarseResiduals(pub Arc<Context>);
 
 impl TaskClass<1> for CoarseResiduals {
-    /// The span to copy from. The last step has none.
-    type Task = Option<usize>;
+    /// The first cell to copy to, and the slice of a span that has those cells. The last step has none.
+    type Task = Option<(usize, Slice)>;
     type State = Option<Dense>;
 
     const CLASS: Class = Class::CoarseResidual;
@@ -45,7 +45,16 @@ impl TaskClass<1> for CoarseResiduals {
     }
 
     fn plan(&self, [t]: [usize; 1], step: usize, _: &[&Summary]) -> Plan<Self::Task> {
-        Plan::Run(self.spans(t).nth(step))
+        let Some(span) = self.spans(t).nth(step) else { return Plan::Run(None) };
+        let shape = &self.0.shape;
+        let (own, its) = (shape.coarse_cells(t), shape.cells(shape.levels, span));
+        let cells = own.start.max(its.start)..own.end.min(its.end);
+        let first = shape.place(shape.levels, span, cells.start) * PANEL;
+        let slice = Slice::new(std::iter::once(first..first + cells.len() * PANEL));
+        Plan::RunOn(
+            Some((cells.start - own.start, slice.clone())),
+            sliced(Class::Residual.at([span]), &slice),
+        )
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
@@ -57,11 +66,15 @@ impl TaskClass<1> for CoarseResiduals {
         let own = shape.coarse_cells(t);
         let mut copies = open.take().unwrap_or_else(|| setup.zeros(own.len()));
         for step in steps {
-            let Some(span) = *step.task else { return finish(Summary::Something, node.keep(copies)?) };
-            let cells = shape.cells(shape.levels, span).filter(|cell| own.contains(cell));
-            for (panel, cell) in itertools::iproduct!(0..setup.panels(), cells) {
-                let from = shape.place(shape.levels, span, cell);
-                copies.squares_mut(panel)[cell - own.start] = step.operand(0).squares(panel)[from];
+            let Some((first, slice)) = step.task else {
+                return finish(Summary::Something, node.keep(copies)?);
+            };
+            for panel in 0..setup.panels() {
+                let columns = copies.squares_mut(panel)[*first..].as_flattened_mut();
+                columns
+                    .iter_mut()
+                    .zip(step.operands[0].columns(slice, panel))
+                    .for_each(|(to, from)| *to = *from);
             }
         }
         *open = Some(copies);

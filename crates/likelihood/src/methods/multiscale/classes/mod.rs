@@ -2,10 +2,12 @@
 //!
 //! | class            | a step for each     | reads                         | holds                                      |
 //! |------------------|---------------------|-------------------------------|--------------------------------------------|
+//! | `Branch`         |                     |                               | the basis and the data under a top cell    |
+//! | `Halo`           | branch              | the slice that the node wants | nothing: the node keeps it with the basis  |
 //! | `Patch`          |                     |                               | the columns of `U` for some blocks         |
 //! | `PatchProbes`    |                     | its `Patch`                   | those columns times `[w G]`                |
 //! | `Band`           |                     |                               | the near pairs of cells above a patch      |
-//! | `Bands`          | band of a level     | those that the node wants     | nothing: the node keeps their pairs        |
+//! | `Bands`          | band of a level     | the slice that the node wants | nothing: the node keeps their pairs        |
 //! | `Coarse`         |                     |                               | a tile of the coarse matrix                |
 //! | `Probes`         | patch, coarse block | `PatchProbes`, the Back sweep | `X = U [w G]` on a span                    |
 //! | `Residual`       | term of the product | that term                     | `Sigma X - [v 0]` on a span, in wavelets   |
@@ -19,6 +21,7 @@
 
 mod audit;
 pub(super) mod band;
+pub(super) mod branch;
 mod coarse;
 mod coarse_check;
 mod columns;
@@ -30,6 +33,8 @@ mod retrace;
 mod traces;
 
 use std::sync::Arc;
+
+use itertools::Itertools;
 
 use super::context::Context;
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
@@ -45,10 +50,12 @@ pub(super) fn add_to(
 ) -> Vec<Tile> {
     let (shape, tiling) = (context.shape, context.shape.tiling);
     let (matrix, all_double) = (coarse::Coarse(context.clone()), Rule::new(tiling.tile, 0.0, false));
+    graph.add(branch::Branches(context.clone()));
+    graph.add(branch::Halos(context.clone()));
     graph.add(patch::Patches(context.clone()));
     graph.add(probes::OfPatch(context.clone()));
     graph.add(band::Band(context.clone()));
-    graph.add(band::Bands(context.clone()));
+    graph.add(band::Bands::new(context.clone()));
     graph.add(matrix.clone());
     probing::add_to(graph, tiling, all_double.clone(), &context.setup, matrix.clone());
     graph.add(probes::OnSpan(context.clone()));
@@ -63,23 +70,25 @@ pub(super) fn add_to(
     graph.add(audit::Audits(context.clone()));
     add_remeasuring(graph, context);
 
-    let mut for_gradient = Vec::new();
+    // In the order of their sites, so that most subtotals are taken on one node.
+    let patches = (0..shape.patches()).sorted_by_key(|&patch| shape.start_of_patch(patch)).collect_vec();
     if !context.setup.gradient.is_empty() {
-        graph.expect([(Stage::InverseTrace, 0.3), (Stage::DerivativeForm, 0.4)]);
+        graph.expect([(Stage::Traces, 0.7)]);
         graph.add(traces::PatchTraces(context.clone()));
-        for_gradient.extend((0..shape.patches()).map(|patch| Class::PatchTrace.at([patch])));
-        for_gradient.extend(inverse::add_to(graph, tiling, all_double, context.setup.vectors(), matrix));
-        for_gradient.extend(operator.add_forms(graph));
+        let traces = itertools::iproduct!(&patches, 0..context.matrices());
+        let traces = traces.map(|(&patch, matrix)| Class::PatchTrace.at([matrix, patch]));
+        let inverse = inverse::add_to(graph, tiling, all_double, context.setup.vectors(), matrix);
+        let forms = operator.add_forms(graph);
+        graph.measure_for_gradient(inverse.into_iter().chain(traces).chain(forms));
     }
 
     let each = |class: Class, count: usize| (0..count).map(move |nth| class.at([nth]));
     (probing::measured(&tiling).chain(coarse::all(&tiling).map(|at| Class::Coarse.at(at))))
+        .chain(each(Class::Defect, tiling.tiles()))
         .chain(products)
         .chain(each(Class::Residual, shape.spans.count()))
-        .chain(each(Class::PatchCheck, shape.patches()))
-        .chain(each(Class::Audit, shape.patches()))
-        .chain(each(Class::Defect, tiling.tiles()))
-        .chain(for_gradient)
+        .chain(patches.iter().map(|&patch| Class::PatchCheck.at([patch])))
+        .chain(patches.iter().map(|&patch| Class::Audit.at([patch])))
         .collect()
 }
 

@@ -4,17 +4,40 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use ptg::{Form, Home};
-use tile::{BLANK, Original, PANEL, Precision, QUAD, QUADS_IN_PANEL, Singles, Square, TARGET_PANELS};
+use tile::{BLANK, Original, PANEL, Precision, QUADS_IN_PANEL, Singles, Square, TARGET_PANELS};
 
-use super::band::gathered;
+use super::band::{self, gathered};
 use super::columns::packed;
 use crate::check::Sums;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::regress::{HOPELESS, Regression, Regressor, Workspace};
+use crate::methods::multiscale::shape::Shape;
 
 pub(super) struct Patches(pub Arc<Context>);
+
+/// The patches in order of [rank]. All levels above level 1 wait for what that hands up, so it goes first. The finest
+/// level waits for nothing, and fills the time.
+pub(super) fn in_order(shape: Shape) -> impl Iterator<Item = usize> + Send + use<> {
+    (1..shape.levels).chain([0]).flat_map(move |level| shape.patches_of(level))
+}
+
+/// Of a patch's regressions, and of the tasks that follow them at once.
+pub(super) fn rank(shape: &Shape, patch: usize, least: usize) -> u64 {
+    match shape.level_of(patch).0 {
+        0 => Stage::FinestPatches.rank(0, patch, least),
+        1 => band::rank(0, 0, patch, least),
+        _ => Stage::UpperPatches.rank(0, patch, least),
+    }
+}
+
+/// The share of its node's patches of its level that come before a patch.
+pub(super) fn progress(shape: &Shape, patch: usize) -> f64 {
+    let (level, blocks) = shape.patch(patch);
+    let own = shape.blocks_of_node(level, shape.home_of_patch(patch).node);
+    (blocks.start - own.start) as f64 / own.len() as f64
+}
 
 impl TaskClass<1> for Patches {
     type Task = ();
@@ -23,7 +46,7 @@ impl TaskClass<1> for Patches {
     const CLASS: Class = Class::Patch;
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        (0..self.0.shape.patches()).map(|patch| [patch])
+        in_order(self.0.shape).map(|patch| [patch])
     }
 
     fn home(&self, [patch]: [usize; 1]) -> Home {
@@ -31,11 +54,11 @@ impl TaskClass<1> for Patches {
     }
 
     fn rank(&self, [patch]: [usize; 1]) -> u64 {
-        Stage::Regress.rank(patch, 0, 0)
+        rank(&self.0.shape, patch, 0)
     }
 
     fn progress(&self, [patch]: [usize; 1]) -> f64 {
-        patch as f64 / self.0.shape.patches() as f64
+        progress(&self.0.shape, patch)
     }
 
     fn steps(&self, _: [usize; 1]) -> usize {
@@ -43,7 +66,7 @@ impl TaskClass<1> for Patches {
     }
 
     fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        inputs(gathered(self.0.shape.patch(at[0]).0, self.home(at).node))
+        inputs(gathered(0, self.0.shape.patch(at[0]).0, self.home(at).node))
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
@@ -86,19 +109,16 @@ impl TaskClass<1> for Patches {
             }
             Ok(())
         })?;
-        let cells = quads
-            .iter()
-            .flatten()
-            .map(|quad| quad / QUADS_IN_PANEL as u32)
-            .sorted_unstable()
-            .dedup()
-            .collect();
+        let reached: Arc<[u32]> = quads.iter().flatten().copied().sorted_unstable().dedup().collect();
+        self.0.chosen.add(level, &reached);
+        let cells = reached.iter().map(|quad| quad / QUADS_IN_PANEL as u32).dedup().collect();
         let tile = Original::from_singles(Singles::carrying(&squares), Precision::F32);
         node.memory.take(tile.bytes() as u64)?;
         finish(
             Summary::Patch(Arc::new(Patch {
                 quads,
                 is_single,
+                reached,
                 cells,
                 sums,
                 checksum: tile.whole().checksum(),
@@ -111,18 +131,18 @@ impl TaskClass<1> for Patches {
 impl Patches {
     /// A block's part of `[w G]`.
     fn whiten_and_draw(&self, level: usize, block: usize, regression: &Regression) -> Vec<Square> {
-        let (setup, data) = (&self.0.setup, self.0.data());
+        let setup = &self.0.setup;
         let mut probes = vec![BLANK; setup.panels() * TARGET_PANELS];
         let mut draw = setup.draw(((level as u64 + 1) << 32) + block as u64);
         for (t, weights) in regression.weights.chunks(regression.weights.len() / TARGET_PANELS).enumerate() {
             for vector in 0..setup.vectors() {
-                let entries = match data.get(vector) {
-                    None => std::array::from_fn(|_| draw()),
-                    Some(levels) => {
+                let entries = match vector < setup.data_vectors() {
+                    false => std::array::from_fn(|_| draw()),
+                    true => {
                         let values = regression
                             .quads
                             .iter()
-                            .flat_map(|&quad| &levels[level][quad as usize * QUAD..][..QUAD]);
+                            .flat_map(|&quad| self.0.data_in_quad(vector, level, quad as usize));
                         values.zip(weights.as_flattened()).fold([0.0; PANEL], |sums, (value, weights)| {
                             std::array::from_fn(|lane| sums[lane] + value * weights[lane])
                         })

@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ptg::{Form, Home};
-use tile::{Cast, Dense, Precision, QUAD, TARGET_PANELS};
+use ptg::{Form, Home, Slice};
+use tile::{Cast, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
 
 use super::columns::{Block, announced, blocks, within};
 use crate::check::Moments;
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs, whole};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs, sliced};
 use crate::graph::{Class, Failure, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 
@@ -16,10 +16,11 @@ use crate::methods::multiscale::context::Context;
 pub(super) struct PatchChecks(pub Arc<Context>);
 
 pub(super) enum Task {
-    /// Copy those of the patch's cells that are in a span out of its residuals.
+    /// Copy a slice of a span's residuals. It has some of the `quads` that the patch reaches, from the `first` on.
     Copy {
-        span: usize,
-        cells: Arc<[u32]>,
+        quads: usize,
+        first: usize,
+        slice: Slice,
     },
     Measure(Arc<Patch>),
 }
@@ -55,11 +56,19 @@ impl TaskClass<1> for PatchChecks {
         let [_, Summary::Patch(regressed)] = inputs else {
             return Plan::Run(Task::Measure(announced(inputs[0])));
         };
-        let span = self.spans(patch).start + step;
-        if within(&regressed.cells, self.0.shape.cells(self.0.shape.level_of(patch).0, span)).is_empty() {
+        let (shape, span) = (&self.0.shape, self.spans(patch).start + step);
+        let level = shape.level_of(patch).0;
+        let (cells, first) = (shape.cells(level, span), shape.places(level, span).start * PANEL);
+        let own = within(&regressed.reached, cells.start * QUADS_IN_PANEL..cells.end * QUADS_IN_PANEL);
+        if own.is_empty() {
             return Plan::Skip;
         }
-        Plan::RunOn(Task::Copy { span, cells: regressed.cells.clone() }, whole([Class::Residual.at([span])]))
+        let starts = regressed.reached[own.clone()]
+            .iter()
+            .map(|&quad| first + quad as usize * QUAD - cells.start * PANEL);
+        let slice = Slice::new(starts.map(|start| start..start + QUAD));
+        let reads = sliced(Class::Residual.at([span]), &slice);
+        Plan::RunOn(Task::Copy { quads: regressed.reached.len(), first: own.start, slice }, reads)
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
@@ -71,13 +80,14 @@ impl TaskClass<1> for PatchChecks {
         let level = shape.patch(patch).0;
         for step in steps {
             match step.task {
-                Task::Copy { span, cells } => {
-                    let copies = open.get_or_insert_with(|| setup.zeros(cells.len()));
-                    for (panel, to) in
-                        itertools::iproduct!(0..setup.panels(), within(cells, shape.cells(level, *span)))
-                    {
-                        let from = shape.place(level, *span, cells[to] as usize);
-                        copies.squares_mut(panel)[to] = step.operand(0).squares(panel)[from];
+                Task::Copy { quads, first, slice } => {
+                    let copies = open.get_or_insert_with(|| setup.zeros(quads.div_ceil(QUADS_IN_PANEL)));
+                    for panel in 0..setup.panels() {
+                        let columns = &mut copies.squares_mut(panel).as_flattened_mut()[first * QUAD..];
+                        columns
+                            .iter_mut()
+                            .zip(step.operands[0].columns(slice, panel))
+                            .for_each(|(to, from)| *to = *from);
                     }
                 }
                 Task::Measure(patch) => {
@@ -110,9 +120,10 @@ impl PatchChecks {
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
         let (mut sums, cells) = (patch.sums.clone(), patch.quads.len() * TARGET_PANELS);
         let (mut g, mut z, mut gathered) = (setup.zeros(cells), setup.zeros(cells), Vec::new());
-        for (nth, Block { places, weights, probes }) in blocks(patch, tile, setup.panels())?.enumerate() {
+        for (nth, Block { weights, probes, .. }) in blocks(patch, tile, setup.panels())?.enumerate() {
             sums.checksum = sums.checksum.wrapping_add(tile::checksum(&weights));
             sums.sensitivity.add_regressions(&basis.levels[..=level], &patch.quads[nth], &weights);
+            let places = patch.places_among_reached(nth);
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let quads = residuals.squares(panel).as_flattened().as_chunks::<QUAD>().0;
                 gathered.clear();

@@ -4,12 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use ptg::{Form, Home};
-use tile::{BLANK, Cast, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
+use ptg::{Form, Home, Slice};
+use tile::{BLANK, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
 
 use super::columns::{Block, announced, blocks, within};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
-use crate::graph::{Class, Patch, Seal, Stage, Summary};
+use super::patch;
+use crate::graph::class::{
+    Inputs, Node, Plan, Ran, Step, TaskClass, columns_in, doubles, finish, inputs, sliced,
+};
+use crate::graph::{Class, Held, Patch, Seal, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::wavelets;
 use crate::operator::add;
@@ -23,7 +26,7 @@ impl TaskClass<1> for OfPatch {
     const CLASS: Class = Class::PatchProbes;
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        (0..self.0.shape.patches()).map(|patch| [patch])
+        patch::in_order(self.0.shape).map(|patch| [patch])
     }
 
     fn home(&self, [patch]: [usize; 1]) -> Home {
@@ -31,7 +34,7 @@ impl TaskClass<1> for OfPatch {
     }
 
     fn rank(&self, [patch]: [usize; 1]) -> u64 {
-        Stage::Regress.rank(patch, 1, 0)
+        patch::rank(&self.0.shape, patch, 1)
     }
 
     fn last_reader(&self, _: [usize; 1]) -> u64 {
@@ -39,7 +42,7 @@ impl TaskClass<1> for OfPatch {
     }
 
     fn progress(&self, [patch]: [usize; 1]) -> f64 {
-        (patch + 1) as f64 / self.0.shape.patches() as f64
+        patch::progress(&self.0.shape, patch)
     }
 
     fn steps(&self, _: [usize; 1]) -> usize {
@@ -54,18 +57,18 @@ impl TaskClass<1> for OfPatch {
         Plan::Run(announced(inputs[0]))
     }
 
-    fn bytes(&self, _: [usize; 1], _: Form<Precision>, summary: &Summary) -> u64 {
-        doubles(self.0.setup.vectors(), summary.parts().len().div_ceil(QUADS_IN_PANEL) * PANEL)
+    fn bytes(&self, _: [usize; 1], form: Form<Precision>, summary: &Summary) -> u64 {
+        doubles(self.0.setup.vectors(), columns_in(&form, summary.parts().len() * QUAD))
     }
 
     fn run(&self, node: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
         let (setup, patch) = (&self.0.setup, steps[0].task);
         // Of most cells only the smooth quad is reached.
-        let reached: Arc<[u32]> = patch.quads.iter().flatten().copied().sorted_unstable().dedup().collect();
+        let reached = patch.reached.clone();
         let mut product = setup.zeros(reached.len().div_ceil(QUADS_IN_PANEL));
         let blocks = blocks(patch, steps[0].operand(0), setup.panels())?;
-        for (Block { weights, probes, .. }, quads) in blocks.zip(&patch.quads) {
-            let places = quads.iter().map(|quad| reached.partition_point(|other| other < quad)).collect_vec();
+        for (nth, Block { weights, probes, .. }) in blocks.enumerate() {
+            let places = patch.places_among_reached(nth);
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let sums = product.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
                 for (j, four) in places.chunks(QUADS_IN_PANEL).enumerate() {
@@ -86,8 +89,8 @@ impl TaskClass<1> for OfPatch {
 pub(super) struct OnSpan(pub Arc<Context>);
 
 pub(super) enum Task {
-    /// Add those of these quads that are in the span.
-    Add { level: usize, quads: Arc<[u32]> },
+    /// Add some quads of a level, which are this slice of the input.
+    Add { level: usize, quads: Vec<u32>, slice: Slice },
     /// Go from the wavelet basis to the first level.
     Synthesize,
 }
@@ -108,7 +111,10 @@ impl TaskClass<1> for OnSpan {
     }
 
     fn rank(&self, [span]: [usize; 1]) -> u64 {
-        Stage::Probes.rank(self.0.shape.levels - self.0.shape.levels_of(span).end, span, 0)
+        match self.0.shape.levels_of(span) {
+            levels if levels.start == 0 => Stage::Probes.rank(0, span, 0),
+            levels => Stage::UpperProbes.rank(self.0.shape.levels - levels.end, span, 0),
+        }
     }
 
     fn last_reader(&self, _: [usize; 1]) -> u64 {
@@ -143,16 +149,21 @@ impl TaskClass<1> for OnSpan {
                 (level, quads_of(cells).map(|quad| quad as u32).collect())
             }
         };
-        if within(&quads, quads_of(shape.cells(level, span))).is_empty() {
-            Plan::Skip
-        } else {
-            Plan::Run(Task::Add { level, quads })
+        let own = within(&quads, quads_of(shape.cells(level, span)));
+        if own.is_empty() {
+            return Plan::Skip;
         }
+        let slice = Slice::new(std::iter::once(own.start * QUAD..own.end * QUAD));
+        let reads = sliced(self.inputs([span], step)[0], &slice);
+        Plan::RunOn(Task::Add { level, quads: quads[own].to_vec(), slice }, reads)
     }
 
-    fn bytes(&self, [span]: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, [span]: [usize; 1], form: Form<Precision>, _: &Summary) -> u64 {
         let Context { setup, shape, .. } = &*self.0;
-        doubles(setup.vectors(), shape.cells(shape.levels_of(span).start, span).len() * PANEL)
+        doubles(
+            setup.vectors(),
+            columns_in(&form, shape.cells(shape.levels_of(span).start, span).len() * PANEL),
+        )
     }
 
     fn run(&self, node: &Node, [span]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
@@ -160,9 +171,13 @@ impl TaskClass<1> for OnSpan {
         let sums = open.get_or_insert_with(|| setup.zeros(shape.squares_of(span)));
         for step in steps {
             match step.task {
-                Task::Add { level, quads } => self.add(span, *level, quads, step.operand(0), sums),
+                Task::Add { level, quads, slice } => {
+                    self.add(span, *level, quads, (&step.operands[0], slice), sums)
+                }
                 Task::Synthesize => {
-                    self.0.make_room();
+                    if shape.levels_of(span).start == 0 {
+                        self.0.make_room();
+                    }
                     return Seal::finish(node.keep(self.synthesize(span, sums))?);
                 }
             }
@@ -187,17 +202,21 @@ impl OnSpan {
         }
     }
 
-    fn add(&self, span: usize, level: usize, quads: &[u32], vectors: &Cast, sums: &mut Dense) {
+    fn add(
+        &self,
+        span: usize,
+        level: usize,
+        quads: &[u32],
+        (tile, slice): (&Held, &Slice),
+        sums: &mut Dense,
+    ) {
         let Context { setup, shape, .. } = &*self.0;
         let (own, first) = (quads_of(shape.cells(level, span)), quads_of(shape.places(level, span)).start);
         for panel in 0..setup.panels() {
-            let sums = sums.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
-            let given = vectors.squares(panel).as_flattened().as_chunks::<QUAD>().0;
-            for from in within(quads, own.clone()) {
-                add(
-                    sums[first + quads[from] as usize - own.start].as_flattened_mut(),
-                    given[from].as_flattened(),
-                );
+            let (sums, mut given) = (sums.squares_mut(panel).as_flattened_mut(), tile.columns(slice, panel));
+            for &quad in quads {
+                let sums = &mut sums[(first + quad as usize - own.start) * QUAD..][..QUAD];
+                sums.iter_mut().zip(&mut given).for_each(|(sum, given)| add(sum, given));
             }
         }
     }
@@ -211,7 +230,8 @@ impl OnSpan {
             let of_level = |level| sums.squares(panel)[shape.places(level, span)].to_vec();
             let all = (levels.start..=levels.end).map(of_level).collect();
             x.squares_mut(panel).copy_from_slice(&wavelets::synthesize(
-                &basis.levels[levels.clone()],
+                basis,
+                levels.clone(),
                 cells.start,
                 all,
             ));

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use ptg::{Form, Home};
+use ptg::{Form, Home, Slice};
 use tile::{Dense, Original, PANEL, Precision};
 
 use crate::check::Sums;
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, finish, inputs};
+use crate::graph::class::{
+    Inputs, Node, Plan, Ran, Step, TaskClass, columns_in, doubles, finish, inputs, sliced,
+};
 use crate::graph::{Class, Seal, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::wavelets;
@@ -21,8 +23,8 @@ pub(super) struct Residuals {
 
 pub(super) enum Task {
     Add,
-    /// Copy the smooth variables out of this span of the tier below.
-    Copy(usize),
+    /// Copy the smooth variables, which are this slice, out of a span of the tier below.
+    Copy(usize, Slice),
     Analyse(Seal),
 }
 
@@ -57,12 +59,18 @@ impl TaskClass<1> for Residuals {
         match inputs {
             [Summary::Nothing] => Plan::Skip,
             _ if step == self.terms[span].len() => Plan::Run(Task::Analyse(Seal::of_last(inputs))),
-            _ => Plan::Run(self.context.shape.spans_under(span).nth(step).map_or(Task::Add, Task::Copy)),
+            _ => {
+                let shape = &self.context.shape;
+                let Some(below) = shape.spans_under(span).nth(step) else { return Plan::Run(Task::Add) };
+                let smooth = shape.places(shape.levels_of(span).start, below);
+                let slice = Slice::new(std::iter::once(smooth.start * PANEL..smooth.end * PANEL));
+                Plan::RunOn(Task::Copy(below, slice.clone()), sliced(self.terms[span][step], &slice))
+            }
         }
     }
 
-    fn bytes(&self, [span]: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
-        doubles(self.context.setup.vectors(), self.context.shape.squares_of(span) * PANEL)
+    fn bytes(&self, [span]: [usize; 1], form: Form<Precision>, _: &Summary) -> u64 {
+        doubles(self.context.setup.vectors(), columns_in(&form, self.context.shape.squares_of(span) * PANEL))
     }
 
     fn run(&self, node: &Node, [span]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
@@ -72,14 +80,14 @@ impl TaskClass<1> for Residuals {
         for step in steps {
             match step.task {
                 Task::Add => product.add(step.operand(0)),
-                &Task::Copy(below) => {
-                    let (from, to) = (
-                        shape.places(level, below),
-                        shape.place(level, span, shape.cells(level, below).start),
-                    );
+                Task::Copy(below, slice) => {
+                    let first = shape.place(level, span, shape.cells(level, *below).start);
                     for panel in 0..setup.panels() {
-                        let smooth = &step.operand(0).squares(panel)[from.clone()];
-                        product.squares_mut(panel)[to..][..smooth.len()].copy_from_slice(smooth);
+                        let columns = product.squares_mut(panel)[first..].as_flattened_mut();
+                        columns
+                            .iter_mut()
+                            .zip(step.operands[0].columns(slice, panel))
+                            .for_each(|(to, from)| *to = *from);
                     }
                 }
                 Task::Analyse(_) if level > 0 => {
@@ -119,7 +127,7 @@ impl Residuals {
         let (levels, mut residual) = (shape.levels_of(span), setup.zeros(shape.squares_of(span)));
         let first = shape.cells(levels.start, span).start;
         for panel in 0..setup.panels() {
-            let all = wavelets::analyse(&basis.levels[levels.clone()], first, product.squares(panel));
+            let all = wavelets::analyse(basis, levels.clone(), first, product.squares(panel));
             for (level, cells) in (levels.start..).zip(&all) {
                 residual.squares_mut(panel)[shape.places(level, span)].copy_from_slice(cells);
             }

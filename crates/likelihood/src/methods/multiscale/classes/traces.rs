@@ -9,85 +9,97 @@ use std::sync::Arc;
 use ptg::{Form, Home};
 use tile::{BLANK, Cast, Dense, Original, PANEL, Precision, TARGET_PANELS, dot};
 
+use super::band::{self, LAST_TURN};
 use super::coarse::Coarse;
 use super::columns::{Block, announced, blocks};
+use super::patch;
 use crate::check::{DerivativeSums, Sums, Term};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs, whole};
 use crate::graph::{Class, Held, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::regress::{Tracer, Workspace};
 use crate::tiled::inverse::Differentiable;
 
+/// Its indices are the matrix and the patch. The covariance matrix itself goes with the identity.
 pub(super) struct PatchTraces(pub Arc<Context>);
 
-impl TaskClass<1> for PatchTraces {
+impl TaskClass<2> for PatchTraces {
     type Task = Arc<Patch>;
     type State = ();
 
     const CLASS: Class = Class::PatchTrace;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        (0..self.0.shape.patches()).map(|patch| [patch])
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        let shape = self.0.shape;
+        (0..self.0.matrices())
+            .flat_map(move |matrix| patch::in_order(shape).map(move |patch| [matrix, patch]))
     }
 
-    fn home(&self, [patch]: [usize; 1]) -> Home {
+    fn home(&self, [_, patch]: [usize; 2]) -> Home {
         self.0.shape.home_of_patch(patch)
     }
 
-    /// It follows its patch, as the bands above wait for both.
-    fn rank(&self, [patch]: [usize; 1]) -> u64 {
-        Stage::Regress.rank(patch, 6, 0)
+    /// The derivatives come in turn, after the check's own tasks. So they fill the time that those spend waiting, and
+    /// a node seldom has the pairs of two at once.
+    fn rank(&self, [matrix, patch]: [usize; 2]) -> u64 {
+        match (matrix, self.0.shape.level_of(patch).0) {
+            (0, level) => Stage::Traces.rank(usize::from(level == 0), patch, 0),
+            (_, 1) => band::rank(matrix, 0, patch, 0),
+            (_, level) => band::rank(matrix, LAST_TURN - usize::from(level > 0), patch, 0),
+        }
     }
 
-    fn progress(&self, [patch]: [usize; 1]) -> f64 {
-        patch as f64 / self.0.shape.patches() as f64
+    fn progress(&self, [matrix, patch]: [usize; 2]) -> f64 {
+        let is_finest = self.0.shape.level_of(patch).0 == 0;
+        let of_matrix = (f64::from(is_finest) + patch::progress(&self.0.shape, patch)) / 2.0;
+        matrix.checked_sub(1).map_or(0.0, |done| (done as f64 + of_matrix) / self.0.derivatives.len() as f64)
     }
 
-    fn steps(&self, _: [usize; 1]) -> usize {
+    fn steps(&self, _: [usize; 2]) -> usize {
         1
     }
 
-    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        inputs([Class::Patch.at(at)])
+    fn inputs(&self, at @ [matrix, patch]: [usize; 2], _: usize) -> Inputs {
+        let pairs = band::gathered(matrix, self.0.shape.level_of(patch).0, self.home(at).node);
+        inputs([Class::Patch.at([patch])].into_iter().chain(pairs))
     }
 
-    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Arc<Patch>> {
-        Plan::Run(announced(inputs[0]))
+    fn plan(&self, [_, patch]: [usize; 2], _: usize, inputs: &[&Summary]) -> Plan<Arc<Patch>> {
+        Plan::RunOn(announced(inputs[0]), whole([Class::Patch.at([patch])]))
     }
 
-    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, node: &Node, [nth]: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
+    fn run(&self, node: &Node, [matrix, nth]: [usize; 2], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
         let (context, patch) = (&*self.0, steps[0].task);
         context.is_worth_going_on()?;
         let (level, mut sums) = (context.shape.patch(nth).0, DerivativeSums::default());
-        let unpacked: Vec<_> = blocks(patch, steps[0].operand(0), context.setup.panels())?.collect();
-        let blocks = || patch.quads.iter().zip(&unpacked);
-        // The patch's share of the log-determinant has its trace against the covariance matrix in it.
-        sums.add_trace(Term::Covariance, patch.sums.by_weights);
+        let blocks = patch.quads.iter().zip(blocks(patch, steps[0].operand(0), context.setup.panels())?);
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
-            for (quads, Block { weights, .. }) in blocks() {
+            if let Some((term, matrix)) = matrix.checked_sub(1).map(|nth| &context.derivatives[nth]) {
+                let mut tracer = Tracer::new(matrix, level, workspace);
+                return sums.add_trace(
+                    *term,
+                    blocks.map(|(quads, block)| tracer.trace(quads, &block.weights)).sum(),
+                );
+            }
+            // The patch's share of the log-determinant has its trace against the covariance matrix in it.
+            sums.add_trace(Term::Covariance, patch.sums.by_weights);
+            for (quads, Block { weights, .. }) in blocks {
                 let panels = weights.chunks(weights.len() / TARGET_PANELS).enumerate();
                 let pivots = panels.flat_map(|(t, panel)| (0..PANEL).map(move |d| panel[t][d][d]));
                 let squares =
                     weights.iter().map(|square| dot(square.as_flattened(), square.as_flattened())).sum();
                 let has_padding = |&quad: &u32| context.shape.has_padding(level + 1, quad as usize / PANEL);
                 let on_sites = match quads.iter().any(has_padding) {
-                    true => Tracer::new(context.identity(), level, workspace).trace(quads, weights),
+                    true => Tracer::new(context.identity(), level, workspace).trace(quads, &weights),
                     false => squares,
                 };
                 let from_pivots: f64 = pivots.map(|pivot| 2.0 * pivot.ln() + 1.0).sum();
                 sums.add_trace(Term::Covariance, from_pivots - (squares - on_sites));
                 sums.add_trace(Term::Identity, on_sites);
-            }
-            for (term, matrix) in &context.derivatives {
-                let mut tracer = Tracer::new(matrix, level, workspace);
-                sums.add_trace(
-                    *term,
-                    blocks().map(|(quads, block)| tracer.trace(quads, &block.weights)).sum(),
-                );
             }
         });
         announce(Summary::of_sums(Sums { derivatives: sums, ..Sums::default() }))
@@ -99,7 +111,8 @@ impl Differentiable for Coarse {
     fn measure_drawn(&self, _: usize, _: &Cast, _: &Cast, _: &mut DerivativeSums) {}
 
     fn inverse_inputs(&self, at: [usize; 2]) -> Inputs {
-        inputs([Class::Coarse.at(at)])
+        let pairs = band::gathered(self.0.matrices() - 1, self.0.shape.levels, self.home(at).node);
+        inputs([Class::Coarse.at(at)].into_iter().chain(pairs))
     }
 
     fn measure_inverse(

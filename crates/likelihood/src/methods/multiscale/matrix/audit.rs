@@ -86,11 +86,6 @@ impl Witnessed {
         self.pairs[level - 1].add(cells, (witness, false), |old, new| old.1 |= old.0 == new.0);
     }
 
-    pub fn forget_first_level(&self) {
-        self.pairs[0].clear();
-        self.entries.clear();
-    }
-
     /// Takes note of a second generation.
     pub fn confirm(&self, level: usize, cells: [usize; 2], witness: Witness) {
         self.pairs[level - 1].add(cells, (witness, true), |old, new| *old = new);
@@ -289,8 +284,9 @@ impl Matrix {
         let used = std::mem::take(&mut *self.witnessed.used.lock().unwrap_or_else(PoisonError::into_inner));
         for (level, block) in used {
             self.witnessed.is_used[level][block].store(false, SeqCst);
-            let is_sound = self.levels().get(level).is_none_or(|level| is_orthogonal(level.basis(block)))
-                && self.far.as_ref().is_none_or(|far| level == 0 || far.moments.are_intact(level, block));
+            let is_sound = (level == self.levels().len()
+                || self.basis.rotations.get(level, block).is_none_or(|block| is_orthogonal(block.basis())))
+                && (level == 0 || self.far.is_none() || self.basis.moments().are_intact(level, block));
             self.witnessed.is_damaged.fetch_or(!is_sound, SeqCst);
         }
         if self.witnessed.is_damaged.load(SeqCst) { Err(Failure::Damaged) } else { Ok(()) }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use geometry::SIBLINGS;
+use tile::{Fingerprint, QUAD};
 
 use super::audit::Witness;
 use super::{Extent, Matrix, Pair, Purpose};
@@ -14,36 +15,47 @@ use super::{Extent, Matrix, Pair, Purpose};
 /// A row has at most this many pairs, which only a solid cloud reaches. The others are made where they are wanted.
 const LONGEST_ROW: usize = 192;
 
-/// A near pair as it travels.
+/// All of a near pair that a distant reader wants. It travels apart from the rest.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-pub(crate) struct Near {
-    pair: Pair,
+pub(crate) struct Smooth {
+    quad: [[f64; QUAD]; QUAD],
+    balance: Fingerprint,
     witness: Witness,
-    cells: [u64; 2],
-    /// Its place among [all the matrices](super::super::context::Context::matrices).
-    pub matrix: u64,
-    padding: [u64; 2],
+    pub cells: [u32; 2],
 }
 
 impl Matrix {
-    /// Makes and keeps the near pairs in these rows, and shows each to `each`.
-    pub(crate) fn make_band(&self, level: usize, rows: Range<usize>, mut each: impl FnMut(&Near)) {
-        let mut near = Near::zeroed();
+    /// Makes and keeps the near pairs in these rows, and shows each to `each`. Only the pairs of a matrix that
+    /// `is_audited` come with a second generation's witness.
+    pub(crate) fn make_band(
+        &self,
+        level: usize,
+        rows: Range<usize>,
+        is_audited: bool,
+        mut each: impl FnMut(&Smooth, &Pair),
+    ) {
+        let mut pair = Pair::default();
         for (a, columns) in rows.clone().zip(self.near_columns(level, rows)) {
             for &b in columns.iter().rev().take(LONGEST_ROW) {
-                self.pair(level, [a, b], Extent::All, &mut near.pair);
-                (near.witness, near.cells) = (self.witness(level, [a, b]), [a as u64, b as u64]);
-                each(&near);
+                self.pair(level, [a, b], Extent::All, &mut pair);
+                let witness = if is_audited { self.witness(level, [a, b]) } else { Witness::default() };
+                let cells = [a as u32, b as u32];
+                each(&Smooth { quad: pair.quads[0], balance: pair.balances[0], witness, cells }, &pair);
             }
         }
     }
 
-    /// Keeps a pair that another node has made.
-    pub(crate) fn adopt(&self, level: usize, Near { pair, witness, cells, .. }: &Near) {
-        let cells = cells.map(|cell| cell as usize);
-        self.store.keep(level, cells, pair, true);
-        self.witnessed.confirm(level, cells, *witness);
+    /// Keeps a pair that another node has made, or its smooth quad alone.
+    pub(crate) fn adopt(&self, level: usize, smooth: &Smooth, whole: Option<&Pair>, is_audited: bool) {
+        let cells = smooth.cells.map(|cell| cell as usize);
+        match whole {
+            Some(pair) => self.store.keep(level, cells, pair, true),
+            None => self.store.keep_smooth(level, cells, (smooth.quad, smooth.balance)),
+        }
+        if is_audited {
+            self.witnessed.confirm(level, cells, smooth.witness);
+        }
     }
 
     /// For each row, the cells up to it that are near, among the children of those that are near its parent. Without

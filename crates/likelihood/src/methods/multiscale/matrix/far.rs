@@ -10,7 +10,7 @@ use geometry::{Hierarchy, SIBLINGS};
 use tile::{PANEL, QUAD, Quad};
 
 use super::Purpose;
-use super::moments::{Moments, most_order, order_within};
+use super::moments::order_within;
 use crate::faults::{self, Place};
 use crate::methods::multiscale::basis::{Basis, detail_variance};
 use crate::operator::Entries;
@@ -44,7 +44,7 @@ const MOST_AT_FIRST_LEVEL: usize = 4_200;
 
 pub(super) struct Far {
     expander: Expander,
-    pub moments: Arc<Moments>,
+    basis: Arc<Basis>,
     /// The error that is allowed, for each site.
     allowed: f64,
     /// From level 1.
@@ -64,17 +64,17 @@ struct Cells {
 
 impl Far {
     /// Nothing if the covariance has no proved bound among these sites.
-    pub fn new(basis: &Basis, Entries { order, covariance }: &Entries, allowed: f64) -> Option<Self> {
+    pub fn new(basis: &Arc<Basis>, Entries { order, covariance }: &Entries, allowed: f64) -> Option<Self> {
         if order.sites.has_fourth() {
             return None;
         }
         let noise = covariance.usual_noise(&order.sites);
         let expander = Expander::new(covariance.clone(), covariance.entry_error(&order.sites))?;
-        let moments = basis.moments.get_or_init(|| Arc::new(Moments::new(order, &basis.levels))).clone();
+        let moments = basis.moments();
         let (allowed, top) = (allowed / order.rows.len() as f64, basis.levels.len());
         let cells = |level: usize| 0..order.sites.len() / Hierarchy::sites_in_cell(level);
         let variance = |level: usize, cell: usize| {
-            let side = 2.0 * moments.of(level, cell).cuboid.half.into_iter().fold(0.0, f64::max);
+            let side = 2.0 * moments.cuboid(level, cell).half.into_iter().fold(0.0, f64::max);
             let each = (Hierarchy::sites_in_cell(level) / PANEL) as f64;
             noise + each * detail_variance(covariance, side / QUAD as f64).abs()
         };
@@ -85,8 +85,8 @@ impl Far {
             (0..(order.rows.len() / each).max(1)).map(|cell| PANEL as f64 / variance(top, cell).powi(2));
         let inverse_norm = (of_sites.sum::<f64>() + padding).sqrt();
         let level = |level: usize| {
-            let most = most_order(&moments.expansion, level);
-            let own = if level == 1 { order_within(&moments.expansion, MOST_AT_FIRST_LEVEL) } else { most };
+            let most = moments.most_order(level);
+            let own = if level == 1 { order_within(moments.expansion(), MOST_AT_FIRST_LEVEL) } else { most };
             let allowance = |cell| {
                 let is_mixed = basis.levels.get(level).is_some_and(|level| level.is_mixed(cell));
                 (if level == 1 { FIRST_LEVEL } else { 1.0 }) * if is_mixed { MIXED } else { 1.0 }
@@ -99,7 +99,7 @@ impl Far {
             }
         };
         let levels = (1..=top).map(level).collect();
-        Some(Self { expander, moments, allowed, levels })
+        Some(Self { expander, basis: basis.clone(), allowed, levels })
     }
 
     /// Nothing if the cells are too near.
@@ -108,7 +108,8 @@ impl Far {
             return None;
         }
         let Cells { deviations, allowances, coarse, most_orders } = &self.levels[level - 1];
-        let cuboids = [a, b].map(|cell| &self.moments.of(level, cell).cuboid);
+        let moments = self.basis.moments();
+        let cuboids = [a, b].map(|cell| moments.cuboid(level, cell));
         let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
         let of_details = |share: f64| (share * self.allowed).min(most) * deviations[a] * deviations[b];
         let tolerance = match purpose {
@@ -118,7 +119,7 @@ impl Far {
             }
             _ => of_details(HANDED_UP).min(*coarse),
         };
-        self.expander.plan(&self.moments.expansion, cuboids, tolerance, most_orders[purpose as usize])
+        self.expander.plan(moments.expansion(), cuboids, tolerance, most_orders[purpose as usize])
     }
 
     /// About how many cells lie as near to one as the other does: 8 for cells that are three sides apart. Two
@@ -126,7 +127,7 @@ impl Far {
     fn remoteness(&self, level: usize, cells: [usize; 2]) -> f64 {
         let by_ancestors = |above: usize| {
             let size = SIBLINGS.pow((above - level) as u32);
-            let [a, b] = cells.map(|cell| &self.moments.of(above, cell >> size.ilog2()).cuboid);
+            let [a, b] = cells.map(|cell| self.basis.moments().cuboid(above, cell >> size.ilog2()));
             size as f64 * a.squared_separation(b).max(1.0)
         };
         (level..=self.levels.len()).map(by_ancestors).fold(f64::INFINITY, f64::min)
@@ -135,8 +136,8 @@ impl Far {
     /// Writes all sixteen quads, or the smooth one. Returns a bound on the Frobenius norm of their error, and their
     /// cost in products.
     pub fn expand(&self, level: usize, cells: [usize; 2], plan: &Plan, quads: &mut [Quad]) -> (f64, usize) {
-        let multipoles = cells.map(|cell| self.moments.of(level, cell));
-        let (error, cost) = self.expander.expand(&self.moments.expansion, plan, multipoles, quads);
+        let multipoles = cells.map(|cell| &self.basis.moments_of(level, cell).multipole);
+        let (error, cost) = self.expander.expand(self.basis.moments().expansion(), plan, multipoles, quads);
         faults::expose(Place::Expanded, quads.as_flattened_mut().as_flattened_mut());
         (error * Hierarchy::sites_in_cell(level) as f64, cost)
     }

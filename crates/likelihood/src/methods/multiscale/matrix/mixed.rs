@@ -68,7 +68,7 @@ impl Matrix {
 
     /// Whether the quads between two blocks must be made [together](Self::between_blocks).
     pub(crate) fn is_mixed(&self, level: usize, blocks: [usize; 2]) -> bool {
-        blocks.iter().any(|&block| self.levels()[level].mixings[block].is_some())
+        blocks.iter().any(|&block| self.levels()[level].is_mixed(block * SIBLINGS))
     }
 
     /// Writes the quads between two blocks. Returns the fingerprint of their sources, and that of each.
@@ -94,7 +94,7 @@ impl Matrix {
             balance -= tile::fingerprint(squares[r][c].as_flattened());
             squares[c][r] = transposed(&squares[r][c]);
         }
-        let bases = blocks.map(|block| match self.levels()[level].basis(block) {
+        let bases = blocks.map(|block| match self.basis.rotations(level, block).basis() {
             basis if level == 0 => basis,
             basis => BlockBasis { rotations: &UNROTATED.0, ..basis },
         });

@@ -17,6 +17,7 @@ mod store;
 mod table;
 
 use std::num::Wrapping;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -28,7 +29,7 @@ use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
 use self::audit::{Witness, Witnessed};
 use self::far::{DEAR, Far};
 pub(crate) use self::mixed::transposed;
-pub(crate) use self::moments::Moments;
+pub(crate) use self::moments::{Cuboids, Moments, OfCell};
 use self::store::Store;
 use super::basis::Basis;
 use super::shape::Shape;
@@ -52,7 +53,7 @@ static UNROTATED: Aligned<[Square; SIBLINGS]> = {
 };
 
 /// How many quads of a pair are wanted.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Extent {
     /// The first, between the smooth variables.
     Smooth = 1,
@@ -128,15 +129,20 @@ impl Matrix {
         Self { far: None, ..self }
     }
 
-    /// About what is kept of it over a whole gang, and on each node besides.
-    pub(crate) fn bytes(shape: &Shape) -> [f64; 2] {
-        Store::bytes(shape)
+    /// About what is kept of some of its levels over a whole gang, and on each node besides.
+    pub(crate) fn bytes(shape: &Shape, levels: RangeInclusive<usize>) -> [f64; 2] {
+        Store::bytes(shape, levels)
     }
 
-    /// Frees most of what is kept. A pair that is wanted after all is made again.
-    pub(crate) fn forget_first_level(&self) {
-        self.store.forget_first_level();
-        self.witnessed.forget_first_level();
+    /// Frees the pairs that are kept of one level. A pair that is wanted after all is made again.
+    pub(crate) fn forget(&self, level: usize) {
+        self.store.forget(level);
+        self.unrotated.forget(level);
+    }
+
+    /// Whether far pairs are expanded from their moments.
+    pub(crate) fn has_expansions(&self) -> bool {
+        self.far.is_some()
     }
 
     pub fn levels(&self) -> &[Level] {
@@ -252,7 +258,10 @@ impl Matrix {
 
     /// That of a cell. The coarse variables have none.
     fn rotation(&self, level: usize, cell: usize) -> &Square {
-        self.levels().get(level).map_or(&UNROTATED.0[0], |level| &level.rotations[cell])
+        match level < self.levels().len() {
+            true => &self.basis.rotations(level, cell / SIBLINGS).cells[cell % SIBLINGS],
+            false => &UNROTATED.0[0],
+        }
     }
 
     /// Rotates the square between two cells, which is given with its balance.

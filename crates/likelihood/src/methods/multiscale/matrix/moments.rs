@@ -1,55 +1,97 @@
-//! The moments of the rotated variables of every cell above the finest level. They are kept with the basis.
+//! The moments of the rotated variables of the cells above the finest level. They are kept with the basis.
 
-use farfield::{Expansion, Multipole};
-use geometry::{Hierarchy, Level, SIBLINGS};
+use std::sync::Arc;
+
+use farfield::{Cuboid, Expansion, Multipole};
+use geometry::{Hierarchy, SIBLINGS};
 use tile::{MOST_ORDER, PANEL};
 
 use crate::faults::{self, Place};
-use crate::problem::Ordered;
+use crate::methods::multiscale::basis::Basis;
+use crate::methods::multiscale::lazy::Lazy;
+use crate::problem::{Cached, Ordered};
 
 /// At the first level an expansion competes with a mere 4,096 entries, which take as long as this many of its products.
 const ENTRIES_WORTH: usize = 9_000;
 
-pub(crate) struct Moments {
-    pub expansion: Expansion,
-    /// By level from 1, and then by cell. The coarse variables are not rotated.
-    cells: Vec<Vec<Multipole>>,
-    /// Likewise, from a second computation.
-    checksums: Vec<Vec<u64>>,
+/// The box round every cell, which is all that it takes to plan an expansion. They depend on the sites alone.
+pub(crate) struct Cuboids {
+    /// The second is for computing each moment again.
+    expansions: [Expansion; 2],
+    /// By level from 1, and then by cell. The coarse variables are the last level.
+    levels: Vec<Vec<Cuboid>>,
 }
 
-struct Builder<'a> {
-    expansion: &'a Expansion,
-    order: &'a Ordered,
-    levels: &'a [Level],
+pub(crate) struct Moments {
+    cuboids: Arc<Cuboids>,
+    /// By level and cell. Level 0 has none, and the coarse variables are not rotated.
+    pub(in crate::methods::multiscale) cells: Lazy<OfCell>,
+}
+
+/// The moments of one cell.
+pub(crate) struct OfCell {
+    pub multipole: Multipole,
+    /// Of a second computation of them.
+    pub checksum: u64,
+}
+
+impl Cached for OfCell {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.multipole.moments)
+    }
+}
+
+impl Cuboids {
+    pub fn new(order: &Ordered, levels: usize) -> Self {
+        let expansions =
+            [(); 2].map(|()| Expansion::new(&order.sites, (1..=levels).map(Hierarchy::sites_in_cell)));
+        let expansion = &expansions[0];
+        let finest =
+            (0..order.sites.len()).step_by(PANEL).map(|first| expansion.cuboid_of_sites(&order.sites, first));
+        let above = |cells: &Vec<Cuboid>| {
+            Some(cells.as_chunks().0.iter().map(|four| expansion.cuboid_round(four)).collect())
+        };
+        let levels = std::iter::successors(Some(finest.collect()), above).skip(1).take(levels).collect();
+        Self { expansions, levels }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.levels.iter().map(|level| size_of_val(&level[..])).sum()
+    }
 }
 
 impl Moments {
-    pub fn new(order: &Ordered, levels: &[Level]) -> Self {
-        let [expansion, again] =
-            [(); 2].map(|()| Expansion::new(&order.sites, (1..=levels.len()).map(Hierarchy::sites_in_cell)));
-        let cells = Builder { expansion: &expansion, order, levels }.all(|mut multipole| {
-            faults::expose(Place::Moment, bytemuck::cast_slice_mut(&mut multipole.moments));
-            multipole
-        });
-        let seal = again.checksum();
-        let checksums =
-            Builder { expansion: &again, order, levels }.all(|multipole| multipole.checksum() ^ seal);
-        Self { expansion, cells, checksums }
+    pub fn new(cuboids: Arc<Cuboids>) -> Self {
+        Self { cells: Lazy::new([0].into_iter().chain(cuboids.levels.iter().map(Vec::len))), cuboids }
     }
 
-    pub fn of(&self, level: usize, cell: usize) -> &Multipole {
-        &self.cells[level - 1][cell]
+    pub fn expansion(&self) -> &Expansion {
+        &self.cuboids.expansions[0]
     }
 
-    /// Whether the moments of a block's cells are, and still are, what the second computation gave.
+    pub fn cuboid(&self, level: usize, cell: usize) -> &Cuboid {
+        &self.cuboids.levels[level - 1][cell]
+    }
+
+    /// The moments of a level go up to this order.
+    pub fn most_order(&self, level: usize) -> usize {
+        order_within(self.expansion(), if level == 1 { ENTRIES_WORTH } else { usize::MAX })
+    }
+
+    /// How many moments that makes.
+    pub fn terms(&self, level: usize) -> usize {
+        self.expansion().terms(self.most_order(level))
+    }
+
+    /// Whether the node's moments of a block's cells are, and still are, what the second computation gave, in the
+    /// boxes that their expansions were planned for.
     pub fn are_intact(&self, level: usize, block: usize) -> bool {
-        let (cells, seal) =
-            (self.cells[level - 1].iter().zip(&self.checksums[level - 1]), self.expansion.checksum());
-        cells
-            .skip(block * SIBLINGS)
-            .take(SIBLINGS)
-            .all(|(cell, &checksum)| cell.checksum() ^ seal == checksum)
+        let (count, seal) = (self.cuboids.levels[level - 1].len(), self.expansion().checksum());
+        (block * SIBLINGS..count).take(SIBLINGS).all(|cell| {
+            self.cells.get(level, cell).is_none_or(|OfCell { multipole, checksum }| {
+                multipole.checksum() ^ seal == *checksum && multipole.cuboid == *self.cuboid(level, cell)
+            })
+        })
     }
 }
 
@@ -58,47 +100,62 @@ pub(super) fn order_within(expansion: &Expansion, products: usize) -> usize {
     (1..=MOST_ORDER).rfind(|&order| expansion.products(order) <= products).unwrap_or(1)
 }
 
-/// The moments of a level go up to this order.
-pub(super) fn most_order(expansion: &Expansion, level: usize) -> usize {
-    order_within(expansion, if level == 1 { ENTRIES_WORTH } else { usize::MAX })
-}
-
-impl Builder<'_> {
-    /// What `keep` makes of each cell's moments.
-    fn all<T>(&self, keep: impl Fn(Multipole) -> T) -> Vec<Vec<T>> {
-        let (top, mut kept) = (self.levels.len(), Vec::from_iter(self.levels.iter().map(|_| Vec::new())));
-        let mut note = |level: usize, mut multipole: Multipole| {
-            if let Some(above) = level.checked_sub(1) {
-                multipole.moments.truncate(self.expansion.terms(most_order(self.expansion, level)));
-                multipole.moments.shrink_to_fit();
-                kept[above].push(keep(multipole));
-            }
-        };
-        for cell in 0..self.order.sites.len() / Hierarchy::sites_in_cell(top) {
-            let multipole = self.cell(top, cell, &mut note);
-            note(top, multipole);
-        }
-        kept
+impl Basis {
+    /// Those of one cell. If the node lacks them it makes them from the sites, with all those below.
+    #[inline]
+    pub fn moments_of(&self, level: usize, cell: usize) -> &OfCell {
+        self.moments().cells.get_or_make(level, cell, || self.make_moments(level, cell))
     }
 
-    /// Of one cell. Those of all the cells below it are given to `note`, each level in order.
-    fn cell(&self, level: usize, cell: usize, note: &mut dyn FnMut(usize, Multipole)) -> Multipole {
+    #[cold]
+    fn make_moments(&self, level: usize, cell: usize) -> OfCell {
+        let moments = self.moments();
+        let [first, second] = &moments.cuboids.expansions;
+        let terms: Vec<_> = (0..=level).map(|level| moments.terms(level)).collect();
+        let (mut checksums, seal) = (Vec::new(), second.checksum());
+        self.each_multipole(second, (level, cell), &terms, &mut |_, multipole| {
+            checksums.push(multipole.checksum() ^ seal);
+        });
+        let (mut checksums, mut own) = (checksums.into_iter(), None);
+        self.each_multipole(first, (level, cell), &terms, &mut |(at, cell), mut multipole| {
+            faults::expose(Place::Moment, bytemuck::cast_slice_mut(&mut multipole.moments));
+            let made = OfCell { multipole, checksum: checksums.next().expect("both visit the same cells") };
+            if at < level { moments.cells.offer(at, cell, made) } else { own = Some(made) }
+        });
+        own.expect("the cell itself is visited last")
+    }
+
+    /// Shows `each` the moments of a cell and of all those below it, cut to the `terms` of their levels. Returns the
+    /// cell's in full.
+    fn each_multipole(
+        &self,
+        expansion: &Expansion,
+        (level, cell): (usize, usize),
+        terms: &[usize],
+        each: &mut dyn FnMut((usize, usize), Multipole),
+    ) -> Multipole {
         let mut multipole = match level.checked_sub(1) {
-            None => self.expansion.of_sites(&self.order.sites, cell * PANEL, self.order.rows.len()),
+            None => expansion.of_sites(&self.order.sites, cell * PANEL, self.order.rows.len()),
             Some(below) => {
-                let children: [_; SIBLINGS] =
-                    std::array::from_fn(|nth| self.cell(below, cell * SIBLINGS + nth, note));
-                let panel = |quad| self.expansion.joined(&children, quad);
-                let smooth = match self.levels[below].basis(cell).mixing {
+                let children: [_; SIBLINGS] = std::array::from_fn(|nth| {
+                    self.each_multipole(expansion, (below, cell * SIBLINGS + nth), terms, each)
+                });
+                let panel = |quad| expansion.joined(&children, quad);
+                match self.rotations(below, cell).mixing.as_deref() {
                     Some([smooth, _]) => Multipole::combined(&[panel(0), panel(1)], smooth),
                     None => panel(0),
-                };
-                children.into_iter().for_each(|child| note(below, child));
-                smooth
+                }
             }
         };
-        if let Some(level) = self.levels.get(level) {
-            multipole = Multipole::combined(&[multipole], &level.rotations[cell..=cell]);
+        if level < self.levels.len() {
+            let rotations = &self.rotations(level, cell / SIBLINGS).cells;
+            multipole = Multipole::combined(&[multipole], &rotations[cell % SIBLINGS..][..1]);
+        }
+        if level > 0 {
+            each(
+                (level, cell),
+                Multipole { moments: multipole.moments[..terms[level]].to_vec(), ..multipole },
+            );
         }
         multipole
     }

@@ -3,6 +3,7 @@
 //! A pair is a function of the sites and the model alone, so what a node has kept changes no bit.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::{Mutex, PoisonError};
 
 use tile::{Fingerprint, Quad};
@@ -16,8 +17,8 @@ use crate::methods::multiscale::shape::Shape;
 const ROW: usize = 256;
 /// About this many cells are near each cell in a plane, and before it.
 const USUALLY_NEAR: usize = 48;
-/// At each level a node has the pairs of about this many cells round its own.
-const HALO_CELLS: usize = 128;
+/// A node has the pairs of about this many cells of level 1 round its own, and of half as many with each level up.
+const HALO_CELLS: usize = 400;
 /// What all tables take for one pair, at most.
 const PAIR_BYTES: usize = 600;
 /// Whole pairs of the first level above the finest are dropped, the oldest first, when they take more than this.
@@ -46,7 +47,7 @@ pub(super) fn tables<T>(shape: &Shape) -> Vec<Table<T>> {
 /// A node works on its share of the cells, and on those round it.
 fn room(shape: &Shape, level: usize) -> usize {
     let cells = shape.cells_in(level);
-    (ROW * cells.min(2 * cells / shape.nodes + 1_024)).min(cells * (cells + 1) / 2)
+    (ROW * cells.min(2 * cells / shape.nodes + 2_048)).min(cells * (cells + 1) / 2)
 }
 
 impl Store {
@@ -54,21 +55,25 @@ impl Store {
         Self { levels: tables(shape), window: Mutex::default() }
     }
 
-    /// About what the tables take over a whole gang, and on each node besides.
-    pub fn bytes(shape: &Shape) -> [f64; 2] {
+    /// About what the tables of some levels take over a whole gang, and on each node besides.
+    pub fn bytes(shape: &Shape, levels: RangeInclusive<usize>) -> [f64; 2] {
         let pairs = |cells: usize| cells * USUALLY_NEAR.min(cells.div_ceil(2));
         // Above a mixed level a pair is kept before its rotation too.
-        let each = |level: usize| PAIR_BYTES + if level == 1 { 0 } else { 2 * size_of::<Pair>() };
+        let each = |level: usize| PAIR_BYTES + size_of::<Pair>() * if level == 1 { 1 } else { 2 };
         let of_at_most = |most: usize| -> usize {
-            (1..=shape.levels).map(|level| pairs(shape.cells_in(level).min(most)) * each(level)).sum()
+            levels
+                .clone()
+                .map(|level| pairs(shape.cells_in(level).min(most >> (level - 1))) * each(level))
+                .sum()
         };
-        let window = (pairs(shape.cells_in(1)) * size_of::<Pair>()).min(WINDOW_BYTES);
-        [of_at_most(usize::MAX), window + of_at_most(HALO_CELLS)].map(|bytes| bytes as f64)
+        [usize::MAX, HALO_CELLS].map(|most| of_at_most(most) as f64)
     }
 
-    pub fn forget_first_level(&self) {
-        *self.window.lock().unwrap_or_else(PoisonError::into_inner) = VecDeque::new();
-        self.levels[0].clear();
+    pub fn forget(&self, level: usize) {
+        if level == 1 {
+            *self.window.lock().unwrap_or_else(PoisonError::into_inner) = VecDeque::new();
+        }
+        self.levels[level - 1].clear();
     }
 
     /// Returns whether it had that much of the pair.
@@ -89,6 +94,11 @@ impl Store {
             true
         };
         self.levels[level - 1].with(cells, copy).unwrap_or(false)
+    }
+
+    /// Keeps the smooth quad of a near pair, with its balance.
+    pub fn keep_smooth(&self, level: usize, cells: [usize; 2], smooth: (Quad, Fingerprint)) {
+        self.levels[level - 1].add(cells, Kept { smooth, whole: None, is_near: true }, |_, _| ());
     }
 
     pub fn keep(&self, level: usize, cells: [usize; 2], pair: &Pair, is_near: bool) {

@@ -147,7 +147,7 @@ impl Selection<'_, '_> {
 
     fn meet_neighbours(&mut self, of: Member) {
         let cells = self.cells;
-        for &cell in cells.neighbours[cells.support(of.cell as usize)].iter().flatten() {
+        for cell in cells.neighbours(cells.support(of.cell as usize)) {
             self.meet(cell, 1, of);
         }
     }
@@ -161,7 +161,7 @@ impl Selection<'_, '_> {
 
     /// Predictors come in whole panels. So a last few candidates are joined by others that are near in the order.
     fn fill_panel(&mut self) {
-        let (own, count) = (self.regressor.members[TARGETS], self.cells.rotations.len() as u32);
+        let (own, count) = (self.regressor.members[TARGETS], self.cells.count() as u32);
         let mut others = itertools::interleave((0..self.first).rev(), self.first + SIBLINGS as u32..count);
         while (1..QUADS_IN_PANEL).contains(&self.candidates.len())
             && let Some(cell) = others.next()

@@ -1,0 +1,146 @@
+//! The wavelet basis of one block of a [`Hierarchy`]. It depends only on the sites under the block, so a node makes
+//! just those that it reads.
+
+use std::ops::Range;
+
+use tile::{BlockBasis, MIXED_QUADS, Mixing, PANEL, QUAD, Square};
+
+use super::basis::{self, Weights};
+use super::hierarchy::{Hierarchy, SIBLINGS};
+use crate::Sites;
+
+/// Enough monomials to put the sixteen variables of a cell in order on a surface.
+const CELL_DEGREE: usize = 5;
+/// The variables of a cell that take part in a mixing.
+const MIXED: usize = MIXED_QUADS * QUAD;
+
+/// The rotations of a block's cells, and its mixing.
+pub struct Rotations {
+    /// Entry `[r][v]` is the weight of a cell's variable `r` in its rotated variable `v`.
+    pub cells: [Square; SIBLINGS],
+    /// If the block is mixed. Its quads keep their numbers.
+    pub mixing: Option<Box<Mixing>>,
+}
+
+impl Rotations {
+    /// For a block of a level. Only the first `count` of the ordered `sites` are real, and the rest are padding.
+    /// `below` gives the rotations of a block of a lower level.
+    pub fn new<'a>(
+        (sites, count): (&Sites, usize),
+        (level, block): (usize, usize),
+        is_mixed: bool,
+        below: &dyn Fn(usize, usize) -> &'a Self,
+    ) -> Self {
+        let (size, whole) = (Hierarchy::sites_in_cell(level), Hierarchy::sites_in_cell(level + 1));
+        let own = count.min(block * whole)..count.min((block + 1) * whole);
+        let points: Vec<_> = own.clone().map(|site| sites.point(site)).collect();
+        let weights = weights_in_cells(level, own, below);
+        let mut cells = [basis::rotation(Vec::new()); SIBLINGS];
+        for (rotation, (points, weights)) in
+            cells.iter_mut().zip(points.chunks(size).zip(weights.chunks(size)))
+        {
+            *rotation = basis::rotation(match level {
+                0 => basis::moments(points, CELL_DEGREE, |site| (site, [1.0])),
+                _ => basis::moments(points, CELL_DEGREE, |site| (0, weights[site])),
+            });
+        }
+        let mixing = is_mixed.then(|| {
+            let rotated = |site: usize| {
+                (site / size * MIXED, combined::<MIXED, _>(&weights[site], &cells[site / size]))
+            };
+            Box::new(by_panels(&basis::rotation(basis::moments(&points, basis::MOST_DEGREE, rotated))))
+        });
+        Self { cells, mixing }
+    }
+
+    /// As the kernels take them.
+    pub fn basis(&self) -> BlockBasis<'_> {
+        BlockBasis { rotations: &self.cells, mixing: self.mixing.as_deref() }
+    }
+
+    /// From a site's weights in the variables of one of the block's cells, those in the block's smooth variables.
+    fn hand_up(&self, cell: usize, weights: &Weights) -> Weights {
+        let rotated: [f64; MIXED] = combined(weights, &self.cells[cell]);
+        match self.mixing.as_deref() {
+            Some([smooth, _]) => {
+                let rows: [Weights; MIXED] =
+                    std::array::from_fn(|r| smooth[r / QUAD][cell * QUAD + r % QUAD]);
+                combined(&rotated, &rows)
+            }
+            None => std::array::from_fn(|v| if v / QUAD == cell { rotated[v % QUAD] } else { 0.0 }),
+        }
+    }
+}
+
+/// Each site's weights in the variables of its cell of a level, before that is rotated.
+fn weights_in_cells<'a>(
+    level: usize,
+    sites: Range<usize>,
+    rotations: &dyn Fn(usize, usize) -> &'a Rotations,
+) -> Vec<Weights> {
+    let own = |site: usize| std::array::from_fn(|v| f64::from(v == site % PANEL));
+    let mut weights: Vec<Weights> = sites.clone().map(own).collect();
+    for below in 0..level {
+        let size = Hierarchy::sites_in_cell(below);
+        for (cell, weights) in (sites.start / size..).zip(weights.chunks_mut(size)) {
+            let rotations = rotations(below, cell / SIBLINGS);
+            weights.iter_mut().for_each(|weights| *weights = rotations.hand_up(cell % SIBLINGS, weights));
+        }
+    }
+    weights
+}
+
+/// The first `M` entries of a combination of rows.
+fn combined<const M: usize, const N: usize>(weights: &[f64], rows: &[[f64; N]]) -> [f64; M] {
+    let add =
+        |sums: [f64; M], (weight, row): (&f64, &[f64; N])| std::array::from_fn(|v| sums[v] + weight * row[v]);
+    weights.iter().zip(rows).filter(|(weight, _)| **weight != 0.0).fold([0.0; M], add)
+}
+
+/// Cuts up a mixing whose rows go cell by cell.
+fn by_panels(mixing: &[[f64; SIBLINGS * MIXED]; SIBLINGS * MIXED]) -> Mixing {
+    let row = |from: usize, r: usize| &mixing[r / QUAD * MIXED + from * QUAD + r % QUAD];
+    std::array::from_fn(|to| {
+        std::array::from_fn(|from| std::array::from_fn(|r| row(from, r).as_chunks().0[to]))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Level;
+
+    proptest! {
+        #[test]
+        fn rotations_are_orthogonal_even_if_many_sites_coincide(
+            points in prop::collection::vec(prop::array::uniform3(0..4u8), 1..600),
+            scale in prop::sample::select(vec![1e-100, 1.0, 1e100]),
+        ) {
+            let sites = Sites::from_points(points.iter().map(|point| point.map(|x| scale * f64::from(x))));
+            let (hierarchy, mut all) = (Hierarchy::new(&sites, 2), Vec::<Vec<Rotations>>::new());
+            for (nth, (cells, grain)) in hierarchy.levels.into_iter().zip([scale, f64::MAX]).enumerate() {
+                let level = Level::new(cells, grain);
+                let of = |block| {
+                    let (sites, is_mixed) = ((&hierarchy.sites, points.len()), level.is_mixed(block * SIBLINGS));
+                    Rotations::new(sites, (nth, block), is_mixed, &|level, block| &all[level][block])
+                };
+                all.push((0..level.count() / SIBLINGS).map(of).collect());
+            }
+            for rotation in all.iter().flatten().flat_map(|block| &block.cells) {
+                for (a, b) in itertools::iproduct!(0..PANEL, 0..PANEL) {
+                    let product: f64 = rotation.iter().map(|row| row[a] * row[b]).sum();
+                    prop_assert!((product - f64::from(a == b)).abs() < 2e-15);
+                }
+            }
+            for mixing in all.iter().flatten().flat_map(|block| &block.mixing) {
+                for (a, b) in itertools::iproduct!(0..MIXED_QUADS * PANEL, 0..MIXED_QUADS * PANEL) {
+                    let rows = mixing[a / PANEL].as_flattened().iter().zip(mixing[b / PANEL].as_flattened());
+                    let product: f64 = rows.map(|(left, right)| left[a % PANEL] * right[b % PANEL]).sum();
+                    prop_assert!((product - f64::from(a == b)).abs() < 2e-15);
+                }
+            }
+        }
+    }
+}

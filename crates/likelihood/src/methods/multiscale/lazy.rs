@@ -1,0 +1,50 @@
+//! Values for the cells or the blocks of every level, each made when a node first reads it.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use geometry::Rotations;
+
+use crate::problem::Cached;
+
+/// A value may be made from values of lower levels. So threads that wait for each other's values cannot form a circle.
+pub(super) struct Lazy<T> {
+    levels: Vec<Vec<OnceLock<Box<T>>>>,
+    bytes: AtomicUsize,
+}
+
+impl<T: Cached> Lazy<T> {
+    /// With room for this many values at each level.
+    pub fn new(counts: impl Iterator<Item = usize>) -> Self {
+        let levels: Vec<Vec<_>> = counts.map(|count| (0..count).map(|_| OnceLock::new()).collect()).collect();
+        Self { bytes: levels.iter().map(|level| size_of_val(&level[..])).sum::<usize>().into(), levels }
+    }
+
+    pub fn get(&self, level: usize, index: usize) -> Option<&T> {
+        self.levels[level][index].get().map(|value| &**value)
+    }
+
+    #[inline]
+    pub fn get_or_make(&self, level: usize, index: usize, make: impl FnOnce() -> T) -> &T {
+        self.levels[level][index].get_or_init(|| {
+            let made = make();
+            self.bytes.fetch_add(size_of::<T>() + made.heap_bytes(), Relaxed);
+            Box::new(made)
+        })
+    }
+
+    /// Keeps a value, unless it has that one already.
+    pub fn offer(&self, level: usize, index: usize, value: T) {
+        self.get_or_make(level, index, || value);
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+}
+
+impl Cached for Rotations {
+    fn heap_bytes(&self) -> usize {
+        self.mixing.as_deref().map_or(0, size_of_val)
+    }
+}
