@@ -89,3 +89,6 @@ Draws are kept in single and written in place: 4 bytes for each site and draw, w
 - **One simulator for everything.** `cholla simulate --case` keeps the old one, so that a seed still names the same benchmark data, bit for bit, on any CPU.
   Its `cities` are clusters, so their covariance has the old kind of error. The new one uses the tile kernels, so between kinds of CPU its rounding differs, and
   rarely a block's number of neighbours. A node's batches all use its own copy, so each kriging error stays consistent.
+
+**A bug that a test found.** The first version took all draws from one random stream, so asking for more changed the first ones. R's test of `simulate()`
+noticed. Each draw now has its own stream. The times above are from before that change.

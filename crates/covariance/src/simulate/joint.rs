@@ -28,28 +28,30 @@ pub fn joint_draws(
     (count, seed): (usize, u64),
     draws: &mut [f32],
 ) -> f64 {
-    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut streams = Stream::for_draws(count, seed);
     let (at_sites, spare) = draws.split_at_mut((data.len() + new.len()) * count);
     // Even if they were all at one place, the measurements would leave this much doubt.
     let least_variance = (0..data.len()).map(|site| noise(site).recip()).sum::<f64>().recip();
-    let unsettled = fields(&[data, new], (model, least_variance), count, &mut random, at_sites);
+    let unsettled = fields(&[data, new], (model, least_variance), &mut streams, at_sites);
     let measured = (0..data.len()).map(|site| deviation(noise(site), model)).zip(at_sites.chunks_mut(count));
     spare.fill(0.0);
-    for (deviation, row) in measured.chain([(1.0, spare)]) {
-        row.iter_mut().for_each(|draw| *draw += (deviation * random.sample::<f64, _>(StandardNormal)) as f32);
+    for (deviation, row) in measured.chain(spare.chunks_mut(count).map(|row| (1.0, row))) {
+        row.iter_mut()
+            .zip(&mut streams)
+            .for_each(|(draw, stream)| *draw += (deviation * stream.normal()) as f32);
     }
     unsettled
 }
 
 /// `count` draws of a valid model's field plus noise, at sites that were placed for it.
 pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Vec<Vec<f64>> {
-    let (mut random, mut field) = (ChaCha8Rng::seed_from_u64(seed), vec![0.0; sites.len() * count]);
+    let (mut streams, mut field) = (Stream::for_draws(count, seed), vec![0.0; sites.len() * count]);
     let (sill, least_variance) = (model.sill(), model.nugget() / sites.len() as f64);
-    fields(&[sites], (&model.scaled(sill.recip()), least_variance / sill), count, &mut random, &mut field);
+    fields(&[sites], (&model.scaled(sill.recip()), least_variance / sill), &mut streams, &mut field);
     let mut measure = |site: usize, draw: usize| {
         let noise = model.nugget() + sites.noise().map_or(0.0, |known| known[site]);
         sill.sqrt() * f64::from(field[site * count + draw])
-            + deviation(noise, &model) * random.sample::<f64, _>(StandardNormal)
+            + deviation(noise, &model) * streams[draw].normal()
     };
     (0..count).map(|draw| (0..sites.len()).map(|site| measure(site, draw)).collect()).collect()
 }
@@ -65,8 +67,7 @@ fn deviation(variance: f64, model: &Model) -> f64 {
 fn fields(
     lists: &[&Sites],
     (model, least_variance): (&Model, f64),
-    count: usize,
-    random: &mut impl Rng,
+    streams: &mut [Stream],
     draws: &mut [f32],
 ) -> f64 {
     let (places, copies) = Places::of(lists);
@@ -75,13 +76,31 @@ fn fields(
         let field = Field::new(&blocks, &places.sites, model, least_variance);
         let mut further = vec![0.0; if nth > 0 { draws.len() } else { 0 }];
         let own = if nth > 0 { &mut further[..] } else { &mut *draws };
-        unsettled = unsettled.max(places.draw(&field, model.variance().sqrt(), count, random, own));
+        unsettled = unsettled.max(places.draw(&field, model.variance().sqrt(), streams, own));
         draws.iter_mut().zip(further).for_each(|(sum, further)| *sum += further);
     }
-    for [from, to] in copies.into_iter().map(|rows| rows.map(|row| row as usize * count)) {
-        draws.copy_within(from..from + count, to);
+    for [from, to] in copies.into_iter().map(|rows| rows.map(|row| row as usize * streams.len())) {
+        draws.copy_within(from..from + streams.len(), to);
     }
     unsettled
+}
+
+/// One draw's random numbers. Each draw has its own, so that asking for more draws leaves the first ones as they were.
+struct Stream(ChaCha8Rng);
+
+impl Stream {
+    fn for_draws(count: usize, seed: u64) -> Vec<Self> {
+        let stream = |draw| {
+            let mut random = ChaCha8Rng::seed_from_u64(seed);
+            random.set_stream(draw);
+            Self(random)
+        };
+        (0..count as u64).map(stream).collect()
+    }
+
+    fn normal(&mut self) -> f64 {
+        self.0.sample(StandardNormal)
+    }
 }
 
 /// The distinct sites, in an order that does not depend on how they were listed.
@@ -114,31 +133,30 @@ impl Places {
     }
 
     /// Writes the places' rows, with `deviation` times the field. Returns how unsettled that is.
-    fn draw(
-        &self,
-        field: &Field,
-        deviation: f64,
-        count: usize,
-        random: &mut impl Rng,
-        draws: &mut [f32],
-    ) -> f64 {
-        let (mut inputs, mut unsettled) = (Vec::new(), 0.0_f64);
+    fn draw(&self, field: &Field, deviation: f64, streams: &mut [Stream], draws: &mut [f32]) -> f64 {
+        let (count, mut inputs, mut unsettled) = (streams.len(), Vec::new(), 0.0_f64);
         for block in field.conditionals() {
-            for first in (0..count).step_by(AT_ONCE) {
-                let (width, start) = (AT_ONCE.min(count - first), |place: &u32| {
-                    self.rows[*place as usize] as usize * count + first
-                });
-                inputs.clear();
-                for start in block.sites[..block.neighbours].iter().map(start) {
-                    inputs.extend(draws[start..][..width].iter().copied().map(f64::from));
+            for (nth, streams) in streams.chunks_mut(AT_ONCE).enumerate() {
+                let columns = |&place: &u32| {
+                    let start = self.rows[place as usize] as usize * count + nth * AT_ONCE;
+                    start..start + streams.len()
+                };
+                let known = Vec::from_iter(block.sites.iter().map(columns));
+                let (known, unknown) = known.split_at(block.neighbours);
+                // Whole vectors are multiplied alike, so a draw's rounding does not depend on the count.
+                let width = streams.len().next_multiple_of(8);
+                inputs.resize(block.sites.len() * width, 0.0);
+                let (values, normals) = inputs.split_at_mut(known.len() * width);
+                for (row, columns) in values.chunks_mut(width).zip(known) {
+                    row.iter_mut().zip(&draws[columns.clone()]).for_each(|(to, &value)| *to = value.into());
                 }
-                inputs.resize_with(block.sites.len() * width, || {
-                    deviation * random.sample::<f64, _>(StandardNormal)
-                });
-                for (start, values) in
-                    block.members().iter().map(start).zip(block.apply(&inputs, width).chunks(width))
-                {
-                    draws[start..].iter_mut().zip(values).for_each(|(draw, &value)| *draw = value as f32);
+                for row in normals.chunks_mut(width) {
+                    row.iter_mut()
+                        .zip(&mut *streams)
+                        .for_each(|(to, stream)| *to = deviation * stream.normal());
+                }
+                for (row, columns) in block.apply(&inputs, width).chunks(width).zip(unknown) {
+                    draws[columns.clone()].iter_mut().zip(row).for_each(|(to, &value)| *to = value as f32);
                 }
             }
             unsettled = unsettled.max(block.unsettled);

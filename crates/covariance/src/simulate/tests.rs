@@ -133,3 +133,11 @@ fn sites_that_coincide_or_nearly_do_are_drawn() {
         assert!((1e37..1e41).contains(&draw[0].abs()));
     }
 }
+
+#[test]
+fn more_draws_leave_the_first_as_they_were() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let sites = Sites::from_points((0..2_500).map(|_| [random.random(), random.random(), 0.0]));
+    let draws = |count| super::draws_at(&sites, Model::matern(2.0, 0.1, 1.5, 0.1), count, 1);
+    assert!(draws(2) == draws(300)[..2]);
+}
