@@ -67,6 +67,6 @@ class Python:
         found = model.fit(fixed=o["fixed"], test=o["test"], progress=False)
         answer = {"parameters": found.parameters._asdict(), "loglik": found.loglik, "converged": found.converged}
         if found.test:
-            answer |= {name: getattr(found.test, name) for name in ("statistic", "degrees_of_freedom", "p_value")}
+            answer |= {name: getattr(found.test, name, None) for name in ("statistic", "conservative", "p_value")}
             answer["null_parameters"] = found.test.parameters
         return answer

@@ -89,6 +89,6 @@ class Shell:
         found = self.run("fit", o, *model_flags(o), *stated({"fix": assignments(o["fixed"]), "test": assignments(o["test"])}))
         answer = {name: found[name] for name in ("parameters", "loglik", "converged")}
         if test := found.get("test"):
-            answer |= {name: test.get(name) for name in ("statistic", "degrees_of_freedom", "p_value")}
+            answer |= {name: test.get(name) for name in ("statistic", "conservative", "p_value")}
             answer["null_parameters"] = test["parameters"]
         return found, answer

@@ -1,5 +1,7 @@
 """A fit of a few parameters, with a likelihood-ratio test."""
 
+import numpy as np
+import reference
 from scipy import stats
 
 from .. import dense
@@ -10,6 +12,13 @@ from .question import Question, beyond
 GAIN, STEP = 0.02, 0.03
 
 
+def wide_spacing(problem):
+    """Nine rows in ten have another site within this distance."""
+    sites = problem.data[problem.surface.axes].to_numpy()
+    distances = reference.distances(sites, sites, problem.surface.geographic)
+    return np.quantile(distances.min(axis=1, where=distances > 0, initial=np.inf), 0.9)
+
+
 class RatioTest(Question):
     LARGE_SHARE, MOST_ROWS = 0, 300
 
@@ -18,6 +27,8 @@ class RatioTest(Question):
         truth = problem.parameters
         hypotheses = [{name: truth[name]} for name in ("range", "smoothness", "time_range") if name in truth]
         hypotheses += [{"range": truth["range"], "smoothness": truth["smoothness"]}]
+        # A range that is far below the spacing of the sites cannot be tested, as docs/models.md says.
+        hypotheses = [it for it in hypotheses if "range" not in it or truth["range"] > wide_spacing(problem) / 10]
         hypotheses += [{"ratio": 1.0}] * 3 * ("ratio" in truth) + [{"nugget": 0.0}] * 2 * ("noise" in problem.data)
         hypotheses += [{"variance2": 0.0}] * 2 * ("variance2" in truth)
         self.hypothesis = pick(rng, *hypotheses)
@@ -32,6 +43,12 @@ class RatioTest(Question):
             return stats.chi2.sf(statistic, 2)
         is_on_bound = bool({"ratio", "nugget", "variance2"} & set(self.hypothesis))
         return stats.chi2.sf(statistic, len(self.hypothesis)) / (2 if is_on_bound and statistic > 0 else 1)
+
+    def check_p_value(self, answer):
+        """A conservative one may be larger, up to that of a degree of freedom for every free parameter."""
+        least = self.p_value(answer["statistic"])
+        most = stats.chi2.sf(answer["statistic"], len(self.free)) if answer["conservative"] else least
+        yield from beyond("the p-value is off", max(least - answer["p_value"], answer["p_value"] - most), 1e-6)
 
     def loglik(self, parameters):
         return dense.Solution(self.problem, parameters).loglik()
@@ -67,7 +84,7 @@ class RatioTest(Question):
         if is_clean:
             yield from beyond("the hypothesis fits better than the fit", null - loglik, 5 * GAIN)
             yield from self.check_peak(answer["null_parameters"], self.free - set(self.hypothesis), null)
-            yield from beyond("the p-value is off", abs(answer["p_value"] - self.p_value(answer["statistic"])), 1e-6)
+            yield from self.check_p_value(answer)
 
     def compare(self, one, other):
         if all(it["converged"] and not it["warnings"] for it in (one, other)):
