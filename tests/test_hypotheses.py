@@ -80,6 +80,15 @@ def test_a_bound_is_shown_as_one(tmp_path):
     assert "p <= " in shown and "conservative" in shown
 
 
+def test_a_hypothesis_that_needs_a_range_below_the_search_is_warned_of(tmp_path):
+    """Without a nugget, only a tiny range explains why a few close twins differ."""
+    table = pd.read_csv(data := draw(tmp_path)[0])
+    twins = table[:20] + np.random.default_rng(1).normal(size=(20, 3)) * [3e-4, 3e-4, 1]
+    pd.concat([table, twins]).to_csv(data, index=False)
+    fit = printed("fit", data, "--fix", "smoothness=2.5", "--test", "nugget=0")
+    assert any("p-value may be too small" in warning for warning in fit["warnings"])
+
+
 def test_the_interval_of_an_angle_holds_its_estimate(tmp_path):
     fit = printed("fit", draw(tmp_path, ratio=0.3, angle=0)[0], *ANISOTROPIC, "--intervals", "angle")
     [angle] = fit["intervals"]

@@ -241,6 +241,7 @@ impl Ending {
                     .into(),
             );
         }
+        warnings.extend(hypothesis.warning(&value.model));
         Some(hypothesis.test(value, &self.best, &self.space, self.isotropy))
     }
 }

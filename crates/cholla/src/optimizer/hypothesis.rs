@@ -94,6 +94,19 @@ impl Hypothesis {
         }
     }
 
+    /// A warning if the estimate under the hypothesis has a range on a bound. Those bounds are only the search's, so the
+    /// hypothesis may allow a higher likelihood beyond them.
+    pub fn warning(&self, model: &Model) -> Option<String> {
+        let x = self.space.coordinates(model);
+        let (_, index) = self.space.parameters().into_iter().enumerate().find(|&(axis, index)| {
+            matches!(model.role(index), Role::Range | Role::TimeRange) && self.space.bound(&x, axis).is_some()
+        })?;
+        Some(format!(
+            "under the test's hypothesis the {} ends on a bound of the search, so the p-value may be too small",
+            model.names().nth(index)?
+        ))
+    }
+
     /// `model` is the estimate under the hypothesis. There is an `isotropy` if the fit had both ratio and angle free.
     fn null(&self, model: &Model, peak: &Point, whole: &Space, isotropy: Option<Isotropy>) -> Null {
         let (x, mut edges) = (whole.coordinates(model), 0);
