@@ -46,6 +46,15 @@ def test_a_saved_factor_stays_a_factor(connection, survey, tmp_path, mean, kind)
     assert loaded.model.coefficient_names == fit.model.coefficient_names
 
 
+@pytest.mark.filterwarnings("ignore:.*missing values")
+@pytest.mark.parametrize("index", [pd.RangeIndex(90), pd.Index([f"s{row}" for row in range(90)], name="x")], ids=["numbers", "names"])
+def test_a_saved_fit_knows_which_rows_were_dropped(connection, survey, tmp_path, index):
+    table = survey[:90].assign(station=np.arange(90) // 3, value=survey.value.mask(survey.index == 4)).set_axis(index)
+    cholla.Model(table, drop_missing=True, cluster=connection).fit(fixed=PLAIN).save(tmp_path / "fit.zip")
+    rows = cholla.load(tmp_path / "fit.zip", cluster=connection).validate(3, groups=table.station).rows
+    assert rows.index.equals(table.dropna().index) and rows.fold.groupby(table.station).nunique().max() == 1
+
+
 def test_terms_are_not_centred_again_on_new_sites(connection, survey):
     model = cholla.Model(survey, "value ~ scale(height) + poly(slope, 2)", cluster=connection)
     assert model.predict(PLAIN, survey[:3]).mean == pytest.approx(model.predict(PLAIN, survey[:9]).mean[:3], abs=1e-6)

@@ -34,12 +34,20 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
         for name, column in data.frame.items()
         if not is_numeric_dtype(column) and is_numeric_dtype(levels := _levels(column))
     ]
-    tables = {"data.parquet": data.frame.rename(columns=str), "sites.parquet": data.sites.rename(columns=str)}
-    members = {name: table.to_parquet(index=False) for name, table in tables.items()}
+    members = {"data.parquet": data.frame.rename(columns=str).to_parquet(index=False)}
+    members["sites.parquet"] = _with_index(data.sites.rename(columns=str))
     members["fit.json"] = json.dumps(described, indent=1).encode()
     with zipfile.ZipFile(path, "w") as archive:
         for name, contents in members.items():
             archive.writestr(name, contents)
+
+
+def _with_index(table: pd.DataFrame) -> bytes:
+    """The index tells which of the user's rows were kept. One of mixed types, which Parquet cannot hold, becomes text."""
+    try:
+        return table.to_parquet()
+    except (TypeError, ValueError):
+        return table.set_axis(table.index.map(str)).to_parquet()
 
 
 def _levels(column: "pd.Series[Any]") -> "pd.Index[Any]":
@@ -61,6 +69,7 @@ def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
         raise InvalidInput(f"{path} was written by a later version of cholla; upgrade this one")
     spec, axes = Spec(**described["model"]), Axes(**described["axes"] | {"names": tuple(described["axes"]["names"])})
     frame, sites = frame.set_axis(described["columns"], axis=1), sites.set_axis(list(axes.names), axis=1)
+    frame.index = sites.index
     for name, levels in described.get("numbered_factors", []):
         frame[name] = pd.Categorical(frame[name], levels)
     terms = choose_terms(Source(frame), spec.value, spec.covariates, spec.intercept)
