@@ -10,4 +10,4 @@ mod sites;
 pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS, Source, Table};
 pub use marks::{Anisotropy, Centre, Labels, MarkedSites, Marks, Metric, TIME};
 pub use order::{Cells, Half, Hierarchy, Level, Rotations, SIBLINGS, curve_order, halving_order, tile_order};
-pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_squared_distance};
+pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance};

@@ -4,12 +4,12 @@ use std::f64::consts::LN_2;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use covariance::{Covariance, Design, Model, Precise};
+use covariance::{Covariance, Design, Model, Precise, Sampler};
 use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
-use tile::{Cast, Dense, PANEL, Twofold};
+use tile::{Cast, Dense, PANEL};
 
 use crate::check::{DerivativeSums, Grams, Probes, Term};
 use crate::landmarks::Landmarks;
@@ -78,9 +78,9 @@ impl Setup {
         self.precise.get_or_init(|| Precise::new(self.covariance.model()).map(Arc::new)).as_ref()
     }
 
-    /// The variance of the measurement error at one site, without rounding.
-    pub fn noise(&self, sites: &Sites, index: usize) -> Twofold {
-        Twofold::sum_of(self.covariance.model().nugget(), self.covariance.known_noise(sites, index))
+    /// Draws entries to compare with those, independently of the probes.
+    pub fn sampler(&self, quantum: f64) -> Option<Sampler> {
+        Some(Sampler { precise: self.precise()?.clone(), quantum, seed: self.seed.map(|byte| !byte) })
     }
 
     /// The matrix was divided by two to this power.

@@ -16,10 +16,10 @@ use geometry::{Blur, PARTS, Sites};
 use kernel::{Column, Columns, Kernel, Rows, Table};
 pub(crate) use octave::Octave;
 use octave::{OCTAVE_SHIFT, SUM_ROUNDINGS};
-pub use precise::Precise;
+pub use precise::{Draw, Draws, Precise, Sample, Sampler, Urn};
 pub(crate) use precise::{Expand, Expansions};
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
-use tile::{Dense, PANEL};
+use tile::{Dense, PANEL, Twofold};
 
 use crate::{BranchCut, Model};
 
@@ -131,6 +131,11 @@ impl Covariance {
     /// The known noise of the measurement at one site, which is part of the diagonal.
     pub fn known_noise(&self, sites: &Sites, index: usize) -> f64 {
         sites.noise().map_or(0.0, |noise| self.noise_weight * noise[index])
+    }
+
+    /// That plus the nugget, without rounding.
+    pub fn precise_noise(&self, sites: &Sites, index: usize) -> Twofold {
+        Twofold::sum_of(self.model.nugget(), self.known_noise(sites, index))
     }
 
     /// The nugget plus the mean of the known noise.

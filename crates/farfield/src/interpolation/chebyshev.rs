@@ -3,12 +3,16 @@
 use std::f64::consts::PI;
 use std::sync::LazyLock;
 
+use tile::Twofold;
+
 /// The most nodes along one axis.
 pub const MAX_ORDER: usize = 40;
 
 /// The nodes of one order, and what follows from them.
 pub(crate) struct Rule {
     pub nodes: Vec<f64>,
+    /// The same to about 1e-29.
+    pub precise_nodes: Vec<Twofold>,
     /// Entry `[j * order + k]` is the coefficient of `T_k` in the Lagrange polynomial of node `j`.
     pub coefficients: Vec<f64>,
     /// Rivlin's bound on the Lebesgue constant.
@@ -31,6 +35,7 @@ impl Rule {
         let coefficient = |(j, k)| at_node(j, k) * if k == 0 { 1.0 } else { 2.0 } / order as f64;
         Self {
             nodes: (0..order).map(|j| at_node(j, 1)).collect(),
+            precise_nodes: (0..order).map(|j| polished(order, at_node(j, 1))).collect(),
             coefficients: itertools::iproduct!(0..order, 0..order).map(coefficient).collect(),
             lebesgue: 1.0 + 2.0 / PI * libm::log(order as f64),
         }
@@ -51,4 +56,12 @@ impl Rule {
         values[..order].iter_mut().for_each(|value| *value /= total);
         values
     }
+}
+
+/// One step of Newton's method towards a zero of `T_order`, which doubles the correct digits.
+fn polished(order: usize, node: f64) -> Twofold {
+    let step = |(before, last): (Twofold, Twofold), _| (last, last * (2.0 * node) - before);
+    let (before, value) = (1..order).fold((Twofold::from(1.0), Twofold::from(node)), step);
+    let slope = order as f64 * (before.hi - node * value.hi) / (1.0 - node * node);
+    Twofold::sum_of(node, -value.hi / slope)
 }

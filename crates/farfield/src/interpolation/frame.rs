@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use geometry::{EARTH_RADIUS_KM, Sites};
+use geometry::{EARTH_RADIUS_KM, Sites, precise_sin_cos};
+use tile::Twofold;
 
 use super::chebyshev::rule;
 use super::{Orders, Points, rank};
@@ -28,6 +29,32 @@ pub(super) struct Side {
     pub half: f64,
     /// Half the angle of its arc, in radians. Zero if it is straight.
     pub angle: f64,
+}
+
+/// The [nodes](Frame::nodes) of a frame where they would lie without rounding.
+pub(crate) enum PreciseNodes {
+    /// Their coordinates along each axis.
+    Flat([Vec<Twofold>; 3]),
+    /// The sines and cosines of their longitudes and of their latitudes.
+    Spherical([Vec<[Twofold; 2]>; 2]),
+}
+
+impl PreciseNodes {
+    /// One of them, in the order of [`Frame::nodes`].
+    #[inline(always)]
+    pub fn get(&self, index: usize) -> [Twofold; 3] {
+        match self {
+            Self::Flat([x, y, z]) => {
+                [x[index / z.len() / y.len()], y[index / z.len() % y.len()], z[index % z.len()]]
+            }
+            Self::Spherical([lon, lat]) => {
+                let ([sin_lon, cos_lon], [sin_lat, cos_lat]) =
+                    (lon[index / lat.len()], lat[index % lat.len()]);
+                let circle = cos_lat * EARTH_RADIUS_KM;
+                [circle * cos_lon, circle * sin_lon, sin_lat * EARTH_RADIUS_KM]
+            }
+        }
+    }
 }
 
 impl Frame {
@@ -108,6 +135,18 @@ impl Frame {
                 .map(|unit| unit * EARTH_RADIUS_KM)
         });
         Points::new(Sites::from_lon_lat([[lon, lat]]).parts().map(|part| part[0]), offsets)
+    }
+
+    /// The same in double-double. On the sphere the third order must be 1.
+    pub(crate) fn precise_nodes(&self, orders: Orders) -> PreciseNodes {
+        let along = |axis: usize| {
+            let nodes = rule(orders[axis]).precise_nodes.iter();
+            nodes.map(move |&node| node * self.half[axis] + self.centre[axis])
+        };
+        match self.circles {
+            None => PreciseNodes::Flat([0, 1, 2].map(|axis| along(axis).collect())),
+            Some(_) => PreciseNodes::Spherical([0, 1].map(|axis| along(axis).map(precise_sin_cos).collect())),
+        }
     }
 
     /// Row by row, the weight of each node in the value at each of these sites, which must lie in the frame.

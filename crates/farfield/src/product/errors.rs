@@ -1,5 +1,6 @@
 //! What the pairs' errors add up to on one region.
 
+use covariance::Sample;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -21,18 +22,25 @@ pub struct Errors {
     pub weights: Vec<f64>,
     /// The `weights` of any vector add up to at most its squared length times the largest of these.
     pub gain: f64,
+    /// If entries were [sampled](super::Operator::sampled): the quantum, and what their rounding did to the quadratic form
+    /// of the first vector.
+    pub sample: Option<(f64, Sample)>,
 }
 
 impl Errors {
-    /// From all the pairs that have rows in a region. Nothing unless they have as many entries there as the matrix.
+    /// From all the pairs that have rows in a region, and its `weights` followed by the two sums of its sample. Nothing
+    /// unless they have as many entries there as the matrix.
     pub(super) fn of<'a>(
         tree: &Tree,
         region: usize,
         pairs: impl Iterator<Item = &'a Pair>,
         entry_error: f64,
-        weights: Vec<f64>,
+        mut weights: Vec<f64>,
+        quantum: Option<f64>,
     ) -> Option<Self> {
-        let (mut errors, mut entries) = (Self { weights, ..Self::default() }, 0);
+        let sample = Sample { squares: weights.pop()?, sum: weights.pop()? };
+        let sample = quantum.map(|quantum| (quantum, sample));
+        let (mut errors, mut entries) = (Self { weights, sample, ..Self::default() }, 0);
         let size = |(cluster, _): Side| tree.clusters[cluster].sites.len();
         let magnification = |(_, orders): Side| orders.map_or(1.0, lebesgue);
         // For each cluster, its terms of the norms and of the gain.
@@ -64,7 +72,7 @@ impl Errors {
         (entries == tree.rows(region).len() * tree.sites().len()).then_some(errors)
     }
 
-    /// Takes in those of another region. The `squares` and the `weights` add up, and of the rest the larger is kept.
+    /// Takes in those of another region. The `squares`, the `weights` and the sample add up, and of the rest the larger is kept.
     pub fn add(&mut self, other: &Self) {
         self.norms = self.norms.max(other.norms);
         self.gain = self.gain.max(other.gain);
@@ -72,5 +80,8 @@ impl Errors {
         self.magnified = self.magnified.max(other.magnified);
         self.weights.resize(self.weights.len().max(other.weights.len()), 0.0);
         super::add(&mut self.weights, &other.weights);
+        if let Some((quantum, more)) = &other.sample {
+            self.sample.get_or_insert((*quantum, Sample::default())).1.add(more);
+        }
     }
 }

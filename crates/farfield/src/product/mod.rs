@@ -18,11 +18,12 @@ mod expansion;
 mod ladder;
 mod package;
 mod plan;
+mod sampling;
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use covariance::Covariance;
+use covariance::{Covariance, Sampler};
 use itertools::Itertools;
 use tile::Doubles;
 
@@ -42,6 +43,7 @@ pub struct Operator {
     bound: ErrorBound,
     tolerance: f64,
     width: usize,
+    sampler: Option<Sampler>,
     /// The pairs of whole regions.
     far: Vec<Pair>,
     regions: Vec<Region>,
@@ -75,7 +77,21 @@ impl Operator {
             regions[a].neighbours.push(b);
             regions[b].neighbours.extend((a != b).then_some(a));
         }
-        Some(Self { tree, covariance, bound, tolerance, width: Self::width(vectors), far, regions })
+        Some(Self {
+            tree,
+            covariance,
+            bound,
+            tolerance,
+            width: Self::width(vectors),
+            sampler: None,
+            far,
+            regions,
+        })
+    }
+
+    /// The same, but it also measures the rounding of its entries on a [sample](Errors::sample).
+    pub fn sampled(self, sampler: Option<Sampler>) -> Self {
+        Self { sampler, ..self }
     }
 
     /// About how many entries a product takes for each site, from a sample of them. By every entry it takes half
@@ -104,7 +120,12 @@ impl Operator {
 
     /// How many numbers [`Self::distant`] gives for a region.
     pub fn distant_numbers(&self, region: usize) -> usize {
-        (1 + self.regions[region].orders.map_or(0, rank)) * self.width
+        self.rounding_numbers() + self.regions[region].orders.map_or(0, rank) * self.width
+    }
+
+    /// The [weights](Errors::weights), and the two sums of the sample.
+    fn rounding_numbers(&self) -> usize {
+        self.width + 2
     }
 
     /// A region's whole package. It starts with `x`.
@@ -148,7 +169,7 @@ impl Operator {
         Packing { contents, sites, moments }
     }
 
-    /// What the far pairs give to each of some regions: a row of [weights](Errors::weights), and then a polynomial.
+    /// What the far pairs give to each of some regions: their terms of the rounding [`Errors`], and then a polynomial.
     pub fn distant<'a>(
         &self,
         regions: Range<usize>,
@@ -195,7 +216,7 @@ impl Operator {
             if let Some(orders) = self.regions[region].orders.filter(|_| is_own(part)) {
                 let mut own = Expansion::zeros(orders, width);
                 own.add_across(polynomial.view(), [frame, inner], Way::Down);
-                add(&mut results[region - regions.start][width..], &own.numbers);
+                add(&mut results[region - regions.start][self.rounding_numbers()..], &own.numbers);
             }
         });
         results
@@ -211,10 +232,11 @@ impl Operator {
         watch: Watch<'a>,
     ) -> Option<(Doubles, Errors)> {
         let (tree, width, near) = (&*self.tree, self.width, self.near(region));
-        let (mut y, mut norms) = (Doubles::zeros(tree.rows(region).len() * width), distant[..width].to_vec());
+        let (rounding, polynomial) = distant.split_at(self.rounding_numbers());
+        let (mut y, mut norms) = (Doubles::zeros(tree.rows(region).len() * width), rounding.to_vec());
         let mut coefficients = Ladder::new(tree, &self.own_needs(region), width);
         if let (root, Some(orders)) = self.far_side(region) {
-            coefficients.at_mut(root).add((orders, &distant[width..]));
+            coefficients.at_mut(root).add((orders, polynomial));
         }
         let weights = |(index, orders): Side| {
             let (cluster, package) = (&tree.clusters[index], packages(tree.clusters[index].regions.start));
@@ -244,7 +266,8 @@ impl Operator {
                 &mut y[self.numbers_of(part)],
             );
         });
-        Some((y, Errors::of(tree, region, near.iter().chain(&self.far), self.entry_error(), norms)?))
+        let quantum = self.sampler.as_ref().map(|sampler| sampler.quantum);
+        Some((y, Errors::of(tree, region, near.iter().chain(&self.far), self.entry_error(), norms, quantum)?))
     }
 
     /// Both regions of a block plan it, and get the same pairs.
@@ -290,6 +313,7 @@ impl Operator {
             covariance: &self.covariance,
             entry_error: self.entry_error(),
             width: self.width,
+            sampler: self.sampler.as_ref(),
             watch,
         }
     }

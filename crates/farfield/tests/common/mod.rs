@@ -3,7 +3,7 @@
 use std::f64::consts::TAU;
 
 use covariance::Covariance;
-use farfield::{Contents, Errors, Operator, Package, Packing, Tree};
+use farfield::{Contents, Errors, Operator, Package, Packing, Tree, Watch};
 use geometry::Sites;
 use rand::Rng;
 use tile::{CompensatedSum, Dense, Doubles, Original, PANEL, Precision};
@@ -41,6 +41,16 @@ pub fn layout(name: &str, n: usize, rng: &mut impl Rng) -> Sites {
 
 /// The product and the errors of each region, from the vectors on each, as a gang of some `nodes` would take it.
 pub fn multiply(operator: &Operator, x: &[Doubles], nodes: usize) -> Vec<(Doubles, Errors)> {
+    multiply_watched(operator, x, nodes, &|_, _| ())
+}
+
+/// The same, and `watch` may spoil numbers on the way.
+pub fn multiply_watched(
+    operator: &Operator,
+    x: &[Doubles],
+    nodes: usize,
+    watch: Watch,
+) -> Vec<(Doubles, Errors)> {
     let joined = |packing: Packing| {
         let tile = Dense::carrying_numbers(&packing.numbers().collect::<Vec<_>>());
         (packing.contents, Original::new(tile, Precision::F64))
@@ -55,9 +65,9 @@ pub fn multiply(operator: &Operator, x: &[Doubles], nodes: usize) -> Vec<(Double
         let exported: Vec<_> =
             (0..x.len()).map(|region| (!own.contains(&region)).then(|| export(region))).collect();
         let packages = |region: usize| opened(exported[region].as_ref().unwrap_or(&whole[region]));
-        let distant = operator.distant(own.clone(), &packages, &|_, _| ());
+        let distant = operator.distant(own.clone(), &packages, watch);
         let multiply =
-            |(region, distant): (usize, Doubles)| operator.multiply(region, &packages, &distant, &|_, _| ());
+            |(region, distant): (usize, Doubles)| operator.multiply(region, &packages, &distant, watch);
         own.clone()
             .zip(distant)
             .map(multiply)

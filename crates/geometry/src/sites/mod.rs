@@ -4,7 +4,7 @@ mod bounds;
 pub(crate) mod sphere;
 
 pub use bounds::Bounds;
-pub use sphere::EARTH_RADIUS_KM;
+pub use sphere::{EARTH_RADIUS_KM, precise_sin_cos};
 use tile::Twofold;
 
 use crate::marks::Stack;

@@ -5,6 +5,7 @@
 
 use std::sync::LazyLock;
 
+use tile::Twofold;
 use twofloat::TwoFloat;
 
 /// Radius of the sphere on which longitude and latitude are placed.
@@ -25,6 +26,14 @@ static SERIES: LazyLock<[TwoFloat; 2 * TERMS]> = LazyLock::new(|| {
 pub(super) fn position(lon: f64, lat: f64) -> [TwoFloat; 3] {
     let ((sin_lon, cos_lon), (sin_lat, cos_lat)) = (sin_cos(lon), sin_cos(lat));
     [cos_lat * cos_lon, cos_lat * sin_lon, sin_lat].map(|unit| unit * EARTH_RADIUS_KM)
+}
+
+/// The sine and the cosine of an angle in degrees that one double cannot hold.
+pub fn precise_sin_cos(degrees: Twofold) -> [Twofold; 2] {
+    let (sin, cos) = sin_cos(degrees.hi);
+    // The square of this step is below 1e-30.
+    let step = degrees.lo.to_radians();
+    [sin + cos * step, cos - sin * step].map(|it| Twofold { hi: it.hi(), lo: it.lo() })
 }
 
 /// Reduces in degrees, which is exact, so that longitudes 180 and -180 are one site, as is a pole.

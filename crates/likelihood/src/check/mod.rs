@@ -279,8 +279,8 @@ impl Defects {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
         let norms = self.absolute(a) * self.absolute(b);
         let far_field = self.far_field.as_ref().filter(|_| self.precise_error.is_none());
-        let (interpolated, entries) = far_field
-            .map_or((0.0, self.entry_error * norms), |far| (far.form(a, b), far.weight(a) * far.weight(b)));
+        let (interpolated, entries) =
+            far_field.map_or((0.0, self.entry_error * norms), |far| (far.form(a, b), far.entries(a, b)));
         let first_order = match self.precise_error {
             Some(error) => error * norms,
             // We know only the length of the error in `z`, so we bound its product with `w` by Cauchy and Schwarz.

@@ -70,7 +70,7 @@ impl Forms {
     fn on_the_diagonal(&self, i: usize, x: &Cast, [a, b]: [usize; 2]) -> Twofold {
         let term = |(c, site): (usize, usize)| {
             let own = if site < self.order.rows.len() {
-                self.setup.noise(&self.order.sites, site)
+                self.setup.covariance.precise_noise(&self.order.sites, site)
             } else {
                 1.0.into()
             };

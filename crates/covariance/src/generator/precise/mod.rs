@@ -5,12 +5,14 @@
 
 mod distance;
 mod piece;
+mod sample;
 
 use std::ops::Range;
 use std::sync::OnceLock;
 
 use geometry::Sites;
 use piece::Piece;
+pub use sample::{Draw, Draws, Sample, Sampler, Urn};
 use tile::{PANEL, Twofold, TwofoldColumn, vectorized};
 
 use super::octave::{OCTAVE_SHIFT, PIECE_SHIFT, PIECES};
@@ -78,6 +80,11 @@ impl Precise {
     /// Writes the covariances of up to [`PANEL`] `rows` with each of `cols`. Rows beyond those repeat the last.
     pub fn panel(&self, rows: Points, cols: Points, panel: &mut [TwofoldColumn]) {
         distance::squared(rows, cols, panel);
+        self.at_squared_distances(panel);
+    }
+
+    /// Replaces squared distances by their covariances.
+    fn at_squared_distances(&self, panel: &mut [TwofoldColumn]) {
         vectorized(
             #[inline(always)]
             || {

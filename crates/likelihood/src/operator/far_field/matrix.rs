@@ -63,12 +63,15 @@ impl Matrix {
     pub fn operators(&self, tolerances: &[f64]) -> &[Operator; 2] {
         self.operators.get_or_init(|| {
             let of_sigma = [tolerances[0], tolerances[1]];
+            let quantum = tolerances.get(2).filter(|_| self.derivative.is_none());
             let tolerances = if self.derivative.is_some() { for_a_derivative(of_sigma) } else { of_sigma };
             let tree = &self.field.regions.tree;
             let operator = |nth: usize| {
                 Operator::new(tree.clone(), self.covariance.clone(), tolerances[nth], self.vectors[nth])
             };
-            [0, 1].map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"))
+            let [rough, fine] = [0, 1]
+                .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
+            [rough, fine.sampled(quantum.and_then(|&quantum| self.field.setup.sampler(quantum)))]
         })
     }
 }

@@ -25,6 +25,13 @@ const FINEST: f64 = 5e-15;
 const APART: f64 = 16.0;
 /// Nothing is gained above this.
 const ROUGHEST: f64 = 1e-4;
+/// At its worst, the rounding of entries moves `x' Sigma x` by about this many times `|x|^2` and the error of one entry.
+const ENTRIES_A_SITE: f64 = 2e4;
+/// A sample of `k` entries bounds that by about the worst case over the root of `k`. This many times as many are drawn
+/// as would then be needed.
+const OVERSAMPLING: f64 = 16.0;
+/// The fewest and the most entries that are drawn, if any are. The most take about a third of a second.
+const DRAWS: [f64; 2] = [1e4, 4e6];
 
 /// What the far field should be accurate enough for.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +62,7 @@ impl Sizes {
     }
 }
 
-/// A step for each region.
+/// A step for each region. It announces the rough tolerance, the fine one, and perhaps a quantum.
 pub(super) struct Tolerances(pub FarField);
 
 impl Tolerances {
@@ -69,6 +76,14 @@ impl Tolerances {
         let for_probes = share / self.0.aim.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
         let rough = ROUGHEST.min(for_probes).min(share / (WITNESS * squares)).max(APART * FINEST);
         [rough, (rough / APART).min(share / (BLOCKS_A_SITE * squares)).max(FINEST)]
+    }
+
+    /// The quantum with which the fine operator samples its entries. Nothing if their worst case will hardly count.
+    fn quantum(&self, Sizes([_, squares, _]): &Sizes) -> Option<f64> {
+        let entry_error = self.0.setup.covariance.entry_error(&self.0.places.order().sites);
+        let worst = ENTRIES_A_SITE * entry_error * squares;
+        let excess = worst / (self.0.aim.error / 3.0);
+        (excess > 0.25).then(|| worst / (OVERSAMPLING * excess * excess).clamp(DRAWS[0], DRAWS[1]))
     }
 }
 
@@ -110,7 +125,9 @@ impl TaskClass<0> for Tolerances {
         for step in steps {
             crate::operator::add(&mut sizes.0, step.task);
             if step.index + 1 == self.0.count() {
-                return announce(Summary::Numbers(self.choose(sizes).into()));
+                return announce(Summary::Numbers(
+                    self.choose(sizes).into_iter().chain(self.quantum(sizes)).collect(),
+                ));
             }
         }
         Ok(None)

@@ -57,7 +57,9 @@ impl Batches {
     fn stations(&self) -> &Stations {
         self.stations.get_or_init(|| {
             let Mapping { setup, data, new, .. } = &*self.mapping;
-            let noise = Vec::from_iter((0..data.rows.len()).map(|site| setup.noise(&data.sites, site).hi));
+            let noise = Vec::from_iter(
+                (0..data.rows.len()).map(|site| setup.covariance.precise_noise(&data.sites, site).hi),
+            );
             // A site that is left out must be a predictor by itself.
             Stations::new(data.sites.clone(), &noise, new.is_some())
         })

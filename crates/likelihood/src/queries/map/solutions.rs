@@ -80,7 +80,9 @@ impl TaskClass<1> for Solutions {
                     (0..setup.data_vectors()).for_each(|nth| residuals[nth] -= setup.value_in_row(nth, row));
                 }
                 if draws.count > 0 {
-                    let model = (setup.covariance.model(), |site| setup.noise(&data.sites, site).hi);
+                    let model = (setup.covariance.model(), |site| {
+                        setup.covariance.precise_noise(&data.sites, site).hi
+                    });
                     let (sites, singles) =
                         ([&*data.sites, &targets.sites], &mut simulated[1..self.mapping.simulated()]);
                     simulated[0] = joint_draws(

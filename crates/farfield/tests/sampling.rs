@@ -1,0 +1,60 @@
+//! A sample of the far field's entries finds what their rounding does to a quadratic form.
+
+#[expect(dead_code, reason = "no product by every entry is taken here")]
+mod common;
+
+use std::sync::Arc;
+
+use covariance::{Covariance, Model, Precise, Sample, Sampler};
+use farfield::{Errors, Operator, Tree, Watched};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tile::Doubles;
+
+const SITES: usize = 2_000;
+const REGIONS: usize = 8;
+
+#[test]
+fn on_every_layout() {
+    for (seed, layout) in (0..).zip(common::LAYOUTS) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let sites = common::layout(layout, SITES, &mut rng);
+        // The range is so long that no block is dropped, and the tolerance so wide that many are interpolated.
+        let model = Model::matern(0.9, if sites.degrees().is_some() { 5e3 } else { 0.5 }, 1.3, 0.05);
+        let (covariance, tree) = (Arc::new(Covariance::new(&model)), Arc::new(Tree::new(&sites, REGIONS)));
+        let precise = Arc::new(Precise::new(&model).unwrap());
+        let mut random =
+            |region| (0..tree.rows(region).len()).map(|_| rng.random::<f64>() - 0.3).collect::<Vec<_>>();
+        let x: Vec<_> = (0..REGIONS).map(|region| Doubles::copy_of(&random(region))).collect();
+        let measure = |quantum: f64, planted: f64, nodes: usize| -> (f64, Sample) {
+            let sampler = Sampler { precise: precise.clone(), quantum, seed: [seed as u8; 32] };
+            let operator =
+                Operator::new(tree.clone(), covariance.clone(), 1e-3, 1).unwrap().sampled(Some(sampler));
+            let plant = |watched, numbers: &mut [f64]| {
+                if matches!(watched, Watched::Entries) {
+                    numbers.iter_mut().for_each(|entry| *entry -= planted);
+                }
+            };
+            let mut all = Errors::default();
+            common::multiply_watched(&operator, &x, nodes, &plant)
+                .iter()
+                .for_each(|(_, errors)| all.add(errors));
+            (all.weights[0], all.sample.unwrap().1)
+        };
+
+        // With so small a quantum every entry is taken.
+        let (worst, all) = measure(1e-100, 0.0, 1);
+        let (draws, quantum) = (1e5, worst / 1e5);
+        let (_, some) = measure(quantum, 0.0, 3);
+        assert!((some.sum - all.sum).abs() <= some.bound(quantum) - some.sum.abs(), "{layout}");
+        // An entry that was compared with a wrong node would seem to be off by the most that it can be.
+        assert!(some.squares <= draws * (0.2 * quantum).powi(2), "{layout}: {some:?}, {quantum:e}");
+        assert_eq!(measure(quantum, 0.0, 1).1.sum, some.sum, "{layout}: the gang changed the draws");
+
+        // Interpolation keeps constants, so one error in all entries shows whether each block is counted as often as it is used.
+        let planted = f64::EPSILON / 2.0;
+        let expected = planted * x.iter().flat_map(|x| x.iter()).sum::<f64>().powi(2);
+        let found = measure(1e-100, planted, 2).1.sum - all.sum;
+        assert!((found / expected - 1.0).abs() < 1e-3, "{layout}: {found:e} for {expected:e}");
+    }
+}
