@@ -66,8 +66,8 @@ def main():
         subprocess.run(["R", "CMD", "INSTALL", f"--library={library}", options.clients / "r"], check=True, capture_output=True)
         for outcome in search(options, library):
             print("WRONG" if outcome.faults else "ok", f"{outcome.title} ({outcome.seconds:.1f} s)", flush=True)
-            for fault in outcome.faults:
-                print("   ", fault, flush=True)
+            for line in outcome.faults + [f"warned: {warning}" for warning in sorted(outcome.warnings)]:
+                print("   ", line, flush=True)
             counts.update(outcome.counts + ["cases"] + ["wrong"] * bool(outcome.faults))
     wrong, cases = counts.pop("wrong", 0), counts.pop("cases", 0)
     print(", ".join(f"{name} {count}" for name, count in sorted(counts.items())))

@@ -23,6 +23,7 @@ class Outcome:
 
     title: str
     faults: list[str] = field(default_factory=list)
+    warnings: set[str] = field(default_factory=set)
     counts: list[str] = field(default_factory=list)
     seconds: float = 0
 
@@ -64,6 +65,7 @@ def run(seed, index, doors):
             outcome.counts += ["answers", name, door, how["method"] or "default method", problem.pattern, problem.surface.name]
             outcome.counts += problem.features + changes + ["reml"] * problem.reml + ["covariates"] * bool(problem.covariates)
             outcome.counts += [f"{name} with a warning"] * bool(answer["warnings"])
+            outcome.warnings |= set(answer["warnings"])
         except Refusal as refusal:
             faults = [] if is_rightly_refused(problem, refusal) else [f"refused: {' '.join(str(refusal).split())[:400]}"]
             outcome.counts.append("refusals")

@@ -55,7 +55,7 @@ verbs <- list(
     answer <- list(parameters = as.list(found$parameters), loglik = found$loglik, converged = found$converged)
     test <- found[["test"]]
     if (is.null(test)) return(answer)
-    c(answer, list(statistic = test$statistic, conservative = grepl("conservative", test$method), p_value = test$p.value, null_parameters = as.list(test$estimate)))
+    c(answer, list(statistic = test$statistic, conservative = grepl("upper bound", test$method), p_value = test$p.value, null_parameters = as.list(test$estimate)))
   }
 )
 

@@ -44,7 +44,7 @@ class Draws(Map):
         regions, errors = self.sums["region"], answer["draws"] - answer["mean"][:, None]
         allowed = answer["mean_bound"] + regions @ self.expected[2]
         yield from beyond("a region's mean is off", abs(answer["region_means"] - regions @ self.expected[0]), allowed)
-        if any("draws" in warning for warning in answer["warnings"]):
+        if any("Do not rely on the draws" in warning for warning in answer["warnings"]):
             return
         for name, weights in self.sums.items():
             sums = weights @ errors

@@ -9,7 +9,9 @@ from .question import Question, beyond
 # What docs/maps.md promises at each site, unless the answer warns: of the variance, and of the standard error for a mean.
 VARIANCE_SHARE, MEAN_SHARE = 0.01, 0.01
 # Without a nugget a variance can be zero. No share of less than this part of the field's variance is asked for.
-LEAST_VARIANCE = 1e-6
+LEAST_VARIANCE = 1e-7
+# More new sites travel as a dataset. Only fewer, without draws, may take the route whose variances err either way.
+LISTED_SITES = 4096
 
 
 def check_sites(answer, expected, sill):
@@ -22,14 +24,13 @@ def check_sites(answer, expected, sill):
     scale = np.maximum(variance, LEAST_VARIANCE * sill)
     yield from beyond("a mean is off", off, MEAN_SHARE * np.sqrt(scale) + of_mean)
     yield from beyond("a variance is too small", variance - answer["variance"], VARIANCE_SHARE * scale + of_variance)
-    if not answer["warnings"]:
+    if not any("% too large" in warning for warning in answer["warnings"]):
         yield from beyond("a variance is too large, with no warning", answer["variance"] - variance, VARIANCE_SHARE * scale + of_variance)
 
 
 class Map(Question):
     def __init__(self, rng, problem, count=None):
         super().__init__(problem)
-        # More than 4,096 sites travel as a dataset, and take another route.
         self.new = problem.new_sites(rng, count or pick(rng, 1, 20, 20, 300, 300, 4500))
         self.expected = self.solution.predict(self.new)
         self.options = {"verb": "predict", "draws": 0, "level": pick(rng, 0.5, 0.99), "limit": float(problem.data["value"].median())}
@@ -37,6 +38,8 @@ class Map(Question):
     def check(self, answer):
         yield from check_sites(answer, self.expected, self.solution.parameters["variance"])
         mean, variance = answer["mean"], answer["variance"]
+        if self.options["draws"] or len(mean) > LISTED_SITES:
+            yield from beyond("a variance is too small by more than rounding", self.expected[1] - variance, self.expected[3])
         if "upper" in answer:
             half = stats.norm.isf((1 - self.options["level"]) / 2) * np.sqrt(variance + self.problem.parameters["nugget"])
             yield from beyond("an interval is off", abs(answer["upper"] - mean - half), 1e-8 * half + 1e-14 * abs(mean))
