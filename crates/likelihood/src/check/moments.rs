@@ -1,7 +1,7 @@
 //! The second-order check, for a factor whose `tr F` has been computed directly (Lemma 8).
 //!
 //! Up to terms of third order, `logdet(I + F) = tr F - |F|^2 / 2`. The mean of `|Fg|^2` over the probes estimates `|F|^2`.
-//! The error of that estimate is in proportion to `|F^2|`, which we bound from the products `Fg . Fh` of different probes.
+//! The error of that estimate is bounded by how far the matrix of all products `Fg . Fh` is from a multiple of the identity.
 
 use serde::{Deserialize, Serialize};
 use tile::{Dense, PANEL};
@@ -90,15 +90,11 @@ impl Moments {
         // The images `Fg` are themselves computed, with errors. Those move each of the three statistics below.
         let damage = DAMAGE_MARGIN * probes.overlap_margin * over_pairs(&|a, b| across(a, b) - across(b, a));
         let moved = damage * (2.0 * squared_norm.sqrt() + damage);
-        let of_square =
-            probes.overlap_margin * (over_pairs(&squares) + moved * (count / (count - 1.0)).sqrt());
-        let least = (data..vectors).map(|probe| squares(probe, probe)).fold(squared_norm, f64::min);
-        let least = (least.sqrt() - count.sqrt() * damage).max(0.0).powi(2);
-        let (above, below) = (
-            moved + probes.mean_margin * of_square,
-            squared_norm - (least - probes.least_margin * of_square).max(0.0),
-        );
-        let second = above.max(below);
+        let (overlap, overlap_moved) = (over_pairs(&squares), moved * (count / (count - 1.0)).sqrt());
+        let of_square = probes.overlap_margin * (overlap + overlap_moved);
+        let scatter: f64 = (data..vectors).map(|probe| (squares(probe, probe) - squared_norm).powi(2)).sum();
+        let spread = (overlap * overlap + scatter / (count * (count - 1.0))).sqrt();
+        let second = moved + probes.spread_margin * (spread + overlap_moved);
         // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
         let largest = of_square.sqrt();
         let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));

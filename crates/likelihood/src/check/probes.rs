@@ -1,4 +1,4 @@
-//! How many random probes the second-order check uses, and the safety margins for each count (Lemmas 3 and 4).
+//! How many random probes the second-order check uses, and the safety margins for each count (Lemmas 3 and 4a).
 //!
 //! By chance, all the probes may be nearly orthogonal to a direction in which `F` is large. A margin is the factor by
 //! which a measured number is multiplied to allow for that. More probes need smaller margins.
@@ -12,28 +12,22 @@ pub(crate) struct Probes {
     pub count: usize,
     /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes (Lemma 3).
     pub(super) overlap_margin: f64,
-    /// The mean of `|Fg|^2` is at most this many times `|F^2|` below `|F|^2` (Lemma 4).
-    pub(super) mean_margin: f64,
-    /// The smallest `|Fg|^2` is at most this many times `|F^2|` above `|F|^2` (Lemma 4).
-    pub(super) least_margin: f64,
+    /// The mean of `|Fg|^2` differs from `|F|^2` by at most this many times the *spread* of the products `Fg . Fh`, which
+    /// is about their root mean square too (Lemma 4a).
+    pub spread_margin: f64,
 }
 
 impl Probes {
-    pub const FEWEST: Self =
-        Self { count: PROBES, overlap_margin: 18.5, mean_margin: 1.95, least_margin: 1.78 };
-    pub const USUAL: Self = Self { count: 62, overlap_margin: 5.85, mean_margin: 1.36, least_margin: 1.08 };
-    pub const MOST: Self = Self { count: 126, overlap_margin: 3.11, mean_margin: 0.95, least_margin: 0.72 };
-    pub(super) const ALL: [Self; 3] = [Self::FEWEST, Self::USUAL, Self::MOST];
-
-    /// How many times the root mean square of `Fg . Fh` the estimate of `|F|^2` may be off by.
-    pub fn margin(self) -> f64 {
-        self.overlap_margin * self.mean_margin
-    }
+    pub const FEWEST: Self = Self { count: PROBES, overlap_margin: 18.5, spread_margin: 30.4 };
+    pub const USUAL: Self = Self { count: 62, overlap_margin: 5.85, spread_margin: 5.84 };
+    pub const MANY: Self = Self { count: 126, overlap_margin: 3.11, spread_margin: 2.32 };
+    pub const MOST: Self = Self { count: 254, overlap_margin: 2.13, spread_margin: 1.2 };
+    pub(super) const ALL: [Self; 4] = [Self::FEWEST, Self::USUAL, Self::MANY, Self::MOST];
 
     /// Forecasts the largest `|F|^2` for which the terms of second and of third order in Lemma 8 each stay below `allowed`.
     /// It assumes that `F^2` has this effective `rank`, and the whitened data a mean square of `misfit`. No bound relies on it.
     pub fn tolerated(self, allowed: f64, rank: f64, misfit: f64) -> f64 {
-        let second = 2.0 * allowed * rank.sqrt() / self.margin();
+        let second = 2.0 * allowed * rank.sqrt() / self.spread_margin;
         let third = ((allowed / misfit).powi(2) * rank.sqrt() / self.overlap_margin).cbrt();
         second.min(third)
     }
@@ -55,13 +49,35 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn the_margins_have_the_stated_confidence() {
-        // Three tails of exp(-t) each. See Lemmas 3 and 4.
-        for (probes, theta) in Probes::ALL.into_iter().zip([10.5, 0.43, 0.05]) {
-            let (t, s) = (28.3, probes.count as f64);
-            assert!(2.0 * (t / s).sqrt() <= probes.mean_margin);
-            assert!(s * (2.0 / (2.0 + probes.least_margin.powi(2))).ln() <= -t);
-            assert!(log_chance_of_overlap(probes.count, probes.overlap_margin, theta) <= -t);
+    fn the_overlap_margins_have_the_stated_confidence() {
+        for (probes, theta) in Probes::ALL.into_iter().zip([10.5, 0.43, 0.05, 0.0093]) {
+            assert!(log_chance_of_overlap(probes.count, probes.overlap_margin, theta) <= -28.3);
+        }
+    }
+
+    /// The steps of Lemma 4a, with its names. Its six tails are as likely as two of `exp(-28.3)`.
+    #[test]
+    fn the_spread_margins_have_the_stated_confidence() {
+        let constants = [
+            (0.673, 0.0546, 2.5, 21.6),
+            (0.283, 0.1686, 1.49, 4.6),
+            (0.13, 0.3165, 0.96, 2.05),
+            (0.0625, 0.464, 0.65, 1.283),
+        ];
+        let (t, rate) = (29.4, |c: f64| c - 1.0 - c.ln());
+        assert!(6.0 * f64::exp(-t) <= 2.0 * f64::exp(-28.3));
+        for (probes, (delta, least, x, beta)) in Probes::ALL.into_iter().zip(constants) {
+            let (s, k) = (probes.count as f64, probes.count as f64 / 2.0);
+            assert!(s * (s - 1.0) * delta * delta / (8.0 * (1.0 + delta)) >= t);
+            assert!(k * rate(least) >= t);
+            // This function of `c` is concave, and its derivative vanishes at the root of a quadratic.
+            let (a, b): (f64, f64) = (2.0 * beta * x * x, 1.0 + x);
+            let c = ((b * b + 4.0 * a).sqrt() - b) / (2.0 * a);
+            assert!(x * (1.0 - c) - beta * x * x * c * c <= rate(c) && beta >= 0.5);
+            let margin = probes.spread_margin * f64::sqrt(1.0 - delta);
+            for w in [least, (2.0 * (t / s).sqrt() + 2.0 * t / s) / margin] {
+                assert!(t / (k * x * w) + beta * x * w <= margin, "{probes:?}");
+            }
         }
     }
 }

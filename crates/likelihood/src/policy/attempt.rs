@@ -147,7 +147,7 @@ impl Attempt {
     /// the more accurate regressions that they save.
     pub(crate) fn probes(&self) -> Probes {
         match (self.method, self.budget) {
-            (Method::Multiscale, Budget::Given(_)) => Probes::MOST,
+            (Method::Multiscale, Budget::Given(_)) => Probes::MANY,
             (Method::Multiscale, _) => Probes::USUAL,
             _ => Probes::FEWEST,
         }

@@ -61,7 +61,7 @@ pub(crate) fn choose(
             let Guess { size, misfit } =
                 guess.map_err(|Singular { row }| Refusal::NotPositiveDefinite { row: row + 1 })?;
             if size < SMALL {
-                setup.probes = Probes::MOST;
+                setup.probes = Probes::MANY;
             }
             let allowed = SHARE * 2.0 * TOLERANCE * n * size.min(MOST_SIZE);
             let for_gradient = (GRADIENT_AIM / misfit.max(1.0)).powi(2) * rank(n);
@@ -87,7 +87,7 @@ pub(crate) fn choose(
 
 /// The error in twice the log-likelihood that a budget for `|F|^2` stands for, on `n` sites.
 pub(crate) fn allowed(setup: &Setup, n: usize, budget: f64) -> f64 {
-    budget * setup.probes.margin() / 2.0 / rank(n as f64).sqrt()
+    budget * setup.probes.spread_margin / 2.0 / rank(n as f64).sqrt()
 }
 
 /// What the far field aims at, if the multiscale method has this budget. A retry tightens both alike.
