@@ -25,6 +25,9 @@ pub(crate) struct Grams {
     /// `g'z - w'Fg`, a column for each probe. In exact arithmetic it is zero, as `F` is symmetric. So it measures
     /// the error in `z` (Lemma 5).
     pub asymmetry: Vec<f64>,
+    /// `z'Fg`, a column for each probe, which measures `|Fz|` (Lemma 16). Only the second-order check fills it in, after
+    /// all sums have been added up.
+    pub probed: Vec<f64>,
 }
 
 /// A linear combination of the data's vectors, with bounds on the lengths of what the solves made of it.
@@ -37,6 +40,8 @@ pub(crate) struct Direction {
     pub residual: f64,
     /// A bound on the error that the solves left in `z`: `delta` of Lemma 5.
     pub z_error: f64,
+    /// The root mean square of `z'Fg` over the probes, as their images were computed. Zero at first order.
+    pub probed: f64,
     /// A bound on `|x|`.
     pub solution: f64,
     pub reach: Reach,
@@ -60,7 +65,7 @@ impl Grams {
         let [residual, solution, data] = std::array::from_fn(|_| square.clone());
         let quadratic = vec![Twofold::ZERO; square.len()];
         let (absolute, asymmetry) = (vec![0.0; vectors], vec![0.0; vectors * PROBES]);
-        Self { quadratic, residual, solution, absolute, data, asymmetry }
+        Self { quadratic, residual, solution, absolute, data, asymmetry, probed: Vec::new() }
     }
 
     pub fn add(&mut self, other: &Self) {
@@ -129,7 +134,10 @@ impl Grams {
             (square.abs() + rounding * reach(gram).powi(2)).sqrt()
         };
         let asymmetry = |probe: usize| dot(&weights, self.asymmetry[probe..].iter().step_by(PROBES)).powi(2);
+        let probes = self.probed.len() / weights.len();
+        let probed = |probe: usize| dot(&weights, self.probed[probe..].iter().step_by(probes)).powi(2);
         Direction {
+            probed: ((0..probes).map(probed).sum::<f64>() / probes.max(1) as f64).sqrt(),
             quadratic: form(&self.quadratic, &weights, &weights),
             residual: length(&self.residual),
             z_error: NORM_MARGIN * ((0..PROBES).map(asymmetry).sum::<f64>() / PROBES as f64).sqrt(),

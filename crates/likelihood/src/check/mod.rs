@@ -175,6 +175,15 @@ struct LogDeterminant {
     rounding_error: f64,
 }
 
+/// What turns the products `z'Fg` into a bound on `|Fz|`, for a residual `z` (Lemma 16).
+#[derive(Clone, Copy, Debug)]
+struct ImageBound {
+    /// The factor on their root mean square.
+    margin: f64,
+    /// The factor on the length of `z`, for the errors of the images and of the matrix that the probes saw.
+    unseen: f64,
+}
+
 /// Bounds on the errors of the factor and of the generated matrix. The bound on each quadratic form is built from them.
 #[derive(Clone, Debug)]
 struct Defects {
@@ -182,8 +191,8 @@ struct Defects {
     norm: f64,
     /// A bound on the Frobenius norm of `F`.
     size: f64,
-    /// The computed quadratic form leaves out a term of at most this times `z'z`.
-    remainder: f64,
+    /// `None` if the check is of first order.
+    image: Option<ImageBound>,
     unseen: Unseen,
     /// As in [`Setting`].
     entry_error: f64,
@@ -214,11 +223,11 @@ impl Defects {
         let interpolated = far_field.as_ref().map_or(0.0, |far| far.norm);
         let seen = seen + interpolated;
         let unseen = Unseen::new(sums, setting, seen);
-        let (remainder, second_term, error, size) = match &second_order {
-            None => (1.0, 0.0, TRACE_MARGIN * defect + seen * seen / 2.0 / (1.0 - seen), seen),
+        let (second_term, error, size) = match &second_order {
+            None => (0.0, TRACE_MARGIN * defect + seen * seen / 2.0 / (1.0 - seen), seen),
             Some(f) => {
                 let size = (f.squared_norm + 2.0 * f.error).sqrt();
-                (seen + unseen.norm, -f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, size)
+                (-f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, size)
             }
         };
         let norm = seen + unseen.norm;
@@ -242,14 +251,17 @@ impl Defects {
                 + of_basis,
         };
         let precise_error = sums.remeasured.parts.has(Parts::FORMS).then(|| setting.precise_error());
-        let (remainder, entry_error) = (remainder / (1.0 - norm), setting.entry_error);
+        let image = second_order.map(|f| ImageBound {
+            margin: f.margin,
+            unseen: f.margin * f.damage + interpolated + unseen.norm,
+        });
         (
             Self {
                 norm,
                 size: size + unseen.norm,
-                remainder,
+                image,
                 unseen,
-                entry_error,
+                entry_error: setting.entry_error,
                 precise_error,
                 sum_error,
                 gram_error,
@@ -271,6 +283,17 @@ impl Defects {
         let far_field = self.far_field.as_ref().map_or(0.0, |far| far.slack(along, self.absolute(along)));
         let of_data = self.unseen.whitened / self.entry_error * ROUNDOFF * along.reach.data;
         along.z_error + self.unseen.whitened * self.absolute(along) + far_field + of_data
+    }
+
+    /// The computed quadratic form leaves out the product of `z` with a vector of at most this length: `inv(I + F) z` at
+    /// first order, and `inv(I + F) Fz` at second.
+    fn left_out(&self, along: &Direction) -> f64 {
+        let length = self.image.map_or(along.residual, |ImageBound { margin, unseen }| {
+            let rounding = self.gram_error + 2.0 * along.weights.len() as f64 * ROUNDOFF;
+            let probed = along.probed + rounding * along.reach.residual * self.size;
+            (margin * probed + unseen * along.residual).min(self.norm * along.residual)
+        });
+        length / (1.0 - self.norm)
     }
 
     /// Bounds the error in `a' inv(Sigma) b` (Lemma 16). Returns the part that a better factor would remove, and the part
@@ -298,7 +321,7 @@ impl Defects {
         let vectors = 2.0 * ROUNDOFF * both_ways(|a, b| a.solution * b.reach.data);
         let squares = self.gram_error * a.reach.residual * b.reach.residual;
         (
-            a.residual * b.residual * self.remainder + interpolated,
+            (self.left_out(a) * b.residual).min(self.left_out(b) * a.residual) + interpolated,
             first_order + second_order + vectors + squares,
         )
     }

@@ -31,6 +31,10 @@ pub(super) struct SecondOrder {
     pub error: f64,
     /// A bound on the largest eigenvalue of `F`, in size.
     pub largest: f64,
+    /// A bound on the root mean square error of the computed images.
+    pub damage: f64,
+    /// For any fixed `z`, `|Fz|` is at most this many times the root mean square of `z'Fg` (Lemma 16).
+    pub margin: f64,
 }
 
 impl Moments {
@@ -82,6 +86,7 @@ impl Moments {
         for (a, probe) in itertools::iproduct!(0..data, 0..PROBES) {
             grams.asymmetry[a * PROBES + probe] = across(data + probe, a) - across(a, data + probe);
         }
+        grams.probed = itertools::iproduct!(0..data, data..vectors).map(|(a, b)| squares(a, b)).collect();
         let over_pairs = |entry: &dyn Fn(usize, usize) -> f64| {
             let pairs = (data..vectors).flat_map(|a| (data..a).map(move |b| entry(a, b).powi(2)));
             (pairs.sum::<f64>() / (count * (count - 1.0) / 2.0)).sqrt()
@@ -102,7 +107,8 @@ impl Moments {
         // were given a wrong matrix, and the whole difference counts as error.
         let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / count - self.known_trace;
         let surplus = if trace.abs() <= TRACE_MARGIN * squared_norm.sqrt() { 0.0 } else { trace.abs() };
-        Some(SecondOrder { squared_norm, error: second / 2.0 + third + surplus, largest })
+        let (error, margin) = (second / 2.0 + third + surplus, probes.overlap_margin.sqrt());
+        Some(SecondOrder { squared_norm, error, largest, damage, margin })
     }
 }
 

@@ -28,7 +28,9 @@ impl Probes {
     /// It assumes that `F^2` has this effective `rank`, and the whitened data a mean square of `misfit`. No bound relies on it.
     pub fn tolerated(self, allowed: f64, rank: f64, misfit: f64) -> f64 {
         let second = 2.0 * allowed * rank.sqrt() / self.spread_margin;
-        let third = ((allowed / misfit).powi(2) * rank.sqrt() / self.overlap_margin).cbrt();
+        // The quadratic form's term is of third order too (Lemma 16).
+        let margins = misfit * self.overlap_margin.sqrt() + self.overlap_margin / 3.0;
+        let third = (allowed * rank.sqrt() / margins).powi(2).cbrt();
         second.min(third)
     }
 }
@@ -52,6 +54,16 @@ pub(super) mod tests {
     fn the_overlap_margins_have_the_stated_confidence() {
         for (probes, theta) in Probes::ALL.into_iter().zip([10.5, 0.43, 0.05, 0.0093]) {
             assert!(log_chance_of_overlap(probes.count, probes.overlap_margin, theta) <= -28.3);
+        }
+    }
+
+    /// For one vector the mean square is a chi-squared, whose series is below a geometric one (Lemma 16).
+    #[test]
+    fn the_root_of_the_overlap_margin_serves_for_a_vector() {
+        for Probes { count, overlap_margin, .. } in Probes::ALL {
+            let (k, c) = (count as f64 / 2.0, overlap_margin.recip());
+            let chernoff = (-k * (c - 1.0 - c.ln())).exp();
+            assert!(chernoff / ((std::f64::consts::TAU * k).sqrt() * (1.0 - c)) < 5e-14);
         }
     }
 

@@ -102,7 +102,9 @@ impl Failed<'_> {
         let misses = self.count(|reason| matches!(reason, Reason::Inaccurate { .. } | Reason::Unpredictable));
         let factor = match self.attempt.method {
             // The terms of third order gain only the square root of what the margin does.
-            Method::Multiscale => (factor * (self.probes.spread_margin / Probes::MANY.spread_margin).sqrt()).min(1.0),
+            Method::Multiscale => {
+                (factor * (self.probes.spread_margin / Probes::MANY.spread_margin).sqrt()).min(1.0)
+            }
             _ => factor,
         };
         let most = match self.attempt.method {
