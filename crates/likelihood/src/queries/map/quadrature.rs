@@ -139,3 +139,35 @@ impl Matrix {
         images
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use covariance::simulate::Case;
+
+    use super::*;
+
+    #[test]
+    fn a_few_nodes_stand_for_a_small_box_and_miss_what_they_say() {
+        let model = Case::Medium.model();
+        let (covariance, count) = (Covariance::new(&model), 200);
+        let spread = |site: u32| [0.618, 0.005, 0.0].map(|step| (f64::from(site) * step).fract());
+        let sites =
+            Sites::from_points((0..count).map(|site| spread(site).map(|it| it * model.range() / 100.0)));
+        let mean = vec![1.0 / f64::from(count); sites.len()];
+        let slope = Vec::from_iter((0..count).map(|site| (spread(site)[0] - 0.5) / 50.0));
+        let (field, sums) = ((&covariance, covariance.entry_error(&sites)), [&mean[..], &slope]);
+        let tolerance = 0.02 * model.sill().sqrt();
+        let found = Quadrature::new(field, &sites, &sums, tolerance).expect("the tolerance is wide");
+        for (sum, weights, miss) in izip!(sums, found.weights, found.misses) {
+            let mut difference = sum.to_vec();
+            izip!(&found.nodes, weights).for_each(|(&node, weight)| difference[node] -= weight);
+            let pairs = itertools::iproduct!(0..sites.len(), 0..sites.len());
+            let term = |(a, b)| {
+                difference[a] * difference[b] * covariance.at_squared_distance(sites.squared_distance(a, b))
+            };
+            let exact = pairs.map(term).sum::<f64>().sqrt();
+            assert!(miss <= 1.001 * tolerance && (miss / exact - 1.0).abs() < 1e-4, "{miss} for {exact}");
+        }
+        assert!(Quadrature::new(field, &sites, &sums, 1e-12).is_none());
+    }
+}
