@@ -65,5 +65,6 @@ first from 6,000 sites.
 | [models](models.md) | richer models, by placing the sites and leaving the numerics alone |
 | [schema](schema.md) | the centre, the step and the labels are resolved once: three wrong answers and their siblings |
 | [maps](maps.md) | millions of predictions, leave-one-out and draws from one factor |
+| [noisy maps](noisy-maps.md) | variances within 1% at every site, on noisy stations and tracks |
 | [draws](draws.md) | conditional draws that are right on lines, tracks and clusters, and their checks |
 | [clients](clients.md) | Python and R |

@@ -27,6 +27,8 @@ push Gram matrices of `U` down the levels for the multiscale factor, and a sweep
 
 ## Which predictors
 
+This is the first design. It failed where noise dominates, and [its successor](noisy-maps.md) keeps the boxes but fills and cuts them differently.
+
 The design chose them greedily among the wavelet variables of all levels. That needs covariances between levels, which nothing generates, and would tie maps
 to one method. Here a predictor is the **mean of some evenly spread sites of a box** in a k-d tree. The boxes cover all the data, and their covariances
 are sums of plain entries, so every covariance model works.

@@ -37,10 +37,10 @@ impl Loose {
         let Self { sites, loose, worst, largest, .. } = self;
         let advice = match are_new {
             true => {
-                "For closer variances predict at up to 4,096 sites, without draws, by the method `cholesky`. If that \
-                 does not fit in memory, predict at fewer sites at a time, so that each gets more work"
+                "For closer variances predict at up to 4,096 sites, without draws, with the precision `double`; or at \
+                 fewer sites at a time, so that each gets more work. Neither helps with a variance that is next to zero"
             }
-            false => "For closer variances validate by folds",
+            false => "No setting lowers them, so take those sites' intervals as a little too wide",
         };
         (*loose > 0).then(|| {
             format!(
