@@ -47,6 +47,7 @@ first from 6,000 sites.
 |---|---|
 | [ledger](ledger.md), [failure-detection](failure-detection.md) | the record, and who is alive |
 | [sharing](sharing.md) | shares and quotas, so that one analyst cannot stall the others |
+| [account](account.md) | one account for the memory, time and disk that a request can hold |
 | [history](history.md) | keeping old results out of memory and snapshots |
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
 | [upgrades](upgrades.md) | a stored format that later releases can read, and backups |

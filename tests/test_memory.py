@@ -24,7 +24,7 @@ def under_limit(limit):
 def test_the_default_memory_is_as_documented(tmp_path):
     limit = 4096 * MIB
     with lone_node(tmp_path, "--threads", "1", "--receive-budget", "256MiB", wrapper=under_limit(limit)) as node:
-        assert node["memory"] == pytest.approx(0.8 * limit - 512 * MIB - 256 * MIB, abs=MIB)
+        assert node["memory"] == limit * 7 / 8
 
 
 @pytest.mark.parametrize("nodes, n", [(1, 16_000), (3, 20_000)])
@@ -52,12 +52,6 @@ def test_an_idle_node_returns_what_it_has_freed(tmp_path, monkeypatch):
         wait_until(lambda: int(pages.read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") < peak / 2, "the pages to go")
 
 
-def test_a_small_container_keeps_most_of_its_memory_for_evaluations(tmp_path):
-    limit = 1024 * MIB
-    with lone_node(tmp_path, "--threads", "1", wrapper=under_limit(limit)) as node:
-        assert node["memory"] == pytest.approx(0.8 * limit - limit / 8 - limit / 8, abs=MIB)
-
-
 def test_stopped_attempts_of_either_method_do_not_add_up(tmp_path):
     limit = 384 * MIB
     cluster = Cluster(1, tmp_path, flags=["--memory", "4GiB"])
@@ -70,10 +64,10 @@ def test_stopped_attempts_of_either_method_do_not_add_up(tmp_path):
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] < limit
 
 
-@pytest.mark.parametrize("threads, memory, workspaces", [(1, 3072, 0), (4, 3072, 3), (32, 3072, 6), (4, 400, 0)])
-def test_workspaces_are_set_aside_up_to_a_third(tmp_path, threads, memory, workspaces):
+@pytest.mark.parametrize("threads, memory, work, workspaces", [(1, 3072, 2328, 0), (4, 3072, 2328, 3), (32, 3072, 2328, 4), (4, 384, 252, 0)])
+def test_workspaces_are_set_aside_up_to_a_third(tmp_path, threads, memory, work, workspaces):
     with Cluster(1, tmp_path, threads, flags=["--memory", f"{memory}MiB"]) as cluster:
-        assert members(cluster)[cluster.urls[0]]["memory"] == (memory - 160 * workspaces) * MIB
+        assert members(cluster)[cluster.urls[0]]["memory"] == (work - 160 * workspaces) * MIB
 
 
 def test_threads_that_take_turns_with_a_workspace_give_the_same_answers(tmp_path):

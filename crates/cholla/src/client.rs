@@ -235,6 +235,11 @@ impl Client {
         self.send(Request::new(Method::DELETE, &format!("/v1/quotas/{escaped}"), Bytes::new())).await
     }
 
+    /// Ends the backup that has this hold.
+    pub async fn release_hold(&mut self, hold: u64) -> Result<serde_json::Value, Error> {
+        self.send(Request::new(Method::DELETE, &format!("/v1/backup/holds/{hold}"), Bytes::new())).await
+    }
+
     /// Has a node hand over its work, its vote and its copies, and stop.
     pub async fn dismiss(&mut self, node: &str) -> Result<api::Node, Error> {
         self.send(Request::new(Method::POST, &format!("/v1/nodes/{node}/leave"), Bytes::new())).await

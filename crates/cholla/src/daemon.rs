@@ -25,7 +25,7 @@ pub fn run(options: Options) -> Result<(), Error> {
     let threads = options.threads.map_or_else(node::cores, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.min(2))
-        .max_blocking_threads(32)
+        .max_blocking_threads(64 + 2 * threads)
         .thread_name("cholla-io")
         .enable_all()
         .build()

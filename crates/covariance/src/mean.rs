@@ -156,6 +156,9 @@ impl Design {
 
 fn combine(columns: &[Vec<f64>], weights: &[f64], plus: Option<&[f64]>, rows: usize) -> Vec<f64> {
     let entry = |row: usize| {
+        if row.is_multiple_of(4096) {
+            geometry::checkpoint();
+        }
         let products = columns.iter().zip(weights).map(|(column, &weight)| (column[row], weight));
         CompensatedSum::of_products(products.chain(plus.map(|plus| (plus[row], 1.0)))).value()
     };
@@ -163,5 +166,6 @@ fn combine(columns: &[Vec<f64>], weights: &[f64], plus: Option<&[f64]>, rows: us
 }
 
 fn precise_dot(a: &[f64], b: &[f64]) -> f64 {
+    geometry::checkpoint();
     CompensatedSum::of_products(a.iter().copied().zip(b.iter().copied())).value()
 }

@@ -3,11 +3,13 @@
 //! Every result has the same bits on every CPU, because nodes that never compare notes must agree on the order.
 
 mod dataset;
+mod interrupt;
 mod marks;
 mod order;
 mod sites;
 
 pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS, Source, Table};
+pub use interrupt::{checkpoint, interruptible};
 pub use marks::{Anisotropy, Centre, Labels, MarkedSites, Marks, Metric, TIME};
 pub use order::{Cells, Half, Hierarchy, Level, Rotations, SIBLINGS, curve_order, halving_order, tile_order};
 pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance};

@@ -40,7 +40,7 @@ async fn main() -> Result<()> {
         n: 1,
         size: 1,
         holders: ledgers.iter().take(3).map(Ledger::disk).collect(),
-        era: 0,
+        ..Upload::default()
     };
     let dataset = ledgers[0].record_dataset(&caller, None, upload).await?.id;
     let until = Instant::now() + Duration::from_secs(seconds as u64);
@@ -86,8 +86,14 @@ async fn start(nodes: usize, folder: &std::path::Path) -> Result<Vec<Ledger>> {
     }
     let seeds: Vec<_> = endpoints.iter().take(3).map(|endpoint| endpoint.me().address).collect();
     let starting = endpoints.into_iter().enumerate().map(|(node, endpoint)| {
-        let profile =
-            Profile { url: String::new(), threads: 1, memory: 1, arithmetic: String::new(), bf16: false };
+        let profile = Profile {
+            url: String::new(),
+            threads: 1,
+            memory: 1,
+            small_lane: 0,
+            arithmetic: String::new(),
+            bf16: false,
+        };
         Ledger::start(Config::new(folder.join(node.to_string()), seeds.clone(), profile), endpoint)
     });
     let ledgers = try_join_all(starting).await?;
@@ -118,8 +124,14 @@ async fn analyst(
         if times.len().is_multiple_of(EVALUATIONS_A_FIT) {
             fit = ledger.create_fit(caller, None, dataset, None).await?.id;
         }
-        let submission =
-            Submission { request: record(5), attempt: "".into(), demand, nodes: Some(gang), seq: None };
+        let submission = Submission {
+            request: record(5),
+            attempt: "".into(),
+            demand,
+            nodes: Some(gang),
+            seq: None,
+            sites: None,
+        };
         let (began, key) = (Instant::now(), format!("{:032x}", rand::random::<u128>()));
         let seq = ledger.submit(caller, Some(key), fit, submission).await?.seq;
         ledger.evaluation(caller, fit, seq, Duration::MAX).await?;

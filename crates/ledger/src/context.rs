@@ -64,6 +64,8 @@ pub struct Context {
     pub last_beat: Mutex<Option<Instant>>,
     pub health: Mutex<Health>,
     pub halt: Halt,
+    /// When a node last refused this one's handshake, and what to tell clients of that.
+    refusal: Mutex<Option<(Instant, crate::Error)>>,
     twin: Warning,
     stranger: Warning,
     pub stop: CancellationToken,
@@ -85,6 +87,7 @@ impl Context {
             summons: Notify::new(),
             last_beat: Mutex::default(),
             health: Mutex::default(),
+            refusal: Mutex::default(),
             twin: Warning::default(),
             stranger: Warning::default(),
             stop: CancellationToken::new(),
@@ -143,13 +146,23 @@ impl Context {
     ) -> Result<A, transport::Error> {
         let request = encode(&(self.greeting(self.config.seeds.contains(&to)), message));
         let reply = self.endpoint.call(to, service as u8, request, timeout).await.inspect_err(|error| {
-            if *error == transport::Error::Stranger && self.stranger.is_due() {
-                tracing::error!(node = %to, "cannot join or work with a node: {error}");
+            if matches!(error, transport::Error::Stranger | transport::Error::OtherVersion { .. }) {
+                let refusal = crate::Error::Refused { node: to, why: error.to_string() };
+                *self.refusal.lock() = Some((Instant::now(), refusal));
+                if self.stranger.is_due() {
+                    tracing::error!(node = %to, "cannot join or work with a node: {error}");
+                }
             }
         })?;
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
         self.meet(&theirs).then_some(answer).flatten().ok_or(transport::Error::Declined)
+    }
+
+    /// A node that refuses this one is not gone, so nobody should be advised to give its disk up.
+    pub fn recent_refusal(&self) -> Option<crate::Error> {
+        let (when, refusal) = self.refusal.lock().clone()?;
+        (when.elapsed() < self.config.failure_timeout * 2).then_some(refusal)
     }
 
     /// Whether a node's process answers at all, on the connection that heartbeats use.

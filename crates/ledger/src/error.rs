@@ -116,6 +116,22 @@ pub enum Error {
          or, if it is for the same person, ask to `inherit` them"
     )]
     RetiredName,
+    /// The answer is longer than the caller has made room for.
+    #[error(
+        "this node has no room at present for an answer of {bytes} bytes; try again, or try another node"
+    )]
+    Bulky {
+        /// Its length.
+        bytes: u64,
+    },
+    /// As [`Self::Unavailable`], and the cause is known: another node refuses this one.
+    #[error("the cluster has no quorum, and this node cannot work with the one at {node}: {why}")]
+    Refused {
+        /// That node.
+        node: SocketAddr,
+        /// What its handshake showed.
+        why: String,
+    },
 }
 
 /// What was not found.
@@ -133,6 +149,9 @@ pub enum Kind {
     /// A token.
     #[error("token")]
     Token,
+    /// A backup's hold on deleted files.
+    #[error("backup under way; start it again")]
+    Hold,
 }
 
 impl Error {
@@ -142,6 +161,7 @@ impl Error {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
             Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
+            Self::Bulky { .. } | Self::Refused { .. } => "unavailable",
             Self::OverQuota { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
@@ -154,7 +174,14 @@ impl Error {
 
     /// Whether no leader settled the call.
     pub fn is_outage(&self) -> bool {
-        matches!(self, Self::Unavailable | Self::VotersAwaited(_) | Self::Unfounded | Self::SecondCluster)
+        matches!(
+            self,
+            Self::Unavailable
+                | Self::VotersAwaited(_)
+                | Self::Unfounded
+                | Self::SecondCluster
+                | Self::Refused { .. }
+        )
     }
 
     /// Whether the same call could succeed later.

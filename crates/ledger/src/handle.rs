@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -18,7 +19,7 @@ use crate::quota::{Amounts, Quotas};
 use crate::record::*;
 use crate::route::{Router, answer_call};
 use crate::state::{Command, Key, Order, Outcome, Query, Reply};
-use crate::wire::{Request, Service, encode};
+use crate::wire::{self, Request, Service};
 use crate::{Config, Error, seat};
 
 /// The longest command. The record is kept in memory, so anything bulky belongs in a file.
@@ -36,6 +37,15 @@ macro_rules! expect {
     };
 }
 
+/// An answer of up to this many bytes needs no [`Room`].
+const BRIEF: u64 = 8 << 10;
+
+/// Where the memory for long answers is reserved, before the leader sends them.
+pub trait Room: Send + Sync {
+    /// Whether there is now room for an answer of this many bytes.
+    fn make(&self, bytes: u64) -> BoxFuture<'_, bool>;
+}
+
 /// A node's handle on the cluster's record. Clones share it.
 ///
 /// Every call goes to the leader and is linearizable. It is repeated across changes of leader, takes effect
@@ -46,6 +56,7 @@ pub struct Ledger {
     router: Arc<Router>,
     presence: Arc<Presence>,
     seat: Arc<Mutex<Option<JoinHandle<()>>>>,
+    room: Option<Arc<dyn Room>>,
     _running: Arc<DropGuard>,
 }
 
@@ -60,7 +71,12 @@ impl Ledger {
         let (router, presence) = (Arc::new(Router::new(context.clone())), Arc::new(Presence::default()));
         tokio::spawn(presence.clone().keep(context.clone(), router.clone()));
         let _running = Arc::new(context.stop.clone().drop_guard());
-        Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), _running })
+        Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
+    }
+
+    /// A handle that has `room` made for each long answer.
+    pub fn within(&self, room: Arc<dyn Room>) -> Self {
+        Self { room: Some(room), ..self.clone() }
     }
 
     /// The identity of this node's data folder.
@@ -150,11 +166,6 @@ impl Ledger {
         }
     }
 
-    /// Keeps nodes from erasing the file that is about to be copied, and returns the [`Upload::era`].
-    pub async fn expect_upload(&self, hash: Digest) -> Result<u64, Error> {
-        expect!(self.write(Command::ExpectUpload(hash)).await, Era)
-    }
-
     /// Deletes a dataset that no fit is at work on. Deleting it again changes nothing.
     pub async fn delete_dataset(&self, caller: &Caller, id: DatasetId) -> Result<Dataset, Error> {
         expect!(self.order(caller, None, Order::DeleteDataset(id)).await, Dataset)
@@ -184,10 +195,9 @@ impl Ledger {
         expect!(self.read(Query::Dataset(caller.clone(), id)).await, Dataset)
     }
 
-    /// The datasets that the caller may see.
-    pub async fn datasets(&self, caller: &Caller) -> Result<Vec<Dataset>, Error> {
-        let query = |from| Query::Datasets { caller: caller.clone(), from };
-        self.list(query, |reply| expect!(reply, Datasets), |dataset| dataset.id).await
+    /// A page of the datasets that the caller may see, beginning with the id `from`. It is empty at the end.
+    pub async fn datasets(&self, caller: &Caller, from: DatasetId) -> Result<Vec<Dataset>, Error> {
+        expect!(self.read(Query::Datasets { caller: caller.clone(), from }).await, Datasets)
     }
 
     /// Says that a copy ordered from this node is not to be counted on, so that another node is asked as well.
@@ -246,10 +256,9 @@ impl Ledger {
         expect!(self.poll(Query::Fit { caller: caller.clone(), fit, settled }, wait).await, Fit)
     }
 
-    /// The fits that the caller may see.
-    pub async fn fits(&self, caller: &Caller) -> Result<Vec<Fit>, Error> {
-        let query = |from| Query::Fits { caller: caller.clone(), from };
-        self.list(query, |reply| expect!(reply, Fits), |fit| fit.id).await
+    /// A page of the fits that the caller may see, beginning with the id `from`. It is empty at the end.
+    pub async fn fits(&self, caller: &Caller, from: FitId) -> Result<Vec<Fit>, Error> {
+        expect!(self.read(Query::Fits { caller: caller.clone(), from }).await, Fits)
     }
 
     /// Closes a fit and cancels its unfinished evaluations.
@@ -302,30 +311,16 @@ impl Ledger {
         expect!(self.poll(Query::Evaluation(caller.clone(), (fit, seq)), wait).await, Evaluation)
     }
 
-    /// A fit's evaluations in order, beginning with `from`. The final ones come before all the others.
+    /// A page of a fit's evaluations, beginning with `from`, and whether more follow. Within a page, the final ones
+    /// come before all the others.
     pub async fn evaluations(
         &self,
         caller: &Caller,
         fit: FitId,
         from: u64,
-    ) -> Result<Vec<Evaluation>, Error> {
-        let mut all: Vec<Evaluation> = Vec::new();
-        loop {
-            let from = (fit, from + all.len() as u64);
-            let query = Query::Evaluations { caller: caller.clone(), from };
-            let (page, more) = expect!(self.read(query).await, Evaluations)?;
-            // Pages are read at different moments: a later one may show that an earlier one is out of date.
-            if page.first().is_some_and(|first| first.state.is_final())
-                && let Some(stale) = all.iter().position(|evaluation| !evaluation.state.is_final())
-            {
-                all.truncate(stale);
-                continue;
-            }
-            all.extend(page);
-            if !more {
-                return Ok(all);
-            }
-        }
+    ) -> Result<(Vec<Evaluation>, bool), Error> {
+        let query = Query::Evaluations { caller: caller.clone(), from: (fit, from) };
+        expect!(self.read(query).await, Evaluations)
     }
 
     /// Cancels an evaluation, unless it has ended.
@@ -357,6 +352,11 @@ impl Ledger {
         self.context.health.lock().speed = speed;
     }
 
+    /// Says how much of the memory for runs is taken by other work, such as searches. Admission prefers other nodes.
+    pub fn report_occupied(&self, bytes: u64) {
+        self.context.health.lock().occupied = bytes;
+    }
+
     /// Says that a member of a run's gang cannot be reached. Repeat it for as long as that lasts.
     pub fn complain(&self, run: RunId, about: Peer) {
         self.presence.complain(run, about.id);
@@ -365,6 +365,26 @@ impl Ledger {
     /// The members and the load. An analyst sees only their own runs.
     pub async fn status(&self, caller: &Caller) -> Result<Status, Error> {
         expect!(self.read(Query::Status(caller.clone())).await, Status)
+    }
+
+    /// Keeps deleted files on the disks for a backup that is about to copy the ledger.
+    pub async fn take_hold(&self, hold: HoldId) -> Result<(), Error> {
+        self.write(Command::TakeHold(hold)).await.map(drop)
+    }
+
+    /// Call this once the ledger is copied, and then every minute. A hold that is not renewed lapses.
+    pub async fn renew_hold(&self, hold: HoldId) -> Result<(), Error> {
+        self.write(Command::RenewHold(hold)).await.map(drop)
+    }
+
+    /// Lets the nodes erase what the hold has kept.
+    pub async fn release_hold(&self, hold: HoldId) -> Result<(), Error> {
+        self.write(Command::ReleaseHold(hold)).await.map(drop)
+    }
+
+    /// Anyone's dataset, even if it has been deleted under this hold.
+    pub async fn dataset_under(&self, hold: HoldId, id: DatasetId) -> Result<Dataset, Error> {
+        expect!(self.read(Query::UnderHold(hold, id)).await, Dataset)
     }
 
     /// A copy of the ledger's file with all that was acknowledged before this call. Only a voter can make one.
@@ -403,7 +423,11 @@ impl Ledger {
         }
     }
 
-    fn me(&self) -> MemberId {
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.context.stop.is_cancelled()
+    }
+
+    pub(crate) fn me(&self) -> MemberId {
         self.context.endpoint.me().id
     }
 
@@ -412,15 +436,29 @@ impl Ledger {
         self.write(Command::Client { caller: caller.clone(), key, order }).await
     }
 
-    async fn write(&self, command: Command) -> Outcome {
-        if encode(&command).len() > LONGEST_COMMAND {
+    pub(crate) async fn write(&self, command: Command) -> Outcome {
+        if wire::length(&command) > LONGEST_COMMAND as u64 {
             return Err(Error::TooLong { limit: LONGEST_COMMAND });
         }
-        self.router.ask(Request::Write(command)).await
+        self.ask(|most_bytes| Request::Write { command: command.clone(), most_bytes }).await
     }
 
     async fn read(&self, query: Query) -> Outcome {
-        self.router.ask(Request::Read { query, hold: Duration::ZERO }).await
+        self.ask(|most_bytes| Request::Read { query: query.clone(), hold: Duration::ZERO, most_bytes }).await
+    }
+
+    /// If the answer is long, makes room for it and asks again. Every request may be repeated.
+    async fn ask(&self, request: impl Fn(u64) -> Request) -> Outcome {
+        let Some(room) = &self.room else { return self.router.ask(request(u64::MAX)).await };
+        let mut most_bytes = BRIEF;
+        loop {
+            let outcome = self.router.ask(request(most_bytes)).await;
+            let Err(Error::Bulky { bytes }) = outcome else { return outcome };
+            most_bytes = bytes + BRIEF;
+            if !room.make(most_bytes).await {
+                return outcome;
+            }
+        }
     }
 
     /// Waits in short slices, so that a dead leader is noticed as soon as with any other call.
@@ -430,28 +468,17 @@ impl Ledger {
     async fn poll(&self, query: Query, wait: Duration) -> Outcome {
         let (config, began) = (&self.context.config, Instant::now());
         let left = || wait.saturating_sub(began.elapsed());
-        let slice =
-            || self.router.ask(Request::Read { query: query.clone(), hold: left().min(config.beat()) });
+        let slice = || {
+            self.ask(|most_bytes| Request::Read {
+                query: query.clone(),
+                hold: left().min(config.beat()),
+                most_bytes,
+            })
+        };
         let mut outcome = slice().await;
         while query.awaits(&outcome).is_some() && !left().is_zero() {
             outcome = timeout(left().saturating_add(config.tick()), slice()).await.unwrap_or(outcome);
         }
         outcome
-    }
-
-    async fn list<T>(
-        &self,
-        query: impl Fn(u64) -> Query,
-        page_of: impl Fn(Outcome) -> Result<Vec<T>, Error>,
-        id: impl Fn(&T) -> u64,
-    ) -> Result<Vec<T>, Error> {
-        let mut all = Vec::new();
-        loop {
-            let page = page_of(self.read(query(all.last().map_or(0, &id) + 1)).await)?;
-            if page.is_empty() {
-                return Ok(all);
-            }
-            all.extend(page);
-        }
     }
 }

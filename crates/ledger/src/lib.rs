@@ -15,6 +15,7 @@
 //! | `route`, `presence` | finding the leader, and staying a member |
 
 mod admission;
+mod arrival;
 mod config;
 mod context;
 mod directory;
@@ -33,9 +34,10 @@ mod stored;
 mod wire;
 
 pub use admission::MOST_RUNS_PER_NODE;
+pub use arrival::Arrival;
 pub use config::Config;
 pub use error::{Error, Kind};
-pub use handle::Ledger;
+pub use handle::{Ledger, Room};
 pub use quota::{Account, Amounts, Quotas, Resource};
 pub use record::*;
 pub use seat::{

@@ -16,6 +16,8 @@ pub enum Resource {
     Fits,
     /// Fits that the cluster optimizes at once. Further ones are not refused: they wait.
     Optimizers,
+    /// What one attempt at an evaluation may take, in seconds of one node. Zero means no limit. It is never used up.
+    Seconds,
 }
 
 /// An amount of each resource, or of some of them.

@@ -22,6 +22,10 @@ pub type MemberId = u64;
 pub type OwnerId = u64;
 /// Drawn at random when a data folder is first used. It outlives the process, but not a wipe.
 pub type DiskId = u64;
+/// Names one upload while it is under way. Drawn at random.
+pub type ArrivalId = u64;
+/// Names one backup while it is under way. Its client draws it at random.
+pub type HoldId = u64;
 /// A cryptographic hash, of a dataset's file or of a token.
 pub type Digest = [u8; 32];
 /// Milliseconds since 1970 on the leader's clock. Never decreases, and nothing but a gang's width depends on it.
@@ -39,6 +43,9 @@ pub struct Profile {
     pub threads: usize,
     /// Bytes that runs may be admitted to.
     pub memory: u64,
+    /// Further bytes that only small runs may have, so that those can start beside any others.
+    #[serde(default)]
+    pub small_lane: u64,
     /// Nodes with equal names compute equal bits.
     pub arithmetic: String,
     /// Whether bf16 products are fast there.
@@ -99,7 +106,7 @@ pub struct Token {
 }
 
 /// A dataset's file, already synced to the disks of `holders`.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Upload {
     /// The hash of the file.
     pub hash: Digest,
@@ -109,8 +116,14 @@ pub struct Upload {
     pub size: u64,
     /// At least two, unless the cluster has only ever had one node.
     pub holders: Vec<DiskId>,
-    /// What `expect_upload` returned before those copies were made.
+    /// What [`Arrival::begin_copies`](crate::Arrival::begin_copies) returned before those copies were made.
     pub era: u64,
+    /// Under which its bytes have been charged so far.
+    #[serde(default)]
+    pub arrival: Option<ArrivalId>,
+    /// The run whose predictions it holds. It is deleted again unless that evaluation is saved.
+    #[serde(default)]
+    pub result_of: Option<RunId>,
 }
 
 /// A recorded dataset, and where its file can be had.
@@ -208,7 +221,7 @@ pub struct Demand {
 }
 
 /// An evaluation to be queued.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Submission {
     /// What was asked, shown with the evaluation.
     pub request: Bytes,
@@ -221,6 +234,18 @@ pub struct Submission {
     /// For optimizers: the place that it must take. If that is taken, the evaluation already there is
     /// returned, whatever its request, so that a replaced driver cannot fork the fit.
     pub seq: Option<u64>,
+    /// Where it predicts, unless that is in the attempt.
+    #[serde(default)]
+    pub sites: Option<NewSites>,
+}
+
+/// Where the sites are that an evaluation predicts at. They cannot be deleted until it has ended.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum NewSites {
+    /// In a dataset.
+    Dataset(DatasetId),
+    /// In a file that is recorded with the evaluation, and deleted when that ends.
+    File(Upload),
 }
 
 /// An evaluation, as its fit's order lets it be seen.
@@ -305,6 +330,17 @@ pub enum Failure {
         "its nodes could not reach each other, on one gang after another; check the network, and submit it again"
     )]
     CutOff,
+    /// It would take longer than an operator allows.
+    #[error(
+        "this evaluation would take about {seconds} s of one node, and your `seconds` quota is {most}; use fewer \
+         sites, or ask an operator to raise it with `cholla quota set`"
+    )]
+    TooDear {
+        /// The forecast.
+        seconds: u64,
+        /// The quota.
+        most: u64,
+    },
 }
 
 impl Failure {
@@ -316,6 +352,7 @@ impl Failure {
             Self::Cancelled => "cancelled",
             Self::NodesLost => "nodes_lost",
             Self::CutOff => "unavailable",
+            Self::TooDear { .. } => "over_quota",
         }
     }
 }
@@ -350,6 +387,12 @@ pub struct Run {
     pub fit: FitId,
     /// The fit's owner.
     pub owner: OwnerId,
+    /// That owner's name.
+    pub analyst: String,
+    /// The dataset with its new sites, unless the attempt has them.
+    pub sites: Option<DatasetId>,
+    /// The seconds of one node after which it is to be stopped.
+    pub most_seconds: Option<u64>,
     /// The evaluation's place in the fit.
     pub seq: u64,
     /// The data.
@@ -409,7 +452,7 @@ pub struct Status {
     pub replicated: bool,
     /// Evaluations waiting for a gang.
     pub queued: usize,
-    /// The runs under way.
+    /// The runs under way, without their requests, and without attempts that are long.
     pub runs: Vec<Run>,
     /// Evaluations saved since the cluster was founded.
     pub saved: u64,

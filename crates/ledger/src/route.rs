@@ -53,7 +53,7 @@ impl Router {
         let each_try = match &request {
             Request::Beat(_) => config.beat() * 2,
             Request::Read { hold, .. } => *hold + config.beat() * 2,
-            Request::Write(_) => config.beat() * 3,
+            Request::Write { .. } => config.beat() * 3,
         };
         let tries = async {
             loop {
@@ -126,6 +126,9 @@ impl Router {
         }
         if self.context.config.explicit_founding && self.context.directory.borrow().lineage.is_none() {
             return Error::Unfounded;
+        }
+        if let Some(refusal) = self.context.recent_refusal() {
+            return refusal;
         }
         let own = Some(self.context.awaited.lock().clone()).filter(|voters| !voters.is_empty());
         let heard = self.guess.lock().awaited.clone();

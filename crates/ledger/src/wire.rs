@@ -24,11 +24,16 @@ pub enum Service {
 /// A request for the leader.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Request {
-    Write(Command),
+    /// An answer of over `most_bytes` is replaced by [`Error::Bulky`](crate::Error::Bulky).
+    Write {
+        command: Command,
+        most_bytes: u64,
+    },
     /// Held for up to `hold` while a better answer can be expected.
     Read {
         query: Query,
         hold: Duration,
+        most_bytes: u64,
     },
     Beat(Beat),
 }
@@ -70,6 +75,12 @@ pub enum Answer {
 
 pub fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("the ledger's types all have lengths known in advance").into()
+}
+
+/// The length that [`encode`] would give.
+pub fn length(message: &impl Serialize) -> u64 {
+    let counter = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(message, counter).map_or(u64::MAX, |length: usize| length as u64)
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {

@@ -62,12 +62,12 @@ impl<'a> Forecast<'a> {
         Demand { bytes: bytes as u64, bytes_per_node: bytes_per_node as u64, useful_nodes }
     }
 
-    /// The most that a node of a gang of `nodes` has resident, if it does nothing else.
+    /// The most that a node of a gang of `nodes` has resident for it, beside its inputs.
     pub fn resident_bytes(&self, nodes: usize) -> f64 {
         let Cost { bytes, bytes_per_node, .. } = self.cost(1);
         let set_aside = bytes / nodes as f64 + bytes_per_node;
         match self.attempt.method {
-            Method::Multiscale => multiscale::forecast::resident_bytes(set_aside, self.n),
+            Method::Multiscale => set_aside,
             Method::Cholesky => {
                 whole::forecast::resident_bytes(set_aside, self.bytes_moved(nodes) / nodes as f64)
             }

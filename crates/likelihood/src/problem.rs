@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use covariance::{Design, Extension, Mean, MeanError, Model};
 use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Sites};
 
-/// How many mean models of one dataset are kept ready.
-const DESIGNS: usize = 4;
+/// How many mean models of one dataset are kept ready. An evaluation's memory covers only its own.
+const DESIGNS: usize = 1;
 /// The same of placements of its rows. Each takes about as much memory as the dataset itself.
-const PLACEMENTS: usize = 2;
+const PLACEMENTS: usize = 1;
 
 /// The sites, in some order.
 pub(crate) struct Ordered {

@@ -31,6 +31,9 @@ pub(crate) const DEADLINE: Duration = Duration::from_secs(5);
 const MAGIC: &[u8; 8] = b"cholla/1";
 const NONCE: usize = 32;
 const PROOF: usize = 32;
+/// A listener that refuses a proof answers with this, the start of its version, and zeros.
+const REFUSAL: &[u8; 8] = b"refused:";
+const VERSION: usize = 16;
 const GREETING: usize = MAGIC.len() + 8 + NONCE;
 const ANSWER: usize = 2 + 8 + NONCE;
 /// The fewest bytes in a [`Secret`].
@@ -41,6 +44,8 @@ pub const SHORTEST_SECRET: usize = 16;
 pub struct Secret {
     key: Hmac<Sha256>,
     tls: Option<Tls>,
+    /// Is no secret.
+    version: String,
 }
 
 /// A secret was short enough to guess.
@@ -55,13 +60,16 @@ impl Secret {
         if key.len() < SHORTEST_SECRET {
             return Err(ShortSecret);
         }
-        Hmac::new_from_slice(key).map(|key| Self { key, tls: None }).map_err(|_| ShortSecret)
+        Hmac::new_from_slice(key)
+            .map(|key| Self { key, tls: None, version: String::new() })
+            .map_err(|_| ShortSecret)
     }
 
     /// A secret that only programs of the same `version` share, so that no others can connect.
     #[must_use]
     pub fn for_version(self, version: &str) -> Self {
-        Self { key: self.key.chain_update(version), ..self }
+        let shown = version.chars().filter(char::is_ascii_alphanumeric).take(VERSION).collect();
+        Self { key: self.key.chain_update(version), version: shown, ..self }
     }
 
     /// Puts every connection under TLS. All nodes of a cluster must do so, or none.
@@ -71,7 +79,27 @@ impl Secret {
 
     /// Its proofs are good on that stream only.
     fn bound_to(&self, stream: &Stream) -> Self {
-        Self { key: self.key.clone().chain_update(stream.binding()), tls: None }
+        Self {
+            key: self.key.clone().chain_update(stream.binding()),
+            tls: None,
+            version: self.version.clone(),
+        }
+    }
+
+    fn refusal(&self) -> Vec<u8> {
+        let mut refusal = [REFUSAL, self.version.as_bytes()].concat();
+        refusal.resize(PROOF, 0);
+        refusal
+    }
+
+    /// Why the listener has sent this instead of its proof.
+    fn explain(&self, refusal: &[u8]) -> Error {
+        let version = refusal.strip_prefix(REFUSAL).unwrap_or_default().iter().map(|&byte| char::from(byte));
+        let theirs: String = version.take_while(char::is_ascii_alphanumeric).collect();
+        if theirs.is_empty() || theirs == self.version {
+            return Error::Stranger;
+        }
+        Error::OtherVersion { theirs, ours: self.version.clone() }
     }
 
     fn proof(&self, role: &str, greeting: &[u8], answer: &[u8]) -> Hmac<Sha256> {
@@ -169,7 +197,7 @@ pub(crate) async fn open(
 
     let mut proof = [0; PROOF];
     reader.read_exact(&mut proof).await?;
-    expected.verify_slice(&proof).map_err(|_| Error::Stranger)?;
+    expected.verify_slice(&proof).map_err(|_| secret.explain(&proof))?;
     drop((reader, writer));
     Ok((stream, id))
 }
@@ -187,8 +215,8 @@ pub(crate) async fn admit(socket: TcpStream, secret: &Secret, me: u64) -> Result
     reader.read_exact(&mut received).await?;
     let (mut answer, proof) = received.split_at(ANSWER);
     if secret.proof("dialler", &greeting, answer).verify_slice(proof).is_err() {
-        // A blank proof lets a misconfigured node tell a wrong secret from a broken network.
-        say(&mut writer, &[0; PROOF]).await?;
+        // This lets a misconfigured node tell a wrong secret from another version, and both from a broken network.
+        say(&mut writer, &secret.refusal()).await?;
         return Err(Error::Stranger);
     }
     say(&mut writer, &secret.proof("listener", &greeting, answer).finalize().into_bytes()).await?;

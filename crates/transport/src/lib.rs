@@ -67,6 +67,14 @@ pub enum Error {
     /// The handshake failed.
     #[error("the node holds another cluster secret or is another version; check its secret file and program")]
     Stranger,
+    /// The handshake failed, and the other node has said that it is another version.
+    #[error("that node is build {theirs} and this one is build {ours}; run the same program on every node")]
+    OtherVersion {
+        /// The start of its version.
+        theirs: String,
+        /// The start of ours.
+        ours: String,
+    },
     /// The address now belongs to another incarnation.
     #[error("the node has restarted")]
     Restarted,

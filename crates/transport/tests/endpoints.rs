@@ -193,3 +193,14 @@ async fn noise_and_idle_strangers_do_not_lock_members_out() {
     echo(&a, b.me().address, "hello").await.unwrap();
     eventually(|| b.counters().strangers == 600).await;
 }
+
+#[tokio::test]
+async fn a_node_of_another_version_is_named_as_such() {
+    let bind = async |version| {
+        let secret = transport::Secret::new("the secret of both versions").unwrap().for_version(version);
+        Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret).await.unwrap()
+    };
+    let (new, old) = (bind("b2").await, bind("a1").await);
+    let refusal = Error::OtherVersion { theirs: "a1".into(), ours: "b2".into() };
+    assert_eq!(echo(&new, old.me().address, "hello").await, Err(refusal));
+}

@@ -20,7 +20,7 @@ pub struct Status {
     pub queued: u64,
     /// The caller's evaluations that have one; everyone's for an operator.
     pub running: u64,
-    /// The caller's fits that have work in hand; everyone's for an operator.
+    /// The caller's fits that have work in hand; everyone's for an operator. Of thousands, only the oldest.
     pub fits: Vec<Fit>,
 }
 

@@ -40,4 +40,7 @@ pub struct DatasetCentre {
 pub struct Datasets {
     /// Oldest first.
     pub datasets: Vec<StoredDataset>,
+    /// The `from` for the rest, if `limit` has cut the list short.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<u64>,
 }

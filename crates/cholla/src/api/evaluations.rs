@@ -239,4 +239,7 @@ pub struct Evaluation {
 pub struct Evaluations {
     /// In order of `seq`.
     pub evaluations: Vec<Evaluation>,
+    /// The `from` for the rest, if `limit` has cut the list short.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<u64>,
 }

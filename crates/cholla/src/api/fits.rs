@@ -164,6 +164,9 @@ pub struct Fit {
 pub struct Fits {
     /// Oldest first.
     pub fits: Vec<Fit>,
+    /// The `from` for the rest, if `limit` has cut the list short.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<u64>,
 }
 
 /// A fit that no longer exists.

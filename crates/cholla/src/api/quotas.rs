@@ -14,6 +14,9 @@ pub struct Amounts {
     pub fits: u64,
     /// Fits that the cluster optimizes at once. Further ones wait for their turn.
     pub optimizers: u64,
+    /// What one attempt at an evaluation may take, in seconds of one node. Absent if there is no limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seconds: Option<u64>,
 }
 
 /// The quotas in force.
@@ -50,4 +53,6 @@ pub struct NewQuotas {
     pub fits: Option<u64>,
     /// Fits that the cluster optimizes at once.
     pub optimizers: Option<u64>,
+    /// What one attempt at an evaluation may take, in seconds of one node. Zero means no limit.
+    pub seconds: Option<u64>,
 }

@@ -15,6 +15,8 @@ use crate::api::{Code, Error};
 use crate::client::Client;
 use crate::node::datasets::{Disk, FOLDER, Verified};
 
+const RELEASE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+
 #[derive(clap::Args)]
 pub struct BackupOptions {
     /// A new folder. It appears only when the backup is complete and has been read back
@@ -52,26 +54,25 @@ pub async fn backup(options: BackupOptions, output: Output) -> Result<(), Failur
     require_empty(&folder)?;
     let parent = folder.parent().unwrap_or(&folder);
     let draft = private_draft(parent).map_err(writing())?;
-    let inventory = interrupts.guard(download(&mut client, draft.path())).await?;
+    let hold = rand::random();
+    let downloaded = interrupts.guard(download(&mut client, draft.path(), hold)).await;
+    // A hold that is not released lapses.
+    drop(tokio::time::timeout(RELEASE_PATIENCE, client.release_hold(hold)).await);
+    let inventory = downloaded?;
     fs::rename(draft.path(), &folder).and_then(|()| sync(parent)).map_err(writing())?;
     report(output, &inventory, |held| format!("Backed up {held} to {}", options.folder.display()));
     Ok(())
 }
 
-async fn download(client: &mut Client, draft: &Path) -> Result<Inventory, Error> {
+async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Inventory, Error> {
     let _spinner = progress::spinner("copying the ledger and the datasets");
     client.discover_voters().await?;
-    client.download("/v1/backup/ledger", &draft.join(LEDGER_FILE)).await?;
+    client.download(&format!("/v1/backup/ledger?hold={hold}"), &draft.join(LEDGER_FILE)).await?;
     let inventory = ledger::inspect_backup(draft).map_err(cannot("read the copy of the ledger"))?;
     let (disk, arriving) = (Disk::open(draft.join(FOLDER)), draft.join("arriving"));
     for (hash, id) in &inventory.files {
-        let downloaded = client.download(&format!("/v1/backup/datasets/{id}"), &arriving).await;
-        downloaded.map_err(|error| match error.code {
-            Code::NotFound => {
-                Error::new(Code::Conflict, format!("dataset {id} was deleted meanwhile; try again"))
-            }
-            code => Error::new(code, format!("dataset {id}: {}", error.message)),
-        })?;
+        let downloaded = client.download(&format!("/v1/backup/datasets/{id}?hold={hold}"), &arriving).await;
+        downloaded.map_err(|error| Error::new(error.code, format!("dataset {id}: {}", error.message)))?;
         let file =
             fs::File::open(&arriving).and_then(|file| Verified::open(file, *hash)).map_err(|error| {
                 Error::new(Code::Unavailable, format!("dataset {id} arrived damaged ({error}); try again"))

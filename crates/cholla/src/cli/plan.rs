@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use indicatif::HumanBytes;
-use likelihood::{Attempt, Difficulty, Forecast, Machine, Mode, Pool, Problem, Request};
+use likelihood::{Attempt, Difficulty, Forecast, Machine, Mode, Problem, Request};
 use serde::Serialize;
 
 use super::model::ParameterOptions;
@@ -11,7 +11,8 @@ use super::output::{self, Output, count, rough};
 use super::progress;
 use super::{invalid, read};
 use crate::api::{Error, Method, Precision};
-use crate::node::parse_size;
+use crate::node::memory::sizes;
+use crate::node::{Budget, parse_size};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -36,8 +37,8 @@ pub struct Options {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
 
-    /// Each node's memory for evaluations
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2.1GiB")]
+    /// Each node's --memory; the default is that of a machine with 4GiB
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "3.5GiB")]
     memory: u64,
 
     /// What a node can send in a second, while it receives as much
@@ -83,8 +84,10 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         Forecast::new(sites, &attempt, Machine { threads: options.threads.into(), flops, network })
             .at(difficulty);
     let (demand, most) = (forecast.demand(), usize::from(options.nodes));
-    let memory = |nodes: usize| demand.bytes / nodes as u64 + demand.bytes_per_node;
-    let capacity = Pool::capacity(options.memory, options.threads.into());
+    let inputs = sizes::inputs(sites, attempt.request());
+    let memory = |nodes: usize| demand.bytes / nodes as u64 + demand.bytes_per_node + inputs;
+    let budget = Budget::new(options.memory, None).map_err(invalid)?;
+    let capacity = budget.for_runs(options.threads.into());
     let least = if options.all { most } else { demand.useful_nodes.min(most) };
     let nodes = (least..most).find(|&nodes| memory(nodes) <= capacity).unwrap_or(most);
     let plan = Plan {
@@ -94,7 +97,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         seconds: forecast.seconds(nodes),
         bytes_moved: forecast.bytes_moved(nodes) as u64,
         bytes_per_node: memory(nodes),
-        resident_bytes: forecast.resident_bytes(nodes) as u64,
+        resident_bytes: forecast.resident_bytes(nodes) as u64 + inputs + budget.allowance,
         fits_in_memory: memory(nodes) <= capacity,
     };
     output.result(&plan, |plan| {

@@ -35,6 +35,9 @@ enum Action {
         /// Most fits that the cluster optimizes at once; further ones wait
         #[arg(long, value_name = "COUNT")]
         optimizers: Option<u64>,
+        /// Most that one evaluation may take, in seconds of one node, as `cholla plan --nodes 1` forecasts; 0 for no limit
+        #[arg(long)]
+        seconds: Option<u64>,
     },
     /// Give a name the default quotas again (operators only)
     Reset {
@@ -47,8 +50,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut client = options.server.client()?;
     let quotas = match options.action.unwrap_or(Action::List) {
         Action::List => client.quotas().await?,
-        Action::Set { name, storage, datasets, fits, optimizers } => {
-            client.set_quotas(&NewQuotas { name, storage, datasets, fits, optimizers }).await?
+        Action::Set { name, storage, datasets, fits, optimizers, seconds } => {
+            client.set_quotas(&NewQuotas { name, storage, datasets, fits, optimizers, seconds }).await?
         }
         Action::Reset { name } => client.reset_quotas(&name).await?,
     };
@@ -57,16 +60,28 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 }
 
 fn table(quotas: &Quotas) -> String {
-    let cells = |Amounts { storage, datasets, fits, optimizers }| {
+    let cells = |Amounts { storage, datasets, fits, optimizers, .. }| {
         [HumanBytes(storage).to_string(), datasets.to_string(), fits.to_string(), optimizers.to_string()]
     };
-    let row = |name: &str, [storage, datasets, fits, optimizers]: [String; 4]| {
-        [name.to_owned(), storage, datasets, fits, optimizers]
+    let row = |name: &str, [storage, datasets, fits, optimizers]: [String; 4], seconds: Option<u64>| {
+        [
+            name.to_owned(),
+            storage,
+            datasets,
+            fits,
+            optimizers,
+            seconds.map_or("no limit".into(), |it| it.to_string()),
+        ]
     };
     let accounts = quotas.accounts.iter().map(|account| {
         let (used, quotas) = (cells(account.used), cells(account.quotas));
-        row(&account.name, std::array::from_fn(|i| format!("{} of {}", used[i], quotas[i])))
+        row(
+            &account.name,
+            std::array::from_fn(|i| format!("{} of {}", used[i], quotas[i])),
+            account.quotas.seconds,
+        )
     });
-    let rows = std::iter::once(row("(default)", cells(quotas.defaults))).chain(accounts);
-    titled(["NAME", "STORAGE", "DATASETS", "FITS", "OPTIMIZERS"], rows)
+    let rows =
+        std::iter::once(row("(default)", cells(quotas.defaults), quotas.defaults.seconds)).chain(accounts);
+    titled(["NAME", "STORAGE", "DATASETS", "FITS", "OPTIMIZERS", "SECONDS EACH"], rows)
 }

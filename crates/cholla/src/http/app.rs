@@ -3,37 +3,39 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::Caller;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use ledger::{Caller, Ledger};
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tokio::time::timeout;
 
+use super::holding::Holding;
 use crate::api::{Code, Error, invalid};
 use crate::node::Node;
 use crate::node::shares::{Claim, Shares};
 
 /// The longest that a request waits, for an answer or for its turn.
-const LONGEST_WAIT: Duration = Duration::from_secs(300);
-const WAITERS: u64 = 2048;
-const LISTINGS: u64 = 32;
-const CHECKS: u64 = 4;
-const UPLOAD_MIB: u64 = 512;
-const DOCUMENT_MIB: u64 = 64;
+pub const LONGEST_WAIT: Duration = Duration::from_secs(300);
+const CHECKS: u64 = 16;
+/// One analyst may have this many of them.
+const OWN_CHECKS: u64 = 2;
 
+/// A handler takes this as an argument, and gets a copy that belongs to its request.
 #[derive(Clone)]
 pub struct App {
     pub node: Arc<Node>,
+    /// Reserves each long answer in the `holding`, before the leader sends it.
+    pub ledger: Ledger,
+    /// The memory of this request.
+    pub holding: Arc<Holding>,
     /// Long polls.
     pub waiters: Limit,
-    /// Answers that grow with a history, and are put together in memory.
-    pub listings: Limit,
-    /// New fits whose options are being checked against a dataset, which is in memory meanwhile.
+    /// Requests that examine a dataset, such as a new fit whose options are checked.
     pub checks: Limit,
-    /// Datasets that are arriving or being checked and copied.
-    pub uploads: Limit,
-    /// Large JSON bodies that are arriving.
-    pub documents: Limit,
+    /// Held while the ledger is copied.
+    pub backups: Arc<tokio::sync::Mutex<()>>,
     pub requests: Requests,
 }
 
@@ -55,14 +57,17 @@ pub struct Limit {
 
 impl App {
     pub fn new(node: Arc<Node>) -> Self {
-        let limit = |capacity, unit| Limit { shares: Shares::new(capacity), unit };
+        let waiters =
+            Limit { shares: Shares::new(node.account.budget.connections / 2), unit: "waiting requests" };
+        let checks = Limit { shares: Shares::with_limit(CHECKS, OWN_CHECKS), unit: "fits being opened" };
+        let (ledger, holding) = (node.ledger.clone(), Holding::new(&node.account));
         Self {
             node,
-            waiters: limit(WAITERS, "waiting requests"),
-            listings: limit(LISTINGS, "listings"),
-            checks: limit(CHECKS, "fits being opened"),
-            uploads: limit(UPLOAD_MIB, "MiB of uploads"),
-            documents: limit(DOCUMENT_MIB, "MiB of JSON bodies"),
+            ledger,
+            holding,
+            waiters,
+            checks,
+            backups: Arc::default(),
             requests: Requests::default(),
         }
     }
@@ -75,6 +80,15 @@ impl App {
         }
         let place = (seconds > 0.0).then(|| self.waiters.try_take(caller)).transpose()?;
         Ok((Duration::from_secs_f64(seconds.min(LONGEST_WAIT.as_secs_f64())), place))
+    }
+}
+
+impl FromRequestParts<App> for App {
+    type Rejection = std::convert::Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Self::Rejection> {
+        let holding = Holding::of(&parts.extensions);
+        Ok(Self { ledger: app.node.ledger.within(holding.clone()), holding, ..app.clone() })
     }
 }
 

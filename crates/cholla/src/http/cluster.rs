@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use futures_util::TryStreamExt;
 use ledger::{FitState, Member};
 use serde::Deserialize;
 
@@ -15,13 +15,17 @@ use super::fits;
 use crate::api::{self, Code, Error, NodeRole, Ready, Status};
 use crate::node::inquiries::Usage;
 
+/// The status lists fits until they take about this much, each with its options.
+const MOST_LISTED_BYTES: usize = 1 << 20;
+const FIT_BYTES: usize = 256;
+
 const READY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Whether this node takes work. Needs no token.
 #[utoipa::path(get, path = "/v1/ready", tag = "cluster", security(()), responses((status = OK, body = Ready)))]
-pub async fn ready(State(app): State<App>) -> Reply<Ready> {
-    let not_ready = || match app.node.ledger.outage() {
-        ledger::Error::Unavailable if app.node.ledger.is_taking_its_seat() => {
+pub async fn ready(app: App) -> Reply<Ready> {
+    let not_ready = || match app.ledger.outage() {
+        ledger::Error::Unavailable if app.ledger.is_taking_its_seat() => {
             Error::new(Code::Unavailable, "this node is waiting for a quorum to bring its ledger up to date")
         }
         ledger::Error::Unavailable => {
@@ -29,12 +33,12 @@ pub async fn ready(State(app): State<App>) -> Reply<Ready> {
         }
         explained => explained.into(),
     };
-    if app.node.ledger.assignments().borrow().me.is_none() {
+    if app.ledger.assignments().borrow().me.is_none() {
         return Err(not_ready());
     }
     let status = async {
-        app.node.ledger.ready().await;
-        app.node.ledger.status(&operator()).await
+        app.ledger.ready().await;
+        app.ledger.status(&operator()).await
     };
     let status = tokio::time::timeout(READY_TIMEOUT, status).await.map_err(|_| not_ready())??;
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
@@ -49,15 +53,23 @@ pub struct Detail {
 
 /// The nodes, the queue, and the fits with work in hand.
 #[utoipa::path(get, path = "/v1/status", tag = "cluster", params(Detail), responses((status = OK, body = Status)))]
-pub async fn status(
-    State(app): State<App>,
-    Bearer(caller): Bearer,
-    Query(detail): Query<Detail>,
-) -> Reply<Status> {
-    let _turn = app.listings.take(&caller, 1).await?;
-    let (status, mut fits) =
-        tokio::try_join!(app.node.ledger.status(&caller), app.node.ledger.fits(&caller))?;
-    fits.retain(|fit| fit.state == FitState::Open && (fit.spec.is_some() || fit.settled < fit.submitted));
+pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detail>) -> Reply<Status> {
+    let (mut pages, mut fits, mut bytes) = (std::pin::pin!(fits::pages(&app, &caller, 1)), Vec::new(), 0);
+    while bytes < MOST_LISTED_BYTES
+        && let Some(page) = pages.try_next().await?
+    {
+        let is_at_work = |fit: &ledger::Fit| {
+            fit.state == FitState::Open && (fit.spec.is_some() || fit.settled < fit.submitted)
+        };
+        for (_, fit) in page.into_iter().filter(|(_, fit)| is_at_work(fit)) {
+            bytes += FIT_BYTES + fit.spec.as_ref().map_or(0, |spec| spec.len());
+            fits.extend((bytes < MOST_LISTED_BYTES).then_some(fit));
+        }
+    }
+    let status = app.ledger.status(&caller).await?;
+    if bytes > super::pacing::FRAME {
+        app.holding.reserve(4 * bytes.min(MOST_LISTED_BYTES) as u64).await?;
+    }
     let usage = match detail.usage {
         Some(false) => status.members.iter().map(|_| Some(Usage::default())).collect(),
         _ => app.node.usage(&status.members).await,
@@ -87,13 +99,9 @@ pub async fn status(
 /// Have a node finish its runs, hand over its copies and its vote, and exit. For operators.
 #[utoipa::path(post, path = "/v1/nodes/{id}/leave", tag = "cluster", params(("id" = String, Path)),
     responses((status = OK, body = api::Node)))]
-pub async fn leave(
-    State(app): State<App>,
-    Bearer(caller): Bearer,
-    Path(id): Path<String>,
-) -> Reply<api::Node> {
+pub async fn leave(app: App, Bearer(caller): Bearer, Path(id): Path<String>) -> Reply<api::Node> {
     require_operator(&caller)?;
-    let status = app.node.ledger.status(&caller).await?;
+    let status = app.ledger.status(&caller).await?;
     let member = status.members.iter().find(|member| name(member) == id).ok_or_else(|| not_found("node"))?;
     if !member.leaving && !app.node.dismiss(member).await {
         return Err(Error::new(

@@ -1,57 +1,70 @@
 //! `/v1/datasets`.
 
+use std::io::{self, Read};
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
 use axum::http::header;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use geometry::{Centre, DataError};
 use ledger::{Caller, DatasetId};
 use serde::Deserialize;
 
 use super::app::App;
-use super::body::{Arriving, mebibytes};
+use super::body::Arriving;
 use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
-use crate::api::{Code, Dataset, DatasetCentre, Datasets, Error, StoredDataset, invalid};
-use crate::node::blocking;
-use crate::node::datasets::{LARGEST_FILE, MOST_WITHOUT_A_DISK};
+use super::listing::{self, Range};
+use crate::api::{Dataset, DatasetCentre, Datasets, Error, StoredDataset, invalid};
+use crate::node::datasets::{LARGEST_FILE, Received};
+use crate::node::interruptible;
+use crate::node::memory::sizes;
 
-/// What the smallest upload counts as, in MiB. However small it is, it takes threads and syncs of three disks.
-const LEAST_CHARGE: u64 = 16;
+/// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
+const UPLOAD_BYTES: u64 = 3 << 20;
+/// A download is read from the disk in parts of this size.
+const PART: usize = 128 << 10;
+/// What it has in memory: a part, the next one, and the buffers of the connection and of the system.
+pub const DOWNLOAD_BYTES: u64 = 4 * PART as u64;
 
 /// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
 #[utoipa::path(post, path = "/v1/datasets", tag = "datasets",
     request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Dataset)))]
-pub async fn upload(
-    State(app): State<App>,
-    Bearer(caller): Bearer,
-    Key(key): Key,
-    body: Body,
-) -> Reply<Dataset> {
+pub async fn upload(app: App, Bearer(caller): Bearer, Key(key): Key, body: Body) -> Reply<Dataset> {
     let mut body = Arriving::new(body, LARGEST_FILE)?;
-    let in_memory = body.longest().min(MOST_WITHOUT_A_DISK as u64);
-    let room = app.uploads.take(&caller, mebibytes(in_memory).max(LEAST_CHARGE)).await?;
-    let mut draft = app.node.datasets.draft();
-    while let Some(part) = body.next_part(Some(&room)).await? {
-        draft = blocking(move || draft.append(&part).map(|()| draft)).await.map_err(|error| {
-            Error::new(
-                Code::Unavailable,
-                format!("this node has no room for the file ({error}); try another"),
-            )
-        })?;
+    app.holding.reserve(UPLOAD_BYTES).await?;
+    let mut incoming = app.node.datasets.receive(&caller);
+    incoming.expect(body.declared().unwrap_or(0)).await?;
+    while let Some(part) = body.next_part(&app.holding).await? {
+        incoming.append(part).await?;
     }
-    let csv = blocking(move || draft.finish()).await;
-    let dataset = app.node.datasets.upload(&caller, key, csv).await?;
+    let dataset = match app.node.datasets.copy(incoming, None).await? {
+        Received::New(upload, _arrival) => app.ledger.record_dataset(&caller, key, upload).await?,
+        Received::Known(dataset) => dataset,
+    };
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 
 /// List your datasets, or all of them for an operator.
-#[utoipa::path(get, path = "/v1/datasets", tag = "datasets", responses((status = OK, body = Datasets)))]
-pub async fn list_datasets(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Datasets> {
-    let _turn = app.listings.take(&caller, 1).await?;
-    Ok(Json(Datasets { datasets: app.node.ledger.datasets(&caller).await?.into_iter().map(show).collect() }))
+#[utoipa::path(get, path = "/v1/datasets", tag = "datasets", params(Range), responses((status = OK, body = Datasets)))]
+pub async fn list_datasets(
+    app: App,
+    Bearer(caller): Bearer,
+    Query(range): Query<Range>,
+) -> Result<Response, Error> {
+    let ledger = app.ledger.clone();
+    let pages = listing::pages(&app, range.from.unwrap_or(1), move |from| {
+        let (ledger, caller) = (ledger.clone(), caller.clone());
+        async move {
+            Ok((
+                ledger.datasets(&caller, from).await?.into_iter().map(|it| (it.id, show(it))).collect(),
+                true,
+            ))
+        }
+    });
+    listing::json(&app, "datasets", range, pages).await
 }
 
 #[derive(Default, Deserialize, utoipa::IntoParams)]
@@ -67,54 +80,65 @@ pub struct Piece {
 #[utoipa::path(get, path = "/v1/datasets/{id}/content", tag = "datasets", params(("id" = String, Path), Piece),
     responses((status = OK, content_type = "application/octet-stream")))]
 pub async fn content(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
     Query(piece): Query<Piece>,
 ) -> Result<impl IntoResponse, Error> {
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], stream(&app, &caller, id, piece).await?))
+    let (dataset, ledger, reader) =
+        (app.ledger.dataset(&caller, id).await?, app.node.ledger.clone(), caller.clone());
+    // An open file keeps its place on the disk after it has been deleted.
+    _ = app.holding.condition.set(Arc::new(move || {
+        let (ledger, reader) = (ledger.clone(), reader.clone());
+        Box::pin(async move { !matches!(ledger.dataset(&reader, id).await, Err(ledger::Error::NotFound(_))) })
+    }));
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], stream(&app, &caller, &dataset, piece).await?))
 }
 
-pub async fn stream(app: &App, caller: &Caller, id: DatasetId, piece: Piece) -> Result<Body, Error> {
-    let dataset = app.node.ledger.dataset(caller, id).await?;
-    let content = app.node.datasets.read(&dataset).await?.content;
+pub async fn stream(
+    app: &App,
+    caller: &Caller,
+    dataset: &ledger::Dataset,
+    piece: Piece,
+) -> Result<Body, Error> {
+    app.holding.reserve(DOWNLOAD_BYTES).await?;
+    let file = app.node.datasets.read(&caller.owner, dataset).await?;
     let from = piece.from.unwrap_or(0).min(dataset.size);
-    let end = from + piece.bytes.unwrap_or(u64::MAX).min(dataset.size - from);
-    let chunks = stream::try_unfold((content, from), move |(content, offset)| async move {
-        let (chunk, content) = blocking(move || (content.chunk(offset), content)).await;
-        let mut chunk = chunk?;
-        chunk.truncate((end - offset) as usize);
-        let next = offset + chunk.len() as u64;
-        std::io::Result::Ok((next > offset).then_some((chunk, (content, next))))
+    let length = piece.bytes.unwrap_or(u64::MAX).min(dataset.size - from);
+    let parts = stream::try_unfold(file.piece(from, length), async |mut reader| {
+        let read = move || {
+            let mut part = Vec::with_capacity(PART);
+            let length = reader.by_ref().take(PART as u64).read_to_end(&mut part)?;
+            io::Result::Ok((length > 0).then_some((part, reader)))
+        };
+        interruptible(read).await
     });
-    Ok(Body::from_stream(chunks))
+    Ok(Body::from_stream(parts))
 }
 
 /// Where an anisotropic model of this dataset takes east and north, unless a request has a `centre`.
 #[utoipa::path(get, path = "/v1/datasets/{id}/centre", tag = "datasets", params(("id" = String, Path)),
     responses((status = OK, body = DatasetCentre)))]
-pub async fn centre(
-    State(app): State<App>,
-    Bearer(caller): Bearer,
-    Path(id): Path<DatasetId>,
-) -> Reply<DatasetCentre> {
-    let dataset = app.node.ledger.dataset(&caller, id).await?;
+pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>) -> Reply<DatasetCentre> {
+    let dataset = app.ledger.dataset(&caller, id).await?;
     let _turn = app.checks.take(&caller, 1).await?;
-    let problem = app.node.datasets.load(&dataset, &[]).await?;
-    let lack = if problem.dataset().is_geographic() { DataError::NoCentre } else { DataError::CentreInPlane };
-    let centre = app.node.datasets.scan(&caller.owner, move || Centre::of(problem.dataset().sites())).await;
-    Ok(Json(DatasetCentre { centre: centre.ok_or_else(|| invalid(lack))? }))
+    let find = |dataset: &geometry::Dataset| {
+        let lack = if dataset.is_geographic() { DataError::NoCentre } else { DataError::CentreInPlane };
+        Centre::of(dataset.sites()).ok_or_else(|| invalid(lack))
+    };
+    let need = (sizes::check(dataset.n, 0, &Default::default()), "finding the centre");
+    Ok(Json(DatasetCentre { centre: app.node.datasets.examine(&caller.owner, &dataset, need, find).await? }))
 }
 
 /// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.
 #[utoipa::path(delete, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
     responses((status = OK, body = StoredDataset)))]
 pub async fn delete_dataset(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
 ) -> Reply<StoredDataset> {
-    let dataset = app.node.ledger.delete_dataset(&caller, id).await?;
+    let dataset = app.ledger.delete_dataset(&caller, id).await?;
     tracing::info!(dataset = id, by = caller.owner, "deleted a dataset");
     Ok(Json(show(dataset)))
 }

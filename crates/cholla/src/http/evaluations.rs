@@ -3,39 +3,45 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
-use axum::http::header;
-use axum::response::IntoResponse;
+use axum::response::Response;
+use futures_util::{Stream, TryStreamExt, stream};
 use ledger::{Caller, EvaluationState, FitId};
 use serde::Deserialize;
 
 use super::app::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path, Query};
+use super::listing::{self, Range};
 use crate::api::{self, Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
+use crate::node::maps;
 use crate::node::records::{self, Asked, Saved};
 
 /// Room for the most new sites with the most covariates.
-const LONGEST_REQUEST: usize = 3 << 20;
+const LONGEST_REQUEST: usize = 12 << 20;
 
 /// Submit an evaluation. Answers once its place in the fit is on two disks.
 #[utoipa::path(post, path = "/v1/fits/{id}/evaluations", tag = "evaluations", params(("id" = String, Path)),
     request_body = NewEvaluation, responses((status = OK, body = Evaluation)))]
 pub async fn submit(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path(id): Path<FitId>,
     Key(key): Key,
     Document(request): Document<NewEvaluation, LONGEST_REQUEST>,
 ) -> Reply<Evaluation> {
-    let fit = app.node.ledger.fit(&caller, id, Duration::ZERO).await?;
+    let fit = app.ledger.fit(&caller, id, Duration::ZERO).await?;
     let predict_at = match request.predict_at.as_ref().map(|id| id.parse()) {
-        Some(Ok(id)) => Some(app.node.ledger.dataset(&caller, id).await?),
+        Some(Ok(id)) => Some(app.ledger.dataset(&caller, id).await?),
         Some(Err(_)) => return Err(api::invalid("`predict_at` must be the id of a dataset")),
         None => None,
     };
-    let submission = records::submission(&request, fit.n, predict_at.as_ref(), app.node.machine)?;
-    let (ledger, asked) = (&app.node.ledger, submission.request.clone());
+    let (mut submission, apart) = records::submission(request, fit.n, predict_at.as_ref(), app.node.machine)?;
+    let mut _arrival = None;
+    if let Some(columns) = apart {
+        let (sites, arrival) = maps::store_sites(&app.node, &caller, columns).await?;
+        (submission.sites, _arrival) = (Some(sites), arrival);
+    }
+    let (ledger, asked) = (&app.ledger, submission.request.clone());
     let evaluation = match (ledger.submit(&caller, key.clone(), id, submission).await, key) {
         // The ledger compares bytes, and an earlier release may have written the same request differently.
         (Err(ledger::Error::KeyReused), Some(key)) => {
@@ -49,29 +55,45 @@ pub async fn submit(
     show(&evaluation).map(Json)
 }
 
-#[derive(Deserialize, utoipa::IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Since {
-    /// The first `seq` to list.
-    from: Option<u64>,
-}
-
 /// List a fit's evaluations in order.
-#[utoipa::path(get, path = "/v1/fits/{id}/evaluations", tag = "evaluations", params(("id" = String, Path), Since),
+#[utoipa::path(get, path = "/v1/fits/{id}/evaluations", tag = "evaluations", params(("id" = String, Path), Range),
     responses((status = OK, body = Evaluations)))]
 pub async fn list_evaluations(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path(id): Path<FitId>,
-    Query(Since { from }): Query<Since>,
-) -> Reply<Evaluations> {
-    Ok(Json(Evaluations { evaluations: all(&app, &caller, id, from.unwrap_or(0)).await? }))
+    Query(range): Query<Range>,
+) -> Result<Response, Error> {
+    listing::json(&app, "evaluations", range, pages(&app, &caller, id, range.from.unwrap_or(0))).await
 }
 
-pub async fn all(app: &App, caller: &Caller, fit: FitId, from: u64) -> Result<Vec<Evaluation>, Error> {
-    let _turn = app.listings.take(caller, 1).await?;
-    let brief = |evaluation| Ok(Evaluation { prediction: None, ..show(evaluation)? });
-    app.node.ledger.evaluations(caller, fit, from).await?.iter().map(brief).collect()
+/// A fit's evaluations without their predictions. The final ones come before all the others.
+pub fn pages(
+    app: &App,
+    caller: &Caller,
+    fit: FitId,
+    from: u64,
+) -> impl Stream<Item = Result<Vec<(u64, Evaluation)>, Error>> + use<> {
+    let (ledger, caller) = (app.ledger.clone(), caller.clone());
+    let pages = listing::pages(app, from, move |from| {
+        let (ledger, caller) = (ledger.clone(), caller.clone());
+        async move {
+            let (page, has_more) = ledger.evaluations(&caller, fit, from).await?;
+            Ok((page.into_iter().map(|evaluation| (evaluation.seq, evaluation)).collect(), has_more))
+        }
+    });
+    let mut are_all_final = true;
+    pages.and_then(move |page| {
+        let brief = |(seq, mut evaluation): (u64, ledger::Evaluation)| {
+            // Pages are read at different moments. An outcome must not show while an earlier one did not.
+            if !are_all_final && evaluation.state.is_final() {
+                evaluation.state = EvaluationState::Running;
+            }
+            are_all_final &= evaluation.state.is_final();
+            Ok((seq, Evaluation { prediction: None, ..show(&evaluation)? }))
+        };
+        std::future::ready(page.into_iter().map(brief).collect())
+    })
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -85,13 +107,13 @@ pub struct Wait {
 #[utoipa::path(get, path = "/v1/fits/{id}/evaluations/{seq}", tag = "evaluations",
     params(("id" = String, Path), ("seq" = u64, Path), Wait), responses((status = OK, body = Evaluation)))]
 pub async fn follow_evaluation(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path((id, seq)): Path<(FitId, u64)>,
     Query(Wait { wait }): Query<Wait>,
 ) -> Reply<Evaluation> {
     let (wait, _place) = app.wait(&caller, wait)?;
-    let evaluation = app.node.ledger.evaluation(&caller, id, seq, wait).await?;
+    let evaluation = app.ledger.evaluation(&caller, id, seq, wait).await?;
     let mut shown = show(&evaluation)?;
     match (shown.state, evaluation.run) {
         (api::State::Queued, _) => shown.waiting_for = Some("its turn, and nodes with room for it".into()),
@@ -111,37 +133,36 @@ pub async fn follow_evaluation(
 #[utoipa::path(post, path = "/v1/fits/{id}/evaluations/{seq}/cancel", tag = "evaluations",
     params(("id" = String, Path), ("seq" = u64, Path)), responses((status = OK, body = Evaluation)))]
 pub async fn cancel_evaluation(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path((id, seq)): Path<(FitId, u64)>,
 ) -> Reply<Evaluation> {
-    show(&app.node.ledger.cancel_evaluation(&caller, id, seq).await?).map(Json)
+    show(&app.ledger.cancel_evaluation(&caller, id, seq).await?).map(Json)
 }
 
 /// The timeline of a recent evaluation that asked for one, in the Chrome format that Perfetto opens.
 #[utoipa::path(get, path = "/v1/fits/{id}/evaluations/{seq}/trace", tag = "evaluations",
     params(("id" = String, Path), ("seq" = u64, Path)), responses((status = OK, body = Object)))]
 pub async fn trace(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path((id, seq)): Path<(FitId, u64)>,
-) -> Result<impl IntoResponse, Error> {
+) -> Result<Response, Error> {
     let missing = |why| Error::new(Code::NotFound, format!("there is no trace: {why}"));
-    let EvaluationState::Saved(answer) =
-        app.node.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?.state
+    let EvaluationState::Saved(answer) = app.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?.state
     else {
         return Err(missing("the evaluation is not saved"));
     };
     let location =
         records::decode::<Saved>(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
-    let _turn = app.listings.take(&caller, 1).await?;
-    let json = app
-        .node
-        .traces
-        .fetch(location)
-        .await
-        .ok_or_else(|| missing("its node no longer has it; submit again"))?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+    app.holding.reserve(super::datasets::DOWNLOAD_BYTES).await?;
+    let pieces = stream::try_unfold((app.node.clone(), 0), move |(node, offset)| async move {
+        let piece = node.traces.piece(location, offset).await;
+        let piece = piece.ok_or_else(|| missing("its node no longer has it; submit again"))?;
+        let next = offset + piece.len() as u64;
+        Ok((next > offset).then(|| (piece.to_vec(), (node, next))))
+    });
+    listing::respond(&app, "application/json", Vec::new(), pieces).await
 }
 
 fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {

@@ -7,8 +7,9 @@ use ledger::{Caller, Role};
 use serde::de::DeserializeOwned;
 
 use super::app::App;
-use super::body::{Arriving, mebibytes};
+use super::body::Arriving;
 use super::errors::not_found;
+use super::holding::Holding;
 use super::room::Pass;
 use crate::api::{Code, Error, invalid};
 use crate::node::secrets::Secrets;
@@ -16,6 +17,13 @@ use crate::node::secrets::Secrets;
 /// Who owns the work of the token that the nodes were started with.
 pub const OPERATOR: &str = "operator";
 const LONGEST_JSON: usize = 16 << 10;
+/// A parsed body can take many times its length, so a long one may have only this many numbers and strings. That is
+/// enough for the most new sites with the most covariates.
+const MOST_NUMBERS: usize = likelihood::MAX_NEW_SITES * (covariance::MAX_COVARIATES + 16);
+const MOST_STRINGS: usize = 4096;
+/// What a number takes in a vector that has just doubled, and what a string takes as the key of a map.
+const NUMBER_BYTES: usize = 16;
+const STRING_BYTES: usize = 256;
 const LONGEST_KEY: usize = 255;
 
 /// Whom the token that the nodes were started with stands for.
@@ -48,7 +56,7 @@ impl FromRequestParts<App> for Bearer {
             app.node.ledger.authenticate(hash).await?.ok_or_else(unknown)?
         };
         parts.extensions.get().inspect(|pass: &&Pass| pass.vouch(&caller.owner));
-        parts.extensions.insert(caller.clone());
+        Holding::of(&parts.extensions).bearer.get_or_init(|| (caller.clone(), hash));
         Ok(Self(caller))
     }
 }
@@ -99,18 +107,28 @@ pub struct Document<T, const LIMIT: usize = LONGEST_JSON>(pub T);
 impl<T: DeserializeOwned, const LIMIT: usize> FromRequest<App> for Document<T, LIMIT> {
     type Rejection = Error;
 
-    async fn from_request(request: Request, app: &App) -> Result<Self, Error> {
+    async fn from_request(request: Request, _: &App) -> Result<Self, Error> {
         let (parts, body) = request.into_parts();
-        let body = Arriving::new(body, LIMIT as u64)?;
-        let length = body.longest();
-        let room = match parts.extensions.get::<Caller>().filter(|_| length > LONGEST_JSON as u64) {
-            Some(caller) => Some(app.documents.take(caller, mebibytes(length)).await?),
-            None => None,
-        };
-        let bytes = body.read_whole(room.as_ref()).await?;
+        let (mut body, holding) = (Arriving::new(body, LIMIT as u64)?, Holding::of(&parts.extensions));
+        let (length, mut bytes) = (body.declared().map_or(LIMIT, |length| length as usize), Vec::new());
+        body.read_up_to(LONGEST_JSON + 1, &mut bytes, &holding).await?;
+        if bytes.len() > LONGEST_JSON {
+            // Its text, and what that becomes: numbers at worst in two bytes each, or strings as long as they came.
+            let parsed =
+                (NUMBER_BYTES * MOST_NUMBERS.min(length / 2)).max(length) + STRING_BYTES * MOST_STRINGS;
+            holding.reserve((length + parsed) as u64).await?;
+            bytes.reserve_exact(length - bytes.len());
+            body.read_up_to(usize::MAX, &mut bytes, &holding).await?;
+            let count = |mark| bytes.iter().filter(|&&byte| byte == mark).count();
+            if count(b',') > MOST_NUMBERS || count(b'"') > 2 * MOST_STRINGS {
+                let message =
+                    "the body has too many numbers or names; upload new sites as a dataset, for `predict_at`";
+                return Err(Error::new(Code::TooLarge, message));
+            }
+        }
         let mut json = serde_json::Deserializer::from_slice(&bytes);
         let document = serde_path_to_error::deserialize(&mut json)
-            .map_err(|error| invalid(format!("in the body: {error}")))?;
+            .map_err(|error| invalid(format!("in the body: {:.1000}", error.to_string())))?;
         json.end().map_err(|error| invalid(format!("in the body: {error}")))?;
         Ok(Self(document))
     }

@@ -1,8 +1,12 @@
 //! `/v1/fits`.
 
+use std::future::ready;
+use std::pin::pin;
+
 use axum::Json;
-use axum::extract::State;
+use axum::response::Response;
 use covariance::Model;
+use futures_util::{Stream, TryStreamExt};
 use ledger::{Caller, DatasetId, FitId};
 use serde::Deserialize;
 
@@ -10,14 +14,16 @@ use super::app::App;
 use super::errors::{Reply, not_found};
 use super::evaluations;
 use super::extract::{Bearer, Document, Key, Path, Query};
+use super::listing::{self, Range};
 use crate::api::{self, DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
+use crate::node::memory::sizes;
 use crate::node::records;
 use crate::optimizer::{Estimate, Scale, Search};
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
 #[utoipa::path(post, path = "/v1/fits", tag = "fits", request_body = NewFit, responses((status = OK, body = Fit)))]
 pub async fn open_fit(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Key(key): Key,
     Document(NewFit { dataset, optimize }): Document<NewFit>,
@@ -28,7 +34,7 @@ pub async fn open_fit(
         Some(optimize) => Some(records::encode(&resolve_search(&app, &caller, dataset, optimize).await?)),
         None => None,
     };
-    let ledger = &app.node.ledger;
+    let ledger = &app.ledger;
     let fit =
         match (ledger.create_fit(&caller, key.clone(), dataset, spec.clone()).await, key, asked.zip(spec)) {
             // The ledger compares bytes, and an earlier release may have written the same request differently, or
@@ -54,20 +60,42 @@ async fn resolve_search(
     dataset: DatasetId,
     optimize: Optimize,
 ) -> Result<Optimize, Error> {
-    let dataset = app.node.ledger.dataset(caller, dataset).await?;
+    let dataset = app.ledger.dataset(caller, dataset).await?;
     records::check_tile(optimize.tile, dataset.n)?;
     let _turn = app.checks.take(caller, 1).await?;
-    let problem = app.node.datasets.load(&dataset, &[]).await?;
-    let resolve = move || Ok(Search::new(problem.dataset(), &optimize)?.options().clone());
-    app.node.datasets.scan(&caller.owner, resolve).await
+    let (terms, marks) = (api::Mean::model(optimize.mean.as_ref()).terms(), optimize.marks());
+    // A fit that no node like this one could search for is refused now.
+    let what = "the search for a starting point";
+    app.node.account.check_size(sizes::search(dataset.n, terms, &marks, app.node.machine.threads), what)?;
+    let resolve = move |dataset: &geometry::Dataset| Ok(Search::new(dataset, &optimize)?.options().clone());
+    app.node
+        .datasets
+        .examine(&caller.owner, &dataset, (sizes::check(dataset.n, terms, &marks), what), resolve)
+        .await
 }
 
 /// List your fits, or all of them for an operator.
-#[utoipa::path(get, path = "/v1/fits", tag = "fits", responses((status = OK, body = Fits)))]
-pub async fn list_fits(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Fits> {
-    let _turn = app.listings.take(&caller, 1).await?;
-    let fits = app.node.ledger.fits(&caller).await?;
-    Ok(Json(Fits { fits: fits.iter().map(show).collect::<Result<_, _>>()? }))
+#[utoipa::path(get, path = "/v1/fits", tag = "fits", params(Range), responses((status = OK, body = Fits)))]
+pub async fn list_fits(
+    app: App,
+    Bearer(caller): Bearer,
+    Query(range): Query<Range>,
+) -> Result<Response, Error> {
+    let shown = |page: Vec<(u64, ledger::Fit)>| page.iter().map(|(id, fit)| Ok((*id, show(fit)?))).collect();
+    let pages = pages(&app, &caller, range.from.unwrap_or(1)).and_then(move |page| ready(shown(page)));
+    listing::json::<Fit>(&app, "fits", range, pages).await
+}
+
+pub fn pages(
+    app: &App,
+    caller: &Caller,
+    from: FitId,
+) -> impl Stream<Item = Result<Vec<(u64, ledger::Fit)>, Error>> + use<> {
+    let (ledger, caller) = (app.ledger.clone(), caller.clone());
+    listing::pages(app, from, move |from| {
+        let (ledger, caller) = (ledger.clone(), caller.clone());
+        async move { Ok((ledger.fits(&caller, from).await?.into_iter().map(|fit| (fit.id, fit)).collect(), true)) }
+    })
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -83,21 +111,21 @@ pub struct Follow {
 #[utoipa::path(get, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path), Follow),
     responses((status = OK, body = Fit)))]
 pub async fn follow_fit(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path(id): Path<FitId>,
     Query(follow): Query<Follow>,
 ) -> Reply<Fit> {
     let (wait, _place) = app.wait(&caller, follow.wait)?;
-    let fit = app.node.ledger.fit_beyond(&caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
+    let fit = app.ledger.fit_beyond(&caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
     let mut shown = show(&fit)?;
     if shown.loglik.is_none() && fit.settled > 0 {
         let spec: Option<Optimize> = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-        let evaluations = evaluations::all(&app, &caller, id, 0).await?;
-        let best = evaluations
-            .iter()
-            .filter_map(|it| peak(spec.as_ref(), fit.n, it))
-            .max_by(|a, b| a.1.total_cmp(&b.1));
+        let (mut pages, mut best) = (pin!(evaluations::pages(&app, &caller, id, 0)), None);
+        while let Some(page) = pages.try_next().await? {
+            let peaks = page.iter().filter_map(|(_, it)| peak(spec.as_ref(), fit.n, it));
+            best = best.into_iter().chain(peaks).max_by(|a, b| a.1.total_cmp(&b.1));
+        }
         if let Some((model, loglik)) = best {
             shown.covariance = api::covariance_of(&model);
             (shown.parameters, shown.loglik) = (Some((&model).into()), Some(loglik));
@@ -119,20 +147,20 @@ pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<(Model
 /// Cancel a fit and its unfinished evaluations. What is saved stays.
 #[utoipa::path(post, path = "/v1/fits/{id}/cancel", tag = "fits", params(("id" = String, Path)),
     responses((status = OK, body = Fit)))]
-pub async fn cancel_fit(State(app): State<App>, Bearer(caller): Bearer, Path(id): Path<FitId>) -> Reply<Fit> {
-    show(&app.node.ledger.cancel_fit(&caller, id).await?).map(Json)
+pub async fn cancel_fit(app: App, Bearer(caller): Bearer, Path(id): Path<FitId>) -> Reply<Fit> {
+    show(&app.ledger.cancel_fit(&caller, id).await?).map(Json)
 }
 
 /// Erase a fit that is not at work, with all its results.
 #[utoipa::path(delete, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path)),
     responses((status = OK, body = DeletedFit)))]
 pub async fn delete_fit(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Path(id): Path<FitId>,
     Key(key): Key,
 ) -> Reply<DeletedFit> {
-    app.node.ledger.delete_fit(&caller, key, id).await?;
+    app.ledger.delete_fit(&caller, key, id).await?;
     tracing::info!(fit = id, by = caller.owner, "deleted a fit");
     Ok(Json(DeletedFit { id: id.to_string() }))
 }

@@ -32,9 +32,9 @@ pub async fn observe(State(requests): State<Requests>, request: Request, next: N
 /// This node's metrics.
 #[utoipa::path(get, path = "/metrics", tag = "cluster",
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
-pub async fn node_metrics(State(app): State<App>, _: Bearer) -> Result<Response, Error> {
+pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
     let (usage, traffic) = (app.node.own_usage(), app.node.traffic());
-    let assigned = app.node.ledger.assignments().borrow().clone();
+    let assigned = app.ledger.assignments().borrow().clone();
     let mut registry = Registry::with_prefix("cholla");
     let build = [("version", env!("CARGO_PKG_VERSION")), ("arithmetic", tile::arithmetic())];
     registry.register("build", "The program and its kernels", Info::new(build));
@@ -69,6 +69,9 @@ pub async fn node_metrics(State(app): State<App>, _: Bearer) -> Result<Response,
         ("workers", "Worker threads", app.node.workers() as u64),
         ("runs", "Gangs that this node is in", assigned.runs.len() as u64),
         ("admitted_bytes", "Memory admitted to those runs", assigned.runs.iter().map(|run| run.memory).sum()),
+        ("reserved_bytes", "Memory that runs and searches have reserved", app.node.account.reserved_bytes()),
+        ("request_bytes", "Memory that bodies and answers have reserved", app.node.account.requests.used()),
+        ("cached_bytes", "Memory in caches that can be evicted", app.node.account.cached_bytes()),
         ("peak_resident_bytes", "The most memory that the process has had", usage.peak_rss_bytes),
         ("optimizers", "Fits that this node drives", assigned.drives.len() as u64),
         ("owed_copies", "Datasets that this node has yet to save", assigned.fetches.len() as u64),
@@ -79,9 +82,9 @@ pub async fn node_metrics(State(app): State<App>, _: Bearer) -> Result<Response,
 /// The cluster's metrics, which are the same from every node.
 #[utoipa::path(get, path = "/metrics/cluster", tag = "cluster",
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
-pub async fn cluster_metrics(State(app): State<App>, _: Bearer) -> Result<Response, Error> {
+pub async fn cluster_metrics(app: App, _: Bearer) -> Result<Response, Error> {
     // Only totals are shown, so a scraper need not hold an operator's token.
-    let status = app.node.ledger.status(&operator()).await?;
+    let status = app.ledger.status(&operator()).await?;
     let members = || status.members.iter();
     let living_voters = members().filter(|member| status.voters.contains(&member.peer.address)).count();
     let counters = [

@@ -11,8 +11,11 @@ mod evaluations;
 mod extract;
 mod fits;
 mod history;
+mod holding;
+mod listing;
 mod metrics;
 mod openapi;
+mod pacing;
 mod page;
 mod quotas;
 mod room;
@@ -22,8 +25,10 @@ mod tokens;
 
 use std::sync::Arc;
 
+use axum::http::header;
 use axum::routing::get;
-use axum::{Json, Router, middleware};
+use axum::{Router, middleware};
+use bytes::Bytes;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use utoipa_axum::router::OpenApiRouter;
@@ -34,8 +39,11 @@ use crate::node::Node;
 
 pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
     let app = App::new(node);
-    let router = router().layer(middleware::from_fn_with_state(app.requests.clone(), metrics::observe));
-    server::accept(listener, tls, router.with_state(app)).await;
+    let connections = app.node.account.budget.connections as usize;
+    let router = router()
+        .layer(middleware::from_fn_with_state(app.clone(), pacing::hold_and_pace))
+        .layer(middleware::from_fn_with_state(app.requests.clone(), metrics::observe));
+    server::accept(listener, tls, router.with_state(app), connections).await;
 }
 
 fn router() -> Router<App> {
@@ -62,15 +70,19 @@ fn router() -> Router<App> {
         .routes(routes!(cluster::leave))
         .routes(routes!(backup::copy_ledger))
         .routes(routes!(backup::copy_dataset))
+        .routes(routes!(backup::release_hold))
         .routes(routes!(history::history))
         .routes(routes!(runs::list_runs))
         .routes(routes!(runs::tiles))
         .routes(routes!(metrics::node_metrics))
         .routes(routes!(metrics::cluster_metrics))
         .split_for_parts();
-    let document = Arc::new(openapi::complete(document));
+    let document = Bytes::from(openapi::complete(document).to_json().expect("the document is plain data"));
     router
-        .route("/v1/openapi.json", get(async move || Json(document.clone())))
+        .route(
+            "/v1/openapi.json",
+            get(async move || ([(header::CONTENT_TYPE, "application/json")], document.clone())),
+        )
         .merge(page::routes())
         .fallback(errors::unknown_route)
         .method_not_allowed_fallback(errors::unknown_method)

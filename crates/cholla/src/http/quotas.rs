@@ -1,7 +1,6 @@
 //! `/v1/quotas`.
 
 use axum::Json;
-use axum::extract::State;
 use ledger::{Caller, Resource};
 
 use super::app::App;
@@ -12,7 +11,7 @@ use crate::api::{Account, Amounts, NewQuotas, Quotas, invalid};
 
 /// The default quotas, and what you have used of yours. An operator sees everyone's.
 #[utoipa::path(get, path = "/v1/quotas", tag = "quotas", responses((status = OK, body = Quotas)))]
-pub async fn list_quotas(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Quotas> {
+pub async fn list_quotas(app: App, Bearer(caller): Bearer) -> Reply<Quotas> {
     show(&app, &caller).await
 }
 
@@ -20,10 +19,10 @@ pub async fn list_quotas(State(app): State<App>, Bearer(caller): Bearer) -> Repl
 #[utoipa::path(post, path = "/v1/quotas", tag = "quotas", request_body = NewQuotas,
     responses((status = OK, body = Quotas)))]
 pub async fn set_quotas(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Key(key): Key,
-    Document(NewQuotas { name, storage, datasets, fits, optimizers }): Document<NewQuotas>,
+    Document(NewQuotas { name, storage, datasets, fits, optimizers, seconds }): Document<NewQuotas>,
 ) -> Reply<Quotas> {
     name.as_deref().map(check_name).transpose()?;
     let given = [
@@ -31,13 +30,16 @@ pub async fn set_quotas(
         (Resource::Datasets, datasets),
         (Resource::Fits, fits),
         (Resource::Optimizers, optimizers),
+        (Resource::Seconds, seconds),
     ];
     let changes: ledger::Amounts =
         given.into_iter().filter_map(|(resource, quota)| Some((resource, quota?))).collect();
     if changes.is_empty() {
-        return Err(invalid("give at least one of `storage`, `datasets`, `fits` and `optimizers`"));
+        return Err(invalid(
+            "give at least one of `storage`, `datasets`, `fits`, `optimizers` and `seconds`",
+        ));
     }
-    app.node.ledger.set_quotas(&caller, key, name.clone(), changes.clone()).await?;
+    app.ledger.set_quotas(&caller, key, name.clone(), changes.clone()).await?;
     tracing::info!(name, ?changes, by = caller.owner, "changed quotas");
     show(&app, &caller).await
 }
@@ -45,18 +47,14 @@ pub async fn set_quotas(
 /// Give a name the default quotas again. For operators.
 #[utoipa::path(delete, path = "/v1/quotas/{name}", tag = "quotas", params(("name" = String, Path)),
     responses((status = OK, body = Quotas)))]
-pub async fn reset_quotas(
-    State(app): State<App>,
-    Bearer(caller): Bearer,
-    Path(name): Path<String>,
-) -> Reply<Quotas> {
+pub async fn reset_quotas(app: App, Bearer(caller): Bearer, Path(name): Path<String>) -> Reply<Quotas> {
     check_name(&name)?;
-    app.node.ledger.set_quotas(&caller, None, Some(name), ledger::Amounts::new()).await?;
+    app.ledger.set_quotas(&caller, None, Some(name), ledger::Amounts::new()).await?;
     show(&app, &caller).await
 }
 
 async fn show(app: &App, caller: &Caller) -> Reply<Quotas> {
-    let ledger::Quotas { defaults, accounts } = app.node.ledger.quotas(caller).await?;
+    let ledger::Quotas { defaults, accounts } = app.ledger.quotas(caller).await?;
     let account = |(name, ledger::Account { quotas, used })| {
         let quotas = defaults.clone().into_iter().chain(quotas).collect();
         Account { name, quotas: amounts(&quotas), used: amounts(&used) }
@@ -71,5 +69,6 @@ fn amounts(amounts: &ledger::Amounts) -> Amounts {
         datasets: of(Resource::Datasets),
         fits: of(Resource::Fits),
         optimizers: of(Resource::Optimizers),
+        seconds: Some(of(Resource::Seconds)).filter(|&seconds| seconds > 0),
     }
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
 use ledger::FitId;
 use tile::Precision;
 
@@ -16,8 +15,8 @@ use crate::node::records;
 
 /// List your evaluations that have a gang, or all of them for an operator.
 #[utoipa::path(get, path = "/v1/runs", tag = "cluster", responses((status = OK, body = Runs)))]
-pub async fn list_runs(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Runs> {
-    let status = app.node.ledger.status(&caller).await?;
+pub async fn list_runs(app: App, Bearer(caller): Bearer) -> Reply<Runs> {
+    let status = app.ledger.status(&caller).await?;
     let runs = status.runs.iter().map(|run| Run {
         fit: run.fit.to_string(),
         seq: run.seq,
@@ -37,12 +36,8 @@ pub async fn list_runs(State(app): State<App>, Bearer(caller): Bearer) -> Reply<
 /// The precision of each tile that a running evaluation has finished.
 #[utoipa::path(get, path = "/v1/fits/{id}/evaluations/{seq}/tiles", tag = "evaluations",
     params(("id" = String, Path), ("seq" = u64, Path)), responses((status = OK, body = TileMap)))]
-pub async fn tiles(
-    State(app): State<App>,
-    Bearer(caller): Bearer,
-    Path((id, seq)): Path<(FitId, u64)>,
-) -> Reply<TileMap> {
-    let evaluation = app.node.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?;
+pub async fn tiles(app: App, Bearer(caller): Bearer, Path((id, seq)): Path<(FitId, u64)>) -> Reply<TileMap> {
+    let evaluation = app.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?;
     let known = match evaluation.run {
         Some(run) => app.node.tile_map(run, &evaluation.gang).await,
         None => None,

@@ -14,15 +14,18 @@ use tokio_rustls::TlsAcceptor;
 
 use super::room::{Pass, Room};
 
-const CONNECTIONS: usize = 4096;
+/// Also the size of a connection's buffers.
 const LONGEST_HEAD: usize = 64 << 10;
+/// The most that the system queues for a client that does not read, beyond what is in flight.
+#[cfg(target_os = "linux")]
+const MOST_UNSENT: u32 = 64 << 10;
 /// Also how long an idle connection is kept.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(2);
 
-pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
-    let room = Room::new(CONNECTIONS);
+pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router, connections: usize) {
+    let room = Room::new(connections);
     loop {
         match listener.accept().await {
             Ok((stream, _)) => {
@@ -42,6 +45,8 @@ async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pas
     // A client that stops reading must not keep its place for ever.
     #[cfg(target_os = "linux")]
     drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(HEAD_TIMEOUT)));
+    #[cfg(target_os = "linux")]
+    drop(socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MOST_UNSENT));
     let Some(tls) = tls else { return converse(stream, router, pass).await };
     match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(stream) => converse(stream, router, pass).await,

@@ -1,7 +1,6 @@
 //! `/v1/tokens`, for operators.
 
 use axum::Json;
-use axum::extract::State;
 use ledger::{Caller, Role};
 
 use super::app::App;
@@ -15,7 +14,7 @@ const LONGEST_NAME: usize = 64;
 /// Issue a token. Its secret is shown only here.
 #[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = NewToken, responses((status = OK, body = Token)))]
 pub async fn issue_token(
-    State(app): State<App>,
+    app: App,
     Bearer(caller): Bearer,
     Key(key): Key,
     Document(NewToken { name, operator, inherit }): Document<NewToken>,
@@ -32,7 +31,7 @@ pub async fn issue_token(
     let grantee = Caller { owner: name, role: if operator { Role::Operator } else { Role::Analyst } };
     let secret = app.node.secrets.mint(&caller.owner, &key);
     let hash = Secrets::hash(&secret);
-    let issued = app.node.ledger.issue_token(&caller, Some(key), hash, grantee.clone(), inherit).await?;
+    let issued = app.ledger.issue_token(&caller, Some(key), hash, grantee.clone(), inherit).await?;
     // A key gives the same secret for ever, and so the same token, even after the ledger has forgotten the key.
     if issued.caller != grantee {
         let message = "this idempotency key was once used to issue a different token; choose a new one";
@@ -50,20 +49,16 @@ pub fn check_name(name: &str) -> Result<(), Error> {
 
 /// List the tokens in force.
 #[utoipa::path(get, path = "/v1/tokens", tag = "tokens", responses((status = OK, body = Tokens)))]
-pub async fn list_tokens(State(app): State<App>, Bearer(caller): Bearer) -> Reply<Tokens> {
-    let tokens = app.node.ledger.tokens(&caller).await?;
+pub async fn list_tokens(app: App, Bearer(caller): Bearer) -> Reply<Tokens> {
+    let tokens = app.ledger.tokens(&caller).await?;
     Ok(Json(Tokens { tokens: tokens.into_iter().filter(|token| !token.revoked).map(show).collect() }))
 }
 
 /// Revoke a token, on every node at once. Its work goes on.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
     responses((status = OK, body = Token)))]
-pub async fn revoke_token(
-    State(app): State<App>,
-    Bearer(caller): Bearer,
-    Path(id): Path<u64>,
-) -> Reply<Token> {
-    Ok(Json(show(app.node.ledger.revoke_token(&caller, id).await?)))
+pub async fn revoke_token(app: App, Bearer(caller): Bearer, Path(id): Path<u64>) -> Reply<Token> {
+    Ok(Json(show(app.ledger.revoke_token(&caller, id).await?)))
 }
 
 fn show(token: ledger::Token) -> Token {

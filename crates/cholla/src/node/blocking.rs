@@ -1,5 +1,8 @@
 //! The way to the threads for slow work.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 /// Runs slow work off the threads that serve sockets.
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
@@ -8,4 +11,17 @@ pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send 
         // The runtime is shutting down.
         Err(Err(_)) => std::future::pending().await,
     }
+}
+
+/// The same, but if the caller stops waiting, the work ends at its next [checkpoint](geometry::checkpoint).
+pub(crate) async fn interruptible<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    struct StopWhenDropped(Arc<AtomicBool>);
+    impl Drop for StopWhenDropped {
+        fn drop(&mut self) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let guard = StopWhenDropped(Arc::default());
+    let stop = guard.0.clone();
+    blocking(move || geometry::interruptible(stop, work)).await.expect("it is stopped only when nobody waits")
 }

@@ -57,9 +57,3 @@ where
         }
     });
 }
-
-/// The piece of `whole` that starts at `offset`; empty past the end.
-pub fn chunk_of(whole: &Bytes, offset: u64) -> Bytes {
-    let start = offset.min(whole.len() as u64) as usize;
-    whole.slice(start..whole.len().min(start + CHUNK))
-}

@@ -14,8 +14,9 @@ use ledger::{Drive, EvaluationState};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::memory::sizes;
 use super::{Node, records};
-use crate::api::{self, Code, GradientBy, NewEvaluation, Optimize};
+use crate::api::{self, Code, GradientBy, Mean, NewEvaluation, Optimize};
 use crate::optimizer::{Estimate, Search, Step, Value};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -58,34 +59,7 @@ enum Halt {
 
 async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     let spec: Optimize = records::decode(&drive.spec)?;
-    let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
-    let (problem, turn) = loop {
-        // Taken before the dataset is loaded, so that a fit holds no memory while it waits.
-        let turn = node.searches.take(&drive.caller.owner, 1).await;
-        // The dataset's sources change as nodes come and go.
-        let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
-        match node.datasets.load(&latest.ok_or(ledger::Error::Superseded)?.dataset, &[]).await {
-            Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
-            loaded => break (loaded?, turn),
-        }
-        drop(turn);
-        sleep(PAUSE).await;
-    };
-    let earlier = match persist(|| node.ledger.evaluation(&drive.caller, drive.fit, 0, Duration::ZERO)).await
-    {
-        Err(ledger::Error::NotFound(_)) => None,
-        first => Some(model_of(&first?)?),
-    };
-    let (threads, options) = (node.machine.threads, spec.clone());
-    // A cancellation drops this future, which cannot stop another thread. The guard tells that thread to stop.
-    let stop = CancellationToken::new();
-    let _stop_when_dropped = stop.clone().drop_guard();
-    let begin = move || {
-        let search = Search::new(problem.dataset(), &options)?;
-        let first = earlier.unwrap_or_else(|| search.warm_start(problem.dataset(), threads, &stop));
-        Ok::<_, api::Error>((search, first))
-    };
-    let (search, first) = turn.hold_during(begin).await?;
+    let (search, first) = begin(node, drive, &spec).await?;
     let mut driver = Driver { node, drive, spec, free: search.free(), next_seq: 0 };
     // An earlier driver may have submitted its own start meanwhile, and whoever comes next will begin from that.
     let mut search = search.starting_at(model_of(&driver.submit(first).await?)?);
@@ -98,6 +72,42 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
             Step::Done(estimate) => return Ok(*estimate),
             Step::Failed(error) => return Err(error.into()),
         }
+    }
+}
+
+/// The search, and its first model.
+async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Model), Halt> {
+    let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
+    let (owner, threads) = (&drive.caller.owner, node.machine.threads);
+    let bytes =
+        sizes::search(drive.dataset.n, Mean::model(spec.mean.as_ref()).terms(), &spec.marks(), threads);
+    // A cancellation drops this future, which cannot stop the threads of a pool. The guard tells them to stop.
+    let stop = CancellationToken::new();
+    let _stop_when_dropped = stop.clone().drop_guard();
+    loop {
+        // Taken first, so that a fit holds no memory while it waits.
+        let turn = node.searches.take(owner, 1).await;
+        let first = persist(|| node.ledger.evaluation(&drive.caller, drive.fit, 0, Duration::ZERO)).await;
+        let earlier = match first {
+            Err(ledger::Error::NotFound(_)) => None,
+            first => Some(model_of(&first?)?),
+        };
+        // The dataset's sources change as nodes come and go.
+        let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
+        let dataset = latest.ok_or(ledger::Error::Superseded)?.dataset;
+        let (options, stop) = (spec.clone(), stop.clone());
+        let chore = move |dataset: &geometry::Dataset| {
+            let search = Search::new(dataset, &options)?;
+            let first = earlier.unwrap_or_else(|| search.warm_start(dataset, threads, &stop));
+            Ok((search, first))
+        };
+        match node.datasets.examine(owner, &dataset, (bytes, "the search for a starting point"), chore).await
+        {
+            Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
+            begun => return Ok(begun?),
+        }
+        drop(turn);
+        sleep(PAUSE).await;
     }
 }
 
@@ -147,7 +157,8 @@ impl Driver<'_> {
             gradient,
             ..NewEvaluation::new(&model, self.spec.marks(), mean, precision)
         };
-        let mut submission = records::submission(&request, self.drive.dataset.n, None, self.node.machine)?;
+        let (mut submission, _) =
+            records::submission(request, self.drive.dataset.n, None, self.node.machine)?;
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;
         Ok(persist(|| self.node.ledger.submit(&self.drive.caller, None, self.drive.fit, submission.clone()))

@@ -6,34 +6,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
-use geometry::Columns;
-use ledger::{Assignments, Dataset, DatasetId, Digest, FitId, Run, RunId};
-use likelihood::{Allowance, Attempt, Places, Problem, Request, Verdict};
+use ledger::{Assignments, Dataset, Digest, FitId, Run, RunId};
+use likelihood::{Attempt, Verdict};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::evaluating::Evaluating;
+use super::preparing::{self, Prepared, Stopwatch};
 use super::{Node, driver, maps, records};
-use crate::api;
+use crate::api::{self, Code};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
+/// A run is stopped once one of its nodes has spent this many times its part of the owner's quota of seconds. The
+/// forecast was within the quota, and the nodes of a gang do not get equal parts.
+const OVERRUN: f64 = 2.0;
 
 /// Follows the ledger's assignments for as long as the node runs.
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
     let mut assignments = node.ledger.assignments();
-    let (loaded, mut problems) = mpsc::channel(16);
-    let (located, mut new_sites) = mpsc::channel(16);
+    let (prepared, mut readied) = mpsc::channel(16);
     let mut duties = Duties {
         node: node.clone(),
-        problems: HashMap::new(),
-        loaded,
-        new_sites: HashMap::new(),
-        located,
-        locating: Tasks(HashMap::new()),
-        loads: Tasks(HashMap::new()),
+        ready: HashMap::new(),
+        prepared,
+        runs: Tasks(HashMap::new()),
         repairs: Tasks(HashMap::new()),
         drivers: Tasks(HashMap::new()),
     };
@@ -44,12 +44,8 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
         loop {
             tokio::select! {
                 changed = assignments.changed() => if changed.is_ok() { break } else { return },
-                Some((hash, problem)) = problems.recv() => {
-                    duties.problems.insert(hash, problem);
-                    break;
-                }
-                Some((run, columns)) = new_sites.recv() => {
-                    duties.new_sites.insert(run, columns);
+                Some((run, prepared)) = readied.recv() => {
+                    duties.ready.insert(run, prepared);
                     break;
                 }
                 event = events.recv() => match event {
@@ -63,51 +59,33 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
     }
 }
 
+/// A prepared run, until a worker takes it.
+type Handover = Arc<Mutex<Option<Prepared>>>;
+
 struct Duties {
     node: Arc<Node>,
-    /// The datasets of the current runs, safe from the cache's evictions.
-    problems: HashMap<Digest, Arc<Problem>>,
-    loaded: mpsc::Sender<(Digest, Arc<Problem>)>,
-    loads: Tasks<Digest>,
-    /// Of the current runs that take theirs from a dataset.
-    new_sites: HashMap<RunId, Arc<Columns>>,
-    located: mpsc::Sender<(RunId, Arc<Columns>)>,
-    locating: Tasks<RunId>,
+    /// The runs that the executor has been given.
+    ready: HashMap<RunId, Handover>,
+    prepared: mpsc::Sender<(RunId, Handover)>,
+    runs: Tasks<RunId>,
     repairs: Tasks<Digest>,
     drivers: Tasks<FitId>,
 }
 
 impl Duties {
-    /// Never waits: whatever is slow gets a task, and a run starts when its own dataset is here.
+    /// Never waits: whatever is slow gets a task, and a run starts when it has been prepared.
     fn reconcile(&mut self, assigned: &Assignments) {
         let node = &self.node;
-        let mut before = std::mem::take(&mut self.problems);
-        let (mut duties, mut missing, mut unlocated) = (Vec::new(), Vec::new(), Vec::new());
-        self.new_sites.retain(|&id, _| assigned.runs.iter().any(|run| run.run == id));
-        for run in &assigned.runs {
-            let hash = run.dataset.hash;
-            let known = self.problems.get(&hash).cloned().or_else(|| before.remove(&hash));
-            match known.or_else(|| node.datasets.cached(&hash)) {
-                Some(problem) => {
-                    self.problems.insert(hash, problem.clone());
-                    let Some(attempt) = attempt(node, run) else { continue };
-                    match (attempt.request().places, self.new_sites.get(&run.run)) {
-                        (Places::Stored { dataset, .. }, None) => {
-                            let wanted = (run.clone(), problem, attempt.request().clone(), dataset);
-                            unlocated.push((run.run, locate(node.clone(), wanted, self.located.clone())));
-                        }
-                        (_, Some(sites)) => {
-                            duties.push(duty(node, run, problem, attempt.with_new_sites(sites.clone())))
-                        }
-                        (_, None) => duties.push(duty(node, run, problem, attempt)),
-                    }
-                }
-                None => missing.push((hash, load(node.clone(), hash, self.loaded.clone()))),
-            }
-        }
-        node.executor.reconcile(duties);
-        self.loads.keep(missing);
-        self.locating.keep(unlocated);
+        self.ready.retain(|&id, _| assigned.runs.iter().any(|run| run.run == id));
+        let duties =
+            assigned.runs.iter().filter_map(|run| Some(duty(run, self.ready.get(&run.run)?.clone())));
+        node.executor.reconcile(duties.collect());
+        self.runs.keep(
+            assigned
+                .runs
+                .iter()
+                .map(|run| (run.run, attend(node.clone(), run.clone(), self.prepared.clone()))),
+        );
         self.repairs
             .keep(assigned.fetches.iter().map(|wanted| (wanted.hash, repair(node.clone(), wanted.hash))));
         self.drivers
@@ -143,70 +121,73 @@ fn attempt(node: &Node, run: &Run) -> Option<Attempt> {
     attempt
 }
 
-fn duty(node: &Node, run: &Run, problem: Arc<Problem>, attempt: Attempt) -> Duty<Evaluating> {
-    let &Run { run: id, owner, fit, lost, memory, bf16, .. } = run;
-    let pool = node.pool.clone();
-    let prepare = move |place| {
-        Evaluating::new(&problem, attempt.clone(), bf16, Allowance::new(pool.clone(), memory), place)
-    };
+fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
+    let &Run { run: id, owner, fit, lost, .. } = run;
+    let prepare = move |place| Evaluating::new(handover.lock().take().expect("a run starts once"), place);
     Duty { run: id, owner, job: fit, gang: run.gang.to_vec(), lost, prepare: Arc::new(prepare) }
 }
 
-/// Fetches and parses a dataset, and refuses the runs that have waited too long for it.
-async fn load(node: Arc<Node>, hash: Digest, loaded: mpsc::Sender<(Digest, Arc<Problem>)>) {
-    let mut waiting_since = HashMap::new();
-    loop {
-        let mut runs = node.ledger.assignments().borrow().runs.clone();
-        runs.retain(|run| run.dataset.hash == hash);
-        let Some(run) = runs.first() else { return };
-        let mut gang = run.gang.to_vec();
-        gang.retain(|peer| Some(peer) != run.lost.and_then(|lost| run.gang.get(lost)));
-        match node.datasets.load(&run.dataset, &gang).await {
-            Ok(problem) => return drop(loaded.send((hash, problem)).await),
-            Err(error) => {
-                for run in &runs {
-                    let waited = waiting_since.entry(run.run).or_insert_with(Instant::now).elapsed();
-                    if !error.retryable || waited > node.dataset_patience {
-                        refuse(&node, run.run, &error);
-                    }
-                }
-            }
+/// Prepares a run, and stops it if it takes far longer than its owner may spend. Lasts until the run is withdrawn.
+async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handover)>) {
+    let stopwatch = Arc::new(Stopwatch::default());
+    let start = async {
+        let attempt = attempt(&node, &run)?;
+        let (node, attempt, stopwatch) = (&node, &attempt, &stopwatch);
+        let prepare = move |run: Run| async move {
+            preparing::prepare(node, &run, attempt.clone(), stopwatch.clone()).await
+        };
+        match persevere(node, run.run, prepare).await? {
+            Ok(ready) => drop(prepared.send((run.run, Arc::new(Mutex::new(Some(ready))))).await),
+            Err(verdict) => report(node.clone(), run.run, *verdict).await,
         }
-        sleep(FETCH_PAUSE).await;
+        Some(())
+    };
+    start.await;
+    if let Some(most) = run.most_seconds {
+        let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.gang.len() as f64;
+        stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX)).await;
+        let message = format!(
+            "this evaluation has taken far longer than was forecast, and your `seconds` quota is {most}; ask an \
+             operator to raise it with `cholla quota set`"
+        );
+        refuse(&node, run.run, &api::Error::new(Code::OverQuota, message));
     }
+    std::future::pending().await
 }
 
-/// Fetches and parses a run's new sites.
-async fn locate(
-    node: Arc<Node>,
-    (run, problem, request, dataset): (Run, Arc<Problem>, Request, DatasetId),
-    located: mpsc::Sender<(RunId, Arc<Columns>)>,
-) {
-    let read = || maps::new_sites(&node, (&run, &problem), &request, dataset);
-    if let Some(columns) = persevere(&node, run.run, read).await {
-        drop(located.send((run.run, columns)).await);
-    }
+fn assigned(node: &Node, run: RunId) -> Option<Run> {
+    node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).cloned()
 }
 
-/// Tries something that a run needs until it succeeds. If it fails for good or for too long, the run is refused.
-async fn persevere<T, F>(node: &Node, run: RunId, step: impl Fn() -> F) -> Option<T>
+/// Tries something that a run needs until it succeeds, or the run is withdrawn. If it fails for good or for too long, the
+/// run is refused. Each try gets the run as it then is, since its dataset's sources change as nodes come and go.
+async fn persevere<T, F>(node: &Node, run: RunId, step: impl Fn(Run) -> F) -> Option<T>
 where
     F: Future<Output = Result<T, api::Error>>,
 {
-    let started = Instant::now();
-    while node.ledger.assignments().borrow().runs.iter().any(|mine| mine.run == run) {
-        match step().await {
-            Ok(done) => return Some(done),
-            Err(error) if error.retryable && started.elapsed() <= node.dataset_patience => {
-                sleep(FETCH_PAUSE).await
-            }
-            Err(error) => {
+    let mut assignments = node.ledger.assignments();
+    let withdrawn =
+        async { drop(assignments.wait_for(|now| now.runs.iter().all(|mine| mine.run != run)).await) };
+    let tries = async {
+        let mut first_failure = None;
+        loop {
+            let error = match step(assigned(node, run)?).await {
+                Ok(done) => return Some(done),
+                Err(error) => error,
+            };
+            if !error.retryable
+                || first_failure.get_or_insert_with(Instant::now).elapsed() > node.dataset_patience
+            {
                 refuse(node, run, &error);
-                break;
+                return None;
             }
+            sleep(FETCH_PAUSE).await;
         }
+    };
+    tokio::select! {
+        done = tries => done,
+        () = withdrawn => None,
     }
-    None
 }
 
 /// Makes the copy that the ledger wants here. Stopped when it is no longer wanted.
@@ -250,8 +231,7 @@ fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
 }
 
 async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
-    let assigned = node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).cloned();
-    let Some(assigned) = assigned else { return };
+    let Some(assigned) = assigned(&node, run) else { return };
     if let Verdict::Again(next) = &verdict
         && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
     {
@@ -265,14 +245,14 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     if let Verdict::Answer(answer) = &mut verdict
         && let Some(timeline) = answer.trace.take()
     {
-        apart.trace = Some(node.traces.keep(run, timeline).await);
+        apart.trace = node.traces.keep(run, timeline, node.datasets.draft()).await;
     }
     if let Verdict::Answer(answer) = &mut verdict
         && let Some(prediction) = &mut answer.prediction
         && records::attempt(&assigned.attempt).is_some_and(|it| !it.request().predicts_little())
     {
         let rows = Arc::new(prediction.take_rows());
-        let Some(file) = persevere(&node, run, || maps::store(&node, &assigned, rows.clone())).await else {
+        let Some(file) = persevere(&node, run, |_| maps::store(&node, &assigned, rows.clone())).await else {
             return;
         };
         apart.map = Some(file);

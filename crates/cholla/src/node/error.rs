@@ -23,6 +23,9 @@ pub enum Error {
     /// The certificate or its key will not do.
     #[error(transparent)]
     Tls(#[from] TlsError),
+    /// The flags for memory do not go together.
+    #[error(transparent)]
+    Memory(#[from] super::Excess),
     /// The system refused something.
     #[error("cannot {what}: {cause}")]
     System {

@@ -6,9 +6,8 @@ use likelihood::Ceiling;
 use parking_lot::Mutex;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
-/// The most that a node keeps between evaluations: its datasets, a workspace and its copy of the ledger.
-const KEPT_BYTES: u64 = 512 << 20;
-const MOST_RECEIVE_BYTES: u64 = 512 << 20;
+use super::Budget;
+
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
 
 /// The cores that affinity and the cgroup's quota allow.
@@ -16,20 +15,15 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// The bytes that tiles may take. A fifth is left for the system and the allocator's waste.
+/// The default `--memory`. An eighth is left for the system.
 pub fn usable_memory() -> u64 {
-    let all = memory();
-    all / 5 * 4 - KEPT_BYTES.min(all / 8)
+    memory() / 8 * 7
 }
 
-/// The default receive budget. Copies still arrive when the ceiling is reached, so it must fit above that.
-pub fn receive_budget() -> u64 {
-    MOST_RECEIVE_BYTES.min(memory() / 8)
-}
-
-/// Where evaluations are stopped before the system stops a node that admits them to `capacity`.
-pub fn ceiling(capacity: u64) -> Ceiling {
-    let bytes = memory() / 8 * 7;
+/// Where evaluations are stopped, on a node that admits them to `capacity`: before it passes its `--memory` or, if that
+/// is overstated, before the system stops it.
+pub fn ceiling(budget: &Budget, capacity: u64) -> Ceiling {
+    let bytes = budget.ceiling().min(usable_memory());
     Ceiling {
         bytes,
         resident: super::evaluating::resident_bytes,
@@ -48,7 +42,7 @@ pub async fn keep_releasing() {
 }
 
 /// Returns freed pages to the system: all of them, or those whose delay is over.
-fn release(all: bool) {
+pub(super) fn release(all: bool) {
     // The allocator would ignore the second of two callers.
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock();

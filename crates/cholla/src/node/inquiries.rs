@@ -128,7 +128,9 @@ impl Node {
             .iter()
             .find(|mine| mine.run == run)
             .map(|run| run.dataset.hash);
-        let fetching = hash.is_some_and(|hash| self.datasets.cached(&hash).is_none());
-        Progress { done: 0.0, waiting_for: fetching.then(|| "the dataset".into()) }
+        let fetching = hash.is_some_and(|hash| !self.datasets.is_cached(&hash));
+        let waiting_for =
+            hash.map(|_| if fetching { "the dataset" } else { "memory, or the preparation of its data" });
+        Progress { done: 0.0, waiting_for: waiting_for.map(Into::into) }
     }
 }

@@ -2,62 +2,109 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
-use std::time::Duration;
 
 use geometry::Columns;
-use ledger::{Caller, DatasetId, Role, Run};
+use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
 use likelihood::{Prediction, Problem, Request};
 
-use super::datasets::Verified;
+use super::datasets::{Incoming, Received};
+use super::memory::Reservation;
 use super::{Node, blocking};
-use crate::api::{self, Code};
+use crate::api;
 
 /// Text is added to a file in parts of about this size.
-const PART_BYTES: usize = 1 << 20;
-
-/// The node's own right to read. The analyst's was checked when the evaluation was submitted.
-fn reader(run: &Run) -> Caller {
-    Caller { owner: run.dataset.owner.clone(), role: Role::Operator }
-}
+const PART_BYTES: usize = 256 << 10;
 
 /// The coordinates and covariates in the dataset of a run's new sites.
-pub async fn new_sites(
+pub(super) async fn new_sites(
     node: &Node,
-    (run, problem): (&Run, &Problem),
-    request: &Request,
+    (run, reservation): (&Run, &Arc<Reservation>),
+    (problem, request): (&Problem, &Request),
     id: DatasetId,
 ) -> Result<Arc<Columns>, api::Error> {
-    let dataset = node.ledger.dataset(&reader(run), id).await?;
-    let (file, names) =
-        (node.datasets.read(&dataset).await?, request.columns_of_new_sites(problem.dataset()));
-    match node.datasets.scan(&dataset.owner, move || Columns::read(&file, &names)).await {
+    // The analyst's right to read was checked when the evaluation was submitted.
+    let reader = Caller { owner: run.analyst.clone(), role: Role::Operator };
+    let file = node.datasets.obtain(&node.ledger.dataset(&reader, id).await?, &[]).await?.verified;
+    let (source, names) = (file.clone(), request.columns_of_new_sites(problem.dataset()));
+    match node.datasets.scan_within(&run.analyst, reservation, move || Columns::read(&source, &names)).await {
         Ok(columns) => Ok(Arc::new(columns)),
-        Err(error @ geometry::DataError::Damaged { .. }) => Err(api::Error::new(Code::Unavailable, error)),
-        Err(error) => Err(api::invalid(format!("in `predict_at`: {error}"))),
+        Err(error) => {
+            let field = if request.predict.is_some() { "predict" } else { "predict_at" };
+            Err(node.datasets.blame(&run.analyst, file, api::invalid(format!("in `{field}`: {error}"))).await)
+        }
     }
 }
 
-/// Stores predictions as a CSV file of the fit's owner. Returns once that is on two disks.
+/// Stores new sites that a request lists, but that are too many for the ledger. Keep the arrival until the
+/// evaluation has been submitted.
+pub async fn store_sites(
+    node: &Node,
+    caller: &Caller,
+    columns: Arc<Columns>,
+) -> Result<(NewSites, Option<Arrival>), api::Error> {
+    for name in columns.0.keys() {
+        columns.column(name).map_err(|error| api::invalid(format!("in `predict`: {error}")))?;
+    }
+    let quoted = columns.0.keys().map(|name| format!("\"{}\"", name.replace('"', "\"\"")));
+    let (header, rows) = (Vec::from_iter(quoted).join(","), columns.rows());
+    let write = move |row: usize, text: &mut String| {
+        columns.0.values().for_each(|column| _ = write!(text, "{:?},", column[row]));
+        text.pop();
+    };
+    let incoming = table(node.datasets.receive(caller), header, rows, write).await?;
+    Ok(match node.datasets.copy(incoming, Some(rows)).await? {
+        Received::New(upload, arrival) => (NewSites::File(upload), Some(arrival)),
+        Received::Known(dataset) => (NewSites::Dataset(dataset.id), None),
+    })
+}
+
+/// Stores predictions as a CSV file of the fit's owner. Returns once that is on two disks. The ledger deletes it again
+/// unless the evaluation is saved.
 ///
 /// A verdict that is made again has the same bits, and so finds its file already there.
-pub async fn store(node: &Node, run: &Run, prediction: Arc<Prediction>) -> Result<DatasetId, api::Error> {
-    let owner = node.ledger.fit(&reader(run), run.fit, Duration::ZERO).await?.owner;
-    let (mut draft, rows) = (node.datasets.draft(), prediction.mean.len());
-    let write = move || -> std::io::Result<Verified> {
-        let (mut text, count) = (String::from("mean,variance"), prediction.draws.len() / rows);
-        text.extend((1..=count).map(|nth| format!(",draw{nth}")));
-        for (row, (mean, variance)) in prediction.mean.iter().zip(&prediction.variance).enumerate() {
-            _ = write!(text, "\n{mean:?},{variance:?}");
-            prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
-            if text.len() > PART_BYTES {
-                draft.append(std::mem::take(&mut text).as_bytes())?;
-            }
-        }
-        draft.append((text + "\n").as_bytes())?;
-        Ok(draft.finish())
+pub(super) async fn store(
+    node: &Node,
+    run: &Run,
+    prediction: Arc<Prediction>,
+) -> Result<DatasetId, api::Error> {
+    let (owner, rows) = (Caller { owner: run.analyst.clone(), role: Role::Analyst }, prediction.mean.len());
+    let (mut header, count) = (String::from("mean,variance"), prediction.draws.len() / rows);
+    header.extend((1..=count).map(|nth| format!(",draw{nth}")));
+    let write = move |row: usize, text: &mut String| {
+        _ = write!(text, "{:?},{:?}", prediction.mean[row], prediction.variance[row]);
+        prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
     };
-    let full =
-        |error| api::Error::new(Code::Unavailable, format!("a node has no room for the result ({error})"));
-    let csv = blocking(write).await.map_err(full)?;
-    Ok(node.datasets.store(&Caller { owner, role: Role::Analyst }, csv, rows).await?.id)
+    let incoming = table(node.datasets.receive(&owner), header, rows, write).await?;
+    match node.datasets.copy(incoming, Some(rows)).await? {
+        Received::New(upload, _arrival) => Ok(node
+            .ledger
+            .record_dataset(&owner, None, Upload { result_of: Some(run.run), ..upload })
+            .await?
+            .id),
+        Received::Known(dataset) => Ok(dataset.id),
+    }
+}
+
+/// Writes a CSV file in parts. `write` adds one row to the text, without its line break.
+async fn table(
+    mut incoming: Incoming,
+    header: String,
+    rows: usize,
+    write: impl Fn(usize, &mut String) + Send + Sync + 'static,
+) -> Result<Incoming, api::Error> {
+    let (write, mut text, mut row) = (Arc::new(write), header + "\n", 0);
+    while row < rows {
+        let write = write.clone();
+        let fill = move || {
+            while row < rows && text.len() < PART_BYTES {
+                write(row, &mut text);
+                text.push('\n');
+                row += 1;
+            }
+            (text, row)
+        };
+        (text, row) = blocking(fill).await;
+        incoming.append(std::mem::take(&mut text).into_bytes()).await?;
+    }
+    Ok(incoming)
 }

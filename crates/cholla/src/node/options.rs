@@ -62,13 +62,11 @@ pub struct Options {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub threads: Option<u16>,
 
-    /// Memory for evaluations and their workspaces, such as 3GiB [default: 80% of what this process may use,
-    /// less 512MiB and the receive budget]
+    /// Most memory that this process has resident, such as 3GiB [default: seven eighths of what it may use]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
 
-    /// Most memory held by tiles received from other nodes [default: 512MiB, or an eighth of what this process
-    /// may use if that is less]
+    /// The part of --memory for tiles received from other nodes [default: an eighth, up to 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub receive_budget: Option<u64>,
 

@@ -17,6 +17,7 @@ pub(crate) struct Node {
     /// What this node takes all nodes to be like, when it prices an evaluation.
     pub machine: likelihood::Machine,
     pub ledger: Ledger,
+    pub account: Arc<super::memory::Account>,
     pub datasets: Arc<datasets::Datasets>,
     pub traces: traces::Traces,
     pub secrets: secrets::Secrets,

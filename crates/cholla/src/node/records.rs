@@ -14,6 +14,7 @@ use likelihood::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::memory::sizes;
 use super::secrets::BUILD;
 use super::traces::Location;
 use crate::api::{self, Code, Estimates, Mean, NewEvaluation, Precision};
@@ -25,6 +26,11 @@ const MOST_TILES_ACROSS: usize = 4096;
 /// These bound a result's file to about a gigabyte, and a batch's tile to what one frame can carry.
 const MOST_DRAWN: usize = 50_000_000;
 const MOST_DRAWS: usize = 10_000;
+/// Listed new sites with more numbers than this are stored as a file. The attempt then keeps only one of their
+/// columns, which tells how many they are.
+const MOST_LISTED_NUMBERS: usize = 3 * MAX_NEW_SITES;
+/// What the ledger keeps of a request, and so what every answer about it carries.
+const LONGEST_ASKED: usize = 16 << 10;
 /// A gang is widened beyond this parallel efficiency only with nodes that nobody else can use better.
 const LEAST_EFFICIENCY: f64 = 0.5;
 
@@ -96,7 +102,7 @@ pub fn start_afresh(run: &ledger::Run, machine: Machine) -> Result<ledger::Verdi
         let message = "the cluster was upgraded before this prediction was finished; submit it again";
         return Err(api::Error::new(Code::Unavailable, message));
     }
-    let Submission { attempt, demand, .. } = submission(&asked.request, run.dataset.n, None, machine)?;
+    let (Submission { attempt, demand, .. }, _) = submission(asked.request, run.dataset.n, None, machine)?;
     Ok(ledger::Verdict::Again { attempt, demand })
 }
 
@@ -154,13 +160,15 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
 }
 
 /// Checks a request on `n` sites, and prices its first attempt. `predict_at` is the dataset that it names as such.
+/// Also returns the listed new sites, if the caller must store them.
 pub fn submission(
-    request: &NewEvaluation,
+    mut request: NewEvaluation,
     n: usize,
     predict_at: Option<&ledger::Dataset>,
     machine: Machine,
-) -> Result<Submission, api::Error> {
-    let &NewEvaluation { precision, method, tile, nodes, trace, ref mean, ref predict, .. } = request;
+) -> Result<(Submission, Option<Arc<Columns>>), api::Error> {
+    let predict = request.predict.take();
+    let NewEvaluation { precision, method, tile, nodes, trace, ref mean, .. } = request;
     let model = request.model()?;
     check_tile(tile, n)?;
     if nodes == Some(0) {
@@ -169,9 +177,9 @@ pub fn submission(
     let (precision, method) = (Mode::from(precision), method.map(Method::from));
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(api::invalid)?;
-    let new_sites = predict.as_ref().map(|columns| blake3::hash(&encode(columns)).to_string());
+    let new_sites = predict.as_ref().map(digest);
     let marks = request.marks();
-    let predict = predict.as_ref().map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
+    let predict = predict.map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
     let places = match (&predict, predict_at, request.leave_one_out) {
         (_, None, false) => Places::Listed,
         (None, Some(sites), false) => Places::Stored { dataset: sites.id, rows: sites.n },
@@ -182,6 +190,7 @@ pub fn submission(
     check_draws(draws, predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())))?;
     let product = request.product.map(Product::from);
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
+    let apart = predict.clone().filter(|columns| is_too_long(columns));
     let first = Attempt::first(
         Request {
             model,
@@ -200,14 +209,27 @@ pub fn submission(
         },
         n,
     );
-    let (attempt, demand) = price(&first, n, machine);
+    let (attempt, demand) = price(first, n, machine);
     // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
     let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
-    let asked = Asked {
-        request: NewEvaluation { covariance, parameters, predict: None, ..request.clone() },
-        new_sites,
-    };
-    Ok(Submission { request: encode(&asked), attempt, demand, nodes, seq: None })
+    let asked = Asked { request: NewEvaluation { covariance, parameters, ..request }, new_sites };
+    let (request, sites) = (encode(&asked), predict_at.map(|sites| ledger::NewSites::Dataset(sites.id)));
+    if request.len() > LONGEST_ASKED {
+        let message =
+            format!("beside its new sites, a request may have {LONGEST_ASKED} bytes; use shorter names");
+        return Err(api::invalid(message));
+    }
+    Ok((Submission { request, attempt, demand, nodes, seq: None, sites }, apart))
+}
+
+fn digest(columns: &api::NewSites) -> String {
+    let mut hasher = std::io::BufWriter::new(blake3::Hasher::new());
+    serde_json::to_writer(&mut hasher, columns).expect("the keys of records are strings");
+    hasher.into_inner().expect("hashing cannot fail").finalize().to_string()
+}
+
+fn is_too_long(columns: &Columns) -> bool {
+    columns.0.values().map(Vec::len).sum::<usize>() > MOST_LISTED_NUMBERS
 }
 
 fn check_draws(Draws { count, .. }: Draws, new_sites: Option<usize>) -> Result<(), api::Error> {
@@ -222,7 +244,7 @@ fn check_draws(Draws { count, .. }: Draws, new_sites: Option<usize>) -> Result<(
 
 /// Drops the columns that can be of no use. What is missing shows when the dataset is read.
 fn check_new_sites(
-    columns: &api::NewSites,
+    columns: api::NewSites,
     mean: &covariance::Mean,
     marks: &Marks,
 ) -> Result<Arc<Columns>, api::Error> {
@@ -231,7 +253,7 @@ fn check_new_sites(
             || marks.replicate.as_ref() == Some(name)
             || mean.covariates.contains(name)
     };
-    let mut columns = Columns(columns.clone());
+    let mut columns = Columns(columns);
     columns.0.retain(|name, _| is_used(name));
     if (1..=MAX_NEW_SITES).contains(&columns.rows()) {
         return Ok(Arc::new(columns));
@@ -242,15 +264,20 @@ fn check_new_sites(
     Err(api::invalid(message))
 }
 
-fn price(attempt: &Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
-    let forecast = Forecast::new(n, attempt, machine);
+fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
+    let forecast = Forecast::new(n, &attempt, machine);
     let likelihood::Demand { bytes, bytes_per_node, useful_nodes } = forecast.demand();
     let alone = forecast.seconds(1);
     let mut widths = std::iter::successors(Some(useful_nodes), |&nodes| (nodes > 1).then(|| nodes * 7 / 8));
     let efficient_nodes =
         widths.find(|&nodes| forecast.seconds(nodes) * nodes as f64 * LEAST_EFFICIENCY <= alone);
-    let work = (alone * 1e3) as u64;
-    let attempt = postcard::to_extend(attempt, attempt_mark().to_vec()).expect("attempts are plain data");
+    let work = (alone * 1e3) as u64 + sizes::milliseconds_for_mean(n, attempt.request());
+    let bytes_per_node = bytes_per_node + sizes::inputs(n, attempt.request());
+    if let Some(columns) = attempt.request().predict.as_ref().filter(|columns| is_too_long(columns)) {
+        let first = columns.0.iter().take(1).map(|(name, column)| (name.clone(), column.clone())).collect();
+        attempt = attempt.with_new_sites(Arc::new(Columns(first)));
+    }
+    let attempt = postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data");
     (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes, efficient_nodes, work })
 }
 
@@ -258,7 +285,7 @@ pub fn verdict(verdict: Verdict, n: usize, machine: Machine, apart: Apart) -> le
     match verdict {
         Verdict::Answer(answer) => ledger::Verdict::Answer(encode(&saved(answer, apart))),
         Verdict::Again(attempt) => {
-            let (attempt, demand) = price(&attempt, n, machine);
+            let (attempt, demand) = price(attempt, n, machine);
             ledger::Verdict::Again { attempt, demand }
         }
         Verdict::Refused(why) => {

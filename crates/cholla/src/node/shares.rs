@@ -11,7 +11,7 @@ use ledger::share_of;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::blocking;
+use super::interruptible;
 
 /// A request for at most this fraction of the capacity may overtake a larger one that does not fit yet.
 const SMALL_FRACTION: u64 = 16;
@@ -30,6 +30,8 @@ pub struct Claim {
 
 struct Book {
     capacity: u64,
+    /// The most that one analyst may hold, however much is free.
+    most_each: u64,
     used: u64,
     /// Only those who hold something, or wait.
     accounts: HashMap<String, Account>,
@@ -49,8 +51,13 @@ struct Account {
 
 impl Shares {
     pub fn new(capacity: u64) -> Self {
+        Self::with_limit(capacity, capacity)
+    }
+
+    /// No analyst gets a further claim that takes them beyond `most_each`.
+    pub fn with_limit(capacity: u64, most_each: u64) -> Self {
         let (accounts, granted) = Default::default();
-        Self(Arc::new(Mutex::new(Book { capacity, used: 0, accounts, granted, clock: 0 })))
+        Self(Arc::new(Mutex::new(Book { capacity, most_each, used: 0, accounts, granted, clock: 0 })))
     }
 
     /// Waits until `owner` may have `amount`, which must be within the capacity.
@@ -64,6 +71,11 @@ impl Shares {
     pub fn try_take(&self, owner: &str, amount: u64) -> Option<Claim> {
         let (claim, mut granted) = self.request(owner, amount);
         granted.try_recv().ok().map(|()| claim)
+    }
+
+    /// How much is held in all.
+    pub fn used(&self) -> u64 {
+        self.0.lock().used
     }
 
     /// How much `owner` holds, and the most that they may hold at present.
@@ -96,7 +108,9 @@ impl Book {
             let most = match (account.held, is_overtaking) {
                 (0, false) => free,
                 (0, true) => free.min(self.capacity / SMALL_FRACTION),
-                (held, false) => share_of(self.capacity, self.used - held).saturating_sub(held),
+                (held, false) => {
+                    share_of(self.capacity, self.used - held).min(self.most_each).saturating_sub(held)
+                }
                 // What is freed is kept for the analyst who has nothing.
                 (_, true) => return None,
             };
@@ -119,13 +133,27 @@ impl Book {
 }
 
 impl Claim {
-    /// Runs slow work on another thread. The claim lasts until the work ends, even if nobody waits for it any more.
+    /// Runs slow work on another thread. If nobody waits for it any more, it is interrupted. The claim lasts until
+    /// it has really ended.
     pub async fn hold_during<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        blocking(move || {
+        interruptible(move || {
             let _claim = self;
             work()
         })
         .await
+    }
+
+    pub fn amount(&self) -> u64 {
+        self.amount
+    }
+
+    /// Gives back all but `amount`, which must not be zero.
+    pub fn shrink_to(&mut self, amount: u64) {
+        let (book, excess) = (&mut *self.shares.0.lock(), self.amount.saturating_sub(amount));
+        book.accounts.get_mut(&self.owner).expect("a claim keeps its account open").held -= excess;
+        book.used -= excess;
+        self.amount -= excess;
+        while book.grant_next().is_some() {}
     }
 
     /// Whether an analyst who holds nothing is waiting. The oldest claim is never in the way: if it gave way too,

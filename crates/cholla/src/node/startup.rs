@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use transport::Endpoint;
 
 use super::datasets::Datasets;
+use super::memory::{Account, Budget};
 use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
 use super::secrets::{BUILD, Secrets};
 use super::shares::Shares;
@@ -59,17 +60,17 @@ pub async fn start(
     let scheme = if options.tls_cert.is_some() { "https" } else { "http" };
     let url = format!("{scheme}://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
     let failure_timeout = options.failure_timeout;
-    let receive_budget = options.receive_budget.unwrap_or_else(host::receive_budget);
-    let usable = host::usable_memory();
-    let memory = options.memory.unwrap_or(usable - receive_budget.min(usable / 2));
+    let memory = options.memory.unwrap_or_else(host::usable_memory);
+    let budget = Budget::new(memory, options.receive_budget)?;
     let arithmetic = tile::arithmetic();
     tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic, build = BUILD, "starting");
     close_to_others(&options.data);
-    let capacity = likelihood::Pool::capacity(memory, threads);
+    let capacity = budget.for_runs(threads);
     let profile = Profile {
         url,
         threads,
         memory: capacity,
+        small_lane: budget.small_lane,
         arithmetic: arithmetic.into(),
         bf16: tile::has_fast_bf16(),
     };
@@ -80,15 +81,20 @@ pub async fn start(
         // A scratch cluster has no earlier life to hear from.
         config.founding_wait = Duration::ZERO;
     }
+    // A voter holds the log since its last snapshot.
+    config.snapshot_bytes = config.snapshot_bytes.min(budget.memory / 64);
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
 
     let ledger = once_free(|| Ledger::start(config.clone(), endpoint.clone())).await;
     let ledger = ledger.map_err(Error::doing(format!("use {}", options.data.display())))?;
-    let datasets =
-        Datasets::open(options.data.join(super::datasets::FOLDER), ledger.clone(), endpoint.clone(), memory);
+    let account = Account::new(budget, threads);
+    let pool = likelihood::Pool::new(budget.work, threads, host::ceiling(&budget, capacity));
+    account.add_cache(&pool);
+    let folder = options.data.join(super::datasets::FOLDER);
+    let datasets = Datasets::open(folder, ledger.clone(), endpoint.clone(), account.clone(), threads);
     // The leader notices a dead peer long before this. It is for a living one that no relay can reach.
     let link_patience = 4 * failure_timeout;
-    let config = executor::Config { threads, receive_budget, link_patience };
+    let config = executor::Config { threads, receive_budget: budget.receive, link_patience };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let traces = Traces::start(endpoint.clone());
     let dataset_patience = 8 * failure_timeout;
@@ -102,7 +108,8 @@ pub async fn start(
         secrets,
         endpoint,
         executor,
-        pool: likelihood::Pool::new(memory, threads, host::ceiling(capacity)),
+        pool,
+        account,
         dataset_patience,
         searches: Shares::new(SEARCHES + threads.min(MOST_SEARCH_THREADS) as u64 / 2),
         retries: Default::default(),
@@ -120,6 +127,7 @@ pub(crate) fn work(
     tile_maps::answer(node);
     tokio::spawn(node.datasets.clone().keep_sweeping());
     tokio::spawn(node.datasets.clone().keep_scrubbing(node.dataset_patience / 2));
+    tokio::spawn(node.account.clone().keep_watch(node.ledger.clone()));
     tokio::spawn(host::keep_releasing());
     tokio::spawn(speed::keep_measuring(node.clone()));
     tokio::spawn(duties::follow(node.clone(), events))

@@ -1,6 +1,7 @@
-//! Timelines are too large for the ledger. The node that got the verdict keeps the last few in memory.
+//! Timelines are too large for the ledger. The node that got the verdict keeps the last few on its disk.
 
 use std::collections::VecDeque;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,11 +15,13 @@ use transport::Endpoint;
 
 use super::blocking;
 use super::calls::{self, Question, Service};
+use super::datasets::{Content, Draft};
 
 const MOST_TRACES: usize = 16;
 /// What may be kept beside the newest trace.
-const MOST_BYTES: usize = 64 << 20;
-const LARGEST_TRACE: usize = 1 << 30;
+const MOST_BYTES: u64 = 64 << 20;
+/// A trace is written and sent in pieces of this size.
+const PIECE: usize = 64 << 10;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where a trace was left.
@@ -42,7 +45,7 @@ impl Question for Chunk {
 pub struct Traces {
     endpoint: Endpoint,
     /// Newest first.
-    kept: Arc<Mutex<VecDeque<(RunId, Bytes)>>>,
+    kept: Arc<Mutex<VecDeque<(RunId, Content)>>>,
 }
 
 impl Traces {
@@ -50,37 +53,39 @@ impl Traces {
         let traces = Self { endpoint, kept: Arc::default() };
         let kept = traces.kept.clone();
         calls::answer(&traces.endpoint, move |Chunk { run, offset }| {
-            let kept = kept.lock();
-            let trace = kept.iter().find(|(kept, _)| *kept == run);
-            std::future::ready(trace.map(|(_, json)| calls::chunk_of(json, offset)))
+            let trace = kept.lock().iter().find(|(kept, _)| *kept == run).map(|(_, json)| json.clone());
+            blocking(move || trace?.chunk(offset, PIECE).ok().map(Bytes::from))
         });
         traces
     }
 
-    pub async fn keep(&self, run: RunId, timeline: Vec<Interval>) -> Location {
-        let json = blocking(move || super::evaluating::chrome_trace(&timeline)).await.into();
+    /// Writes the timeline to `draft`. Returns nothing if there is no room for it.
+    pub async fn keep(&self, run: RunId, timeline: Vec<Interval>, mut draft: Draft) -> Option<Location> {
+        let write = move || -> io::Result<Content> {
+            let mut text = String::new();
+            for event in super::evaluating::chrome_trace(&timeline) {
+                text += &event;
+                if text.len() > PIECE {
+                    draft.append(std::mem::take(&mut text).as_bytes())?;
+                }
+            }
+            draft.append(text.as_bytes()).map(|()| draft.finish().content)
+        };
+        // On a full disk it would keep memory from runs for as long as it is here.
+        let json = blocking(write).await.ok().filter(|json| !json.holds_a_reservation())?;
         let mut kept = self.kept.lock();
         let mut bytes = 0;
         kept.retain(|(_, json)| {
-            bytes += json.len();
+            bytes += json.size();
             bytes <= MOST_BYTES
         });
         kept.push_front((run, json));
         kept.truncate(MOST_TRACES);
-        Location { node: self.endpoint.me().address, run }
+        Some(Location { node: self.endpoint.me().address, run })
     }
 
-    /// The trace, unless its node has dropped it or is gone.
-    pub async fn fetch(&self, Location { node, run }: Location) -> Option<Vec<u8>> {
-        let mut json = Vec::new();
-        while json.len() < LARGEST_TRACE {
-            let chunk = calls::ask(&self.endpoint, node, &Chunk { run, offset: json.len() as u64 }, TIMEOUT)
-                .await??;
-            if chunk.is_empty() {
-                return Some(json);
-            }
-            json.extend_from_slice(&chunk);
-        }
-        None
+    /// A piece of the trace, which is empty at its end. Nothing if its node has dropped it or is gone.
+    pub async fn piece(&self, Location { node, run }: Location, offset: u64) -> Option<Bytes> {
+        calls::ask(&self.endpoint, node, &Chunk { run, offset }, TIMEOUT).await?
     }
 }

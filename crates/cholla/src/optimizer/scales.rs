@@ -91,6 +91,7 @@ pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
 
 fn spacing(sites: &Sites) -> Option<f64> {
     let nearest = |from: [f64; 3]| {
+        geometry::checkpoint();
         let squared = |site: [f64; 3]| (0..3).map(|a| (site[a] - from[a]) * (site[a] - from[a])).sum();
         sites.points().map(squared).filter(|&squared: &f64| squared > 0.0).reduce(f64::min)
     };

@@ -28,7 +28,7 @@ impl Problem {
         let (design, restricted) =
             (Design::new(&dataset, &Mean::model(mean)).unwrap(), mean.is_some_and(|it| it.reml));
         let marked = geometry::MarkedSites::at_times(dataset.sites().clone(), None);
-        let blocks = Blocks::new(&marked, &Model::matern(1.0, 1.0, 1.0, 0.0), &design).unwrap();
+        let blocks = Blocks::new(&marked, &Model::matern(1.0, 1.0, 1.0, 0.0), &design.into()).unwrap();
         let likelihood = blocks.vecchia(1000, restricted, vec![0, 1, 2, 3], &Default::default());
         Self { dataset, likelihood }
     }

@@ -106,6 +106,7 @@ impl<'a> Table<'a> {
     }
 
     fn read(&mut self) -> Result<bool, DataError> {
+        crate::checkpoint();
         let row = self.row;
         self.reader.get_mut().set_limit(MAX_ROW_BYTES);
         let more = self

@@ -69,11 +69,20 @@ fn read(table: &Table, column: usize) -> Result<(String, bool), DataError> {
     match table.measurement(column) {
         Ok(number) if number.abs() < INEXACT => Ok((label_of(number), false)),
         Err(gap @ DataError::Cell { problem: CellProblem::Missing, .. }) => Err(gap),
-        _ => Ok((table.text(column).into(), true)),
+        _ => Ok((shortened(table.text(column).into()), true)),
     }
 }
 
 /// Adding zero makes the two zeros of floating point one.
 fn label_of(number: f64) -> String {
-    (number + 0.0).to_string()
+    shortened((number + 0.0).to_string())
+}
+
+/// A long label is kept as its start and a hash of 128 bits, so that a row's label takes a bounded amount of memory.
+fn shortened(label: String) -> String {
+    if label.len() <= 48 {
+        return label;
+    }
+    let start: String = label.chars().take(16).collect();
+    format!("{start}#{:032x}", twox_hash::XxHash3_128::oneshot(label.as_bytes()))
 }

@@ -31,6 +31,7 @@ pub(super) fn bisect(cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
     if cell.len() < 2 {
         return;
     }
+    crate::checkpoint();
     let sides = Bounds::of(cell.iter().map(|site| site.point)).sides();
     let axis = (0..3).fold(0, |longest, axis| if sides[axis] > sides[longest] { axis } else { longest });
     let cut = first_half(cell.len());

@@ -19,6 +19,7 @@ pub(super) fn spread_first(sites: &[Site], count: usize) -> Vec<Site> {
     let mut root = Cell::new(sites, 0..sites.len());
     let mut order = Vec::with_capacity(sites.len());
     for _ in 0..count {
+        crate::checkpoint();
         let picked = root.best.position;
         order.push(sites[picked]);
         gaps[picked] = PICKED;

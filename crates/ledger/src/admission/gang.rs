@@ -14,6 +14,8 @@ pub const MOST_RUNS_PER_NODE: usize = 16;
 const THREADS_PER_RUN: usize = 8;
 /// In a gang, a node behind a slow link counts as this many times slower than it computes.
 const DISTANCE_PENALTY: f64 = 4.0;
+/// A run is quick if it is expected to end within this many milliseconds.
+const QUICK: u64 = 10_000;
 
 /// Bytes on each node of a gang. They leave room for the tiles of one lost member, or in the narrowest gangs
 /// for some of them: a repair that runs out of memory starts over.
@@ -44,11 +46,14 @@ pub struct Cluster<'a> {
 }
 
 /// Memory kept for the longest-waiting evaluation that did not fit: runs later than `since` must leave
-/// `bytes` on each node. When the earlier ones have ended it fits, and until then small work goes on.
+/// `bytes` on each node. When the earlier ones have ended it fits.
 #[derive(Clone, Copy)]
 struct Reservation {
     since: RunId,
     bytes: u64,
+    /// The earlier runs alone still keep it from starting. Until they no longer do, quick runs may use its memory,
+    /// which delays it by one of those at most.
+    is_blocked: bool,
 }
 
 impl<'a> Cluster<'a> {
@@ -63,8 +68,14 @@ impl<'a> Cluster<'a> {
         Self { nodes, kept, cuts, reserved: None }
     }
 
-    pub fn reserve(&mut self, since: RunId, bytes: u64) {
-        self.reserved.get_or_insert(Reservation { since, bytes });
+    pub fn reserve(&mut self, since: RunId, demand: &Demand, width: usize) {
+        let bytes = footprint(demand, width);
+        let would_fit = |node: &&Node| {
+            let earlier = node.runs.iter().filter(|it| it.run <= since).map(|it| it.memory).sum::<u64>();
+            earlier.saturating_add(bytes) <= node.memory
+        };
+        let is_blocked = self.nodes.iter().filter(would_fit).count() < width;
+        self.reserved.get_or_insert(Reservation { since, bytes, is_blocked });
     }
 
     /// Takes the fastest gang with one of these `widths`. Returns its members, and the bytes that it has on each.
@@ -76,18 +87,20 @@ impl<'a> Cluster<'a> {
         access: Access,
     ) -> Option<(Vec<MemberId>, u64)> {
         let (narrowest, width) = widths.into_inner();
-        let has_room = |i: usize| self.room(i) >= footprint(&job.demand, width);
+        let is_quick = job.demand.work > 0 && job.demand.work / width as u64 <= QUICK;
+        let room_on = |i: usize| self.room(i, queue.owner, is_quick);
+        let has_room = |i: usize| room_on(i) >= footprint(&job.demand, width);
         let open = (0..self.nodes.len()).filter(|&i| self.has_slot(i, queue, access) && has_room(i));
         let open = Vec::from_iter(open);
         if open.len() < if job.forced.is_some() { width } else { width.div_ceil(2).max(narrowest) } {
             return None;
         }
-        let mut gang = self.best_connected(open, queue, width);
+        let mut gang = self.best_connected(open, queue, width, footprint(&job.demand, width));
 
         // A gang goes at the pace of its slowest member, so it is widened only while that makes it faster.
         let (mut room, mut slowest, mut best) = (u64::MAX, u64::MAX, None);
         for (&i, width) in gang.iter().zip(1..) {
-            (room, slowest) = (room.min(self.room(i)), slowest.min(self.pace(i, queue.fit, gang.len())));
+            (room, slowest) = (room.min(room_on(i)), slowest.min(self.pace(i, queue.fit, gang.len())));
             if width >= narrowest && room >= footprint(&job.demand, width) {
                 let pace = if job.forced.is_some() { 1 } else { slowest };
                 best = best.max(Some((pace * width as u64, Reverse(width))));
@@ -104,7 +117,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// Up to `width` of the `open` nodes that reach each other: the fastest first, and of those the warmest.
-    fn best_connected(&self, mut open: Vec<usize>, queue: &Queue, width: usize) -> Vec<usize> {
+    fn best_connected(&self, mut open: Vec<usize>, queue: &Queue, width: usize, bytes: u64) -> Vec<usize> {
         let last_gang = BTreeSet::from_iter(&queue.last_gang);
         open.sort_by_cached_key(|&i| {
             let node = &self.nodes[i];
@@ -112,7 +125,15 @@ impl<'a> Cluster<'a> {
             let warmth = (last_gang.contains(&node.peer.id), node.datasets.contains(&queue.dataset));
             // A lone node needs no links. In a gang, one badly connected node would shut out the rest.
             let cuts = if width > 1 { cuts } else { 0 };
-            (cuts, Reverse((self.pace(i, queue.fit, width), warmth)), node.runs.len(), node.datasets.len())
+            let would_wait =
+                node.occupied > 0 && node.occupied.saturating_add(node.used_after(0) + bytes) > node.memory;
+            (
+                cuts,
+                would_wait,
+                Reverse((self.pace(i, queue.fit, width), warmth)),
+                node.runs.len(),
+                node.datasets.len(),
+            )
         });
         let mut gang: Vec<usize> = Vec::with_capacity(width);
         for i in open {
@@ -146,12 +167,16 @@ impl<'a> Cluster<'a> {
             && (access == Access::Anywhere || (access == Access::BesideOwnRuns && is_own) || is_idle)
     }
 
-    fn room(&self, i: usize) -> u64 {
+    /// The most that a new run of `owner` may have on a node.
+    fn room(&self, i: usize, owner: OwnerId, is_quick: bool) -> u64 {
         let node = &self.nodes[i];
-        let used_after =
-            |since| node.runs.iter().filter(|it| it.run > since).map(|it| it.memory).sum::<u64>();
-        let reserved = self.reserved.map_or(0, |Reservation { since, bytes }| bytes + used_after(since));
-        node.memory.saturating_sub(used_after(0).max(reserved))
+        let reserved = self.reserved.filter(|reserved| !(is_quick && reserved.is_blocked));
+        let reserved = reserved.map_or(0, |it| it.bytes + node.used_after(it.since));
+        let (used, is_newcomer) = (node.used_after(0), node.runs.iter().all(|it| it.owner != owner));
+        // An analyst has one run at most in the lane, so a queue of them cannot fill it.
+        let lane = if is_newcomer { node.small_lane } else { 0 };
+        let in_lane = lane.saturating_sub(used.saturating_sub(node.memory));
+        node.memory.saturating_sub(used.max(reserved)).max(in_lane)
     }
 
     fn is_cut(&self, i: usize, j: usize) -> bool {

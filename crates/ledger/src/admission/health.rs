@@ -19,11 +19,13 @@ pub struct Health {
     pub speed: f64,
     /// The shortest of its latest round trips to the voters, once it has made any.
     pub round_trip: Option<Duration>,
+    /// The bytes of its memory for runs that other work has reserved, or waits for.
+    pub occupied: u64,
 }
 
 impl Default for Health {
     fn default() -> Self {
-        Self { speed: 1.0, round_trip: None }
+        Self { speed: 1.0, round_trip: None, occupied: 0 }
     }
 }
 
@@ -35,6 +37,7 @@ pub fn grade(nodes: &mut [Node], healths: &[Health]) {
     round_trips.sort_unstable();
     let usual_round_trip = round_trips.get(round_trips.len().saturating_sub(1) / 2);
     for (node, health) in nodes.iter_mut().zip(healths) {
+        node.occupied = health.occupied;
         let speed = health.speed / speeds[speeds.len() / 2];
         node.speed = if speed < SLOW { speed } else { 1.0 };
         let round_trips = health.round_trip.zip(usual_round_trip);

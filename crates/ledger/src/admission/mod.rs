@@ -45,6 +45,11 @@ pub struct Node {
     pub peer: Peer,
     pub threads: usize,
     pub memory: u64,
+    /// See [`Profile::small_lane`](crate::Profile::small_lane).
+    pub small_lane: u64,
+    /// Of `memory`, by work other than runs. A run that needs those bytes waits for them on the node, where it
+    /// goes before all later work. So this only steers gangs, and a stream of such work cannot keep runs out.
+    pub occupied: u64,
     pub runs: Vec<Tenant>,
     /// A quiet node is in no new gang, but its memory still counts against a refusal.
     pub answering: bool,
@@ -110,7 +115,23 @@ impl Node {
     /// A node in good health, with no runs.
     pub fn new(peer: Peer, threads: usize, memory: u64) -> Self {
         let (runs, datasets) = Default::default();
-        Self { peer, threads, memory, runs, answering: true, speed: 1.0, is_distant: false, datasets }
+        Self {
+            peer,
+            threads,
+            memory,
+            small_lane: 0,
+            occupied: 0,
+            runs,
+            answering: true,
+            speed: 1.0,
+            is_distant: false,
+            datasets,
+        }
+    }
+
+    /// The memory of its runs that started after this one.
+    fn used_after(&self, since: RunId) -> u64 {
+        self.runs.iter().filter(|it| it.run > since).map(|it| it.memory).sum()
     }
 }
 
@@ -234,7 +255,7 @@ impl Claim {
         let access = if self.held == 0 || width <= due { access } else { Access::Idle };
         let Some((gang, memory)) = cluster.take_gang(&job, &self.queue, narrowest..=width, access) else {
             if self.held == 0 {
-                cluster.reserve(self.queue.since, footprint(&demand, width));
+                cluster.reserve(self.queue.since, &demand, width);
             }
             return None;
         };

@@ -142,7 +142,7 @@ fn a_burst_recalls_a_young_run_but_not_an_old_one() {
 
 #[test]
 fn a_slow_or_distant_node_is_used_only_where_it_helps() {
-    let well = Health { speed: 0.9, round_trip: Some(Duration::from_millis(1)) };
+    let well = Health { speed: 0.9, round_trip: Some(Duration::from_millis(1)), occupied: 0 };
     for sick in
         [Health { speed: 0.25, ..well }, Health { round_trip: Some(Duration::from_millis(200)), ..well }]
     {
@@ -198,6 +198,32 @@ fn a_gang_that_would_need_nodes_too_small_for_it_is_narrowed() {
     let mut queue = queue(1, 1, 12_878_610_438, 0);
     queue.jobs[0].forced = Some(6);
     assert_eq!(starts(cluster, vec![queue]), [(1, 5)]);
+}
+
+#[test]
+fn quick_work_passes_a_large_evaluation_only_while_that_could_not_start_anyway() {
+    let decide = |slow_run: RunId| {
+        let (mut cluster, mut slow) = (nodes(3), queue(1, 1, GIB, 1));
+        occupy(&mut cluster[..1], &mut slow, slow_run, GIB);
+        let large = Queue { since: 5, ..queue(2, 1, 9 * GIB, 3) };
+        let (quick, long) = (
+            Queue { owner: 1, since: 6, ..sized(3, 1, 1, 1) },
+            Queue { owner: 2, since: 6, ..sized(4, 60, 1, 1) },
+        );
+        Vec::from_iter(gangs(cluster, vec![slow, Queue { owner: 3, ..large }, quick, long]).into_keys())
+    };
+    assert_eq!(decide(4), [3]);
+    // Now only a run that has itself passed the large one is in its way.
+    assert!(decide(6).is_empty());
+}
+
+#[test]
+fn one_small_run_of_each_other_analyst_starts_on_a_full_node() {
+    let (mut cluster, mut full) = (nodes(1), queue(1, 1, GIB, 1));
+    cluster[0].small_lane = 64 << 20;
+    occupy(&mut cluster, &mut full, 1, 4 * GIB);
+    let small = |fit, owner| Queue { owner, ..queue(fit, 2, 16 << 20, 1) };
+    assert_eq!(starts(cluster, vec![full, small(2, 0), small(3, 1)]), [(3, 1)]);
 }
 
 proptest! {

@@ -21,6 +21,7 @@ use futures_util::future::{join_all, pending};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, ServerState};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -38,8 +39,11 @@ use crate::state::{Command, Decision, Outcome};
 const KNOCKS: usize = 8;
 /// Failure timeouts after a loss for which nothing is refused as too large: the memory may come back.
 const MEMORY_AWAITED_FOR: u32 = 4;
+/// Calls that may have pages of old results in memory at once.
+const PAGE_READERS: usize = 2;
 
 pub struct Office {
+    page_readers: Semaphore,
     context: Arc<Context>,
     voter: Arc<Voter>,
     began: Instant,
@@ -88,7 +92,15 @@ impl Office {
         let (timeout, began) = (context.config.failure_timeout, Instant::now());
         let detector = Mutex::new(Detector::new(timeout, began));
         let complaints = Mutex::new(Complaints::new(timeout));
-        Self { context, voter, began, detector, complaints, ended: CancellationToken::new() }
+        Self {
+            page_readers: Semaphore::new(PAGE_READERS),
+            context,
+            voter,
+            began,
+            detector,
+            complaints,
+            ended: CancellationToken::new(),
+        }
     }
 
     /// Brings the record up to date. If no leader has answered this node for longer than an election

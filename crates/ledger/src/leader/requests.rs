@@ -8,22 +8,29 @@ use super::Office;
 use crate::Error;
 use crate::record::MemberId;
 use crate::state::{Command, Outcome, Query, Reply, Topic};
-use crate::wire::{Beat, Request};
+use crate::wire::{self, Beat, Request};
 
 impl Office {
     /// Settles a request, or returns `None` if this node turns out not to lead.
     pub async fn answer(&self, request: Request) -> Option<Outcome> {
         let answering = async {
-            let outcome = match request {
-                Request::Write(command) => self.propose(command).await,
-                Request::Read { query, hold } => {
-                    self.read(&query, hold.min(self.context.config.beat())).await
+            let (outcome, most_bytes) = match request {
+                Request::Write { command, most_bytes } => (self.propose(command).await?, most_bytes),
+                Request::Read { query, hold, most_bytes } => {
+                    (self.read(&query, hold.min(self.context.config.beat())).await?, most_bytes)
                 }
-                Request::Beat(beat) => self.beat(beat).await.map(Ok),
+                Request::Beat(beat) => return self.beat(beat).await.map(Ok),
             };
-            let Some(Ok(Reply::Shelved(reference))) = outcome else { return outcome };
-            let pages = self.voter.pages(&reference.pages).await.ok();
-            Some(pages.and_then(|pages| reference.resolve(&pages)).ok_or(Error::Unavailable))
+            let outcome = match outcome {
+                Ok(Reply::Shelved(reference)) => {
+                    let _turn = self.page_readers.acquire().await;
+                    let pages = self.voter.pages(&reference.pages).await.ok();
+                    pages.and_then(|pages| reference.resolve(&pages)).ok_or(Error::Unavailable)
+                }
+                outcome => outcome,
+            };
+            let bytes = wire::length(&outcome);
+            Some(if bytes > most_bytes { Err(Error::Bulky { bytes }) } else { outcome })
         };
         let outcome = self.ended.run_until_cancelled(answering).await??;
         self.bear_witness();

@@ -1,21 +1,31 @@
-//! Keeping the record and the disks from filling: shelving settled evaluations, and giving up on uploads.
+//! Keeping the record and the disks from filling: shelving settled evaluations, and giving up on uploads and backups.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
 use super::Office;
 use crate::state::Command;
 
+/// A backup that has not renewed its hold for this long has been abandoned.
+const HOLD_PATIENCE: Duration = Duration::from_secs(300);
+
 impl Office {
     pub(super) async fn keep_tidy(&self) {
         let config = &self.context.config;
-        let mut noticed = BTreeMap::new();
+        let (mut noticed, mut renewals) = (BTreeMap::new(), BTreeMap::new());
         loop {
             sleep(config.tick()).await;
             if self.voter.record.state().unshelved_bytes() >= config.shelve_bytes {
                 self.propose(Command::Shelve).await;
+            }
+            let holds = self.voter.record.state().holds();
+            renewals.retain(|hold, _| holds.contains(hold));
+            for hold in holds {
+                if renewals.entry(hold).or_insert_with(Instant::now).elapsed() > HOLD_PATIENCE {
+                    self.propose(Command::ReleaseHold(hold.0)).await;
+                }
             }
             let expected = self.voter.record.state().expected_uploads().clone();
             noticed.retain(|(hash, since), _| expected.get(hash) == Some(since));

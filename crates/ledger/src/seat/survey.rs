@@ -155,7 +155,7 @@ impl Survey {
         if last_warning.elapsed() > context.config.failure_timeout {
             *last_warning = Instant::now();
             if !absent.is_empty() {
-                tracing::warn!("{}", Error::VotersAwaited(absent));
+                tracing::warn!("{}", context.recent_refusal().unwrap_or(Error::VotersAwaited(absent)));
             } else if finding == Finding::Incomplete {
                 tracing::error!(
                     "no voter's disk has all that was saved; put the right disks back, or {RECOVER}"

@@ -73,6 +73,11 @@ impl State {
         })
     }
 
+    pub(super) fn most_seconds(&self, caller: &Caller) -> Option<u64> {
+        let quotas = self.quotas.as_ref().filter(|_| caller.role == Role::Analyst)?;
+        Some(quotas.quota(&caller.owner, Resource::Seconds)).filter(|&most| most != 0 && most != u64::MAX)
+    }
+
     /// A file that the caller already has is the same dataset, and costs nothing.
     pub(super) fn check_upload(&self, caller: &Caller, hash: &Digest, size: u64) -> Result<(), Error> {
         let is_known = self.files.get(hash).is_some_and(|file| file.datasets.contains_key(&caller.owner));

@@ -43,7 +43,7 @@ pub enum Command {
     /// From the leader: the upload that was announced at this index has taken too long.
     AbandonUpload { hash: Digest, since: u64 },
 
-    /// From a member: copies of this file are about to be made for an upload.
+    /// From a member: copies of this file are about to be made for an upload. Only in logs of format 9 and before.
     ExpectUpload(Digest),
     /// From a member: it has tried for long to get this file onto its disk, and goes on trying.
     Lacks { member: MemberId, hash: Digest },
@@ -53,6 +53,18 @@ pub enum Command {
 
     /// From a member: its copy of this file is damaged or missing.
     Unsound { member: MemberId, hash: Digest },
+    /// From a member: it is about to have this much of a file of the caller's.
+    Arrive { id: ArrivalId, member: MemberId, caller: Caller, bytes: u64 },
+    /// From a member: that file is whole, and copies are about to be made.
+    BeginCopies { id: ArrivalId, hash: Digest },
+    /// From a member: that upload is over, whether or not it was recorded.
+    EndArrival(ArrivalId),
+    /// From a member: a backup is about to copy the ledger.
+    TakeHold(HoldId),
+    /// From a member: that backup has its copy of the ledger, and is still at work.
+    RenewHold(HoldId),
+    /// From a member or the leader: that backup has ended, or has been silent for too long.
+    ReleaseHold(HoldId),
 }
 
 impl Command {

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::accounts::dataset_cost;
-use super::keys::Subject;
 use super::members::Enrolled;
 use super::{State, numbered};
 use crate::record::*;
@@ -46,13 +45,14 @@ pub struct File {
 }
 
 impl State {
-    pub(super) fn record_dataset(&mut self, caller: &Caller, upload: Upload) -> Result<Subject, Error> {
-        let Upload { hash, n, size, holders, era } = upload;
+    pub(super) fn record_dataset(&mut self, caller: &Caller, upload: Upload) -> Result<DatasetId, Error> {
+        let Upload { hash, n, size, holders, era, arrival, .. } = upload;
         let holders = BTreeSet::from_iter(holders);
         let may_be_erased = self.files.get(&hash).is_some_and(|file| file.condemned || file.era != era);
         if holders.len() < self.copies_required() || may_be_erased {
             return Err(Error::TooFewCopies);
         }
+        arrival.into_iter().for_each(|id| self.refund_arrival(id));
         self.check_upload(caller, &hash, size).inspect_err(|_| self.drop_upload(hash))?;
         self.expected_uploads.remove(&hash);
         let file = self.files.entry(hash).or_default();
@@ -74,7 +74,7 @@ impl State {
         }
         self.announce_sources(hash);
         self.replenish(hash);
-        Ok(Subject::Dataset(id))
+        Ok(id)
     }
 
     /// The files of the datasets that are not deleted, each with one of its datasets.
@@ -88,6 +88,7 @@ impl State {
             file.holders = BTreeSet::from([disk]);
             file.unsound.clear();
         }
+        self.holds.clear();
         self.replicated = false;
     }
 

@@ -22,6 +22,13 @@ impl State {
         if let Some(fit) = self.fit_at_work_on(id) {
             return Err(Error::DatasetInUse { fit });
         }
+        self.remove_dataset(id);
+        Ok(Subject::Dataset(id))
+    }
+
+    pub(super) fn remove_dataset(&mut self, id: DatasetId) {
+        self.spare(id);
+        self.provisional.remove(&id);
         let dataset = &mut self.datasets[id as usize - 1];
         dataset.deleted = true;
         let (hash, owner) = (dataset.hash, dataset.owner.clone());
@@ -32,13 +39,14 @@ impl State {
             self.condemn(hash);
         }
         self.refund(&owner, &dataset_cost(size));
-        Ok(Subject::Dataset(id))
     }
 
-    fn fit_at_work_on(&self, dataset: DatasetId) -> Option<FitId> {
+    /// A fit that computes on the dataset, or has an unfinished evaluation that predicts at its sites.
+    pub(super) fn fit_at_work_on(&self, dataset: DatasetId) -> Option<FitId> {
         let driven = self.members.values().flat_map(|enrolled| &enrolled.drives);
         let mut at_work = self.active.keys().chain(&self.undriven).chain(driven).copied();
-        at_work.find(|&fit| self.series(fit).dataset == dataset)
+        let predicts_at = |fit| self.tasks_of(fit).any(|task| task.sites == Some(dataset));
+        at_work.find(|&fit| self.series(fit).dataset == dataset || predicts_at(fit))
     }
 
     fn condemn(&mut self, hash: Digest) {
@@ -50,10 +58,15 @@ impl State {
         file.condemned = true;
         file.era += 1;
         self.expected_uploads.remove(&hash);
+        self.members.values_mut().for_each(|enrolled| _ = enrolled.fetches.remove(&hash));
+        self.order_sweep();
+    }
+
+    /// Of every member, since any may have kept a copy after computing on it.
+    pub(super) fn order_sweep(&mut self) {
         self.condemnations += 1;
-        // Any member may have kept a copy after computing on it.
         for id in Vec::from_iter(self.members.keys().copied()) {
-            self.touch(id).map(|enrolled| enrolled.fetches.remove(&hash));
+            self.touch(id);
         }
     }
 
@@ -73,13 +86,16 @@ impl State {
 
     pub(super) fn abandon_upload(&mut self, hash: Digest, since: u64) {
         if self.expected_uploads.get(&hash) == Some(&since) {
-            self.drop_upload(hash);
+            self.condemn(hash);
         }
     }
 
-    /// Restores the sentence that was lifted for an upload that will not be recorded.
+    /// Restores the sentence that was lifted for an upload that will not be recorded, unless another upload of the
+    /// same file is under way.
     pub(super) fn drop_upload(&mut self, hash: Digest) {
-        if self.files.get(&hash).is_some_and(|file| file.datasets.is_empty() && !file.condemned) {
+        if self.files.get(&hash).is_some_and(|file| file.datasets.is_empty() && !file.condemned)
+            && !self.is_being_copied(hash)
+        {
             self.condemn(hash);
         }
     }
@@ -87,6 +103,7 @@ impl State {
     /// Never a file that the record does not know: after a forced recovery it may be the last copy.
     pub(super) fn condemned(&self, among: &[Digest]) -> Vec<Digest> {
         let is_condemned = |hash: &Digest| self.files.get(hash).is_some_and(|file| file.condemned);
-        among.iter().copied().filter(is_condemned).collect()
+        let spared = self.spared_files();
+        among.iter().copied().filter(|hash| is_condemned(hash) && !spared.contains(hash)).collect()
     }
 }

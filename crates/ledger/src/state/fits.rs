@@ -161,7 +161,7 @@ impl State {
         submission: Submission,
         queue_limit: usize,
     ) -> Result<Subject, Error> {
-        let Submission { request, attempt, demand, nodes, seq } = submission;
+        let Submission { request, attempt, demand, nodes, seq, sites } = submission;
         let series = self.check_fit(caller, fit)?;
         let next = series.submitted();
         match seq {
@@ -175,7 +175,12 @@ impl State {
             None => self.check_quotas(caller, &[(Resource::Storage, (STEP_BYTES + request.len()) as u64)])?,
         }
         self.check_room(&series.owner, queue_limit, attempt.len())?;
-        let submitted = self.now;
+        let sites = match sites {
+            Some(NewSites::Dataset(id)) => self.check_dataset(caller, id).map(|()| Some(id))?,
+            Some(NewSites::File(upload)) => Some(self.record_for(caller, upload, Some((fit, next)))?),
+            None => None,
+        };
+        let (submitted, most_seconds) = (self.now, self.most_seconds(caller));
         let step = Step {
             request,
             attempts: 1,
@@ -186,7 +191,7 @@ impl State {
             outcome: None,
         };
         self.advance(fit).steps.push(step);
-        self.enqueue((fit, next), Task { attempt, demand, nodes, splits: 0 });
+        self.enqueue((fit, next), Task { attempt, demand, nodes, splits: 0, sites, most_seconds });
         Ok(Subject::Evaluation((fit, next)))
     }
 
@@ -214,7 +219,8 @@ impl State {
         if place.1 < self.series(place.0).settled || self.step(place).outcome.is_some() {
             return;
         }
-        self.withdraw(place);
+        let sites = self.withdraw(place).and_then(|task| task.sites);
+        self.settle_provisional(place, sites, outcome.is_ok());
         *if outcome.is_ok() { &mut self.saved } else { &mut self.failed } += 1;
         self.unshelved.insert(place.0);
         let bytes = STEP_BYTES + self.step(place).request.len() + outcome.as_ref().map_or(0, Bytes::len);

@@ -65,6 +65,7 @@ impl State {
                 let Member { peer, ref profile, .. } = enrolled.member;
                 Node {
                     runs: enrolled.runs.iter().map(tenant).collect(),
+                    small_lane: profile.small_lane,
                     ..Node::new(peer, profile.threads, profile.memory)
                 }
             })

@@ -102,6 +102,7 @@ impl State {
         }
         self.undriven.append(&mut enrolled.drives);
         self.forget_source(&enrolled);
+        self.end_arrivals_at(id);
         self.changed.push(Topic::Member(id));
     }
 

@@ -4,6 +4,8 @@
 //! under way, never on the length of the history.
 
 mod accounts;
+mod arrivals;
+mod backups;
 mod command;
 mod datasets;
 mod deletion;
@@ -11,6 +13,7 @@ mod fits;
 mod keys;
 mod load;
 mod members;
+mod provisional;
 mod query;
 mod runs;
 mod shelf;
@@ -85,6 +88,13 @@ pub struct State {
     /// `None` until the leader has opened the accounts.
     #[serde(default)]
     quotas: Option<Quotas>,
+    #[serde(default)]
+    arrivals: BTreeMap<ArrivalId, arrivals::Arrival>,
+    /// Datasets that exist only for these evaluations.
+    #[serde(default)]
+    provisional: BTreeMap<DatasetId, BTreeSet<Place>>,
+    #[serde(default)]
+    holds: BTreeMap<HoldId, backups::Hold>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -113,6 +123,12 @@ impl State {
             Command::Holds { member, hash, era } => self.confirm_copy(member, hash, era),
             Command::Lacks { member, hash } => self.discount_copy(member, hash),
             Command::Unsound { member, hash } => self.order_repair(member, hash),
+            Command::Arrive { id, member, caller, bytes } => self.arrive(id, member, &caller, bytes)?,
+            Command::BeginCopies { id, hash } => return self.begin_copies(id, hash).map(Reply::Era),
+            Command::EndArrival(id) => self.end_arrival(id),
+            Command::TakeHold(id) => self.take_hold(id),
+            Command::RenewHold(id) => self.renew_hold(id)?,
+            Command::ReleaseHold(id) => self.release_hold(id),
             Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
             Command::Evict(members) => self.evict(&members),
             Command::Exclude { run, member } => self.exclude(run, member),
@@ -145,7 +161,7 @@ impl State {
                 Ok(self.tokens.issue(hash, grantee, self.now))
             }
             Order::RevokeToken(id) => self.tokens.revoke(caller, id),
-            Order::RecordDataset(upload) => self.record_dataset(caller, upload),
+            Order::RecordDataset(upload) => self.record_upload(caller, upload),
             Order::DeleteDataset(id) => self.delete_dataset(caller, id),
             Order::CreateFit { dataset, spec } => self.create_fit(caller, dataset, spec),
             Order::CancelFit(fit) => self.cancel_fit(caller, fit),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::keys::Subject;
 use super::{Key, Outcome, Place, Reply, State, Topic};
 use crate::record::*;
-use crate::{Error, Kind};
+use crate::{Error, Kind, wire};
 
 /// Roughly the most that one reply lists, in bytes. The caller asks again for the rest.
 const LISTED_BYTES: usize = 1 << 20;
@@ -16,6 +16,8 @@ const LISTED_BYTES: usize = 1 << 20;
 const EVALUATION_BYTES: usize = 192;
 /// Fits or datasets in one reply.
 const LISTED_ITEMS: usize = 512;
+/// The status leaves longer attempts out.
+const LISTED_ATTEMPT_BYTES: usize = 4 << 10;
 
 /// A question about the record. Lists come in pages.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -61,6 +63,8 @@ pub enum Query {
         disk: DiskId,
         after: Option<Digest>,
     },
+    /// A dataset, even one that was deleted during this backup.
+    UnderHold(HoldId, DatasetId),
 }
 
 impl Query {
@@ -108,7 +112,13 @@ impl State {
                     .range(from..)
                     .map(|(&id, _)| id)
                     .filter(|&id| self.check_fit(caller, id).is_ok());
-                Reply::Fits(ids.take(LISTED_ITEMS).map(|id| self.show_fit(id)).collect())
+                let mut bytes = 0;
+                let has_room = |fit: &Fit| {
+                    let room = bytes < LISTED_BYTES;
+                    bytes += wire::length(fit) as usize;
+                    room
+                };
+                Reply::Fits(ids.take(LISTED_ITEMS).map(|id| self.show_fit(id)).take_while(has_room).collect())
             }
             Query::Evaluation(caller, place) => {
                 self.check_evaluation(caller, *place)?;
@@ -132,6 +142,7 @@ impl State {
                 let rest = self.held_by(*disk).into_iter().filter(|&hash| Some(hash) > *after);
                 Reply::Held(rest.take(LISTED_BYTES / size_of::<Digest>()).collect())
             }
+            Query::UnderHold(hold, id) => Reply::Dataset(self.show_held(*hold, *id)?),
             Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
             Query::MayUpload(caller, hash, size) => {
                 self.check_upload(caller, hash, *size).map(|()| Reply::Done)?
@@ -156,13 +167,17 @@ impl State {
 
     fn status(&self, caller: &Caller, leader: SocketAddr) -> Status {
         let visible = self.runs.iter().filter(|(_, run)| self.check_fit(caller, run.place.0).is_ok());
+        let brief = |run: Run| {
+            let attempt = Some(run.attempt).filter(|attempt| attempt.len() <= LISTED_ATTEMPT_BYTES);
+            Run { request: Default::default(), attempt: attempt.unwrap_or_default(), ..run }
+        };
         Status {
             members: self.members().cloned().collect(),
             voters: self.voters.iter().copied().collect(),
             leader,
             replicated: self.replicated,
             queued: self.active.values().map(|backlog| backlog.waiting.len()).sum(),
-            runs: visible.map(|(&run, _)| self.show_run(run)).collect(),
+            runs: visible.map(|(&run, _)| brief(self.show_run(run))).collect(),
             saved: self.saved,
             failed: self.failed,
             losses: self.losses,

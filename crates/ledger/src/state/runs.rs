@@ -23,6 +23,12 @@ pub struct Task {
     pub nodes: Option<usize>,
     /// Gangs that it has had to leave because of cuts.
     pub splits: u8,
+    /// The dataset that has its new sites.
+    #[serde(default)]
+    pub sites: Option<DatasetId>,
+    /// Its owner's quota of [`Seconds`](crate::Resource::Seconds), when it was submitted.
+    #[serde(default)]
+    pub most_seconds: Option<u64>,
 }
 
 /// The evaluations of one fit that have not ended, by `seq`.
@@ -68,10 +74,23 @@ impl Loss {
 }
 
 impl State {
-    pub(super) fn enqueue(&mut self, (fit, seq): Place, task: Task) {
+    /// Queues an attempt, unless it is forecast to cost more than its owner may spend.
+    pub(super) fn enqueue(&mut self, place @ (fit, seq): Place, task: Task) {
+        let seconds = task.demand.work.div_ceil(1000);
+        let exceeded = task.most_seconds.filter(|&most| seconds > most);
         let since = self.last_run;
         let backlog = self.active.entry(fit).or_insert_with(|| Backlog { since, ..Backlog::default() });
         backlog.waiting.insert(seq, task);
+        if let Some(most) = exceeded {
+            self.end(place, Err(Failure::TooDear { seconds, most }));
+        }
+    }
+
+    /// The attempts of a fit that wait or run.
+    pub(super) fn tasks_of(&self, fit: FitId) -> impl Iterator<Item = &Task> {
+        self.active.get(&fit).into_iter().flat_map(|backlog| {
+            backlog.waiting.values().chain(backlog.running.values().map(|run| &self.runs[run].task))
+        })
     }
 
     /// Takes an evaluation out of the queue, or off its gang.
@@ -158,9 +177,9 @@ impl State {
             Verdict::Answer(answer) => self.end(place, Ok(answer)),
             Verdict::Refused { code, message } => self.end(place, Err(Failure::Refused { code, message })),
             Verdict::Again { attempt, demand } => {
-                let nodes = self.withdraw(place).and_then(|task| task.nodes);
+                let earlier = self.withdraw(place).ok_or(Error::Superseded)?;
                 self.step_mut(place).attempts += 1;
-                self.enqueue(place, Task { attempt, demand, nodes, splits: 0 });
+                self.enqueue(place, Task { attempt, demand, splits: 0, ..earlier });
             }
         }
         Ok(())
@@ -228,6 +247,22 @@ impl State {
         let dataset = self.show_dataset(self.series(fit).dataset);
         let (request, attempt) = (self.step((fit, seq)).request.clone(), task.attempt.clone());
         let owner = self.series(fit).owner_id();
-        Run { run, fit, owner, seq, dataset, gang: gang.clone(), lost, memory, request, attempt, bf16 }
+        let (analyst, sites, most_seconds) = (self.series(fit).owner.clone(), task.sites, task.most_seconds);
+        Run {
+            run,
+            fit,
+            owner,
+            analyst,
+            sites,
+            most_seconds,
+            seq,
+            dataset,
+            gang: gang.clone(),
+            lost,
+            memory,
+            request,
+            attempt,
+            bf16,
+        }
     }
 }

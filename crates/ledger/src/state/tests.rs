@@ -17,8 +17,14 @@ fn analyst(owner: &str) -> Caller {
 
 /// Incarnation `id` of the node numbered by its last digit.
 fn member(id: MemberId) -> Member {
-    let profile =
-        Profile { url: String::new(), threads: 1, memory: 1000, arithmetic: "a".into(), bf16: true };
+    let profile = Profile {
+        url: String::new(),
+        threads: 1,
+        memory: 1000,
+        small_lane: 0,
+        arithmetic: "a".into(),
+        bf16: true,
+    };
     let peer = Peer { id, address: ([127, 0, 0, 1], id as u16 % 10).into() };
     Member { peer, disk: id % 10, profile, leaving: false }
 }
@@ -30,7 +36,14 @@ impl State {
         state.set_voters((1..=3).map(|id| member(id).peer.address).collect());
         (1..=nodes).for_each(|id| drop(state.take(Command::Join(member(id)))));
         state
-            .order(Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era: 0 }))
+            .order(Order::RecordDataset(Upload {
+                hash: HASH,
+                n: 5,
+                size: 9,
+                holders: vec![1, 2],
+                era: 0,
+                ..Upload::default()
+            }))
             .unwrap();
         (1..=2).for_each(|member| drop(state.take(Command::Holds { member, hash: HASH, era: 0 })));
         state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
@@ -50,8 +63,14 @@ impl State {
     }
 
     fn send(&mut self, fit: FitId) -> Outcome {
-        let submission =
-            Submission { request: "r".into(), attempt: "a".into(), demand: DEMAND, nodes: None, seq: None };
+        let submission = Submission {
+            request: "r".into(),
+            attempt: "a".into(),
+            demand: DEMAND,
+            nodes: None,
+            seq: None,
+            sites: None,
+        };
         self.order(Order::Submit { fit, submission, queue_limit: 80 })
     }
 
@@ -123,7 +142,16 @@ fn no_repair_or_late_copy_brings_a_deleted_file_back() {
 #[test]
 fn copies_made_before_a_deletion_are_not_recorded_after_it() {
     let mut state = State::sample(3);
-    let upload = |era| Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era });
+    let upload = |era| {
+        Order::RecordDataset(Upload {
+            hash: HASH,
+            n: 5,
+            size: 9,
+            holders: vec![1, 2],
+            era,
+            ..Upload::default()
+        })
+    };
     let early = state.expect_upload(HASH);
     state.order(Order::DeleteDataset(1)).unwrap();
     let late = state.expect_upload(HASH);
@@ -142,7 +170,14 @@ fn a_repair_from_before_a_deletion_is_no_copy_after_it() {
     state.order(Order::DeleteDataset(1)).unwrap();
     let era = state.expect_upload(HASH);
     state
-        .order(Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era }))
+        .order(Order::RecordDataset(Upload {
+            hash: HASH,
+            n: 5,
+            size: 9,
+            holders: vec![1, 2],
+            era,
+            ..Upload::default()
+        }))
         .unwrap();
     state.take(Command::Holds { member: 3, hash: HASH, era: early }).unwrap();
     assert_eq!(state.show_dataset(2).sources.len(), 2);
@@ -154,7 +189,7 @@ fn a_repair_from_before_a_deletion_is_no_copy_after_it() {
 #[test]
 fn a_disk_that_comes_back_during_an_upload_looks_for_its_copy() {
     let mut state = State::sample(3);
-    let upload = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 2, 3], era: 0 };
+    let upload = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 2, 3], era: 0, ..Upload::default() };
     state.take(Command::Join(member(11))).unwrap();
     state.order(Order::RecordDataset(upload)).unwrap();
     assert!(state.assignments(11).unwrap().fetches.iter().any(|dataset| dataset.id == 2));
@@ -165,7 +200,14 @@ fn an_upload_repeated_after_its_deletion_is_refused_and_erased() {
     let mut state = State::sample(3);
     let upload = |state: &mut State, key: &str| {
         let era = state.expect_upload(HASH);
-        let order = Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era });
+        let order = Order::RecordDataset(Upload {
+            hash: HASH,
+            n: 5,
+            size: 9,
+            holders: vec![1, 2],
+            era,
+            ..Upload::default()
+        });
         state.take(Command::Client { caller: analyst("ann"), key: Key::Given(key.into()), order })
     };
     assert_eq!(upload(&mut state, "old").unwrap(), upload(&mut state, "old").unwrap());
@@ -255,7 +297,7 @@ fn neither_an_outage_nor_a_clean_leave_is_a_loss() {
 #[test]
 fn nothing_is_acknowledged_on_one_disk_once_there_were_two_nodes() {
     let mut state = State::sample(3);
-    let lone = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 1], era: 0 };
+    let lone = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 1], era: 0, ..Upload::default() };
     assert_eq!(state.order(Order::RecordDataset(lone)), Err(Error::TooFewCopies));
     state.restart_with(member(1).peer.address);
     assert_eq!(state.send(1), Err(Error::Unavailable));
@@ -337,7 +379,9 @@ fn what_was_made_before_the_accounts_counts_and_deleting_everything_leaves_nothi
 fn the_copies_of_an_upload_that_is_over_quota_are_erased() {
     let mut state = State::sample(3);
     limit(&mut state, Resource::Datasets, 1);
-    let upload = |hash| Order::RecordDataset(Upload { hash, n: 5, size: 9, holders: vec![1, 2], era: 0 });
+    let upload = |hash| {
+        Order::RecordDataset(Upload { hash, n: 5, size: 9, holders: vec![1, 2], era: 0, ..Upload::default() })
+    };
     state.take(Command::ExpectUpload([2; 32])).unwrap();
     assert!(matches!(state.order(upload([2; 32])), Err(Error::OverQuota { .. })));
     assert_eq!(state.condemned(&[HASH, [2; 32]]), [[2; 32]]);
@@ -462,7 +506,16 @@ fn an_upload_is_abandoned_only_if_it_was_neither_recorded_nor_begun_again() {
         state.take(Command::ExpectUpload(HASH)).unwrap();
         Command::AbandonUpload { hash: HASH, since: state.index }
     };
-    let upload = |era| Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era });
+    let upload = |era| {
+        Order::RecordDataset(Upload {
+            hash: HASH,
+            n: 5,
+            size: 9,
+            holders: vec![1, 2],
+            era,
+            ..Upload::default()
+        })
+    };
     let (first, second) = (announce(&mut state), announce(&mut state));
     state.take(first).unwrap();
     assert!(state.condemned(&[HASH]).is_empty());
@@ -473,6 +526,85 @@ fn an_upload_is_abandoned_only_if_it_was_neither_recorded_nor_begun_again() {
     state.order(upload(2)).unwrap();
     state.take(third).unwrap();
     assert!(state.condemned(&[HASH]).is_empty());
+}
+
+fn storage(state: &State) -> u64 {
+    state.show_quotas(&analyst("ann")).accounts["ann"].used[&Resource::Storage]
+}
+
+fn file(hash: u8) -> Upload {
+    Upload { hash: [hash; 32], n: 5, size: 100, holders: vec![1, 2], ..Upload::default() }
+}
+
+#[test]
+fn uploads_under_way_share_the_quota_and_leave_nothing_when_they_fail() {
+    let mut state = State::sample(3);
+    limit(&mut state, Resource::Storage, 250);
+    let mut arrive =
+        |id, bytes| state.take(Command::Arrive { id, member: id, caller: analyst("ann"), bytes });
+    assert!(arrive(1, 100).is_ok() && arrive(2, 100).is_ok());
+    assert!(matches!(arrive(3, 100), Err(Error::OverQuota { .. })));
+    (1..=2).for_each(|id| drop(state.take(Command::BeginCopies { id, hash: [2; 32] })));
+    state.take(Command::EndArrival(1)).unwrap();
+    assert!(state.condemned(&[[2; 32]]).is_empty(), "the other upload of that file goes on");
+    state.take(Command::Evict(vec![2])).unwrap();
+    assert_eq!((state.condemned(&[[2; 32]]).len(), storage(&state)), (1, 9));
+}
+
+#[test]
+fn a_result_stays_only_if_its_evaluation_is_saved() {
+    let mut state = State::sample(3);
+    let (cancelled, saved) = (state.launch(&[1]), state.launch(&[1]));
+    let result = |hash, run| Order::RecordDataset(Upload { result_of: Some(run), ..file(hash) });
+    state.order(result(2, cancelled)).unwrap();
+    state.order(result(3, saved)).unwrap();
+    state.order(Order::CancelEvaluation((1, 0))).unwrap();
+    state.succeed(1, saved).unwrap();
+    assert_eq!(state.order(result(4, cancelled)), Err(Error::Superseded));
+    assert_eq!(Vec::from_iter(state.files_in_use().into_values()), [1, 3]);
+}
+
+#[test]
+fn new_sites_last_until_their_evaluations_have_ended() {
+    let mut state = State::sample(3);
+    state.order(Order::RecordDataset(file(2))).unwrap();
+    for sites in [NewSites::Dataset(2), NewSites::File(file(3)), NewSites::File(file(3))] {
+        let submission = Submission { sites: Some(sites), ..Submission::default() };
+        state.order(Order::Submit { fit: 1, submission, queue_limit: 80 }).unwrap();
+    }
+    assert_eq!(state.order(Order::DeleteDataset(2)), Err(Error::DatasetInUse { fit: 1 }));
+    state.order(Order::CancelEvaluation((1, 1))).unwrap();
+    assert_eq!(state.files_in_use().len(), 3);
+    state.order(Order::CancelFit(1)).unwrap();
+    assert_eq!(Vec::from_iter(state.files_in_use().into_values()), [1, 2]);
+}
+
+#[test]
+fn a_backup_keeps_the_files_of_its_moment_and_no_others() {
+    let mut state = State::sample(3);
+    state.take(Command::TakeHold(7)).unwrap();
+    state.order(Order::RecordDataset(file(2))).unwrap();
+    state.take(Command::RenewHold(7)).unwrap();
+    state.order(Order::RecordDataset(file(3))).unwrap();
+    (1..=3).for_each(|id| drop(state.order(Order::DeleteDataset(id))));
+    let all = [HASH, [2; 32], [3; 32]];
+    assert_eq!(state.condemned(&all), [[3; 32]]);
+    assert_eq!(state.show_held(7, 2).unwrap().sources.len(), 2);
+    state.take(Command::ReleaseHold(7)).unwrap();
+    assert_eq!(state.condemned(&all), all);
+}
+
+#[test]
+fn a_later_attempt_is_held_to_the_quota_of_seconds_too() {
+    let mut state = State::sample(3);
+    limit(&mut state, Resource::Seconds, 9);
+    let run = state.launch(&[1]);
+    let verdict = Verdict::Again { attempt: "b".into(), demand: Demand { work: 9001, ..DEMAND } };
+    state.take(Command::Report { member: 1, run, verdict }).unwrap();
+    assert_eq!(
+        state.show_evaluation((1, 0)).state,
+        EvaluationState::Failed(Failure::TooDear { seconds: 10, most: 9 })
+    );
 }
 
 proptest! {
@@ -513,7 +645,7 @@ proptest! {
     /// A command that made the record panic would do so on every voter, and again at every restart.
     #[test]
     fn nothing_that_decodes_can_poison_the_record(
-        messages in prop::collection::vec((0..20u8, 0..12u8, prop::collection::vec(0..4u8, 120)), 200),
+        messages in prop::collection::vec((0..26u8, 0..12u8, prop::collection::vec(0..4u8, 120)), 200),
     ) {
         let mut state = State::sample(3);
         state.launch(&[1, 2]);

@@ -53,7 +53,9 @@ impl Forgotten {
         cluster.kill(&[leader, third]);
         cluster.lines().heal();
         // If they may not go on alone, they wait.
-        within(TIMEOUT * 3, || cluster.on(others[1], async |ledger| ledger.fits(&operator()).await).is_ok());
+        within(TIMEOUT * 3, || {
+            cluster.on(others[1], async |ledger| ledger.fits(&operator(), 1).await).is_ok()
+        });
         cluster.start(leader);
         cluster.start(third);
         cluster.settle();

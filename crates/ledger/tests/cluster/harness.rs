@@ -42,7 +42,7 @@ pub fn operator() -> Caller {
 pub fn submission(request: &str, nodes: usize) -> Submission {
     let demand = Demand { bytes: 1 << 20, useful_nodes: nodes, ..Demand::default() };
     let request = Bytes::copy_from_slice(request.as_bytes());
-    Submission { attempt: request.clone(), request, demand, nodes: Some(nodes), seq: None }
+    Submission { attempt: request.clone(), request, demand, nodes: Some(nodes), seq: None, sites: None }
 }
 
 pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
@@ -107,6 +107,7 @@ impl Cluster {
             url: String::new(),
             threads: 1,
             memory: 1 << 30,
+            small_lane: 0,
             arithmetic: "same".into(),
             bf16: false,
         };
@@ -225,7 +226,7 @@ impl Cluster {
     pub fn fit(&self, spec: Option<Bytes>) -> FitId {
         let holders =
             self.awake().into_iter().map(|node| self.on(node, async |ledger| ledger.disk())).collect();
-        let upload = Upload { hash: [7; 32], n: 100, size: 1000, holders, era: 0 };
+        let upload = Upload { hash: [7; 32], n: 100, size: 1000, holders, era: 0, ..Upload::default() };
         let dataset =
             self.insist(async |ledger| ledger.record_dataset(&operator(), None, upload.clone()).await);
         let key = Some(rand::random::<u64>().to_string());
@@ -283,7 +284,13 @@ impl Cluster {
 
     /// Checks that the first `count` evaluations read back as they were saved.
     pub fn assert_saved(&self, fit: FitId, count: u64) {
-        let all = self.insist(async |ledger| ledger.evaluations(&operator(), fit, 0).await);
+        let (mut all, mut has_more) = (Vec::new(), true);
+        while has_more {
+            let from = all.len() as u64;
+            let (page, more) = self.insist(async |ledger| ledger.evaluations(&operator(), fit, from).await);
+            has_more = more;
+            all.extend(page);
+        }
         let states = Vec::from_iter(all.into_iter().map(|evaluation| evaluation.state).take(count as usize));
         assert_eq!(
             states,
@@ -295,7 +302,7 @@ impl Cluster {
     pub fn assert_unavailable(&self, period: Duration) {
         let began = Instant::now();
         for node in self.awake().into_iter().cycle().take_while(|_| began.elapsed() < period) {
-            assert!(self.on(node, async |ledger| ledger.fits(&operator()).await).unwrap_err().is_outage());
+            assert!(self.on(node, async |ledger| ledger.fits(&operator(), 1).await).unwrap_err().is_outage());
         }
     }
 

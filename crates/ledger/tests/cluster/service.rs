@@ -106,13 +106,17 @@ fn shelved_results_pass_to_new_voters_until_their_fit_is_deleted() {
     cluster.assert_saved(kept, 15);
     assert_eq!(cluster.evaluation(kept, 7).state, EvaluationState::Saved("7".into()));
     assert!(
-        cluster.insist(async |ledger| ledger.fits(&operator()).await).iter().all(|fit| fit.id != deleted)
+        cluster.insist(async |ledger| ledger.fits(&operator(), 1).await).iter().all(|fit| fit.id != deleted)
     );
 }
 
 #[test]
 fn the_copies_of_an_upload_that_never_ends_are_condemned() {
     let cluster = Cluster::with(3, 3, |config| config.upload_patience = TIMEOUT / 4);
-    cluster.insist(async |ledger| ledger.expect_upload([9; 32]).await);
+    let _never_ended = cluster.insist(async |ledger| {
+        let mut arrival = ledger::Arrival::new(ledger, &operator());
+        arrival.allow(1, 0).await?;
+        arrival.begin_copies([9; 32]).await.map(|_| arrival)
+    });
     eventually("it is given up", || cluster.insist(async |ledger| ledger.condemned(&[[9; 32]]).await).pop());
 }

@@ -52,6 +52,16 @@ impl Pool {
         memory - further_workspaces(memory, threads) * WORKSPACE_BYTES
     }
 
+    /// The most that it keeps between tasks, beyond the workspaces that are set aside.
+    pub fn kept_bytes(&self) -> u64 {
+        if self.workspaces.are_all_kept() { WORKSPACE_BYTES } else { 0 }
+    }
+
+    /// Frees that. The next task that needs it makes it again.
+    pub fn free_kept(&self) {
+        self.workspaces.free_one();
+    }
+
     /// Freed pages are dear to get back, so they are released only when nothing else would help.
     fn is_at_ceiling(&self) -> bool {
         let is_over = || (self.ceiling.resident)() > self.ceiling.bytes;

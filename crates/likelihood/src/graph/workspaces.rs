@@ -17,6 +17,19 @@ impl Workspaces {
         Self { idle: Mutex::new((0..count).map(|_| None).collect()), returned: Condvar::new() }
     }
 
+    /// Whether every one has been made, and at least one is idle.
+    pub fn are_all_kept(&self) -> bool {
+        let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner);
+        !idle.is_empty() && idle.iter().all(Option::is_some)
+    }
+
+    /// Frees an idle one, if any has been made.
+    pub fn free_one(&self) {
+        let mut idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner);
+        let freed = idle.iter_mut().find_map(Option::take);
+        drop((idle, freed));
+    }
+
     /// Waits if all are in use. Their users wait for nothing, so one soon comes back.
     pub fn lend<W: Any + Send + Default, T>(&self, work: impl FnOnce(&mut W) -> T) -> T {
         let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner);

@@ -20,7 +20,7 @@ use super::progress;
 use super::{cannot, invalid};
 use crate::api::{Code, Error};
 use crate::client::Client;
-use crate::node::{cores, parse_size, receive_budget, usable_memory};
+use crate::node::{cores, parse_size, usable_memory};
 use ports::Ports;
 
 /// Generous, because a thousand processes may be starting on a few cores.
@@ -36,11 +36,11 @@ pub struct Resources {
     #[arg(long, value_name = "T", value_parser = clap::value_parser!(u16).range(1..=4096))]
     threads: Option<u16>,
 
-    /// Memory a node, such as 3GiB [default: its share of the machine's]
+    /// Most memory that a node has resident, such as 3GiB [default: its share of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
 
-    /// Most memory that a node holds in tiles from others [default: 512MiB, or a quarter of --memory]
+    /// The part of that for tiles from other nodes [default: an eighth, up to 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     receive_budget: Option<u64>,
 }
@@ -53,15 +53,9 @@ impl Resources {
     /// The flags that give a node its part of the machine.
     pub fn share(&self, nodes: usize, useful_threads: usize) -> Vec<String> {
         let threads = self.threads.map_or((cores().min(useful_threads) / nodes).max(1), usize::from);
-        let share = usable_memory() / nodes as u64;
-        let budget =
-            self.receive_budget.unwrap_or((self.memory.unwrap_or(share) / 4).clamp(1, receive_budget()));
-        let memory = self.memory.unwrap_or(share - budget.min(share / 2));
-        vec![
-            format!("--threads={threads}"),
-            format!("--memory={memory}"),
-            format!("--receive-budget={budget}"),
-        ]
+        let memory = self.memory.unwrap_or(usable_memory() / nodes as u64);
+        let budget = self.receive_budget.map(|budget| format!("--receive-budget={budget}"));
+        [format!("--threads={threads}"), format!("--memory={memory}")].into_iter().chain(budget).collect()
     }
 }
 

@@ -4,20 +4,22 @@
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledger::Digest;
 use parking_lot::RwLock;
+use rustix::fs::{AtFlags, CWD};
 
-use crate::node::calls::CHUNK;
+use crate::node::memory::{Account, Reservation};
 
-/// A longer file goes to disk.
-const MOST_IN_MEMORY: usize = 64 << 20;
-/// What a node with a full disk still takes.
-pub const MOST_WITHOUT_A_DISK: usize = 256 << 20;
+/// A longer file goes to disk, unless the disk is full.
+const MOST_IN_MEMORY: usize = 128 << 10;
+/// What a reader has in hand.
+const READ_BYTES: usize = 128 << 10;
 
 /// Clones share it. It can be read while a [`Draft`] is still adding to it.
 #[derive(Clone, Default)]
@@ -29,6 +31,8 @@ struct Parts {
     file: Option<File>,
     on_disk: u64,
     in_memory: Vec<u8>,
+    /// For `in_memory`, if a full disk has made that long.
+    reservation: Option<Reservation>,
     /// A reading has failed, or has found another hash.
     damaged: AtomicBool,
 }
@@ -39,6 +43,8 @@ pub struct Draft {
     hasher: blake3::Hasher,
     /// Where a nameless file is made if one is needed. The system erases it when it is closed, even by a crash.
     folder: PathBuf,
+    /// Asked for memory if the disk is full.
+    account: Option<Arc<Account>>,
 }
 
 /// A whole file, with the hash that it was seen to have.
@@ -54,8 +60,9 @@ impl Content {
         parts.on_disk + parts.in_memory.len() as u64
     }
 
-    pub fn bytes_in_memory(&self) -> usize {
-        self.0.read().in_memory.capacity()
+    /// Whether it has had to stay in memory, although it is long.
+    pub fn holds_a_reservation(&self) -> bool {
+        self.0.read().reservation.is_some()
     }
 
     /// Whether it has changed on the disk since it was verified, as far as any reading has shown.
@@ -63,21 +70,21 @@ impl Content {
         self.0.read().damaged.load(Ordering::Relaxed)
     }
 
-    /// Up to one chunk, unverified. It is empty only at the end.
-    pub fn chunk(&self, offset: u64) -> io::Result<Vec<u8>> {
+    /// Up to `most` bytes, unverified. It is empty only at the end.
+    pub fn chunk(&self, offset: u64, most: usize) -> io::Result<Vec<u8>> {
         let parts = self.0.read();
         let Some(file) = parts.file.as_ref().filter(|_| offset < parts.on_disk) else {
             let rest = parts.in_memory.get((offset - parts.on_disk) as usize..).unwrap_or_default();
-            return Ok(rest[..rest.len().min(CHUNK)].to_vec());
+            return Ok(rest[..rest.len().min(most)].to_vec());
         };
-        let mut chunk = vec![0; (parts.on_disk - offset).min(CHUNK as u64) as usize];
+        let mut chunk = vec![0; (parts.on_disk - offset).min(most as u64) as usize];
         file.read_exact_at(&mut chunk, offset).map(|()| chunk)
     }
 }
 
 impl Draft {
-    pub fn new(folder: PathBuf) -> Self {
-        Self { content: Content::default(), hasher: blake3::Hasher::new(), folder }
+    pub fn new(folder: PathBuf, account: Option<Arc<Account>>) -> Self {
+        Self { content: Content::default(), hasher: blake3::Hasher::new(), folder, account }
     }
 
     pub fn content(&self) -> &Content {
@@ -91,7 +98,7 @@ impl Draft {
         if parts.on_disk == 0 && parts.in_memory.len() <= MOST_IN_MEMORY {
             return Ok(());
         }
-        let mut flush = || {
+        let mut flush = || -> io::Result<()> {
             let file = match &mut parts.file {
                 Some(file) => file,
                 none => none.insert(
@@ -102,8 +109,20 @@ impl Draft {
             parts.on_disk += std::mem::take(&mut parts.in_memory).len() as u64;
             Ok(())
         };
-        flush()
-            .or_else(|error| if parts.in_memory.len() <= MOST_WITHOUT_A_DISK { Ok(()) } else { Err(error) })
+        let Err(error) = flush() else { return Ok(()) };
+        if parts.reservation.as_ref().is_none_or(|it| it.bytes() < 2 * parts.in_memory.len() as u64) {
+            // The vector doubles as it grows, and has both its sizes for a moment.
+            parts.reservation = None;
+            let bytes = 3 * parts.in_memory.len() as u64;
+            parts.reservation =
+                Some(self.account.as_ref().and_then(|it| it.try_reserve("", bytes)).ok_or(error)?);
+        }
+        Ok(())
+    }
+
+    /// The hash of what has been appended.
+    pub fn hasher(&self) -> &blake3::Hasher {
+        &self.hasher
     }
 
     pub fn finish(self) -> Verified {
@@ -131,6 +150,26 @@ impl Verified {
         io::copy(&mut self.reader(), &mut io::sink()).map(drop)
     }
 
+    /// Reads `length` bytes, beginning at `from`. If that is the whole file, it is hashed again, as by a
+    /// [`reader`](Self::reader). A lesser piece rests on the check that was made when the file was opened.
+    pub fn piece(&self, from: u64, length: u64) -> Box<dyn Read + Send> {
+        if length == self.content.size() {
+            return Box::new(self.reader());
+        }
+        Box::new(Unverified { content: self.content.clone(), offset: from }.take(length))
+    }
+
+    /// Gives a draft's nameless file this name, if the system can. That spares the disk a second copy.
+    pub fn link(&self, path: &Path) -> io::Result<File> {
+        let parts = self.content.0.read();
+        let file = parts.file.as_ref().filter(|_| parts.in_memory.is_empty());
+        let has_no_name_yet = |file: &&File| file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
+        let file = file.filter(has_no_name_yet).ok_or(io::ErrorKind::Unsupported)?;
+        let open = format!("/proc/self/fd/{}", file.as_raw_fd());
+        rustix::fs::linkat(CWD, open, CWD, path, AtFlags::SYMLINK_FOLLOW)?;
+        File::open(path)
+    }
+
     /// A disk can damage a file after it was verified. So every reading hashes it again, and fails at the end if
     /// the hash differs.
     pub fn reader(&self) -> impl BufRead + use<> {
@@ -151,6 +190,19 @@ impl fmt::Debug for Verified {
     }
 }
 
+struct Unverified {
+    content: Content,
+    offset: u64,
+}
+
+impl Read for Unverified {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.content.chunk(self.offset, buffer.len())?.as_slice().read(buffer)?;
+        self.offset += length as u64;
+        Ok(length)
+    }
+}
+
 struct Reader {
     file: Verified,
     chunk: io::Cursor<Vec<u8>>,
@@ -160,7 +212,8 @@ struct Reader {
 
 impl Reader {
     fn next_chunk(&mut self) -> io::Result<Vec<u8>> {
-        let chunk = self.file.content.chunk(self.hasher.count())?;
+        geometry::checkpoint();
+        let chunk = self.file.content.chunk(self.hasher.count(), READ_BYTES)?;
         if chunk.is_empty() && self.hasher.finalize() != self.file.hash {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a node's copy of the file is damaged"));
         }
@@ -183,7 +236,7 @@ impl Read for Reader {
 #[cfg(test)]
 impl Verified {
     pub fn of(bytes: &[u8]) -> Self {
-        let mut draft = Draft::new(std::env::temp_dir());
+        let mut draft = Draft::new(std::env::temp_dir(), None);
         draft.append(bytes).unwrap();
         draft.finish()
     }
@@ -194,7 +247,8 @@ mod tests {
     use super::*;
 
     fn large(folder: PathBuf) -> Verified {
-        let mut draft = Draft::new(folder);
+        let budget = crate::node::Budget::new(1 << 30, None).unwrap();
+        let mut draft = Draft::new(folder, Some(Account::new(budget, 1)));
         (0..70).for_each(|byte| draft.append(&vec![byte; 1_000_000]).unwrap());
         draft.finish()
     }
@@ -202,7 +256,7 @@ mod tests {
     #[test]
     fn a_large_file_leaves_memory_and_later_damage_is_noticed() {
         let file = large(std::env::temp_dir());
-        assert_eq!(file.content.bytes_in_memory(), 0);
+        assert!(file.content.0.read().in_memory.is_empty());
         assert_eq!(io::copy(&mut file.reader(), &mut io::sink()).unwrap(), 70_000_000);
         file.content.0.read().file.as_ref().unwrap().write_all_at(b"!", 12_345_678).unwrap();
         assert!(io::copy(&mut file.reader(), &mut io::sink()).is_err());
@@ -212,5 +266,6 @@ mod tests {
     fn without_a_disk_it_stays_in_memory() {
         let file = large("/dev/null/folder".into());
         assert_eq!(io::copy(&mut file.reader(), &mut io::sink()).unwrap(), 70_000_000);
+        assert!(file.content.holds_a_reservation());
     }
 }

@@ -1,5 +1,6 @@
 //! Dataset files on this node's disk, named by their hashes. Every call here blocks.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::PathBuf;
@@ -10,20 +11,15 @@ use parking_lot::Mutex;
 
 use super::content::{Draft, Verified};
 use crate::node::calls::CHUNK;
+use crate::node::memory::Account;
 
 const UNFINISHED: &str = "part";
 
 #[derive(Clone)]
 pub struct Disk {
     folder: PathBuf,
-    /// How many saves have begun. Held while erasing.
-    saves: Arc<Mutex<u64>>,
-}
-
-/// The files that were on the disk at one moment.
-pub struct Inventory {
-    pub hashes: Vec<Digest>,
-    saves: u64,
+    /// The files whose saving has begun since the last inventory. Held while erasing.
+    saves: Arc<Mutex<HashSet<Digest>>>,
 }
 
 /// A check of one file that is under way.
@@ -55,8 +51,8 @@ impl Disk {
     }
 
     /// For a file that is about to arrive.
-    pub fn draft(&self) -> Draft {
-        Draft::new(self.folder.clone())
+    pub fn draft(&self, account: &Arc<Account>) -> Draft {
+        Draft::new(self.folder.clone(), Some(account.clone()))
     }
 
     /// The whole file, if it is there and undamaged.
@@ -84,7 +80,7 @@ impl Disk {
 
     /// Succeeds if the file is here, is sound, and would survive a loss of power.
     pub fn confirm(&self, hash: &Digest) -> io::Result<()> {
-        *self.saves.lock() += 1;
+        self.saves.lock().insert(*hash);
         let mut inspection = self.inspect(hash)?;
         inspection.advance(u64::MAX)?;
         // It may have been copied here, or renamed a moment ago, and not be synced yet.
@@ -101,11 +97,15 @@ impl Disk {
         fs::create_dir_all(&self.folder)?;
         let path = self.path(&file.hash);
         let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
-        let written = File::create(&draft).and_then(|mut out| {
-            io::copy(&mut file.reader(), &mut out)?;
-            out.sync_all()?;
-            fs::rename(&draft, &path)
-        });
+        let copy = || {
+            let mut out = File::create(&draft)?;
+            io::copy(&mut file.reader(), &mut out).map(|_| out)
+        };
+        let made = match file.link(&draft) {
+            Ok(linked) => file.check().map(|()| linked),
+            Err(_) => copy(),
+        };
+        let written = made.and_then(|out| out.sync_all()).and_then(|()| fs::rename(&draft, &path));
         written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
         self.sync_names()
     }
@@ -116,21 +116,19 @@ impl Disk {
         File::open(self.folder.join(".."))?.sync_all()
     }
 
-    pub fn inventory(&self) -> Inventory {
-        let saves = *self.saves.lock();
+    /// The files that are here. Only one sweep may be under way.
+    pub fn inventory(&self) -> Vec<Digest> {
+        self.saves.lock().clear();
         let names = fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
         let hashes = names.filter_map(|name| blake3::Hash::from_hex(name.as_encoded_bytes()).ok());
-        Inventory { hashes: hashes.map(Digest::from).collect(), saves }
+        hashes.map(Digest::from).collect()
     }
 
-    /// Erases nothing, and returns false, if a save has begun since `inventory`: it may be for a new upload of
-    /// a file that was condemned a moment ago.
-    pub fn erase(&self, condemned: &[Digest], inventory: &Inventory) -> bool {
+    /// Spares a file whose saving has begun since the inventory, and then returns false. That may be for a new upload
+    /// of a file that was condemned a moment ago.
+    pub fn erase(&self, condemned: &[Digest]) -> bool {
         let saves = self.saves.lock();
-        if *saves != inventory.saves {
-            return condemned.is_empty();
-        }
-        for path in condemned.iter().map(|hash| self.path(hash)) {
+        for path in condemned.iter().filter(|&hash| !saves.contains(hash)).map(|hash| self.path(hash)) {
             match fs::remove_file(&path) {
                 Ok(()) => tracing::info!(path = %path.display(), "erased a deleted dataset"),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -139,7 +137,7 @@ impl Disk {
                 }
             }
         }
-        true
+        !condemned.iter().any(|hash| saves.contains(hash))
     }
 
     fn path(&self, hash: &Digest) -> PathBuf {
@@ -158,8 +156,8 @@ mod tests {
         disk.save(&file).unwrap();
         let inventory = disk.inventory();
         disk.save(&file).unwrap();
-        assert!(!disk.erase(&inventory.hashes, &inventory) && disk.read(&file.hash).is_some());
-        assert!(disk.erase(&inventory.hashes, &disk.inventory()) && disk.read(&file.hash).is_none());
+        assert!(!disk.erase(&inventory) && disk.read(&file.hash).is_some());
+        assert!(disk.erase(&disk.inventory()) && disk.read(&file.hash).is_none());
     }
 
     #[test]
@@ -172,7 +170,7 @@ mod tests {
         fs::write(disk.path(hash), b"x,y,value\n0,0,7\n").unwrap();
         assert!(disk.read(hash).is_none());
         disk.save(file).unwrap();
-        assert_eq!(disk.read(hash).unwrap().content.chunk(0).unwrap(), bytes);
+        assert_eq!(disk.read(hash).unwrap().content.chunk(0, CHUNK).unwrap(), bytes);
         assert_eq!(disk.chunk(hash, 10).unwrap(), &bytes[10..]);
     }
 }

@@ -12,15 +12,17 @@ use futures_util::stream::FuturesUnordered;
 use ledger::{Digest, DiskId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OnceCell, mpsc, watch};
+use tokio::sync::{Notify, OnceCell, Semaphore, mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use transport::Endpoint;
 
-use super::content::{Content, Verified};
+use super::content::{Content, Draft, Verified};
 use super::disk::Disk;
 use super::spread::Sources;
-use crate::node::blocking;
+use crate::api;
 use crate::node::calls::{self, Question, Service};
+use crate::node::memory::Account;
+use crate::node::{blocking, interruptible};
 
 /// The most bytes in a dataset's file.
 pub const LARGEST_FILE: u64 = 4 << 30;
@@ -32,6 +34,8 @@ const SECOND_SOURCE: Duration = Duration::from_millis(1500);
 /// How long a child waits for the next chunk of its parent's own fetch.
 const PARENT_PATIENCE: Duration = Duration::from_secs(20);
 
+/// Chunks that are on their way here, from nodes that have the whole file. Each takes a few megabytes meanwhile.
+const CHUNKS_AT_ONCE: usize = 4;
 /// Doubts beyond this many are dropped. The scrub finds those copies later.
 const MOST_DOUBTS: usize = 256;
 
@@ -95,6 +99,10 @@ impl Question for Doubt {
 }
 
 pub struct Files {
+    /// Rung after each save.
+    pub saved: Notify,
+    account: Arc<Account>,
+    chunks: Semaphore,
     doubts: mpsc::Sender<Digest>,
     endpoint: Endpoint,
     disk: Disk,
@@ -104,10 +112,24 @@ pub struct Files {
 
 impl Files {
     /// Also returns the files whose copies here a reading has put in doubt.
-    pub fn start(endpoint: Endpoint, disk: Disk, disk_id: DiskId) -> (Arc<Self>, mpsc::Receiver<Digest>) {
+    pub fn start(
+        endpoint: Endpoint,
+        disk: Disk,
+        disk_id: DiskId,
+        account: Arc<Account>,
+    ) -> (Arc<Self>, mpsc::Receiver<Digest>) {
         let (doubts, doubted) = mpsc::channel(MOST_DOUBTS);
         let (slots, arrivals) = (Mutex::default(), watch::Sender::new(()));
-        let files = Arc::new(Self { doubts, endpoint, disk, slots, arrivals });
+        let files = Arc::new(Self {
+            saved: Notify::new(),
+            account,
+            chunks: Semaphore::new(CHUNKS_AT_ONCE),
+            doubts,
+            endpoint,
+            disk,
+            slots,
+            arrivals,
+        });
         let this = files.clone();
         calls::answer(&files.endpoint, move |Doubt(hash)| {
             this.doubt(hash);
@@ -135,6 +157,19 @@ impl Files {
         &self.disk
     }
 
+    /// A file that was damaged after it was opened can look like bad input. If so, this returns an error that says to
+    /// try again, and the next try fetches another copy. Otherwise it returns `error`. It blocks.
+    pub fn blame(&self, file: &Verified, error: api::Error) -> api::Error {
+        let Err(damage) = file.check() else { return error };
+        self.doubt(file.hash);
+        api::Error::new(api::Code::Unavailable, damage)
+    }
+
+    /// For a file that is about to arrive.
+    pub fn draft(&self) -> Draft {
+        self.disk.draft(&self.account)
+    }
+
     /// Takes in a file that a client sent.
     pub async fn adopt(&self, file: Verified) -> File {
         let slot = self.slot(file.hash);
@@ -157,6 +192,7 @@ impl Files {
     pub async fn save(&self, file: File) -> io::Result<()> {
         let disk = self.disk.clone();
         let saved = blocking(move || disk.save(&file.verified)).await;
+        self.saved.notify_one();
         saved.inspect_err(|error| tracing::warn!(%error, "cannot save a dataset"))
     }
 
@@ -173,7 +209,7 @@ impl Files {
 
     async fn find(&self, hash: Digest, size: u64, sources: &Sources) -> Option<Verified> {
         let disk = self.disk.clone();
-        if let Some(file) = blocking(move || disk.read(&hash)).await {
+        if let Some(file) = interruptible(move || disk.read(&hash)).await {
             return Some(file);
         }
         if sources.own_disk {
@@ -205,8 +241,11 @@ impl Files {
         size: u64,
         answered: &Notify,
     ) -> Option<Verified> {
-        let (slot, mut draft, mut progressed) = (self.slot(next.hash), self.disk.draft(), Instant::now());
+        let (slot, mut draft, mut progressed) = (self.slot(next.hash), self.draft(), Instant::now());
         while next.offset < size.min(LARGEST_FILE) {
+            // A source takes a turn only once it has answered, or silent ones could hold them all.
+            let _turn =
+                if next.expected || next.offset == 0 { None } else { self.chunks.acquire().await.ok() };
             match calls::ask(&self.endpoint, source, &next, CHUNK_TIMEOUT).await? {
                 Piece::Here(piece) if !piece.is_empty() => {
                     next.offset += piece.len() as u64;
@@ -244,8 +283,10 @@ impl Files {
                 None => slot.arriving.lock().clone().filter(|_| expected),
             });
             let disk = self.disk.clone();
-            let read =
-                move || at_hand.map_or_else(|| disk.chunk(&hash, offset), |content| content.chunk(offset));
+            let read = move || {
+                at_hand
+                    .map_or_else(|| disk.chunk(&hash, offset), |content| content.chunk(offset, calls::CHUNK))
+            };
             match blocking(read).await {
                 Ok(piece) if !piece.is_empty() => return Piece::Here(piece.into()),
                 _ if !expected => return Piece::Missing,
@@ -264,7 +305,8 @@ mod tests {
         let secret = transport::Secret::new("a secret of the test cluster").unwrap();
         let endpoint = Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret).await.unwrap();
         let address = endpoint.me().address;
-        (Files::start(endpoint, Disk::open(folder.path().join(name)), 0).0, address)
+        let account = Account::new(crate::node::Budget::new(1 << 30, None).unwrap(), 1);
+        (Files::start(endpoint, Disk::open(folder.path().join(name)), 0, account).0, address)
     }
 
     #[tokio::test]
@@ -279,7 +321,7 @@ mod tests {
         let path = folder.path().join("damaged").join(blake3::Hash::from(hash).to_hex().as_str());
         std::fs::write(path, vec![0; bytes.len()]).unwrap();
         let (sound_files, sound) = node(&folder, "sound").await;
-        sound_files.disk.save(&file).unwrap();
+        sound_files.disk.save(&Verified::of(&bytes)).unwrap();
 
         let (files, _) = node(&folder, "asker").await;
         let mut sources = Sources { others: vec![empty, damaged], ..Sources::default() };

@@ -4,29 +4,28 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use geometry::DataError;
 use ledger::{Dataset, Digest, Ledger};
 use likelihood::Problem;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use transport::{Endpoint, Peer};
 
-use super::cache::Cache;
+use super::cache::{Cache, Lease, View};
 use super::content::Verified;
 use super::disk::Disk;
 use super::files::{File, Files};
 use super::spread::Sources;
 use crate::api::{self, Code};
 use crate::node::blocking;
+use crate::node::memory::{Account, Reservation};
 use crate::node::shares::Shares;
 
 /// Where the files are, in a data folder and in a backup.
 pub const FOLDER: &str = "datasets";
-/// A parse may inflate its file many times over, so few run at once. One analyst may have two of these.
-const SCANS: u64 = 3;
-/// A parse of more rows than this takes two.
-const ROWS_A_SCAN: usize = 4_000_000;
-/// The most that a row takes while it is parsed.
-const PARSE_BYTES_A_ROW: u64 = 96;
+/// Threads that read or prepare datasets, beyond one for each worker. An analyst may have one more than the workers,
+/// so the system shares the cores about evenly between the analysts, and a long reading holds up only its owner.
+const FURTHER_SCANS: u64 = 16;
 /// Copies that are checked or fetched at once. A restarted node is asked to check all of its own.
 const COPIES_AT_ONCE: usize = 4;
 
@@ -34,55 +33,102 @@ pub struct Datasets {
     pub(super) ledger: Ledger,
     pub(super) endpoint: Endpoint,
     pub(super) files: Arc<Files>,
-    pub(super) cache: Mutex<Cache>,
+    pub(super) cache: Arc<Cache>,
     /// For the scrub, which takes it.
     pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
     pub(super) damage_found: AtomicU64,
     copying: Semaphore,
-    /// Turns at reading through a whole dataset.
+    /// Turns at going through a whole dataset.
     scans: Shares,
-    /// The node's `--memory`.
-    memory: u64,
+    account: Arc<Account>,
 }
 
 impl Datasets {
-    pub fn open(folder: PathBuf, ledger: Ledger, endpoint: Endpoint, memory: u64) -> Self {
-        let (files, doubted) = Files::start(endpoint.clone(), Disk::open(folder), ledger.disk());
+    pub fn open(
+        folder: PathBuf,
+        ledger: Ledger,
+        endpoint: Endpoint,
+        account: Arc<Account>,
+        threads: usize,
+    ) -> Self {
+        let (files, doubted) =
+            Files::start(endpoint.clone(), Disk::open(folder), ledger.disk(), account.clone());
+        let cache = Arc::new(Cache::new(account.budget.work / 4));
+        account.add_cache(&cache);
         Self {
             ledger,
             endpoint,
             files,
-            cache: Mutex::default(),
+            cache,
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
             copying: Semaphore::new(COPIES_AT_ONCE),
-            scans: Shares::new(SCANS),
-            memory,
+            scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
+            account,
         }
     }
 
-    /// The parsed dataset, if it is at hand.
-    pub fn cached(&self, hash: &Digest) -> Option<Arc<Problem>> {
-        self.cache.lock().get(hash)
+    pub fn is_cached(&self, hash: &Digest) -> bool {
+        self.cache.find(hash).is_some()
     }
 
-    /// The parsed dataset, fetched if need be along with the rest of `gang`.
-    pub async fn load(&self, dataset: &Dataset, gang: &[Peer]) -> Result<Arc<Problem>, api::Error> {
-        if let Some(problem) = self.cached(&dataset.hash) {
-            return Ok(problem);
-        }
-        self.check_memory(dataset)?;
-        let file = self.obtain(dataset, gang).await?;
-        let problem = self.parse(dataset, file.clone()).await?;
-        // This copy only spares a later fetch, so nothing waits for it.
-        let files = self.files.clone();
-        tokio::spawn(async move { files.save(file).await });
-        Ok(problem)
+    /// The dataset's file, fetched if need be along with the rest of `gang`.
+    pub async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<File, api::Error> {
+        self.obtain_from(dataset, &Sources::new(self.endpoint.me(), &dataset.sources, gang)).await
     }
 
-    /// The dataset's file, fetched if need be.
-    pub async fn read(&self, dataset: &Dataset) -> Result<Verified, api::Error> {
+    /// The same, for a client. Opening a file hashes all of it, so this takes one of the client's turns.
+    pub async fn read(&self, reader: &str, dataset: &Dataset) -> Result<Verified, api::Error> {
+        let _turn = self.scans.take(reader, 1).await;
         Ok(self.obtain(dataset, &[]).await?.verified)
+    }
+
+    /// The parsed dataset for a run, whose reservation covers it.
+    pub async fn lease(
+        &self,
+        owner: &str,
+        file: File,
+        view: View,
+        reservation: &Arc<Reservation>,
+    ) -> Result<Lease, api::Error> {
+        let hash = file.verified.hash;
+        let cached = self.cache.lease(&hash, &view);
+        reservation.make_room().await;
+        if let Some(lease) = cached {
+            return Ok(lease);
+        }
+        let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.to_owned());
+        let load = move || match cache.lease(&hash, &view) {
+            Some(lease) => Ok(lease),
+            None => {
+                let dataset = parse(&cache, &files, &file)?;
+                Ok(cache.insert(&name, file, Some(view), Problem::new(dataset)))
+            }
+        };
+        self.scan_within(owner, reservation, load).await
+    }
+
+    /// Runs a chore on a parsed dataset. It takes `bytes` at most, the dataset included, and a refusal calls it `what`.
+    pub async fn examine<T: Send + 'static>(
+        &self,
+        owner: &str,
+        dataset: &Dataset,
+        (bytes, what): (u64, &str),
+        chore: impl FnOnce(&geometry::Dataset) -> Result<T, api::Error> + Send + 'static,
+    ) -> Result<T, api::Error> {
+        let file = self.obtain(dataset, &[]).await?;
+        let reservation = Arc::new(self.account.reserve(owner, bytes, what).await?);
+        reservation.make_room().await;
+        let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.to_owned());
+        let work = move || {
+            let dataset = parse(&cache, &files, &file)?;
+            let outcome = chore(&dataset).map_err(|error| files.blame(&file.verified, error));
+            if cache.find(&file.verified.hash).is_none() {
+                cache.insert(&name, file, None, Problem::new(dataset));
+            }
+            outcome
+        };
+        self.scan_within(owner, &reservation, work).await
     }
 
     /// Becomes one of the dataset's holders, or makes sure that it still is one.
@@ -100,8 +146,31 @@ impl Datasets {
         Ok(self.ledger.holds(dataset.hash, dataset.era).await?)
     }
 
-    async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<File, api::Error> {
-        self.obtain_from(dataset, &Sources::new(self.endpoint.me(), &dataset.sources, gang)).await
+    /// Runs `work`, which goes through a dataset, on another thread and in `owner`'s turn. It is interrupted if
+    /// the caller stops waiting.
+    pub async fn scan<T: Send + 'static>(&self, owner: &str, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.scans.take(owner, 1).await.hold_during(work).await
+    }
+
+    /// The same, for work whose memory is reserved. The reservation lasts until the work has really ended.
+    pub async fn scan_within<T: Send + 'static>(
+        &self,
+        owner: &str,
+        reservation: &Arc<Reservation>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let reservation = reservation.clone();
+        self.scan(owner, move || {
+            let _reservation = reservation;
+            work()
+        })
+        .await
+    }
+
+    /// What to make of an `error` that came from reading a file. See [`Files::blame`].
+    pub async fn blame(&self, owner: &str, file: Verified, error: api::Error) -> api::Error {
+        let files = self.files.clone();
+        self.scan(owner, move || files.blame(&file, error)).await
     }
 
     async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
@@ -111,40 +180,17 @@ impl Datasets {
             api::Error::new(Code::Unavailable, message)
         })
     }
+}
 
-    /// Runs `work`, which reads through a dataset, on another thread and in `owner`'s turn.
-    pub async fn scan<T: Send + 'static>(&self, owner: &str, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.scans.take(owner, 1).await.hold_during(work).await
+/// Copies the dataset from the cache, or else parses it. It blocks.
+fn parse(cache: &Cache, files: &Arc<Files>, file: &File) -> Result<geometry::Dataset, api::Error> {
+    if let Some((problem, _)) = cache.find(&file.verified.hash) {
+        return Ok(problem.dataset().clone());
     }
-
-    fn check_memory(&self, dataset: &Dataset) -> Result<(), api::Error> {
-        let needed = PARSE_BYTES_A_ROW * dataset.n as u64;
-        // The node sets enough aside for smaller ones.
-        if dataset.n <= ROWS_A_SCAN || needed <= self.memory {
-            return Ok(());
-        }
-        let (rows, needed, memory) = (dataset.n, needed >> 20, self.memory >> 20);
-        let message = format!(
-            "reading {rows} rows takes {needed} MiB on each node, and one has only {memory} MiB; use larger nodes or fewer sites"
-        );
-        Err(api::Error::new(Code::TooLarge, message))
-    }
-
-    async fn parse(&self, dataset: &Dataset, file: File) -> Result<Arc<Problem>, api::Error> {
-        let scans = if dataset.n > ROWS_A_SCAN { 2 } else { 1 };
-        let turn = self.scans.take(&dataset.owner, scans).await;
-        if let Some(problem) = self.cached(&dataset.hash) {
-            return Ok(problem);
-        }
-        self.cache.lock().make_room();
-        let source = Arc::new(file.verified.clone());
-        let parsed = turn.hold_during(move || geometry::Dataset::read(source).map(Problem::new)).await;
-        let problem = Arc::new(parsed.map_err(|error| match error {
-            // It was whole when it was uploaded, so this node's copy is to blame. The next try fetches another.
-            geometry::DataError::Damaged { .. } => api::Error::new(Code::Unavailable, error),
-            _ => api::invalid(error),
-        })?);
-        self.cache.lock().insert(&dataset.owner, file, problem.clone());
-        Ok(problem)
-    }
+    let blame = |error: DataError| files.blame(&file.verified, api::invalid(error));
+    let dataset = geometry::Dataset::read(Arc::new(file.verified.clone())).map_err(blame)?;
+    // This copy only spares a later fetch, so nothing waits for it.
+    let (files, file) = (files.clone(), file.clone());
+    tokio::spawn(async move { files.save(file).await });
+    Ok(dataset)
 }

@@ -10,7 +10,9 @@ mod spread;
 mod sweep;
 mod upload;
 
-pub use content::{MOST_WITHOUT_A_DISK, Verified};
+pub use cache::{Lease, View};
+pub use content::{Content, Draft, Verified};
 pub use disk::Disk;
 pub use files::LARGEST_FILE;
 pub use library::{Datasets, FOLDER};
+pub use upload::{Incoming, Received};

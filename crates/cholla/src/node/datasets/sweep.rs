@@ -3,24 +3,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::Datasets;
 use crate::node::blocking;
 
-const RETRY: Duration = Duration::from_secs(2);
-/// A copy that was on its way during a sweep is found by the next.
+const RETRY: Duration = Duration::from_millis(500);
 const ROUTINE: Duration = Duration::from_secs(600);
 
 impl Datasets {
-    /// Sweeps on joining and after each deletion, but never in a cluster that has had none.
+    /// Sweeps on joining and after each deletion, but never in a cluster that has had none. It also sweeps after saving
+    /// a file, which may have been condemned while it was on its way.
     pub async fn keep_sweeping(self: Arc<Self>) {
         let mut assignments = self.ledger.assignments();
         loop {
             let seen = assignments.borrow_and_update().condemnations;
             let pause = if seen == 0 || self.sweep().await { ROUTINE } else { RETRY };
-            if let Ok(Err(_)) = timeout(pause, assignments.wait_for(|now| now.condemnations != seen)).await {
-                return;
+            tokio::select! {
+                changed = assignments.wait_for(|now| now.condemnations != seen) => if changed.is_err() { return },
+                () = self.files.saved.notified() => {}
+                () = sleep(pause) => {}
             }
         }
     }
@@ -28,11 +30,14 @@ impl Datasets {
     /// False if it should be tried again.
     async fn sweep(&self) -> bool {
         let disk = self.files.disk().clone();
-        let (inventory, disk) = blocking(move || (disk.inventory(), disk)).await;
-        let mut held = inventory.hashes.clone();
-        held.extend(self.cache.lock().hashes());
+        let (mut held, disk) = blocking(move || (disk.inventory(), disk)).await;
+        held.extend(self.cache.hashes());
         let Ok(condemned) = self.ledger.condemned(&held).await else { return false };
-        self.cache.lock().forget(&condemned);
-        blocking(move || disk.erase(&condemned, &inventory)).await
+        let cache = self.cache.clone();
+        blocking(move || {
+            cache.forget(&condemned);
+            disk.erase(&condemned)
+        })
+        .await
     }
 }

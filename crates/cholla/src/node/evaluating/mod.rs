@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use executor::{Malformed, Observation, Place, Program};
 use likelihood::graph::{LikelihoodGraph, Summary, Tile};
-use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Problem, Refusal, Verdict};
+use likelihood::{Evaluation, Held, Kernels, Refusal, Verdict};
 use ptg::{Engine, Form};
 use tile::{Cast, Original, Precision};
 
@@ -17,29 +17,23 @@ use self::meter::Meter;
 pub use self::meter::resident_bytes;
 pub use self::tile_map::{Cell, TileMap};
 pub use self::trace::chrome_trace;
+use super::preparing::{Holdings, Prepared, Stopwatch};
 
 pub struct Evaluating {
     evaluation: Evaluation,
     graph: Arc<LikelihoodGraph>,
     kernels: Kernels,
     meter: Arc<Meter>,
+    stopwatch: Arc<Stopwatch>,
+    /// Last, so that its memory is given back after it has been freed.
+    _holdings: Holdings,
 }
 
 impl Evaluating {
-    /// Builds the graph, unless the verdict is known without it. `fast_bf16` says whether all of the gang have fast bfloat16.
-    pub fn new(
-        problem: &Problem,
-        attempt: Attempt,
-        fast_bf16: bool,
-        memory: Allowance,
-        place: Place,
-    ) -> Result<Self, Box<Verdict>> {
-        let meter = Arc::new(Meter::new(place.busy, place.me, attempt.request().trace));
-        let evaluation = Evaluation::new(problem, attempt, Gang { nodes: place.nodes, fast_bf16 })
-            .map_err(Verdict::Refused)?;
-        if let Some(verdict) = evaluation.foregone() {
-            return Err(verdict.into());
-        }
+    /// Quick, since all the slow work has been done.
+    pub fn new(prepared: Prepared, place: Place) -> Result<Self, Box<Verdict>> {
+        let Prepared { evaluation, graph, is_traced, allowance, stopwatch, holdings } = prepared;
+        let meter = Arc::new(Meter::new(place.busy, place.me, is_traced));
         let (needed, budget) = (evaluation.least_receive_bytes(), place.receive_budget);
         if place.nodes > 1 && budget < needed {
             return Err(Verdict::Refused(Refusal::ReceiveBudget {
@@ -49,9 +43,9 @@ impl Evaluating {
             })
             .into());
         }
-        let (graph, counters) = (evaluation.graph(), meter.clone());
-        let kernels = Kernels::new(graph.clone(), memory, move || counters.take());
-        Ok(Self { evaluation, graph, kernels, meter })
+        let counters = meter.clone();
+        let kernels = Kernels::new(graph.clone(), allowance, move || counters.take());
+        Ok(Self { evaluation, graph, kernels, meter, stopwatch, _holdings: holdings })
     }
 
     /// What this node knows of the factor. Nothing is recorded for this: it reads the engine's catalog.
@@ -115,6 +109,7 @@ impl Program for Evaluating {
     fn observe(&self, observation: Observation<Tile>) {
         match observation {
             Observation::Ran { worker, tile, tasks, started, took } => {
+                self.stopwatch.add(took);
                 self.meter.ran(worker, tile, tasks, started, took)
             }
             Observation::SentNotes(bytes) => self.meter.sent_notes(bytes),

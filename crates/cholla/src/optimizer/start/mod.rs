@@ -3,6 +3,8 @@
 
 pub(super) mod vecchia;
 
+use std::sync::Arc;
+
 use covariance::{Design, Model};
 use geometry::Dataset;
 use rayon::ThreadPoolBuilder;
@@ -34,12 +36,13 @@ impl Search {
     pub fn warm_start(&self, dataset: &Dataset, threads: usize, stop: &CancellationToken) -> Model {
         let (space, mean) = (&self.climb.space, self.options.mean.as_ref());
         let mut start = space.nearest(&space.guess);
-        let Ok(design) = Design::new(dataset, &Mean::model(mean)) else { return start };
+        let Ok(design) = Design::new(dataset, &Mean::model(mean)).map(Arc::new) else { return start };
         let Ok(marked) = marked(dataset, &self.options) else { return start };
         let Ok(mut blocks) = Blocks::new(&marked, &start, &design) else { return start };
         let pool = ThreadPoolBuilder::new().num_threads(threads).build().expect("a node can start threads");
         let mut expected = None;
         for round in &ROUNDS {
+            geometry::checkpoint();
             let restricted = mean.is_some_and(|mean| mean.reml);
             let found = pool.install(|| {
                 let likelihood = blocks.vecchia(round.blocks, restricted, space.parameters(), stop);

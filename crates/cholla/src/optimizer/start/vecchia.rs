@@ -5,6 +5,7 @@
 
 use std::f64::consts::{SQRT_2, TAU};
 use std::ops::Range;
+use std::sync::Arc;
 
 use covariance::{Covariance, Design, Extension, Model, Role, SmallFactor};
 use geometry::{Bounds, DataError, MarkedSites, Metric, Sites};
@@ -25,19 +26,24 @@ const GIVEN: [usize; 3] = [64, 32, 16];
 const COARSER: usize = 16;
 /// Neighbours are sought in this many of the nearest blocks.
 const SEARCHED: usize = 8;
+/// Each term's sums grow with the square of the covariates, so only this many are held at once.
+const TERMS_AT_ONCE: usize = 256;
+/// And fewer, if theirs would take more numbers than this.
+const NUMBERS_AT_ONCE: usize = 1 << 20;
 
 /// The sites in blocks, coarse to fine.
-pub struct Blocks<'a> {
+pub struct Blocks {
     rows: Vec<u32>,
     marked: MarkedSites,
     /// As they were placed for one model.
     sites: Sites,
     bounds: Vec<Bounds>,
-    design: &'a Design,
+    design: Arc<Design>,
 }
 
 pub struct Vecchia {
     terms: Vec<Term>,
+    design: Arc<Design>,
     /// Those that the gradient is by.
     parameters: Vec<usize>,
     restricted: bool,
@@ -52,19 +58,19 @@ struct Term {
     /// The neighbours, then the block.
     sites: MarkedSites,
     given: usize,
-    /// A vector to a row: the mean's basis, and then the residual.
-    vectors: Dense,
+    /// Their rows in the dataset.
+    rows: Vec<u32>,
     /// How many blocks it stands for.
     weight: f64,
 }
 
-impl<'a> Blocks<'a> {
+impl Blocks {
     /// Neighbours are those that are nearest under this model.
-    pub fn new(marked: &MarkedSites, model: &Model, design: &'a Design) -> Result<Self, DataError> {
+    pub fn new(marked: &MarkedSites, model: &Model, design: &Arc<Design>) -> Result<Self, DataError> {
         let sites = marked.place(&model.metric())?;
         let rows = geometry::tile_order(&sites, BLOCK);
         let (marked, sites) = (marked.select(&rows), sites.select(&rows));
-        let mut blocks = Self { rows, marked, sites, bounds: Vec::new(), design };
+        let mut blocks = Self { rows, marked, sites, bounds: Vec::new(), design: design.clone() };
         let bounds = |block| Bounds::of(blocks.members(block).map(|site| blocks.sites.point(site)));
         blocks.bounds = (0..blocks.rows.len().div_ceil(BLOCK)).map(bounds).collect();
         Ok(blocks)
@@ -91,11 +97,13 @@ impl<'a> Blocks<'a> {
             sample.extend((0..taken).map(term));
             start = end;
         }
-        let terms = sample.par_iter().map(|&(block, weight)| self.term(block, weight)).collect();
+        let sample = sample.par_iter().filter(|_| !stop.is_cancelled());
+        let terms = sample.map(|&(block, weight)| self.term(block, weight)).collect();
         let width = self.design.vectors().len();
         let coefficients = if restricted { width - 1 } else { 0 };
         Vecchia {
             terms,
+            design: self.design.clone(),
             parameters,
             restricted,
             observations: (self.rows.len() - coefficients) as f64,
@@ -115,10 +123,8 @@ impl<'a> Blocks<'a> {
         }
         let given = chosen.len();
         chosen.extend(self.members(block).map(|site| site as u32));
-        let all = self.design.vectors();
-        let entry = |r: usize, c: usize| all[(r + 1) % all.len()][self.rows[chosen[c] as usize] as usize];
-        let vectors = Dense::from_fn(all.len(), chosen.len(), entry);
-        Term { sites: self.marked.select(&chosen), given, vectors, weight }
+        let rows = chosen.iter().map(|&site| self.rows[site as usize]).collect();
+        Term { sites: self.marked.select(&chosen), given, rows, weight }
     }
 
     /// The `count` sites of the first `among` blocks that are nearest to `block`, and not `taken`.
@@ -177,6 +183,7 @@ impl Term {
     /// derivative `D`, that leaves the block's rows of `B`, in which the neighbours' columns count twice.
     fn sums(
         &self,
+        design: &Design,
         metric: &Metric,
         covariance: &Covariance,
         derivatives: &[(Role, Covariance)],
@@ -187,7 +194,10 @@ impl Term {
         let mut factor = covariance.tile(&sites, 0..size, 0..size);
         factor.cholesky().ok()?;
         let logdet = (given..size).map(|d| 2.0 * factor.get(d, d).ln()).sum();
-        let (factor, mut whitened) = (Original::from(factor), self.vectors.clone());
+        let (factor, all) = (Original::from(factor), design.vectors());
+        // A vector to a row: the mean's basis, and then the residual.
+        let mut whitened =
+            Dense::from_fn(all.len(), size, |r, c| all[(r + 1) % all.len()][self.rows[c] as usize]);
         whitened.solve_transposed(factor.whole());
         let identity = Dense::from_fn(size - given, size, |r, c| f64::from(given + r == c));
         let mut inverse = identity.clone();
@@ -289,13 +299,24 @@ impl Vecchia {
             self.parameters.iter().map(|&index| (roles[index], covariance.derivative(index))).collect_vec();
         let metric = model.metric();
         let of_term = |term: &Term| {
-            if self.stop.is_cancelled() { None } else { term.sums(&metric, &covariance, &derivatives) }
+            if self.stop.is_cancelled() {
+                None
+            } else {
+                term.sums(&self.design, &metric, &covariance, &derivatives)
+            }
         };
-        let each: Vec<_> = self.terms.par_iter().map(of_term).collect::<Option<_>>()?;
-        // In the terms' order, so that the threads leave no trace in the rounding. The first stands only for itself.
-        let mut weighted = self.terms.iter().map(|term| term.weight).zip(each);
-        let mut total = weighted.next()?.1;
-        weighted.for_each(|(weight, sums)| total.add(weight, &sums));
-        Some(total)
+        let numbers = self.design.vectors().len().pow(2) * (1 + derivatives.len());
+        let mut total: Option<Sums> = None;
+        for terms in self.terms.chunks((NUMBERS_AT_ONCE / numbers).clamp(1, TERMS_AT_ONCE)) {
+            let each: Vec<_> = terms.par_iter().map(of_term).collect::<Option<_>>()?;
+            // In the terms' order, so that the threads leave no trace in the rounding. The first stands only for itself.
+            for (term, sums) in terms.iter().zip(each) {
+                match &mut total {
+                    Some(total) => total.add(term.weight, &sums),
+                    None => total = Some(sums),
+                }
+            }
+        }
+        total
     }
 }

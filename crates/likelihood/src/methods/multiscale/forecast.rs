@@ -40,8 +40,6 @@ const NOTE_SECONDS: f64 = 0.005;
 const BASIS_BYTES: f64 = 900.0;
 /// What every node has for each site of the dataset: the sites in the hierarchy's order and in the far field's.
 const ORDER_BYTES: f64 = 130.0;
-/// What a node holds for each site besides what is set aside: the dataset, copies and freed pages.
-const UNCOUNTED_BYTES: f64 = 400.0;
 
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.
 pub(crate) fn cost(
@@ -84,11 +82,6 @@ pub(crate) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost
             + generated * (DERIVATIVE_BYTES * shape.n as f64 + pairs),
         bytes_per_node: cost.bytes_per_node + generated * own_pairs,
     }
-}
-
-/// What a node has resident, if it has `set_aside` this much for `n` sites.
-pub(crate) fn resident_bytes(set_aside: f64, n: usize) -> f64 {
-    set_aside + UNCOUNTED_BYTES * n as f64
 }
 
 /// One copy of the vectors on all sites.

@@ -1,0 +1,107 @@
+//! The memory that one request holds, from its body to the last byte of its answer.
+//!
+//! It comes from the account's part for requests, in the name of the request's token. Short bodies and answers need none:
+//! the allowance for each connection covers them.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use axum::http::Extensions;
+use futures_util::future::BoxFuture;
+use ledger::{Caller, Digest};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::app::LONGEST_WAIT;
+use crate::api::{Code, Error};
+use crate::node::memory::Account;
+use crate::node::shares::{Claim, Shares};
+
+/// An answer of the ledger's is held this many times over: as it came, decoded, and as JSON that is growing.
+const COPIES_OF_AN_ANSWER: u64 = 6;
+/// How long a request that holds memory waits for more. If it waited for long, requests could wait for each other.
+const GROWTH_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Asked again and again while an answer is being sent. The connection is closed once it says no.
+pub type Condition = Arc<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
+
+pub struct Holding {
+    shares: Shares,
+    /// The most that one request may hold, which leaves a quarter for the others.
+    largest: u64,
+    /// With the hash of the token, once that has been checked.
+    pub bearer: OnceLock<(Caller, Digest)>,
+    pub condition: OnceLock<Condition>,
+    claims: Mutex<Vec<Claim>>,
+}
+
+impl Holding {
+    pub fn new(account: &Account) -> Arc<Self> {
+        let (shares, largest) = (account.requests.clone(), account.budget.requests / 4 * 3);
+        Arc::new(Self {
+            shares,
+            largest,
+            bearer: OnceLock::new(),
+            condition: OnceLock::new(),
+            claims: Mutex::default(),
+        })
+    }
+
+    pub fn of(extensions: &Extensions) -> Arc<Self> {
+        extensions.get::<Arc<Self>>().expect("every request is given one").clone()
+    }
+
+    /// Waits until the request holds at least `bytes`.
+    pub async fn reserve(&self, bytes: u64) -> Result<(), Error> {
+        let (held, owner) = (self.held(), self.bearer.get().map_or("", |(caller, _)| &caller.owner));
+        if bytes > self.largest {
+            let (needed, largest) = (bytes.div_ceil(1 << 20), self.largest >> 20);
+            let message = format!(
+                "this request would take {needed} MiB of a node's memory, and one may have {largest} MiB; send less, or \
+                 upload new sites as a dataset"
+            );
+            return Err(Error::new(Code::TooLarge, message));
+        } else if bytes <= held {
+            return Ok(());
+        }
+        let patience = if held == 0 { LONGEST_WAIT } else { GROWTH_PATIENCE };
+        let claim = timeout(patience, self.shares.take(owner, bytes - held)).await.map_err(|_| {
+            let (held, share) = self.shares.standing(owner);
+            let message = format!(
+                "your share of this node is {} MiB for requests, and you have {}; wait, or try another node",
+                share >> 20,
+                held >> 20
+            );
+            Error::new(Code::Unavailable, message)
+        })?;
+        self.claims.lock().push(claim);
+        Ok(())
+    }
+
+    /// Gives back all but `bytes`.
+    pub fn keep(&self, mut bytes: u64) {
+        self.claims.lock().retain_mut(|claim| {
+            let kept = bytes.min(claim.amount());
+            bytes -= kept;
+            kept > 0 && {
+                claim.shrink_to(kept);
+                true
+            }
+        });
+    }
+
+    /// Whether another analyst, who holds nothing, waits for its memory.
+    pub fn is_in_the_way(&self) -> bool {
+        self.claims.lock().iter().any(Claim::is_in_the_way)
+    }
+
+    fn held(&self) -> u64 {
+        self.claims.lock().iter().map(Claim::amount).sum()
+    }
+}
+
+impl ledger::Room for Holding {
+    fn make(&self, bytes: u64) -> BoxFuture<'_, bool> {
+        Box::pin(async move { self.reserve((COPIES_OF_AN_ANSWER * bytes).min(self.largest)).await.is_ok() })
+    }
+}

@@ -1,0 +1,63 @@
+//! How a node divides its `--memory`, which is the most that its process has resident.
+
+const MIB: u64 = 1 << 20;
+/// The program, its threads' stacks and small buffers, and a voter's copy of the ledger.
+const UNCOUNTED: u64 = 40 * MIB;
+/// About the most that an HTTP connection holds without a reservation: a long head, or a short body and answer.
+const CONNECTION: u64 = 64 << 10;
+const MOST_CONNECTIONS: u64 = 4096;
+const MOST_RECEIVED: u64 = 512 * MIB;
+const MOST_FOR_REQUESTS: u64 = 512 * MIB;
+/// After evaluations are stopped, their running tasks and arriving tiles have taken a node up to this much further.
+const OVERSHOOT: u64 = 64 * MIB;
+
+/// The parts of a node's memory, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// The whole.
+    pub memory: u64,
+    /// How many HTTP connections it takes.
+    pub connections: u64,
+    /// For all that is not reserved: the program itself, and those connections.
+    pub allowance: u64,
+    /// For tiles that are received from other nodes.
+    pub receive: u64,
+    /// For bodies and answers. They go at a client's pace, so they must not be able to hold what runs need.
+    pub requests: u64,
+    /// For small evaluations only, so that they can start beside any others.
+    pub small_lane: u64,
+    /// For runs, searches and caches: all the rest.
+    pub work: u64,
+}
+
+/// A receive budget that leaves too little for the rest.
+#[derive(Debug, thiserror::Error)]
+#[error("--receive-budget is part of --memory, and may be at most half of it ({} MiB); lower it, or raise --memory", .0 >> 21)]
+pub struct Excess(u64);
+
+impl Budget {
+    /// For a node with this much `memory`, and the default receive budget unless one is given.
+    pub fn new(memory: u64, receive: Option<u64>) -> Result<Self, Excess> {
+        let receive = receive.unwrap_or(MOST_RECEIVED.min(memory / 8));
+        if receive > memory / 2 {
+            return Err(Excess(memory));
+        }
+        let least = (16 * MIB).min(memory / 16);
+        let connections = (memory / 32 / CONNECTION).clamp(128, MOST_CONNECTIONS);
+        let allowance = (UNCOUNTED + connections * CONNECTION).min(memory / 4);
+        let (requests, small_lane) =
+            ((memory / 24).clamp(least, MOST_FOR_REQUESTS), (memory / 32).max(least));
+        let work = memory - allowance - receive - requests - small_lane;
+        Ok(Self { memory, connections, allowance, receive, requests, small_lane, work })
+    }
+
+    /// What a node with this many threads admits runs to.
+    pub fn for_runs(&self, threads: usize) -> u64 {
+        likelihood::Pool::capacity(self.work, threads)
+    }
+
+    /// The resident memory at which evaluations that have outgrown their forecasts are stopped.
+    pub fn ceiling(&self) -> u64 {
+        self.memory - OVERSHOOT.min(self.memory / 8)
+    }
+}

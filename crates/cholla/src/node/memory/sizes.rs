@@ -1,0 +1,77 @@
+//! The most that reading and preparing a dataset take on one node. The forecasts of `likelihood` have the rest of an
+//! evaluation. These are counted from the arrays that are made, for sites on the sphere, which take most.
+
+use geometry::Marks;
+use likelihood::{Places, Request};
+
+/// The buffers of a parser, which holds a row of up to 1 MiB.
+const PARSER: u64 = 3 << 20;
+/// A row's coordinates and value, while they are collected and then turned into sites.
+const ROW: u64 = 104;
+/// One copy of a site, with its noise, time and replicate.
+const SITE: u64 = 88;
+/// A row that has a label of its own, in a table that has just grown.
+const LABEL: u64 = 160;
+/// A new site beside its covariates: its coordinates as read, as placed and as ordered, and its results.
+const NEW_SITE: u64 = 240;
+/// The warm start keeps 144 sites for each block of 32, and has at most 8,192 blocks.
+const VECCHIA_ROWS: u64 = 32 * 8192;
+/// The sums of the warm start's terms that are held at once.
+const VECCHIA_SUMS: u64 = 9 << 20;
+/// What one thread of the warm start has in hand.
+const VECCHIA_THREAD: u64 = 2 << 20;
+/// A node's part of a timeline, and a few others' parts on the node that collects them.
+const TIMELINE: u64 = 16 << 20;
+/// Products with compensated sums, in a millisecond.
+const PRODUCTS_A_MILLISECOND: u64 = 500_000;
+
+/// Parsing `n` rows, or copying them from the cache.
+pub fn dataset(n: usize) -> u64 {
+    PARSER + ROW * n as u64
+}
+
+/// The columns of a mean with this many terms, and the orthonormal basis that is made from them.
+fn design(n: usize, terms: usize) -> u64 {
+    16 * (terms as u64 + 2) * n as u64
+}
+
+fn labels(n: usize, marks: &Marks) -> u64 {
+    marks.replicate.as_ref().map_or(0, |_| LABEL * n as u64)
+}
+
+/// What an evaluation's nodes each hold of its inputs.
+pub fn inputs(n: usize, request: &Request) -> u64 {
+    let is_placed = request.marks != Marks::default() || !request.model.metric().is_euclidean();
+    let placed = if is_placed { 3 * SITE * n as u64 + labels(n, &request.marks) } else { 0 };
+    let new_sites = (NEW_SITE + 24 * request.mean.terms() as u64) * new_sites(request);
+    let timeline = if request.trace { TIMELINE } else { 0 };
+    dataset(n) + design(n, request.mean.terms()) + placed + new_sites + timeline
+}
+
+/// The milliseconds that each of those nodes spends on the mean's basis, which grow with the square of its terms.
+pub fn milliseconds_for_mean(n: usize, request: &Request) -> u64 {
+    (5 * n as u64 + new_sites(request)) * request.mean.terms().pow(2) as u64 / PRODUCTS_A_MILLISECOND
+}
+
+/// Checking a fit's options against its data: one copy of the sites, and a table that finds repeated ones.
+pub fn check(n: usize, terms: usize, marks: &Marks) -> u64 {
+    dataset(n) + design(n, terms) + labels(n, marks) + 2 * SITE * n as u64
+}
+
+/// That, and the search for a starting point, which also orders and places the sites.
+pub fn search(n: usize, terms: usize, marks: &Marks, threads: usize) -> u64 {
+    let (rows, threads) = (n as u64, threads.min(n.div_ceil(32)) as u64);
+    let sums = VECCHIA_SUMS.min(rows * 8 * (terms as u64 + 1).pow(2));
+    check(n, terms, marks)
+        + 2 * SITE * rows
+        + 5 * SITE * rows.min(VECCHIA_ROWS)
+        + sums
+        + VECCHIA_THREAD * threads
+}
+
+fn new_sites(request: &Request) -> u64 {
+    match request.places {
+        Places::Stored { rows, .. } => rows as u64,
+        _ => request.predict.as_ref().map_or(0, |columns| columns.rows() as u64),
+    }
+}

@@ -1,0 +1,90 @@
+//! From an assigned run to a graph that is ready for the workers.
+//!
+//! This reads files and orders sites, which can take minutes and cannot be cut into tasks. So it is kept off the workers:
+//! it runs in its owner's turn, within the run's reservation, and ends soon after the run is withdrawn.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use ledger::Run;
+use likelihood::graph::LikelihoodGraph;
+use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
+use tokio::sync::watch;
+
+use super::datasets::{Lease, View};
+use super::memory::Reservation;
+use super::{Node, maps};
+use crate::api;
+
+/// A run that is ready to start on this node.
+pub struct Prepared {
+    pub evaluation: Evaluation,
+    pub graph: Arc<LikelihoodGraph>,
+    pub is_traced: bool,
+    pub allowance: Allowance,
+    pub stopwatch: Arc<Stopwatch>,
+    pub holdings: Holdings,
+}
+
+/// What a run has of its node until its tiles are freed.
+pub struct Holdings {
+    lease: Lease,
+    _reservation: Arc<Reservation>,
+}
+
+/// Adds up the time that this node's threads have spent on a run.
+#[derive(Default)]
+pub struct Stopwatch(watch::Sender<Duration>);
+
+impl Stopwatch {
+    pub fn add(&self, time: Duration) {
+        self.0.send_modify(|spent| *spent += time);
+    }
+
+    pub async fn passes(&self, limit: Duration) {
+        _ = self.0.subscribe().wait_for(|&spent| spent > limit).await;
+    }
+}
+
+/// Returns the prepared run, or else the verdict if that is known without running it.
+pub async fn prepare(
+    node: &Node,
+    run: &Run,
+    mut attempt: Attempt,
+    stopwatch: Arc<Stopwatch>,
+) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
+    let mut gang = run.gang.to_vec();
+    gang.retain(|peer| Some(peer) != run.lost.and_then(|lost| run.gang.get(lost)));
+    let file = node.datasets.obtain(&run.dataset, &gang).await?;
+    let reservation = Arc::new(node.account.reserve_for_run(&run.analyst, run.memory).await);
+    let lease = node.datasets.lease(&run.analyst, file, View::of(attempt.request()), &reservation).await?;
+    if let Some(id) = run.sites {
+        let sites =
+            maps::new_sites(node, (run, &reservation), (&lease.problem, attempt.request()), id).await?;
+        attempt = attempt.with_new_sites(sites);
+    }
+    let (file, holdings) = (lease.file.verified.clone(), Holdings { lease, _reservation: reservation });
+    let (gang, allowance) =
+        (Gang { nodes: run.gang.len(), fast_bf16: run.bf16 }, Allowance::new(node.pool.clone(), run.memory));
+    let build = move || {
+        let (started, is_traced) = (Instant::now(), attempt.request().trace);
+        let evaluation = Evaluation::new(&holdings.lease.problem, attempt, gang).map_err(Verdict::Refused)?;
+        if let Some(verdict) = evaluation.foregone() {
+            return Err(Box::new(verdict));
+        }
+        let graph = evaluation.graph();
+        stopwatch.add(started.elapsed());
+        Ok(Prepared { evaluation, graph, is_traced, allowance, stopwatch, holdings })
+    };
+    let built = AssertUnwindSafe(node.datasets.scan(&run.analyst, build)).catch_unwind().await;
+    let crashed = || Verdict::Refused(Refusal::Bug("its preparation panicked; see the node's log".into()));
+    let built = built.unwrap_or_else(|_| Err(crashed().into()));
+    if let Err(verdict) = &built
+        && let Verdict::Refused(Refusal::Input(why)) = &**verdict
+    {
+        return Err(node.datasets.blame(&run.analyst, file, api::invalid(why)).await);
+    }
+    Ok(built)
+}

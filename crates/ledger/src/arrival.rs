@@ -1,0 +1,82 @@
+//! A node's handle on an upload that it is receiving.
+
+use std::sync::Arc;
+
+use tokio::sync::Mutex;
+
+use crate::record::{ArrivalId, Caller, Digest};
+use crate::state::{Command, Outcome, Reply};
+use crate::{Error, Ledger};
+
+/// A file that is arriving, whose bytes count against its owner's quota. When this is dropped they no longer do,
+/// and any copies are erased, unless the file has been recorded as a dataset.
+pub struct Arrival {
+    ledger: Ledger,
+    id: ArrivalId,
+    caller: Caller,
+    charged: u64,
+    /// Held during each call, so that the end of the upload cannot overtake one that its caller has given up.
+    turn: Arc<Mutex<()>>,
+}
+
+impl Arrival {
+    /// Charges nothing yet.
+    pub fn new(ledger: &Ledger, caller: &Caller) -> Self {
+        let (ledger, caller) = (ledger.clone(), caller.clone());
+        Self { ledger, id: rand::random(), caller, charged: 0, turn: Arc::default() }
+    }
+
+    /// For [`Upload::arrival`](crate::Upload::arrival).
+    pub fn id(&self) -> ArrivalId {
+        self.id
+    }
+
+    /// Whose file it is.
+    pub fn caller(&self) -> &Caller {
+        &self.caller
+    }
+
+    /// Makes sure that `bytes` are charged. If more has to be charged, it tries for `ahead` more than that first.
+    pub async fn allow(&mut self, bytes: u64, ahead: u64) -> Result<(), Error> {
+        if bytes <= self.charged {
+            return Ok(());
+        }
+        match self.charge(bytes + ahead).await {
+            Err(Error::OverQuota { .. }) if ahead > 0 => self.charge(bytes).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Keeps nodes from erasing the file that is about to be copied, and returns the [`Upload::era`](crate::Upload::era).
+    pub async fn begin_copies(&self, hash: Digest) -> Result<u64, Error> {
+        match self.write(Command::BeginCopies { id: self.id, hash }).await? {
+            Reply::Era(era) => Ok(era),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    async fn charge(&mut self, bytes: u64) -> Result<(), Error> {
+        let (id, member, caller) = (self.id, self.ledger.me(), self.caller.clone());
+        self.write(Command::Arrive { id, member, caller, bytes }).await.map(|_| self.charged = bytes)
+    }
+
+    async fn write(&self, command: Command) -> Outcome {
+        let (ledger, turn) = (self.ledger.clone(), self.turn.clone().lock_owned().await);
+        let call = tokio::spawn(async move {
+            let _turn = turn;
+            ledger.write(command).await
+        });
+        call.await.unwrap_or(Err(Error::Unavailable))
+    }
+}
+
+impl Drop for Arrival {
+    fn drop(&mut self) {
+        let (ledger, id, turn) = (self.ledger.clone(), self.id, self.turn.clone());
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        runtime.spawn(async move {
+            let _turn = turn.lock().await;
+            while ledger.write(Command::EndArrival(id)).await.is_err() && !ledger.is_stopped() {}
+        });
+    }
+}

@@ -1,0 +1,68 @@
+//! Files that are on their way in. Their bytes count against the owner's storage before they reach any disk, and
+//! their copies are condemned as soon as the upload fails.
+
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::record::*;
+use crate::{Error, Resource};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The node that receives it. If that is lost, so is the upload.
+    member: MemberId,
+    owner: String,
+    /// What the owner has been charged.
+    bytes: u64,
+    /// Known once the file is whole, and copies are being made.
+    hash: Option<Digest>,
+}
+
+impl State {
+    /// Charges the caller for the first `bytes` of a file.
+    pub(super) fn arrive(
+        &mut self,
+        id: ArrivalId,
+        member: MemberId,
+        caller: &Caller,
+        bytes: u64,
+    ) -> Result<(), Error> {
+        self.member(member).ok_or(Error::Unavailable)?;
+        let more = bytes.saturating_sub(self.arrivals.get(&id).map_or(0, |arrival| arrival.bytes));
+        self.check_quotas(caller, &[(Resource::Storage, more)])?;
+        let new = Arrival { member, owner: caller.owner.clone(), bytes: 0, hash: None };
+        self.arrivals.entry(id).or_insert(new).bytes += more;
+        self.charge(&caller.owner, &[(Resource::Storage, more)]);
+        Ok(())
+    }
+
+    /// Returns the file's era.
+    pub(super) fn begin_copies(&mut self, id: ArrivalId, hash: Digest) -> Result<u64, Error> {
+        self.arrivals.get_mut(&id).ok_or(Error::TooFewCopies)?.hash = Some(hash);
+        Ok(self.expect_upload(hash))
+    }
+
+    /// For a file that is about to be charged as a dataset, or has failed.
+    pub(super) fn refund_arrival(&mut self, id: ArrivalId) {
+        let Some(arrival) = self.arrivals.get_mut(&id) else { return };
+        let (owner, bytes) = (arrival.owner.clone(), std::mem::take(&mut arrival.bytes));
+        self.refund(&owner, &[(Resource::Storage, bytes)]);
+    }
+
+    /// Ends an upload, whether or not it was recorded.
+    pub(super) fn end_arrival(&mut self, id: ArrivalId) {
+        self.refund_arrival(id);
+        if let Some(hash) = self.arrivals.remove(&id).and_then(|arrival| arrival.hash) {
+            self.drop_upload(hash);
+        }
+    }
+
+    pub(super) fn end_arrivals_at(&mut self, member: MemberId) {
+        let ids = self.arrivals.iter().filter(|(_, arrival)| arrival.member == member).map(|(&id, _)| id);
+        Vec::from_iter(ids).into_iter().for_each(|id| self.end_arrival(id));
+    }
+
+    pub(super) fn is_being_copied(&self, hash: Digest) -> bool {
+        self.arrivals.values().any(|arrival| arrival.hash == Some(hash))
+    }
+}

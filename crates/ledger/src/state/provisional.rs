@@ -1,0 +1,54 @@
+//! Datasets that were stored for an evaluation, and go with it: new sites that were too many for the ledger, and
+//! the results of a map that is then cancelled.
+
+use std::collections::BTreeSet;
+
+use super::keys::Subject;
+use super::{Place, State};
+use crate::Error;
+use crate::record::*;
+
+impl State {
+    /// Records a dataset. If it is new and is `for` an evaluation, it is provisional.
+    pub(super) fn record_for(
+        &mut self,
+        caller: &Caller,
+        upload: Upload,
+        evaluation: Option<Place>,
+    ) -> Result<DatasetId, Error> {
+        let last = self.datasets.len() as u64;
+        let id = self.record_dataset(caller, upload)?;
+        match evaluation {
+            None => _ = self.provisional.remove(&id),
+            Some(place) if id > last => _ = self.provisional.insert(id, BTreeSet::from([place])),
+            Some(place) => _ = self.provisional.get_mut(&id).map(|places| places.insert(place)),
+        }
+        Ok(id)
+    }
+
+    /// Records a client's upload, or the result of a run that is still under way.
+    pub(super) fn record_upload(&mut self, caller: &Caller, upload: Upload) -> Result<Subject, Error> {
+        let place = |run| self.runs.get(&run).map(|underway| underway.place).ok_or(Error::Superseded);
+        let evaluation = upload.result_of.map(place).transpose()?;
+        self.record_for(caller, upload, evaluation).map(Subject::Dataset)
+    }
+
+    /// For an evaluation that has ended, and had these new `sites`. If it is saved, its result stays for good.
+    pub(super) fn settle_provisional(&mut self, place: Place, sites: Option<DatasetId>, is_saved: bool) {
+        let mut unwanted = Vec::new();
+        self.provisional.retain(|&id, places| match places.remove(&place) {
+            true if is_saved && Some(id) != sites => false,
+            true if places.is_empty() => {
+                unwanted.push(id);
+                false
+            }
+            _ => true,
+        });
+        for id in unwanted {
+            // Its owner may have seen it in a listing, and put it to use.
+            if self.fit_at_work_on(id).is_none() {
+                self.remove_dataset(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+# One account for all that a request can hold
+
+**The problem.** Each of [our limits](sharing.md) was added where an attack had been seen: so many listings, so many megabytes of uploads, so
+many datasets being parsed. Each new feature then opened a way round them. Measured on a2a83ec, with one analyst:
+
+| What the analyst did | Result |
+|---|---|
+| a fit with 100 covariates, on an 8 MB gzip file | 5.7 GB on a node of `--memory 1GiB` |
+| eight reads of a fit with 1,500 predictions | 2.6 GB on a node of 256 MiB |
+| downloads that were never read | 4 GB |
+| a map with 100 covariates, then a cancellation | another analyst's 0.13 s evaluation took 109 s |
+| hang-ups during uploads, under a quota of 100 MiB | 2 GB on each disk |
+| sixteen ordinary datasets in turn | 1.9 GB at `--memory 1GiB` |
+
+## Memory
+
+`--memory` is now the process's resident memory, and [operations](../docs/operations.md) shows how it is divided. As in DataFusion, a consumer
+reserves before it allocates, and dropping the reservation gives the bytes back (`cholla/src/node/memory`).
+
+- **A run** reserves what the ledger admitted it to, which now includes its dataset, its mean's basis and its new sites. It keeps the reservation
+  until its tiles have really been freed, so the next run cannot start on top of them.
+- **A chore,** such as the search for a starting point, reserves from the same pool by a count of its arrays (`memory/sizes.rs`).
+- **Caches** have whatever is not reserved. An idle entry counts its real bytes, and is evicted when a reservation needs them.
+- **Requests** have a part of their own. They go at a client's pace, and a slow client must not be able to hold what a run needs.
+
+**An answer's size is known only to the leader.** So each call states the most that it has room for, 8 KiB at first. If the answer is longer the leader
+sends only its length, and the node reserves that and asks again. Every handler gets this through its handle on the ledger, so a new route cannot
+forget it. Short answers, which are nearly all, still take one call.
+
+**Admission treats chores as a preference, not as a limit.** Each heartbeat says what a node's chores hold, and gangs avoid such nodes if they can.
+If the leader subtracted those bytes instead, an analyst with a queue of searches would keep every node looking full, and nobody's run would be admitted.
+So the run is admitted and waits on the node, ahead of all later chores. The reverse order could deadlock: a run would wait behind a search, which
+waits for another run, whose other member waits likewise. The price is that a large search can wait for as long as overlapping runs fill its node.
+
+| Option | Why not |
+|---|---|
+| An allocator that counts and refuses | Rust aborts on a failed allocation, it needs `unsafe`, and it cannot tell whose request allocates |
+| One pool for requests and runs alike | a client at 32 kB/s could hold a run's memory for hours |
+| One cache entry for all means of a dataset | while a run uses it, the other means' bases are neither covered by its reservation nor evictable. Now each mean has its own entry, and orders the sites again |
+| Listings in compulsory pages | every client would have to change, and an old one would silently see only the first page. They are streamed, and paged on request |
+
+None of these was built. Two things were simply too large, and were made small. The warm start kept each of 8,192 terms' sums at once, 750 kB each with
+100 covariates; it now adds them up in batches, in the same order. And a replicate's label could take 4 kB a row; a long one is now kept as a hash.
+
+Counts can be wrong, and the allocator keeps freed pages for a minute. So a node also measures what is resident. Near the limit it returns freed pages,
+then empties its caches, and only then stops evaluations.
+
+## Time
+
+Preparing a run used to be one uninterruptible task that went before all others on the workers. It now runs on a thread of its own, like parsing and
+searching. An analyst may have one such thread more than the node has workers, and the operating system shares the cores between threads. That is
+fair to within a small factor, and needs no cutting of Gram-Schmidt or a sort into tasks. We did not make these threads give up their turn at
+checkpoints, because one that paused while it held a cache's lock could block every other.
+
+They are stopped by unwinding from a *checkpoint* (`geometry/src/interrupt.rs`), as salsa does. Passing an error up instead would have made every
+ordering and every dot product fallible.
+
+A large evaluation that waits has memory kept for it on every node. That stopped tiny ones beside idle nodes. Now a run that is forecast to take under ten
+seconds may use that memory, but only while earlier runs block the large one anyway. So the large one is delayed by one quick run at most. And a 32nd
+of each node is only for small runs, one for each analyst, so those start even beside the largest evaluation that the cluster admits.
+
+## Disk
+
+An upload is charged in the ledger before its bytes are read, so uploads through several nodes share one quota. When its handle is dropped, by a hang-up or
+anything else, the charge is refunded and its copies are condemned. The receiving node links its nameless file into place instead of copying it.
+A sweep used to erase nothing if any save had begun meanwhile, so steady uploads kept deleted files for ever; it now spares only the file being saved.
+
+A map's result, and listed new sites that are too many for the ledger, are *provisional* datasets: the ledger deletes them with their evaluation, unless that
+is saved and they are its result. Raising the ledger's limit to 4 MiB an entry was the alternative, but every heartbeat's answer carries its runs' attempts.
+
+A backup takes a *hold*. Datasets that existed when the ledger was copied stay on the disks until it ends, and later ones do not, so uploads and deletions
+during a backup cannot fill the disks.
+
+## The test
+
+`tests/siege` sends every route of the OpenAPI document its largest legal inputs from six threads, with hang-ups, unread answers and cancellations. A route
+without an attack fails it. Each node is in a cgroup of exactly its `--memory`. Another analyst uploads and evaluates throughout, and may never be refused.
+
+**What it found first** was not memory. With connections scaled to a small node, a flood pushed the other analyst's new connection out before its token had
+been checked. Connections that are known to be beyond their owner's share now go first, and a new one has half a second to show its token.
+
+**Left.** A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is in the fixed allowance, though it grows with the
+number of fits, datasets and idempotency keys. A task on a worker cannot be interrupted, so a cancellation waits for the longest task.

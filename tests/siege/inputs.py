@@ -1,0 +1,71 @@
+"""The largest files and bodies that the API takes."""
+
+import functools
+import gzip
+import json
+import random
+
+from samples import POINT
+
+MIB = 1 << 20
+COVARIATES = [f"c{i}" for i in range(100)]
+
+
+def table(rows, covariates=(), seed=0, header=True):
+    draw = random.Random(seed)
+    row = lambda: ",".join([f"{draw.random():.6f}", f"{draw.random():.6f}", *(f"{draw.gauss(0, 1):.2f}" for _ in ["value", *covariates])])
+    return "".join(line + "\n" for line in [",".join(["x", "y", "value", *covariates])] * header + [row() for _ in range(rows)]).encode()
+
+
+def repeated(header, block, times):
+    """A gzip file of one member that recurs, and so is a thousandth of its text."""
+    return gzip.compress(header) + gzip.compress(block) * times
+
+
+@functools.cache
+def many_rows(rows, covariates=0):
+    names = COVARIATES[:covariates]
+    block = table(125 if covariates <= 30 else 25, names, 1, header=False)
+    # Deflate finds repeats only within 32 kB, and a mean needs more distinct rows than it has terms.
+    start = table(200, names, 2)
+    copies = 5000 // block.count(b"\n")
+    return repeated(start, block * copies, (rows - 200) // 5000)
+
+
+@functools.cache
+def most_text(gibibytes):
+    """Rows of 1,024 columns and nearly 1 MiB each. The covariate `c0` is constant, so a mean with it fails after reading all."""
+    draw, padding = random.Random(3), gzip.compress((b"," + b"a" * 1000) * 1020 + b"\n")
+    rows = (gzip.compress(b"%f,%f,%f,1" % (draw.random(), draw.random(), draw.random())) + padding for _ in range(int(1040 * gibibytes)))
+    return gzip.compress(",".join(["x", "y", "value", "c0", *["p"] * 1020]).encode() + b"\n") + b"".join(rows)
+
+
+@functools.cache
+def long_labels(rows):
+    """Each row has a label of its own, of 4,000 bytes."""
+    tail = gzip.compress(b"a" * 3990 + b"\n")
+    return gzip.compress(b"x,y,value,label\n") + b"".join(gzip.compress(b"%d,0,1,L%d" % (i, i)) + tail for i in range(rows))
+
+
+def plain(mebibytes, tag):
+    return b"x,y,value,p\n%d,0,0,a\n" % tag + (b"0.5,0.5,1," + b"a" * 4085 + b"\n") * int(256 * mebibytes)
+
+
+@functools.cache
+def listed_sites(covariates, digits):
+    """An evaluation that lists the most new sites."""
+    draw, names = random.Random(4), COVARIATES[:covariates]
+    places = {name: [round(draw.random(), digits) for _ in range(4096)] for name in ["x", "y", *names]}
+    return json.dumps({"parameters": POINT, "mean": {"covariates": names}, "predict": places}).encode()
+
+
+@functools.cache
+def swelling_bodies():
+    """Within the limit on a body's length, but many times as long once parsed."""
+    start = json.dumps({"parameters": POINT})[:-1].encode()
+    return [
+        start + b',"predict":{"x":[' + b"1," * (4 * MIB) + b"1]}}",
+        start + b',"predict":{' + b"".join(b'"%d":[],' % i for i in range(700_000)) + b'"x":[]}}',
+        start + b',"mean":{"covariates":["' + b"c" * (8 * MIB) + b'"]}}',
+        start + b',"' + b"k" * (8 * MIB) + b'":1}',
+    ]
