@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use covariance::{Covariance, Model};
-use farfield::{ErrorBound, Operator, Tree};
+use farfield::{ErrorBound, Operator};
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
-use tile::{Doubles, PANEL};
+use tile::PANEL;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,22 +28,18 @@ fn main() {
     let sites = common::layout(&arguments[0], n, &mut rng);
     let unit = if sites.degrees().is_some() { 1e4 } else { 1.0 };
     let covariance = Arc::new(Covariance::new(&Model::matern(1.0, number(3) * unit, number(4), 0.05)));
-    let tree = Arc::new(Tree::new(&sites, regions));
-    let mut draw = |count| (0..count).map(|_| rng.random_range(-1.0..1.0) * 3f64.sqrt()).collect::<Vec<_>>();
-    let x: Vec<_> =
-        (0..regions).map(|region| Doubles::copy_of(&draw(tree.rows(region).len() * width))).collect();
+    let (sites, tree) = common::tree_of(&sites, regions);
+    let x: Vec<_> = (0..n * width).map(|_| rng.random_range(-1.0..1.0) * 3f64.sqrt()).collect();
 
-    let (mut product, mut fastest) = (Vec::new(), f64::INFINITY);
+    let (mut y, mut by_region, mut fastest) = (Vec::new(), Vec::new(), f64::INFINITY);
     for _ in 0..3 {
         let start = Instant::now();
         let operator = Operator::new(tree.clone(), covariance.clone(), tolerance, width).expect("a Matérn");
-        product = common::multiply(&operator, &x, regions.min(16));
+        (y, by_region) = common::multiply(&tree, &operator, &x, 1);
         fastest = fastest.min(start.elapsed().as_secs_f64());
     }
 
-    let first = |vectors: &[f64]| vectors.iter().step_by(width).copied().collect::<Vec<_>>();
-    let (x, sites) = (x.iter().flat_map(|x| first(x)).collect::<Vec<_>>(), common::in_order(&sites, &tree));
-    let y: Vec<_> = product.iter().flat_map(|region| first(&region.0)).collect();
+    let [x, y] = [x, y].map(|vectors| vectors.iter().step_by(width).copied().collect::<Vec<_>>());
     let rows: Vec<_> = (0..n).step_by((n / PANEL / panels).max(1) * PANEL).collect();
     let of_panel = |&row: &usize| {
         let exact = common::by_every_entry(&covariance, &sites, row, &x).into_iter();
@@ -51,7 +47,7 @@ fn main() {
     };
     let errors: Vec<_> = rows.par_iter().flat_map(of_panel).collect();
     let error = (errors.iter().map(|it| it.1 * it.1).sum::<f64>() / errors.len() as f64).sqrt();
-    let sum = |part: fn(&farfield::Errors) -> f64| product.iter().map(|region| part(&region.1)).sum::<f64>();
+    let sum = |part: fn(&farfield::Errors) -> f64| by_region.iter().map(part).sum::<f64>();
     let bound = ErrorBound::new(&covariance).expect("a Matérn");
     println!(
         "{}: {:.2} us and {:.0} entries a site. In tolerances: rms error {:.1e}, bound on it {:.1}, norms {:.0}; weights {:.0}",

@@ -3,7 +3,7 @@
 //! | module          | holds                                                                                  |
 //! |-----------------|----------------------------------------------------------------------------------------|
 //! | `interpolation` | a [`Frame`] round some sites, its nodes, and the [`ErrorBound`] between two frames     |
-//! | `tree`          | the [`Tree`] of frames, and its *regions*, into which the work is cut                  |
+//! | `tree`          | the [`Tree`] of frames, and its *parts*, into which the work is cut                    |
 //! | `product`       | the [`Operator`]: a covariance matrix times vectors, in time linear in the sites       |
 //! | `treecode`      | the [`Treecode`]: the covariances of new sites with the data, times vectors            |
 //!
@@ -17,6 +17,6 @@ mod treecode;
 
 pub use difference::{Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
-pub use product::{Contents, Errors, Operator, Package, Packing, Watch, Watched};
+pub use product::{Contents, Errors, Operator, Package, Packing, Product, Vectors, Watch, Watched};
 pub use tree::Tree;
 pub use treecode::{Sources, Treecode};

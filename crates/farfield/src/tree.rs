@@ -1,11 +1,16 @@
-//! Sites cut in two again and again, with a frame round each part.
+//! Sites cut in two again and again, with a frame round each piece.
 //!
-//! The upper cuts are at the median, and end in *regions* of equal size. Within a region a frame is cut at its
-//! middle, which leaves empty space outside the frames.
+//! The caller gives the sites in an order in which consecutive ones are close, and runs of them are the *regions*.
+//! Neighbouring runs are joined in pairs, up to the root. The regions and these unions are the *parts*, into which the
+//! work is cut. Within a region a frame is cut at its middle, which leaves empty space outside the frames. Those cuts
+//! are made when the region is first looked into, so a node of a gang makes only its own and its neighbours'.
 
-use std::ops::Range;
+use std::borrow::Borrow;
+use std::ops::{Index, Range};
+use std::sync::{Arc, OnceLock};
 
 use geometry::Sites;
+use serde::{Deserialize, Serialize};
 
 use crate::Frame;
 use crate::interpolation::{coordinates, margins};
@@ -15,11 +20,39 @@ const LEAF: usize = 64;
 
 /// A tree of clusters. It depends on the sites alone.
 pub struct Tree {
+    sites: Arc<dyn Borrow<Sites> + Send + Sync>,
+    margins: [f64; 3],
+    /// The regions, and then their unions. Each comes after its halves.
+    parts: Vec<Cluster>,
+    regions: Vec<OnceLock<Region>>,
+}
+
+/// The inside of a region.
+struct Region {
+    /// The place of each site in the caller's run.
     rows: Vec<u32>,
     sites: Sites,
-    regions: usize,
-    /// The root is at 1, and down to the regions the children of `k` are at `2k` and `2k + 1`.
-    pub(crate) clusters: Vec<Cluster>,
+    /// The whole region comes first.
+    clusters: Vec<Cluster>,
+}
+
+/// The name of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Id {
+    part: u32,
+    /// Its place in a region. Zero is the whole part.
+    inner: u32,
+}
+
+impl Id {
+    pub fn of_part(part: usize) -> Self {
+        Self { part: part as u32, inner: 0 }
+    }
+
+    /// The part that the cluster is, or the region that it lies in.
+    pub fn part(self) -> usize {
+        self.part as usize
+    }
 }
 
 /// Some consecutive sites.
@@ -27,112 +60,206 @@ pub struct Tree {
 pub(crate) struct Cluster {
     pub sites: Range<usize>,
     pub frame: Frame,
-    parent: Option<usize>,
-    pub children: Option<[usize; 2]>,
-    /// Those that it is made of, or the one that it lies in.
-    pub regions: Range<usize>,
+    parent: Option<Id>,
+    children: Option<[Id; 2]>,
 }
 
 type Site = ([f64; 3], u32);
+/// The least and the greatest of each coordinate.
+type Corners = [[f64; 3]; 2];
 
 impl Tree {
-    /// With this many regions: a power of two, and no more than the sites.
-    pub fn new(sites: &Sites, regions: usize) -> Self {
-        let count = sites.len();
-        assert!(regions.is_power_of_two() && regions <= count, "{count} sites cannot make {regions} regions");
-        let is_spherical = sites.degrees().is_some();
-        // Frames must nest, so every longitude is brought into one turn. The subtraction is exact.
-        let in_one_turn = |[x, y, z]: [f64; 3]| [if is_spherical && x > 180.0 { x - 360.0 } else { x }, y, z];
-        let mut order: Vec<Site> =
-            (0..count).map(|index| in_one_turn(coordinates(sites, index))).zip(0..).collect();
-        assert!(!sites.has_fourth(), "a frame has three axes");
-        let margins = margins(sites, 0..count);
-        let cluster = |order: &[Site], sites: Range<usize>, regions, parent| {
-            let frame =
-                Frame::of(order[sites.clone()].iter().map(|site| site.0), is_spherical).widened(margins);
-            Cluster { sites, frame, parent, children: None, regions }
-        };
-        let mut clusters = vec![cluster(&order, 0..count, 0..regions, None); 2];
-        for index in 1.. {
-            let Some(Cluster { sites, frame, regions, .. }) = clusters.get(index).cloned() else { break };
-            let middle = regions.start + regions.len() / 2;
-            let (first_half, shares) = match regions.len() {
-                1 => (cut_at_middle(&mut order[sites.clone()], &frame), [regions.clone(), regions]),
-                _ => (
-                    cut_at_median(&mut order[sites.clone()], &frame),
-                    [regions.start..middle, middle..regions.end],
-                ),
-            };
-            if (1..sites.len()).contains(&first_half) {
-                let cut = sites.start + first_half;
-                clusters[index].children = Some([clusters.len(), clusters.len() + 1]);
-                let halves = [sites.start..cut, cut..sites.end].into_iter().zip(shares);
-                clusters.extend(halves.map(|(sites, regions)| cluster(&order, sites, regions, Some(index))));
-            } else {
-                // Selection leaves an order of its own, which the bits of a product must not depend on.
-                order[sites].sort_unstable_by_key(|site| site.1);
-            }
+    /// Of the first `count` of these sites, in regions of `size`. The last region may be smaller.
+    pub fn new(sites: Arc<dyn Borrow<Sites> + Send + Sync>, count: usize, size: usize) -> Self {
+        let all: &Sites = (*sites).borrow();
+        assert!(count > 0 && !all.has_fourth(), "a tree needs some sites, and a frame has three axes");
+        let regions = (0..count.div_ceil(size)).map(|_| OnceLock::new()).collect();
+        let mut tree = Self { margins: margins(all, 0..count), sites, parts: Vec::new(), regions };
+        let mut corners = Vec::new();
+        for first in (0..count).step_by(size) {
+            let run = first..count.min(first + size);
+            corners.push(run.clone().map(|site| [tree.point(site); 2]).reduce(union).expect("it has a site"));
+            let frame = tree.frame(corners[first / size]);
+            tree.parts.push(Cluster { sites: run, frame, parent: None, children: None });
         }
-        let rows: Vec<_> = order.iter().map(|site| site.1).collect();
-        Self { sites: sites.select(&rows), rows, regions, clusters }
+        tree.join(0, &corners);
+        tree
     }
 
-    /// About how much memory it takes.
+    /// About how much memory it takes now, without the caller's sites.
     pub fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.rows) + self.sites.heap_bytes() + size_of_val(&*self.clusters)
+        let inside =
+            |it: &Region| size_of_val(&*it.rows) + it.sites.heap_bytes() + size_of_val(&*it.clusters);
+        size_of_val(&*self.parts) + self.regions.iter().filter_map(OnceLock::get).map(inside).sum::<usize>()
     }
 
-    /// How many regions there are.
+    /// How many regions there are. They are the first parts.
     pub fn regions(&self) -> usize {
-        self.regions
+        self.regions.len()
     }
 
-    /// The sites of a region, by their indices among those that the tree was made from. Vectors follow this order.
+    /// How many parts there are. A part's number is greater than those of its halves.
+    pub fn parts(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// The two parts that this one is the union of, unless it is a region.
+    pub fn halves(&self, part: usize) -> Option<[usize; 2]> {
+        self.parts[part].children.map(|halves| halves.map(Id::part))
+    }
+
+    /// The unions that a part lies in, from the smallest.
+    pub fn above(&self, part: usize) -> impl Iterator<Item = usize> {
+        self.path(Id::of_part(part)).skip(1).map(Id::part)
+    }
+
+    /// The sites of a part.
+    pub fn run(&self, part: usize) -> Range<usize> {
+        self.parts[part].sites.clone()
+    }
+
+    /// For each row of a region's vectors, the place of its site in the region's [run](Self::run).
     pub fn rows(&self, region: usize) -> &[u32] {
-        &self.rows[self.region(region).sites.clone()]
+        &self.region(region).rows
     }
 
-    /// In the tree's order.
-    pub(crate) fn sites(&self) -> &Sites {
-        &self.sites
+    /// In the caller's order, with any that follow the tree's own.
+    pub(crate) fn all_sites(&self) -> &Sites {
+        (*self.sites).borrow()
     }
 
-    pub(crate) fn region(&self, region: usize) -> &Cluster {
-        &self.clusters[self.regions + region]
+    pub(crate) fn root(&self) -> Id {
+        Id::of_part(self.parts.len() - 1)
+    }
+
+    /// A number that no other cluster has. A region has fewer clusters than twice its sites.
+    pub(crate) fn number(&self, id: Id) -> u32 {
+        let first = if self.is_union(id) {
+            2 * self[self.root()].sites.end + id.part()
+        } else {
+            2 * self.run(id.part()).start
+        };
+        first as u32 + id.inner
+    }
+
+    /// Whether a cluster is made of several regions.
+    pub(crate) fn is_union(&self, id: Id) -> bool {
+        id.part() >= self.regions()
+    }
+
+    pub(crate) fn children(&self, id: Id) -> Option<[Id; 2]> {
+        match self.is_union(id) {
+            true => self[id].children,
+            false => self.region(id.part()).clusters[id.inner as usize].children,
+        }
     }
 
     /// A cluster, and all that it lies in.
-    pub(crate) fn path(&self, cluster: usize) -> impl Iterator<Item = usize> {
-        std::iter::successors(Some(cluster), |&cluster| self.clusters[cluster].parent)
+    pub(crate) fn path(&self, id: Id) -> impl Iterator<Item = Id> {
+        std::iter::successors(Some(id), |&id| self[id].parent)
     }
 
     /// Where the sites of a cluster are among those of the region that it lies in.
-    pub(crate) fn within_region(&self, cluster: usize) -> Range<usize> {
-        let Cluster { sites, regions, .. } = &self.clusters[cluster];
-        let first = self.region(regions.start).sites.start;
+    pub(crate) fn within_region(&self, id: Id) -> Range<usize> {
+        let (sites, first) = (&self[id].sites, self.parts[id.part()].sites.start);
         sites.start - first..sites.end - first
+    }
+
+    /// The sites of the region that a cluster lies in, and its own range of them.
+    pub(crate) fn sites_of(&self, id: Id) -> (&Sites, Range<usize>) {
+        (&self.region(id.part()).sites, self.within_region(id))
+    }
+
+    /// Frames must nest, so every longitude is brought into one turn. The subtraction is exact.
+    fn point(&self, site: usize) -> [f64; 3] {
+        let [x, y, z] = coordinates(self.all_sites(), site);
+        [if self.all_sites().degrees().is_some() && x > 180.0 { x - 360.0 } else { x }, y, z]
+    }
+
+    fn frame(&self, points: impl IntoIterator<Item = [f64; 3]>) -> Frame {
+        Frame::of(points.into_iter(), self.all_sites().degrees().is_some()).widened(self.margins)
+    }
+
+    /// Makes the union of the regions from `first` on, which have these corners. It is cut near its middle, where that
+    /// leaves the two smallest frames. That finds the cuts of a k-d order.
+    fn join(&mut self, first: usize, corners: &[Corners]) -> Id {
+        let count = corners.len();
+        if count == 1 {
+            return Id::of_part(first);
+        }
+        let grow = |all: &mut Corners, more: &Corners| {
+            *all = union(*all, *more);
+            Some(*all)
+        };
+        let before: Vec<_> = corners.iter().scan(corners[0], grow).collect();
+        let after: Vec<_> = corners.iter().rev().scan(corners[count - 1], grow).collect();
+        let spread = |growing: &[Corners], regions: usize| {
+            let sides = self.frame(growing[regions - 1]).half_sides();
+            regions as f64 * sides.iter().map(|side| side * side).sum::<f64>()
+        };
+        let cuts = (count.div_ceil(4)..=count - count.div_ceil(4))
+            .map(|cut| (spread(&before, cut) + spread(&after, count - cut), cut));
+        let (_, cut) = cuts.min_by(|a, b| a.0.total_cmp(&b.0)).expect("two regions can be parted");
+        let halves = [self.join(first, &corners[..cut]), self.join(first + cut, &corners[cut..])];
+        let (id, sites) = (Id::of_part(self.parts()), self[halves[0]].sites.start..self[halves[1]].sites.end);
+        halves.iter().for_each(|half| self.parts[half.part()].parent = Some(id));
+        let frame = self.frame(before[count - 1]);
+        self.parts.push(Cluster { sites, frame, parent: None, children: Some(halves) });
+        id
+    }
+
+    fn region(&self, region: usize) -> &Region {
+        self.regions[region].get_or_init(|| self.cut(region))
+    }
+
+    fn cut(&self, region: usize) -> Region {
+        let (run, mut clusters) = (self.run(region), vec![self.parts[region].clone()]);
+        let mut order: Vec<Site> = run.clone().map(|site| self.point(site)).zip(0..).collect();
+        let id = |inner: usize| Id { part: region as u32, inner: inner as u32 };
+        for index in 0.. {
+            let Some(Cluster { sites, frame, .. }) = clusters.get(index).cloned() else { break };
+            let own = &mut order[sites.start - run.start..sites.end - run.start];
+            let cut = cut_at_middle(own, &frame);
+            if !(1..own.len()).contains(&cut) {
+                // The vectors are then copied from the caller's order in long runs.
+                own.sort_unstable_by_key(|site| site.1);
+                continue;
+            }
+            clusters[index].children = Some([id(clusters.len()), id(clusters.len() + 1)]);
+            clusters.extend([0..cut, cut..own.len()].map(|half| Cluster {
+                sites: sites.start + half.start..sites.start + half.end,
+                frame: self.frame(own[half].iter().map(|site| site.0)),
+                parent: Some(id(index)),
+                children: None,
+            }));
+        }
+        let rows: Vec<_> = order.iter().map(|site| site.1).collect();
+        let sites =
+            self.all_sites().select(&rows.iter().map(|row| row + run.start as u32).collect::<Vec<_>>());
+        Region { rows, sites, clusters }
     }
 }
 
-fn longest_axis(frame: &Frame) -> usize {
-    let sides = frame.half_sides();
-    (0..3).fold(0, |longest, axis| if sides[axis] > sides[longest] { axis } else { longest })
+impl Index<Id> for Tree {
+    type Output = Cluster;
+
+    fn index(&self, id: Id) -> &Cluster {
+        if id.inner == 0 {
+            &self.parts[id.part()]
+        } else {
+            &self.region(id.part()).clusters[id.inner as usize]
+        }
+    }
 }
 
-/// Returns the size of the first half.
-fn cut_at_median(sites: &mut [Site], frame: &Frame) -> usize {
-    let (axis, cut) = (longest_axis(frame), sites.len() / 2);
-    // A total order, so that the halves do not depend on how the selection breaks ties.
-    sites.select_nth_unstable_by(cut, |a, b| {
-        let along = |turn: usize| a.0[(axis + turn) % 3].total_cmp(&b.0[(axis + turn) % 3]);
-        along(0).then_with(|| along(1)).then_with(|| along(2)).then(a.1.cmp(&b.1))
-    });
-    cut
+fn union(a: Corners, b: Corners) -> Corners {
+    [[0, 1, 2].map(|axis| a[0][axis].min(b[0][axis])), [0, 1, 2].map(|axis| a[1][axis].max(b[1][axis]))]
 }
 
 /// Returns the size of the first half, which is none or all for a leaf.
 fn cut_at_middle(sites: &mut [Site], frame: &Frame) -> usize {
-    let axis = longest_axis(frame);
+    let sides = frame.half_sides();
+    let axis = (0..3).fold(0, |longest, axis| if sides[axis] > sides[longest] { axis } else { longest });
     if sites.len() <= LEAF {
         0
     } else {

@@ -5,10 +5,10 @@ mod common;
 use std::sync::Arc;
 
 use covariance::{Covariance, Model};
-use farfield::{Errors, Operator, Tree};
+use farfield::{Errors, Operator};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tile::{Doubles, PANEL, dot};
+use tile::{PANEL, dot};
 
 /// What the error was of each bound: on the product's length, on the quadratic form, and on their mean squares.
 fn shares_of_the_bounds(seed: u64, sites: usize) -> [f64; 3] {
@@ -17,38 +17,38 @@ fn shares_of_the_bounds(seed: u64, sites: usize) -> [f64; 3] {
     let mut between = |low: f64, high: f64| low * (high / low).powf(rng.random());
     let unit = if sites.degrees().is_some() { 1e4 } else { 1.0 };
     let model = Model::matern(between(0.5, 2.0), unit * between(0.003, 3.0), between(0.1, 5.0), 0.1);
-    let (tolerance, regions) = (between(1e-13, 1e-3), 1 << (between(1.0, 7.0) as u32 - 1));
+    let (tolerance, regions) = (between(1e-13, 1e-3), between(1.0, 48.0) as usize);
     let (covariance, vectors) = (Covariance::new(&model), [1, 2, 3, 8, 24][rng.random_range(0..5)]);
     let entry_error = covariance.entry_error(&sites);
     // One in seven is the derivative by the smoothness, whose entries are less accurate.
     let (covariance, entry_error) =
         if seed % 7 == 6 { (covariance.derivative(2), 1e-14) } else { (covariance, entry_error) };
-    let (covariance, tree) = (Arc::new(covariance), Arc::new(Tree::new(&sites, regions)));
+    let (covariance, (sites, tree)) = (Arc::new(covariance), common::tree_of(&sites, regions));
     let operator = Operator::new(tree.clone(), covariance.clone(), tolerance, vectors).unwrap();
 
-    let mut signs = |count| (0..count).map(|_| if rng.random() { 1.0 } else { -1.0 }).collect::<Vec<_>>();
-    let x: Vec<_> =
-        (0..regions).map(|region| Doubles::copy_of(&signs(tree.rows(region).len() * vectors))).collect();
-    let product = common::multiply(&operator, &x, rng.random_range(1..=regions));
-    let last = |all: &Doubles| all[vectors - 1..].iter().step_by(vectors).copied().collect::<Vec<_>>();
-    let (x, sites): (Vec<_>, _) = (x.iter().flat_map(last).collect(), common::in_order(&sites, &tree));
+    let x = signs(sites.len() * vectors, &mut rng);
+    let (y, by_region) = common::multiply(&tree, &operator, &x, rng.random_range(1..=regions));
+    let [x, y] = [x, y].map(|all| all[vectors - 1..].iter().step_by(vectors).copied().collect::<Vec<_>>());
     let exact =
         (0..x.len()).step_by(PANEL).flat_map(|row| common::by_every_entry(&covariance, &sites, row, &x));
-    let errors: Vec<_> =
-        product.iter().flat_map(|it| last(&it.0)).zip(exact).map(|(y, exact)| exact - y).collect();
+    let errors: Vec<_> = y.iter().zip(exact).map(|(y, exact)| exact - y).collect();
 
     let mut all = Errors::default();
-    product.iter().for_each(|(_, errors)| all.add(errors));
+    by_region.iter().for_each(|errors| all.add(errors));
     let (n, weight, length) = (x.len() as f64, all.weights[vectors - 1].sqrt(), dot(&errors, &errors).sqrt());
     // The reference's entries are rounded too.
     let rounding = all.gain.sqrt() * weight + entry_error * n * n.sqrt();
-    let form: f64 = product.iter().map(|(y, errors)| errors.norms * (y.len() / vectors) as f64).sum();
+    let form: f64 = (0..).zip(&by_region).map(|(region, it)| it.norms * tree.run(region).len() as f64).sum();
     [
         length / (all.norms * n.sqrt() + rounding),
         dot(&x, &errors).abs() / (form + weight * weight + entry_error * n * n),
         // For random signs, the length is about the Frobenius norm.
         length / (all.squares.sqrt() + n * all.magnified + entry_error * n * n.sqrt()),
     ]
+}
+
+fn signs(count: usize, rng: &mut impl Rng) -> Vec<f64> {
+    (0..count).map(|_| if rng.random() { 1.0 } else { -1.0 }).collect()
 }
 
 fn agree(seeds: std::ops::Range<u64>, sites: usize) {
@@ -79,10 +79,29 @@ fn a_covariance_of_few_or_coinciding_sites_is_multiplied_exactly() {
     for (sites, regions) in [(1, 1), (2, 2), (70, 1), (300, 4)] {
         let sites = geometry::Sites::from_points(vec![[1.0, 2.0, 0.0]; sites]);
         let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 1.0, 0.5, 0.5)));
-        let tree = Arc::new(Tree::new(&sites, regions));
-        let ones: Vec<_> =
-            (0..regions).map(|region| Doubles::copy_of(&vec![1.0; tree.rows(region).len()])).collect();
-        let product = common::multiply(&Operator::new(tree, covariance, 1e-12, 1).unwrap(), &ones, 1);
-        assert!(product.iter().flat_map(|it| it.0.iter()).all(|&y| y == sites.len() as f64 + 0.5));
+        let (_, tree) = common::tree_of(&sites, regions);
+        let operator = Operator::new(tree.clone(), covariance, 1e-12, 1).unwrap();
+        let (y, _) = common::multiply(&tree, &operator, &vec![1.0; sites.len()], 1);
+        assert!(y.iter().all(|&y| y == sites.len() as f64 + 0.5));
+    }
+}
+
+/// A reader on another node makes many moments again, to other orders than their owner does.
+#[test]
+fn the_bits_do_not_depend_on_the_gang_and_the_lower_half_gives_the_same_form() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for (layout, unit, vectors) in
+        [("uniform", 1.0, 8), ("cities", 1.0, 1), ("roads", 1.0, 3), ("globe", 1e4, 2)]
+    {
+        let (sites, tree) = common::tree_of(&common::layout(layout, 20_000, &mut rng), 23);
+        let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 0.3 * unit, 0.5, 0.1)));
+        let operator = || Operator::new(tree.clone(), covariance.clone(), 1e-5, vectors).unwrap();
+        let x = signs(sites.len() * vectors, &mut rng);
+        let [whole, half] = [operator(), operator().lower_half()].map(|operator| {
+            let [one, three, many] = [1, 3, 23].map(|nodes| common::multiply(&tree, &operator, &x, nodes).0);
+            assert!(one == three && one == many, "{layout}");
+            dot(&x, &one)
+        });
+        assert!((2.0 * half / whole - 1.0).abs() < 1e-11, "{layout}: {half} is not half of {whole}");
     }
 }

@@ -6,10 +6,9 @@ mod common;
 use std::sync::Arc;
 
 use covariance::{Covariance, Model, Precise, Sample, Sampler};
-use farfield::{Errors, Operator, Tree, Watched};
+use farfield::{Errors, Operator, Watched};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tile::Doubles;
 
 const SITES: usize = 2_000;
 const REGIONS: usize = 8;
@@ -21,11 +20,9 @@ fn on_every_layout() {
         let sites = common::layout(layout, SITES, &mut rng);
         // The range is so long that no block is dropped, and the tolerance so wide that many are interpolated.
         let model = Model::matern(0.9, if sites.degrees().is_some() { 5e3 } else { 0.5 }, 1.3, 0.05);
-        let (covariance, tree) = (Arc::new(Covariance::new(&model)), Arc::new(Tree::new(&sites, REGIONS)));
+        let (covariance, (_, tree)) = (Arc::new(Covariance::new(&model)), common::tree_of(&sites, REGIONS));
         let precise = Arc::new(Precise::new(&model).unwrap());
-        let mut random =
-            |region| (0..tree.rows(region).len()).map(|_| rng.random::<f64>() - 0.3).collect::<Vec<_>>();
-        let x: Vec<_> = (0..REGIONS).map(|region| Doubles::copy_of(&random(region))).collect();
+        let x: Vec<_> = (0..SITES).map(|_| rng.random::<f64>() - 0.3).collect();
         let measure = |quantum: f64, planted: f64, nodes: usize| -> (f64, Sample) {
             let sampler = Sampler { precise: precise.clone(), quantum, seed: [seed as u8; 32] };
             let operator =
@@ -36,9 +33,8 @@ fn on_every_layout() {
                 }
             };
             let mut all = Errors::default();
-            common::multiply_watched(&operator, &x, nodes, &plant)
-                .iter()
-                .for_each(|(_, errors)| all.add(errors));
+            let (_, by_region) = common::multiply_watched((&tree, &operator), &x, nodes, &plant);
+            by_region.iter().for_each(|errors| all.add(errors));
             (all.weights[0], all.sample.unwrap().1)
         };
 
@@ -53,7 +49,7 @@ fn on_every_layout() {
 
         // Interpolation keeps constants, so one error in all entries shows whether each block is counted as often as it is used.
         let planted = f64::EPSILON / 2.0;
-        let expected = planted * x.iter().flat_map(|x| x.iter()).sum::<f64>().powi(2);
+        let expected = planted * x.iter().sum::<f64>().powi(2);
         let found = measure(1e-100, planted, 2).1.sum - all.sum;
         assert!((found / expected - 1.0).abs() < 1e-3, "{layout}: {found:e} for {expected:e}");
     }

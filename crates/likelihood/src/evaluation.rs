@@ -78,7 +78,7 @@ impl Evaluation {
             Layout::Multiscale(shape) => {
                 Box::new(Multiscale::new(problem, setup.clone(), shape, budget).with_product(
                     problem,
-                    attempt.request.product,
+                    &attempt,
                     budget::for_far_field(problem, &setup, budget),
                 ))
             }

@@ -30,6 +30,12 @@ impl Ordered {
     }
 }
 
+impl std::borrow::Borrow<Sites> for Ordered {
+    fn borrow(&self) -> &Sites {
+        &self.sites
+    }
+}
+
 /// Something that is kept between evaluations, and so counts against a node's memory.
 pub(crate) trait Cached: Any + Send + Sync {
     /// About how much memory it holds now, besides its own size.

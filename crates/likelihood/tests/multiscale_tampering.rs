@@ -398,18 +398,12 @@ fn a_lost_or_doubled_product_of_distant_spans_is_caught() {
 }
 
 /// The classes of the far field that have data.
-const FAR_FIELD: [Class; 6] = [
-    Class::RegionProbes,
-    Class::Package,
-    Class::Export,
-    Class::Distant,
-    Class::RegionProduct,
-    Class::SpanProduct,
-];
+const FAR_FIELD: [Class; 4] = [Class::Package, Class::Export, Class::Distant, Class::SpanProduct];
 
+/// It has five spans, which are the fewest among which a union of two has a pair of its own.
 fn far_field_victim() -> Victim {
     let mean = Mean { intercept: true, covariates: vec!["x".into()] };
-    Victim::new(road(900), Request { mean, restricted: true, ..far_field(Case::Medium.model()) }, 2)
+    Victim::new(road(2_200), Request { mean, restricted: true, ..far_field(Case::Medium.model()) }, 2)
 }
 
 #[test]

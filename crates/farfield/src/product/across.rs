@@ -1,15 +1,15 @@
 //! Multiplies by the blocks of some pairs, from weights at their points to values there.
 
-use std::ops::Range;
-
-use covariance::{Covariance, Sample, Sampler};
+use covariance::Sample;
 use rustc_hash::FxHashMap;
 use tile::{Doubles, PANEL};
 
+use super::Operator;
 use super::block::{Multiplier, Vectors};
-use super::plan::{Pair, Side};
+use super::plan::{Pair, Side, points};
 use super::sampling::{BlockSample, SampledSide};
-use crate::{Points, Tree};
+use crate::Points;
+use crate::tree::Id;
 
 /// Is shown numbers before they are used, so that a test can spoil them.
 pub type Watch<'a> = &'a dyn Fn(Watched, &mut [f64]);
@@ -33,10 +33,12 @@ pub(super) enum Weights<'a> {
 
 /// The points of one side, from the first pair that needs them to the last.
 struct Grid<'a> {
-    sites: Range<usize>,
+    cluster: Id,
+    points: usize,
     nodes: Option<Points>,
-    weights: Weights<'a>,
-    /// Nothing on a side whose products are another task's.
+    /// Nothing until a block reads them.
+    weights: Option<Weights<'a>>,
+    /// Nothing until a block adds to them. It never does on a side whose products are another task's.
     values: Option<Doubles>,
     /// The sum, over its pairs so far, of the error of an entry times the points of the other side over its own.
     ratios: f64,
@@ -48,8 +50,9 @@ struct Grid<'a> {
 impl Grid<'_> {
     fn weights(&self) -> &[f64] {
         match &self.weights {
-            Weights::AtSites(x) => x,
-            Weights::AtNodes(x) => x,
+            Some(Weights::AtSites(x)) => x,
+            Some(Weights::AtNodes(x)) => x,
+            None => &[],
         }
     }
 
@@ -75,12 +78,7 @@ impl Grid<'_> {
 
 /// One task's pass over its pairs.
 pub(super) struct Across<'a> {
-    pub tree: &'a Tree,
-    pub covariance: &'a Covariance,
-    /// Of an entry between sites.
-    pub entry_error: f64,
-    pub width: usize,
-    pub sampler: Option<&'a Sampler>,
+    pub operator: &'a Operator,
     pub watch: Watch<'a>,
 }
 
@@ -90,21 +88,30 @@ impl<'a> Across<'a> {
         &self,
         pairs: &[Pair],
         weights: impl Fn(Side) -> Weights<'a>,
-        is_own: impl Fn(usize) -> bool,
+        is_own: impl Fn(Id) -> bool,
         mut close: impl FnMut(Side, Doubles, &[f64]),
     ) {
-        let pairs = pairs.iter().filter(|pair| !pair.is_dropped);
+        let Operator { width, entry_error, .. } = *self.operator;
         let (mut uses, mut grids) = (FxHashMap::<Side, usize>::default(), FxHashMap::default());
-        pairs.clone().flat_map(|pair| pair.sides).for_each(|side| *uses.entry(side).or_default() += 1);
-        let mut multiplier = Multiplier::new(self.width);
+        pairs.iter().flat_map(|pair| pair.sides).for_each(|side| *uses.entry(side).or_default() += 1);
+        let mut multiplier = Multiplier::new(width);
         for &Pair { sides, misplacement, .. } in pairs {
-            let open = |side: Side| self.open(side, weights(side), is_own(side.0));
-            let mut both = sides.map(|side| grids.remove(&side).unwrap_or_else(|| open(side)));
             // A block on the diagonal has two grids for one side.
             let is_diagonal = sides[0] == sides[1];
-            self.block(&mut both, is_diagonal, self.entry_error + misplacement, &mut multiplier);
-            let ratio = both[1].weights().len() as f64 / both[0].weights().len() as f64;
-            let error = (self.entry_error + misplacement) * if is_diagonal { 0.5 } else { 1.0 };
+            let mut both = sides.map(|side| grids.remove(&side).unwrap_or_else(|| self.open(side)));
+            let takes = [0, 1].map(|nth| self.operator.takes([sides[nth].0, sides[1 - nth].0]));
+            let is_written = [0, 1].map(|nth| takes[nth] && is_own(sides[nth].0));
+            for (nth, grid) in both.iter_mut().enumerate() {
+                if takes[1 - nth] && grid.weights.is_none() {
+                    self.read(sides[nth], weights(sides[nth]), grid);
+                }
+                if is_written[nth] && grid.values.is_none() {
+                    grid.values = Some(Doubles::zeros(grid.points * width));
+                }
+            }
+            self.block(&mut both, is_written, (is_diagonal, entry_error + misplacement), &mut multiplier);
+            let ratio = both[1].points as f64 / both[0].points as f64;
+            let error = (entry_error + misplacement) * if is_diagonal { 0.5 } else { 1.0 };
             both[0].ratios += error * ratio;
             both[1].ratios += error / ratio;
             for (side, mut grid) in sides.into_iter().zip(both) {
@@ -114,69 +121,78 @@ impl<'a> Across<'a> {
                     grids.insert(side, grid);
                 } else if let Some(mut values) = grid.values.take() {
                     (self.watch)(Watched::Values, &mut values);
-                    close(side, values, &grid.rounding(self.width));
+                    close(side, values, &grid.rounding(width));
                 }
             }
         }
     }
 
-    fn open(&self, side @ (cluster, orders): Side, mut weights: Weights<'a>, is_own: bool) -> Grid<'a> {
+    fn open(&self, side @ (cluster, orders): Side) -> Grid<'a> {
+        let tree = &*self.operator.tree;
+        let nodes = orders.map(|orders| tree[cluster].frame.nodes(orders));
+        let (weights, values, ratios, sampled, sample) = Default::default();
+        Grid { cluster, points: points(tree, side), nodes, weights, values, ratios, sampled, sample }
+    }
+
+    fn read(&self, side: Side, mut weights: Weights<'a>, grid: &mut Grid<'a>) {
         if let Weights::AtNodes(weights) = &mut weights {
             (self.watch)(Watched::Weights, weights);
         }
-        let cluster = &self.tree.clusters[cluster];
-        let nodes = orders.map(|orders| cluster.frame.nodes(orders));
-        let (sites, sample) = (cluster.sites.clone(), Sample::default());
-        let grid = Grid { sites, nodes, weights, values: None, ratios: 0.0, sampled: None, sample };
-        let first_vector = grid.weights().iter().step_by(self.width).copied();
-        let sampled = self.sampler.map(|_| SampledSide::new(side, first_vector));
-        Grid { values: is_own.then(|| Doubles::zeros(grid.weights().len())), sampled, ..grid }
+        grid.weights = Some(weights);
+        let first_vector = grid.weights().iter().step_by(self.operator.width).copied();
+        grid.sampled = self.operator.sampler.as_ref().map(|_| SampledSide::new(side, first_vector));
     }
 
     fn block(
         &self,
-        [first, second]: &mut [Grid; 2],
-        is_diagonal: bool,
-        error: f64,
+        both: &mut [Grid; 2],
+        is_written: [bool; 2],
+        (is_diagonal, error): (bool, f64),
         multiplier: &mut Multiplier,
     ) {
-        let [a, b] = [&first, &second].map(|grid| grid.weights().len() / self.width);
+        let Operator { tree, covariance, is_lower_half, sampler, .. } = self.operator;
+        let [a, b] = [both[0].points, both[1].points];
         // Rows are padded to whole panels, and columns are not.
-        let is_turned = a.next_multiple_of(PANEL) * b > a * b.next_multiple_of(PANEL);
-        let [rows, columns] = if is_turned { [second, first] } else { [first, second] };
-        let mut values = [rows.values.take(), columns.values.take()];
-        let wanted = values.each_ref().map(Option::is_some);
-        let mut sample = self.sampler.and_then(|sampler| {
-            Some(BlockSample::new(
-                sampler,
-                [rows.sampled.as_ref()?, columns.sampled.as_ref()?],
-                wanted,
-                error,
-            ))
+        let order =
+            if a.next_multiple_of(PANEL) * b > a * b.next_multiple_of(PANEL) { [1, 0] } else { [0, 1] };
+        let mut values = order.map(|nth| both[nth].values.take_if(|_| is_written[nth]));
+        let [rows, columns] = order.map(|nth| &both[nth]);
+        let mut sample = sampler.as_ref().and_then(|sampler| {
+            let sides = [rows.sampled.as_ref()?, columns.sampled.as_ref()?];
+            Some(BlockSample::new((sampler, tree), sides, order.map(|nth| is_written[nth]), error))
         });
         let mut multiply = |fill: &dyn Fn(usize, &mut [[f64; PANEL]])| {
             let watched = |index, panel: &mut [[f64; PANEL]]| {
                 fill(index, panel);
+                if is_diagonal && *is_lower_half {
+                    panel.as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);
+                }
                 (self.watch)(Watched::Entries, panel.as_flattened_mut());
                 sample.iter_mut().for_each(|sample| sample.read(index, panel));
             };
             let [of_rows, of_columns] = values.each_mut().map(Option::as_deref_mut);
-            let vectors =
-                [Vectors { x: rows.weights(), y: of_rows }, Vectors { x: columns.weights(), y: of_columns }];
+            let vectors = [(rows, of_rows), (columns, of_columns)].map(|(grid, y)| Vectors {
+                points: grid.points,
+                x: grid.weights(),
+                y,
+            });
             multiplier.multiply(watched, vectors, is_diagonal);
         };
-        let (sites, covariance) = (self.tree.sites(), self.covariance);
-        let at_sites = |grid: &Grid| Points::of_sites(sites, grid.sites.clone());
+        let sites = |grid: &Grid| tree.sites_of(grid.cluster);
+        let at_sites = |grid: &Grid| Points::of_sites(sites(grid).0, sites(grid).1);
         match (&rows.nodes, &columns.nodes) {
-            (None, None) => multiply(&covariance.panels(sites, rows.sites.clone(), columns.sites.clone())),
+            (None, None) if is_diagonal => {
+                multiply(&covariance.panels(sites(rows).0, sites(rows).1, sites(rows).1))
+            }
+            (None, None) => multiply(&covariance.panels_between(sites(rows), sites(columns))),
             (None, Some(nodes)) => multiply(&at_sites(rows).panels(nodes, covariance)),
             (Some(nodes), None) => multiply(&nodes.panels(&at_sites(columns), covariance)),
             (Some(nodes), Some(others)) => multiply(&nodes.panels(others, covariance)),
         }
-        if let Some([of_rows, of_columns]) = sample.map(|sample| sample.measure(self.tree, covariance)) {
-            rows.sample.add(&of_rows);
-            columns.sample.add(&of_columns);
+        let measured = sample.map(|sample| sample.measure(tree, covariance));
+        order.into_iter().zip(measured.iter().flatten()).for_each(|(nth, more)| both[nth].sample.add(more));
+        for (nth, values) in order.into_iter().zip(values).filter(|(nth, _)| is_written[*nth]) {
+            both[nth].values = values;
         }
-        [rows.values, columns.values] = values;
     }
 }

@@ -7,6 +7,8 @@ pub(super) const FEW: usize = 4;
 
 /// Vectors on the rows or the columns of a block, and their products so far. Each has a row for each point.
 pub(super) struct Vectors<'a> {
+    pub points: usize,
+    /// Empty if no product reads them.
     pub x: &'a [f64],
     /// Nothing if they are not wanted.
     pub y: Option<&'a mut [f64]>,
@@ -34,20 +36,23 @@ impl Multiplier {
         [mut rows, mut columns]: [Vectors; 2],
         is_diagonal: bool,
     ) {
-        let (width, count) = (self.width, columns.x.len() / self.width);
+        let (width, count) = (self.width, columns.points);
         let few = if width <= FEW { width } else { 0 };
         self.by_vector.clear();
-        (0..few).for_each(|vector| self.by_vector.extend(columns.x[vector..].iter().step_by(width)));
+        (0..few).for_each(|vector| self.by_vector.extend(columns.x.iter().skip(vector).step_by(width)));
+        self.by_vector.resize(few * count, 0.0);
         let panel: &mut [[f64; PANEL]] = self.panel.reuse(count * PANEL).as_chunks_mut().0;
         let sums: &mut [LaneSums] =
             self.sums.reuse(few * count * LaneSums::default().len()).as_chunks_mut().0;
         sums.fill(LaneSums::default());
-        for (index, x) in rows.x.chunks(PANEL * width).enumerate() {
+        for index in 0..rows.points.div_ceil(PANEL) {
+            let own = index * PANEL * width..rows.points.min((index + 1) * PANEL) * width;
+            let x = rows.x.get(own.clone()).unwrap_or_default();
             // The square on the diagonal has both halves, so it is used only one way.
             let both_ways = if is_diagonal { index * PANEL } else { count };
             let panel = &mut panel[..count.min(both_ways + PANEL)];
             fill(index, panel);
-            let mut y = rows.y.as_mut().map(|y| &mut y[index * PANEL * width..][..x.len()]);
+            let mut y = rows.y.as_mut().map(|y| &mut y[own]);
             if width > FEW {
                 let entries = Strided::by_rows(panel.as_flattened(), PANEL);
                 if let Some(y) = &mut y {

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Pair, Side, points};
+use crate::tree::Id;
 use crate::{Tree, lebesgue};
 
 /// Bounds on `E`, the true matrix less the operator in exact arithmetic, and on rounding, for the rows of one region.
@@ -41,15 +42,17 @@ impl Errors {
         let sample = Sample { squares: weights.pop()?, sum: weights.pop()? };
         let sample = quantum.map(|quantum| (quantum, sample));
         let (mut errors, mut entries) = (Self { weights, sample, ..Self::default() }, 0);
-        let size = |(cluster, _): Side| tree.clusters[cluster].sites.len();
+        let size = |(cluster, _): Side| tree[cluster].sites.len();
+        let run = tree.run(region);
+        let meets_region = |id: Id| tree[id].sites.start < run.end && run.start < tree[id].sites.end;
         let magnification = |(_, orders): Side| orders.map_or(1.0, lebesgue);
         // For each cluster, its terms of the norms and of the gain.
-        let mut terms = FxHashMap::<usize, [f64; 2]>::default();
+        let mut terms = FxHashMap::<Id, [f64; 2]>::default();
         for &Pair { sides: [a, b], error, misplacement, is_dropped } in pairs {
             let rounding = entry_error + misplacement;
             let ways = [[a, b], [b, a]].into_iter().take(if a == b { 1 } else { 2 });
-            for [own, other] in ways.filter(|[own, _]| tree.clusters[own.0].regions.contains(&region)) {
-                let count = size(own).min(tree.rows(region).len()) * size(other);
+            for [own, other] in ways.filter(|[own, _]| meets_region(own.0)) {
+                let count = size(own).min(run.len()) * size(other);
                 entries += count;
                 errors.squares += count as f64 * error * error;
                 if own.1.or(other.1).is_some() {
@@ -66,10 +69,10 @@ impl Errors {
         }
         [errors.norms, errors.gain] = [0, 1].map(|nth| {
             let on_path =
-                |&cluster: &usize| tree.path(cluster).filter_map(|it| Some(terms.get(&it)?[nth])).sum();
+                |&cluster: &Id| tree.path(cluster).filter_map(|it| Some(terms.get(&it)?[nth])).sum();
             terms.keys().map(on_path).fold(0.0, f64::max)
         });
-        (entries == tree.rows(region).len() * tree.sites().len()).then_some(errors)
+        (entries == run.len() * size((tree.root(), None))).then_some(errors)
     }
 
     /// Takes in those of another region. The `squares`, the `weights` and the sample add up, and of the rest the larger is kept.

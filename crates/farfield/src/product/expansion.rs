@@ -40,7 +40,7 @@ impl Expansion {
     }
 
     /// Adds the moments of `x`, which has a row for each of these sites.
-    pub fn add_sites(&mut self, frame: &Frame, sites: &Sites, range: Range<usize>, x: &[f64]) {
+    pub fn add_sites(&mut self, frame: &Frame, (sites, range): (&Sites, Range<usize>), x: &[f64]) {
         let width = self.width;
         for (batch, x) in range.clone().step_by(BATCH).zip(x.chunks(BATCH * width)) {
             let [outer, inner] = self.polynomials(frame, sites, batch..range.end.min(batch + BATCH));
@@ -66,7 +66,7 @@ impl Expansion {
     }
 
     /// Adds the polynomial's values at these sites to `y`.
-    pub fn evaluate(&self, frame: &Frame, sites: &Sites, range: Range<usize>, y: &mut [f64]) {
+    pub fn evaluate(&self, frame: &Frame, (sites, range): (&Sites, Range<usize>), y: &mut [f64]) {
         let width = self.width;
         for (batch, y) in range.clone().step_by(BATCH).zip(y.chunks_mut(BATCH * width)) {
             let [outer, inner] = self.polynomials(frame, sites, batch..range.end.min(batch + BATCH));

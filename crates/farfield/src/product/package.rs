@@ -1,4 +1,4 @@
-//! What other regions need of the vectors on one region: some of its sites' rows, and the moments of some clusters.
+//! What other parts need of the vectors on one part: some of its sites' rows, and the moments of some clusters.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,55 +7,68 @@ use serde::{Deserialize, Serialize};
 use tile::Doubles;
 
 use super::expansion::View;
+use crate::tree::Id;
 use crate::{Orders, rank};
 
 /// What a package has rows for, in their order. A row has a number for each vector.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
-    /// In the tree's order, and apart.
-    pub(super) sites: Vec<Range<usize>>,
-    /// By cluster.
-    pub(super) moments: BTreeMap<usize, Orders>,
+    /// Whether it is for another node, which has no other way to the part's vectors.
+    pub(super) is_export: bool,
+    pub(super) sites: Runs,
+    pub(super) moments: BTreeMap<Id, Orders>,
 }
 
 impl Contents {
-    /// Sites that may overlap, and moments.
-    pub(super) fn new(mut wanted: Vec<Range<usize>>, moments: BTreeMap<usize, Orders>) -> Self {
-        wanted.sort_unstable_by_key(|sites| sites.start);
-        let mut sites: Vec<Range<usize>> = Vec::new();
-        for more in wanted {
-            match sites.last_mut() {
-                Some(last) if more.start <= last.end => last.end = last.end.max(more.end),
-                _ => sites.push(more),
-            }
-        }
-        Self { sites, moments }
-    }
-
     /// How many rows that makes.
     pub fn rows(&self) -> usize {
-        self.rows_before(usize::MAX)
+        self.sites.len() + self.moments.values().copied().map(rank).sum::<usize>()
+    }
+}
+
+/// Ranges of one region's sites, in order and apart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Runs(Vec<Range<usize>>);
+
+impl Runs {
+    /// From ranges that may overlap.
+    pub fn new(mut wanted: Vec<Range<usize>>) -> Self {
+        wanted.sort_unstable_by_key(|sites| sites.start);
+        let mut runs: Vec<Range<usize>> = Vec::new();
+        for more in wanted {
+            match runs.last_mut() {
+                Some(last) if more.start <= last.end => last.end = last.end.max(more.end),
+                _ => runs.push(more),
+            }
+        }
+        Self(runs)
     }
 
-    fn rows_before(&self, cluster: usize) -> usize {
-        let moments = self.moments.range(..cluster).map(|(_, &orders)| rank(orders));
-        self.sites.iter().map(Range::len).chain(moments).sum()
+    /// How many sites they have.
+    pub fn len(&self) -> usize {
+        self.0.iter().map(Range::len).sum()
+    }
+
+    pub fn sites(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().cloned().flatten()
+    }
+
+    /// Where some of their sites are among all of them.
+    pub fn place(&self, sites: Range<usize>) -> Range<usize> {
+        let nth = self.0.iter().position(|run| run.start <= sites.start && sites.end <= run.end);
+        let nth = nth.expect("a package has the sites that its readers need");
+        let first = self.0[..nth].iter().map(Range::len).sum::<usize>() + sites.start - self.0[nth].start;
+        first..first + sites.len()
     }
 }
 
 /// A package whose numbers are still in pieces.
-pub struct Packing<'a> {
+#[derive(Default)]
+pub struct Packing {
     /// What the rows are.
     pub contents: Contents,
-    pub(super) sites: Vec<&'a [f64]>,
-    pub(super) moments: Vec<Doubles>,
-}
-
-impl Packing<'_> {
     /// The pieces, in order.
-    pub fn numbers(&self) -> impl Iterator<Item = &[f64]> {
-        self.sites.iter().copied().chain(self.moments.iter().map(|moments| &moments[..]))
-    }
+    pub numbers: Vec<Doubles>,
 }
 
 /// Contents, and the numbers of their rows.
@@ -68,15 +81,21 @@ pub struct Package<'a> {
 }
 
 impl<'a> Package<'a> {
-    /// The rows of some sites that it has.
-    pub(super) fn sites(self, sites: &Range<usize>, width: usize) -> &'a [f64] {
-        let before = self.contents.sites.iter().take_while(|own| own.start < sites.start);
-        let first: usize = before.map(|own| own.end.min(sites.start) - own.start).sum();
-        &self.numbers[first * width..][..sites.len() * width]
+    /// The moments of a cluster, if it has them to these orders at least.
+    pub(super) fn moments(self, cluster: Id, orders: Orders, width: usize) -> Option<View<'a>> {
+        let Contents { sites, moments, .. } = self.contents;
+        let own = moments.get(&cluster).filter(|own| (0..3).all(|axis| own[axis] >= orders[axis]))?;
+        let before: usize = moments.range(..cluster).map(|(_, &orders)| rank(orders)).sum();
+        Some((*own, &self.numbers[(sites.len() + before) * width..]))
     }
+}
 
-    /// The moments of a cluster that it has.
-    pub(super) fn moments(self, cluster: usize, width: usize) -> View<'a> {
-        (self.contents.moments[&cluster], &self.numbers[self.contents.rows_before(cluster) * width..])
-    }
+/// The vectors, as one task can get at them.
+pub trait Vectors {
+    /// A part's own package if the part lives on this node, and otherwise its export to this node.
+    fn package(&self, part: usize) -> Package<'_>;
+
+    /// Copies the vectors at some sites of a region of this node, a row for each. The sites are given by their places
+    /// in the region's [run](crate::Tree::run).
+    fn gather(&self, region: usize, sites: &[u32], rows: &mut [f64]);
 }

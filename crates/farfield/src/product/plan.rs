@@ -2,7 +2,7 @@
 
 use tile::PANEL;
 
-use crate::tree::Cluster;
+use crate::tree::Id;
 use crate::{ErrorBound, MAX_ORDER, Orders, Tree, rank};
 
 /// A frame is not interpolated unless the gap is this many times its longest half side.
@@ -17,11 +17,11 @@ const OVERHEAD: f64 = 600.0;
 const TRANSFORM: f64 = 0.5;
 
 /// A cluster, at the nodes of these orders or else at its sites.
-pub(super) type Side = (usize, Option<Orders>);
+pub(super) type Side = (Id, Option<Orders>);
 
 /// How many nodes or sites that makes.
 pub(super) fn points(tree: &Tree, (cluster, orders): Side) -> usize {
-    orders.map_or(tree.clusters[cluster].sites.len(), rank)
+    orders.map_or(tree[cluster].sites.len(), rank)
 }
 
 /// A block of the matrix and its mirror image.
@@ -36,6 +36,14 @@ pub(super) struct Pair {
     pub is_dropped: bool,
 }
 
+impl Pair {
+    /// Its sides, with one that lies in this part first.
+    pub fn seen_from(&self, part: usize) -> [Side; 2] {
+        let [a, b] = self.sides;
+        if a.0.part() == part { [a, b] } else { [b, a] }
+    }
+}
+
 /// Plans for one tolerance.
 pub(super) struct Planner<'a> {
     pub tree: &'a Tree,
@@ -45,23 +53,29 @@ pub(super) struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    /// Covers the block between two clusters of whole regions with `far` pairs of such clusters, which are interpolated
-    /// on both sides or dropped, and with `near` pairs of regions, for [`Self::cover`].
-    pub fn cover_with_regions(&self, [a, b]: [usize; 2], far: &mut Vec<Pair>, near: &mut Vec<[usize; 2]>) {
-        let is_small =
-            |&(cluster, orders): &Side| orders.is_some_and(|orders| rank(orders) <= self.size(cluster));
-        let interpolated =
-            || self.interpolated([a, b], [true; 2]).filter(|pair| pair.sides.iter().all(is_small));
-        let whole = self.dropped([a, b]).or_else(|| self.are_well_apart([a, b]).then(interpolated)?);
-        match (whole, self.halves([a, b], |cluster| cluster.regions.len() > 1)) {
-            (Some(pair), _) => far.push(pair),
-            (None, Some(halves)) => halves.for_each(|half| self.cover_with_regions(half, far, near)),
-            (None, None) => near.push([a, b]),
+    /// Takes the blocks between one part and some others. Returns the pairs in which the part is whole, and the parts whose
+    /// blocks are left to its halves, or in a region to [`Self::cover`]. A union is never taken at its sites.
+    pub fn cover_with_parts(&self, part: usize, mut others: Vec<usize>) -> (Vec<Pair>, Vec<usize>) {
+        let (tree, mut far, mut open) = (self.tree, Vec::new(), Vec::new());
+        while let Some(other) = others.pop() {
+            let block = [part.max(other), part.min(other)].map(Id::of_part);
+            let will_do =
+                |pair: &Pair| pair.sides.iter().all(|side| side.1.is_some() || !tree.is_union(side.0));
+            let may_interpolate = tree.is_union(block[0]) && self.are_well_apart(block);
+            let whole = if may_interpolate { Some(self.cheapest(block)) } else { self.dropped(block) };
+            // Of two unions the larger is cut.
+            let size = |part: usize| (part >= tree.regions(), self.longest(Id::of_part(part)), part);
+            match (whole.filter(|pair| pair.is_dropped || will_do(pair)), tree.halves(other)) {
+                (Some(pair), _) => far.push(pair),
+                (None, Some(halves)) if size(other) > size(part) => others.extend(halves),
+                _ => open.push(other),
+            }
         }
+        (far, open)
     }
 
     /// Covers the block between two clusters within regions as cheaply as it can, and returns the cost.
-    pub fn cover(&self, clusters: [usize; 2], pairs: &mut Vec<Pair>) -> f64 {
+    pub fn cover(&self, clusters: [Id; 2], pairs: &mut Vec<Pair>) -> f64 {
         let (whole, first) = (self.cheapest(clusters), pairs.len());
         if let Some(halves) = self.worth_cutting(&whole) {
             let cost = halves.map(|half| self.cover(half, pairs)).sum();
@@ -75,9 +89,8 @@ impl Planner<'_> {
     }
 
     /// About what one site's share is of the cost of the block between two clusters.
-    pub fn share(&self, site: usize, clusters: [usize; 2]) -> f64 {
-        let Some(&own) = clusters.iter().find(|&&cluster| self.tree.clusters[cluster].sites.contains(&site))
-        else {
+    pub fn share(&self, site: usize, clusters: [Id; 2]) -> f64 {
+        let Some(&own) = clusters.iter().find(|&&cluster| self.tree[cluster].sites.contains(&site)) else {
             return 0.0;
         };
         let whole = self.cheapest(clusters);
@@ -104,12 +117,12 @@ impl Planner<'_> {
         points(self.tree, side)
     }
 
-    fn size(&self, cluster: usize) -> usize {
-        self.tree.clusters[cluster].sites.len()
+    fn size(&self, cluster: Id) -> usize {
+        self.tree[cluster].sites.len()
     }
 
     /// The cheapest way to take a block whole.
-    fn cheapest(&self, clusters: [usize; 2]) -> Pair {
+    fn cheapest(&self, clusters: [Id; 2]) -> Pair {
         if let Some(pair) = self.dropped(clusters) {
             return pair;
         }
@@ -133,10 +146,10 @@ impl Planner<'_> {
     }
 
     /// The sides that are far enough from the other frame for interpolation to converge at a useful rate.
-    fn may_interpolate(&self, clusters: [usize; 2]) -> [bool; 2] {
+    fn may_interpolate(&self, clusters: [Id; 2]) -> [bool; 2] {
         let gap = self.gap(clusters);
         let (tolerance, frame) =
-            (self.entry_tolerance(clusters), |side: usize| &self.tree.clusters[clusters[side]].frame);
+            (self.entry_tolerance(clusters), |side: usize| &self.tree[clusters[side]].frame);
         [0, 1].map(|side| {
             gap > NEAREST * self.longest(clusters[side])
                 && self.bound.guess_rank([frame(side), frame(1 - side)], gap, tolerance)
@@ -144,24 +157,24 @@ impl Planner<'_> {
         })
     }
 
-    fn are_well_apart(&self, clusters: [usize; 2]) -> bool {
+    fn are_well_apart(&self, clusters: [Id; 2]) -> bool {
         self.gap(clusters) > WELL_APART * self.longest(clusters[0]).max(self.longest(clusters[1]))
     }
 
-    fn gap(&self, [a, b]: [usize; 2]) -> f64 {
-        self.tree.clusters[a].frame.gap(&self.tree.clusters[b].frame)
+    fn gap(&self, [a, b]: [Id; 2]) -> f64 {
+        self.tree[a].frame.gap(&self.tree[b].frame)
     }
 
-    fn longest(&self, cluster: usize) -> f64 {
-        self.tree.clusters[cluster].frame.half_sides().into_iter().fold(0.0, f64::max)
+    fn longest(&self, cluster: Id) -> f64 {
+        self.tree[cluster].frame.half_sides().into_iter().fold(0.0, f64::max)
     }
 
-    fn entry_tolerance(&self, [a, b]: [usize; 2]) -> f64 {
+    fn entry_tolerance(&self, [a, b]: [Id; 2]) -> f64 {
         self.tolerance / (self.size(a) as f64 * self.size(b) as f64).sqrt()
     }
 
     /// Never a block on the diagonal, which has the nugget.
-    fn dropped(&self, clusters: [usize; 2]) -> Option<Pair> {
+    fn dropped(&self, clusters: [Id; 2]) -> Option<Pair> {
         let error = self.bound.largest(self.gap(clusters));
         let pair = Pair {
             sides: clusters.map(|cluster| (cluster, None)),
@@ -172,15 +185,15 @@ impl Planner<'_> {
         (clusters[0] != clusters[1] && error <= self.entry_tolerance(clusters)).then_some(pair)
     }
 
-    fn interpolated(&self, clusters: [usize; 2], wanted: [bool; 2]) -> Option<Pair> {
+    fn interpolated(&self, clusters: [Id; 2], wanted: [bool; 2]) -> Option<Pair> {
         if wanted == [false; 2] {
             return None;
         }
         // The second frame's errors are magnified by the first's Lebesgue constants, so the larger goes first.
         let is_swapped = self.longest(clusters[0]) < self.longest(clusters[1]);
         let order = if is_swapped { [1, 0] } else { [0, 1] };
-        let frames = order
-            .map(|side| (&self.tree.clusters[clusters[side]].frame, wanted[side].then_some([MAX_ORDER; 3])));
+        let frames =
+            order.map(|side| (&self.tree[clusters[side]].frame, wanted[side].then_some([MAX_ORDER; 3])));
         let (orders, error) = self.bound.choose(frames, self.entry_tolerance(clusters))?;
         let sides = [0, 1].map(|side| (clusters[side], orders[order[side]]));
         let with_nodes = frames.iter().filter(|side| side.1.is_some()).map(|side| side.0);
@@ -193,22 +206,18 @@ impl Planner<'_> {
     }
 
     /// The halves of a block, unless they are unlikely to cost less.
-    fn worth_cutting(&self, whole: &Pair) -> Option<impl Iterator<Item = [usize; 2]> + use<>> {
+    fn worth_cutting(&self, whole: &Pair) -> Option<impl Iterator<Item = [Id; 2]> + use<>> {
         let clusters = whole.sides.map(|side| side.0);
         let is_interpolated = whole.sides.iter().any(|side| side.1.is_some());
         if whole.is_dropped || is_interpolated && self.are_well_apart(clusters) {
             return None;
         }
-        self.halves(clusters, |cluster| cluster.children.is_some())
+        self.halves(clusters)
     }
 
     /// Cuts the larger of the clusters that may be cut.
-    fn halves(
-        &self,
-        [a, b]: [usize; 2],
-        may_cut: fn(&Cluster) -> bool,
-    ) -> Option<impl Iterator<Item = [usize; 2]> + use<>> {
-        let children = |cluster: usize| Some(&self.tree.clusters[cluster]).filter(|it| may_cut(it))?.children;
+    fn halves(&self, [a, b]: [Id; 2]) -> Option<impl Iterator<Item = [Id; 2]> + use<>> {
+        let children = |cluster: Id| self.tree.children(cluster);
         let halves = match (children(a), children(b)) {
             (Some([low, high]), _) if a == b => [Some([low, low]), Some([high, low]), Some([high, high])],
             (Some([low, high]), other) if other.is_none() || self.longest(a) >= self.longest(b) => {

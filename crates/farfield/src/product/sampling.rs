@@ -4,7 +4,6 @@
 //! has which side, and a sample needs no numbers but those that the product has.
 
 use std::cell::OnceCell;
-use std::ops::Range;
 
 use covariance::{Covariance, Draws, Sample, Sampler, Urn};
 use tile::{PANEL, Twofold};
@@ -27,17 +26,13 @@ impl SampledSide {
         Self { side, urn: weights.collect(), nodes: OnceCell::new() }
     }
 
-    fn sites<'a>(&self, tree: &'a Tree) -> &'a Range<usize> {
-        &tree.clusters[self.side.0].sites
-    }
-
     #[inline(always)]
     fn point(&self, tree: &Tree, index: usize) -> [Twofold; 4] {
         let (cluster, Some(orders)) = self.side else {
-            return tree.sites().placed(self.sites(tree).start + index);
+            let (sites, own) = tree.sites_of(self.side.0);
+            return sites.placed(own.start + index);
         };
-        let [x, y, z] =
-            self.nodes.get_or_init(|| tree.clusters[cluster].frame.precise_nodes(orders)).get(index);
+        let [x, y, z] = self.nodes.get_or_init(|| tree[cluster].frame.precise_nodes(orders)).get(index);
         [x, y, z, Twofold::ZERO]
     }
 }
@@ -51,12 +46,18 @@ pub(super) struct BlockSample<'a> {
 
 impl<'a> BlockSample<'a> {
     /// Draws for the sides that are `wanted`. No entry of the block is off by more than `error`.
-    pub fn new(sampler: &'a Sampler, sides: [&'a SampledSide; 2], wanted: [bool; 2], error: f64) -> Self {
+    pub fn new(
+        (sampler, tree): (&'a Sampler, &Tree),
+        sides: [&'a SampledSide; 2],
+        wanted: [bool; 2],
+        error: f64,
+    ) -> Self {
         let is_diagonal = sides[0].side == sides[1].side;
+        let numbers = sides.map(|side| u64::from(tree.number(side.side.0)));
         let draws = [0, 1].map(|own| {
             // A block on the diagonal has no mirror image, so it counts once.
             (wanted[own] && !(is_diagonal && own == 1)).then(|| {
-                let stream = (sides[own].side.0 as u64) << 32 | sides[1 - own].side.0 as u64;
+                let stream = numbers[own] << 32 | numbers[1 - own];
                 let mut draws = sampler.draw(stream, sides.map(|side| &side.urn), error);
                 // Only its lower half is generated.
                 for draw in draws.entries.iter_mut().filter(|draw| is_diagonal && draw.at[0] < draw.at[1]) {
@@ -83,7 +84,10 @@ impl<'a> BlockSample<'a> {
     pub fn measure(&self, tree: &Tree, covariance: &Covariance) -> [Sample; 2] {
         let [rows, columns] = self.sides;
         let noise = |[row, column]: [usize; 2]| match rows.side == columns.side && row == column {
-            true => covariance.precise_noise(tree.sites(), rows.sites(tree).start + row),
+            true => {
+                let (sites, own) = tree.sites_of(rows.side.0);
+                covariance.precise_noise(sites, own.start + row)
+            }
             false => Twofold::ZERO,
         };
         let points = |[row, column]: [usize; 2]| [rows.point(tree, row), columns.point(tree, column)];

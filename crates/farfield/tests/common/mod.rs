@@ -1,12 +1,14 @@
 //! Drawn layouts, and whole products in one thread.
 
+use std::collections::HashMap;
 use std::f64::consts::TAU;
+use std::sync::Arc;
 
 use covariance::Covariance;
-use farfield::{Contents, Errors, Operator, Package, Packing, Tree, Watch};
+use farfield::{Contents, Errors, Operator, Package, Packing, Tree, Vectors, Watch};
 use geometry::Sites;
 use rand::Rng;
-use tile::{CompensatedSum, Dense, Doubles, Original, PANEL, Precision};
+use tile::{CompensatedSum, Doubles, PANEL};
 
 /// What [`layout`] can draw.
 pub const LAYOUTS: [&str; 10] =
@@ -39,45 +41,86 @@ pub fn layout(name: &str, n: usize, rng: &mut impl Rng) -> Sites {
     }
 }
 
-/// The product and the errors of each region, from the vectors on each, as a gang of some `nodes` would take it.
-pub fn multiply(operator: &Operator, x: &[Doubles], nodes: usize) -> Vec<(Doubles, Errors)> {
-    multiply_watched(operator, x, nodes, &|_, _| ())
+/// One node's view of the vectors.
+struct OnNode<'a> {
+    tree: &'a Tree,
+    x: &'a [f64],
+    width: usize,
+    /// By part.
+    packages: Vec<&'a (Contents, Doubles)>,
+}
+
+impl Vectors for OnNode<'_> {
+    fn package(&self, part: usize) -> Package<'_> {
+        Package { contents: &self.packages[part].0, numbers: &self.packages[part].1 }
+    }
+
+    fn gather(&self, region: usize, sites: &[u32], rows: &mut [f64]) {
+        for (&site, row) in sites.iter().zip(rows.chunks_mut(self.width)) {
+            row.copy_from_slice(
+                &self.x[(self.tree.run(region).start + site as usize) * self.width..][..self.width],
+            );
+        }
+    }
+}
+
+/// The tree of these sites, which are first put in a k-d order. Returns them in that order too.
+pub fn tree_of(sites: &Sites, regions: usize) -> (Arc<Sites>, Arc<Tree>) {
+    let size = sites.len().div_ceil(regions);
+    let sites = Arc::new(sites.select(&geometry::curve_order(sites)));
+    (sites.clone(), Arc::new(Tree::new(sites.clone(), sites.len(), size)))
+}
+
+/// The product with `x`, which has a row for each site, as a gang of some `nodes` would take it. Returns the errors of
+/// each region too.
+pub fn multiply(tree: &Tree, operator: &Operator, x: &[f64], nodes: usize) -> (Vec<f64>, Vec<Errors>) {
+    multiply_watched((tree, operator), x, nodes, &|_, _| ())
 }
 
 /// The same, and `watch` may spoil numbers on the way.
 pub fn multiply_watched(
-    operator: &Operator,
-    x: &[Doubles],
+    (tree, operator): (&Tree, &Operator),
+    x: &[f64],
     nodes: usize,
     watch: Watch,
-) -> Vec<(Doubles, Errors)> {
-    let joined = |packing: Packing| {
-        let tile = Dense::carrying_numbers(&packing.numbers().collect::<Vec<_>>());
-        (packing.contents, Original::new(tile, Precision::F64))
+) -> (Vec<f64>, Vec<Errors>) {
+    let n = tree.run(tree.parts() - 1).len();
+    let (width, home) = (x.len() / n, |part: usize| tree.run(part).start * nodes / n);
+    let joined = |Packing { contents, numbers }| {
+        (contents, Doubles::copy_of(&numbers.iter().map(|part| &part[..]).collect::<Vec<_>>().concat()))
     };
-    fn opened((contents, tile): &(Contents, Original)) -> Package<'_> {
-        Package { contents, numbers: tile.whole().carried() }
+    let (mut own, mut exports, nothing) = (Vec::new(), HashMap::new(), Default::default());
+    fn seen<'a, T>(own: &'a [T], exports: &'a HashMap<[usize; 2], T>, node: usize) -> Vec<&'a T> {
+        own.iter().enumerate().map(|(part, own)| exports.get(&[part, node]).unwrap_or(own)).collect()
     }
-    let whole: Vec<_> = x.iter().enumerate().map(|(region, x)| joined(operator.prepare(region, x))).collect();
-    let on_node = |node: usize| {
-        let own = node * x.len() / nodes..(node + 1) * x.len() / nodes;
-        let export = |region| joined(operator.export(region, opened(&whole[region]), own.clone()));
-        let exported: Vec<_> =
-            (0..x.len()).map(|region| (!own.contains(&region)).then(|| export(region))).collect();
-        let packages = |region: usize| opened(exported[region].as_ref().unwrap_or(&whole[region]));
-        let distant = operator.distant(own.clone(), &packages, watch);
-        let multiply =
-            |(region, distant): (usize, Doubles)| operator.multiply(region, &packages, &distant, watch);
-        own.clone()
-            .zip(distant)
-            .map(multiply)
-            .collect::<Option<Vec<_>>>()
-            .expect("the pairs cover the matrix")
-    };
-    (0..nodes).flat_map(on_node).collect()
+    for part in 0..tree.parts() {
+        let packages = seen(&own, &exports, home(part));
+        own.push(joined(operator.prepare(part, &OnNode { tree, x, width, packages })));
+        let on_owner = OnNode { tree, x, width, packages: own.iter().collect() };
+        for node in (0..nodes).filter(|&node| node != home(part)) {
+            let is_reader = |reader| home(reader) == node;
+            let export =
+                operator.readers(part).any(is_reader).then(|| operator.export(part, &on_owner, is_reader));
+            exports.insert([part, node], export.map_or_else(|| Clone::clone(&nothing), joined));
+        }
+    }
+    let on_home = |part| OnNode { tree, x, width, packages: seen(&own, &exports, home(part)) };
+    let unions = tree.regions()..tree.parts();
+    let distant: Vec<_> = unions.map(|union| operator.distant(union, &on_home(union), watch)).collect();
+    let (mut y, mut errors) = (vec![0.0; x.len()], Vec::new());
+    for region in 0..tree.regions() {
+        let product = operator
+            .multiply(region, &on_home(region), &|union| &distant[union - tree.regions()], watch)
+            .expect("the pairs cover the matrix");
+        for (&site, row) in tree.rows(region).iter().zip(product.y.chunks(width)) {
+            y[(tree.run(region).start + site as usize) * width..][..width].copy_from_slice(row);
+        }
+        errors.push(product.errors);
+    }
+    (y, errors)
 }
 
-/// The first vector's product with a panel of rows from `first` on, by every entry. Sites are in the tree's order.
+/// The first vector's product with a panel of rows from `first` on, by every entry.
 pub fn by_every_entry(covariance: &Covariance, sites: &Sites, first: usize, x: &[f64]) -> [f64; PANEL] {
     let (mut sums, mut panel) = ([CompensatedSum::default(); PANEL], [[0.0; PANEL]; 32]);
     for (start, x) in (0..).step_by(panel.len()).zip(x.chunks(panel.len())) {
@@ -90,9 +133,4 @@ pub fn by_every_entry(covariance: &Covariance, sites: &Sites, first: usize, x: &
         sums = std::array::from_fn(|r| sums[r].plus(part[r]));
     }
     sums.map(CompensatedSum::value)
-}
-
-/// The sites in the order of the vectors.
-pub fn in_order(sites: &Sites, tree: &Tree) -> Sites {
-    sites.select(&(0..tree.regions()).flat_map(|region| tree.rows(region)).copied().collect::<Vec<_>>())
 }

@@ -78,7 +78,7 @@ impl DerivativeSums {
         sums
     }
 
-    /// From `X` and `Y = D X` on a region, which have a row of `width` for each site. Of these `vectors` the first
+    /// From `X` and `Y = L X` on a region, where `L + L'` is `D`. They have a row of `width` for each site. Of these `vectors` the first
     /// few are the `data`'s, and their product has errors of these [`norms`](farfield::Errors::norms).
     pub fn of_region(
         term: Term,
@@ -89,7 +89,7 @@ impl DerivativeSums {
     ) -> Self {
         let mut form = vec![0.0; vectors * width];
         tile::add_matrix_product(&mut form, Strided::by_rows(x, width).transposed(), y, width);
-        let form = form.chunks(width).flat_map(|row| &row[..vectors]).copied().collect();
+        let form = form.chunks(width).flat_map(|row| &row[..vectors]).map(|half| 2.0 * half).collect();
         let bound = |a: usize| norms * x[a..].iter().step_by(width).map(|x| x * x).sum::<f64>();
         Self { forms: [(term, form)].into(), interpolated: (0..data).map(bound).collect(), ..Self::default() }
     }

@@ -49,7 +49,7 @@ pub enum Summary {
     },
     /// A few numbers that steer later tasks.
     Numbers(Arc<[f64]>),
-    /// What each of the far field's two operators needs of the vectors on one region.
+    /// What each of the far field's two operators needs of the vectors on one part of its tree.
     Packages(Arc<[farfield::Contents; 2]>),
     /// The check's sums over one block, or over all.
     Sums(Arc<Sums>),

@@ -66,13 +66,12 @@ classes! {
 
     Product [row, column] "product" "product ({row}, {column})";
     Share [span, node] "check" "share {node} of the products of span {span}";
-    RegionProbes [region] "product" "the probes of region {region}";
+    SolutionSize [span] "product" "the size of the solution on span {span}";
     Tolerances [] "product" "the far field's tolerances";
-    Package [matrix, region] "product" "the packages of region {region} for matrix {matrix}";
-    Export [matrix, region, node] "product" "node {node}'s part of the packages of region {region} for matrix {matrix}";
-    Distant [matrix, region] "product" "the distant pairs of matrix {matrix} for the regions from {region}";
-    RegionProduct [matrix, region] "product" "the product with matrix {matrix} on region {region}";
-    SpanProduct [span] "product" "the product on span {span}";
+    Package [matrix, part] "product" "the packages of part {part} for matrix {matrix}";
+    Export [matrix, part, node] "product" "what node {node} reads of part {part} for matrix {matrix}";
+    Distant [matrix, part] "product" "the pairs of part {part} for matrix {matrix}";
+    SpanProduct [matrix, span] "product" "the product with matrix {matrix} on span {span}";
 
     KrigePart [t, part, batch] "krige" "part {part} of block {t} of kriging sweep {batch}";
     Krige [t, batch] "krige" "block {t} of kriging sweep {batch}";

@@ -2,7 +2,7 @@
 
 use tile::PANEL;
 
-use super::far_field::{FEWEST_SITES, Regions};
+use super::far_field::FEWEST_SITES;
 use super::{Products, Spans};
 use crate::request::Product;
 
@@ -38,7 +38,7 @@ impl ProductCost {
                 sent: 2.0 * products.grid.readers() as f64,
             };
         }
-        let ([generated, multiplied], regions) = (FAR_FIELD_ENTRIES, Regions::count(spans.sites));
+        let ([generated, multiplied], regions) = (FAR_FIELD_ENTRIES, spans.count());
         let busiest = regions.div_ceil(spans.nodes).div_ceil(threads) as f64 / regions as f64;
         let moments = REGION_RANK * (regions * spans.nodes.min(regions)) as f64 / n;
         let [kept, sent] = FAR_FIELD_COPIES.map(|copies| copies + moments);

@@ -14,7 +14,7 @@ use std::ops::Range;
 
 pub(crate) use self::entries::Entries;
 pub(crate) use self::every_entry::{EveryEntry, Products};
-pub(crate) use self::far_field::{Aim, FarField, Regions};
+pub(crate) use self::far_field::{Aim, FarField};
 pub(crate) use self::forecast::ProductCost;
 pub(crate) use self::spans::{Spans, add};
 use crate::graph::{LikelihoodGraph, Tile};

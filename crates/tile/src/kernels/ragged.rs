@@ -27,7 +27,8 @@ impl<'a> Strided<'a> {
     }
 }
 
-/// `c += a b`, where the rows of `b` and `c` are `width` long. Their lengths give the shape of `a`.
+/// `c += a b`, where the rows of `b` and `c` are `width` long. Their lengths give the shape of `a`. The bits of
+/// an entry do not depend on how many rows or columns there are.
 pub fn add_matrix_product(c: &mut [f64], a: Strided, b: &[f64], width: usize) {
     let (rows, depth) = (c.len() / width, b.len() / width);
     if rows > 0 && depth > 0 {
@@ -52,9 +53,9 @@ impl Job for Product<'_> {
 
     #[inline(always)]
     fn run<I: Isa>(mut self, _: I) {
-        // SAFETY: the argument proves the features, and an array needs none.
+        // SAFETY: the argument proves the features.
         unsafe {
-            if self.width < I::Double::LANES { self.bands::<[f64; 1]>() } else { self.bands::<I::Double>() }
+            if self.width < I::Double::LANES { self.bands::<I::Lane>() } else { self.bands::<I::Double>() }
         }
     }
 }

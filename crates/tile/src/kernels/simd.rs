@@ -36,6 +36,8 @@ pub(super) trait Solving: Vector {
 /// An instruction set. A value proves that the CPU has it.
 pub(super) trait Isa: Copy {
     type Double: Solving<Word = f64> + AddTo<f64>;
+    /// One lane, which rounds as those of `Double` do.
+    type Lane: Solving<Word = f64> + AddTo<f64>;
     type Single: Solving<Word = f32> + AddTo<f32> + AddTo<f64>;
 
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL];
@@ -52,6 +54,7 @@ pub(super) struct Portable;
 
 impl Isa for Portable {
     type Double = [f64; 2];
+    type Lane = [f64; 1];
     type Single = [f32; 4];
 
     #[inline(always)]

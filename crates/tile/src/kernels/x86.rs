@@ -44,6 +44,7 @@ struct Avx512;
 
 impl Isa for Avx2 {
     type Double = __m256d;
+    type Lane = Fused;
     type Single = __m256;
 
     #[inline(always)]
@@ -90,6 +91,7 @@ impl Isa for Avx2 {
 
 impl Isa for Avx512 {
     type Double = __m512d;
+    type Lane = Fused;
     type Single = __m512;
 
     #[inline(always)]
@@ -166,6 +168,52 @@ vector!(__m512d, f64, 8: _mm512_setzero_pd _mm512_loadu_pd _mm512_storeu_pd _mm5
     _mm512_mul_pd _mm512_fmadd_pd);
 vector!(__m512, f32, 8: _mm512_setzero_ps _mm512_loadu_ps _mm512_storeu_ps _mm512_set1_ps
     _mm512_mul_ps _mm512_fmadd_ps);
+
+/// One lane of a register.
+#[derive(Clone, Copy)]
+pub(super) struct Fused(f64);
+
+impl Vector for Fused {
+    type Word = f64;
+    const LANES: usize = 1;
+    const COLUMNS: usize = 4;
+
+    #[inline(always)]
+    unsafe fn zero() -> Self {
+        Self(0.0)
+    }
+
+    #[inline(always)]
+    unsafe fn splat(word: f64) -> Self {
+        Self(word)
+    }
+
+    #[inline(always)]
+    unsafe fn mul_add(self, b: Self, sum: Self) -> Self {
+        Self(self.0.mul_add(b.0, sum.0))
+    }
+
+    methods! {
+        fn load(from: *const f64) -> Self { Self(*from) }
+    }
+}
+
+impl Solving for Fused {
+    #[inline(always)]
+    unsafe fn mul(self, b: Self) -> Self {
+        Self(self.0 * b.0)
+    }
+
+    methods! {
+        fn store(self, to: *mut f64) { *to = self.0 }
+    }
+}
+
+impl AddTo<f64> for Fused {
+    methods! {
+        fn add_to(self, entries: *mut f64, alpha: f64) { *entries = self.0.mul_add(alpha, *entries) }
+    }
+}
 
 impl AddTo<f64> for __m256 {
     methods! {

@@ -33,9 +33,9 @@ use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::class::doubles;
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
-use crate::operator::{Aim, Entries, EveryEntry, FarField, Operator, Products, Regions, Solution};
+use crate::operator::{Aim, Entries, EveryEntry, FarField, Operator, Products, Solution};
+use crate::policy::Attempt;
 use crate::problem::{Ordered, Problem};
-use crate::request::Product;
 use crate::setup::Setup;
 use crate::tiled::Tiling;
 
@@ -68,12 +68,11 @@ impl Multiscale {
     }
 
     /// With the product that was asked for, or else the cheaper. The regressions leave the far field its share.
-    pub fn with_product(self, problem: &Problem, asked: Option<Product>, aim: Aim) -> Self {
-        let is_far = Regions::choose(problem, &self.setup, asked) == Product::FarField;
-        let order = &self.basis.order;
-        let far_field =
-            is_far.then(|| FarField::new(problem, self.setup.clone(), order, self.shape.spans, aim));
-        Self { far_field, budget: if is_far { aim.squared_norm } else { self.budget }, ..self }
+    pub fn with_product(self, problem: &Problem, attempt: &Attempt, aim: Aim) -> Self {
+        let on = (&self.basis.order, self.shape.spans);
+        let far_field = FarField::if_chosen(problem, self.setup.clone(), on, attempt.request.product, aim)
+            .map(|far_field| far_field.keeping_terms(attempt.maps()));
+        Self { budget: if far_field.is_some() { aim.squared_norm } else { self.budget }, far_field, ..self }
     }
 
     /// How hard the regressions are, from a few. Nothing if the method is likely to give way.

@@ -1,6 +1,5 @@
 //! The two operators of `Sigma`, or of one of its derivatives.
 
-use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use covariance::Covariance;
@@ -9,6 +8,19 @@ use farfield::Operator;
 use super::tolerances::for_a_derivative;
 use super::{FarField, Matrices};
 use crate::check::Term;
+use crate::graph::Stage;
+
+/// What is done for each matrix, in order.
+#[derive(Clone, Copy)]
+pub(super) enum Phase {
+    Packages,
+    Distant,
+    Product,
+}
+
+const PHASES: usize = 3;
+/// The sizes and the tolerances come before.
+const FIRST_PHASE: usize = 2;
 
 /// One matrix, on one node.
 pub(super) struct Matrix {
@@ -46,17 +58,18 @@ impl Matrix {
         self.vectors.map(Operator::width)
     }
 
-    /// One operator's vectors, from all of `X` on a region.
-    pub fn vectors_of<'a>(&self, operator: usize, x: &'a [f64]) -> Cow<'a, [f64]> {
-        let (all, count, width) = (self.field.width(), self.vectors[operator], self.widths()[operator]);
-        if count == self.field.setup.vectors() {
-            return x.into();
+    /// The rank of one of its tiles. A derivative's come after all of the check's, and so fill idle time.
+    pub fn rank(&self, phase: Phase, part: usize, least: usize) -> u64 {
+        match (self.index, phase) {
+            (0, Phase::Product) => Stage::Product.rank(0, part, least),
+            (0, _) => Stage::Packages.rank(FIRST_PHASE + phase as usize, part, least),
+            (index, _) => Stage::DerivativeForm.rank(PHASES * index + phase as usize, part, least),
         }
-        let mut some = vec![0.0; x.len() / all * width];
-        some.chunks_mut(width)
-            .zip(x.chunks(all))
-            .for_each(|(some, all)| some[..count].copy_from_slice(&all[..count]));
-        some.into()
+    }
+
+    /// A rank after all of its tiles.
+    pub fn end(&self) -> u64 {
+        self.rank(Phase::Product, self.field.tree().regions(), 0)
     }
 
     /// The rough and the fine, from the summary of the `Tolerances`.
@@ -67,7 +80,9 @@ impl Matrix {
             let tolerances = if self.derivative.is_some() { for_a_derivative(of_sigma) } else { of_sigma };
             let tree = &self.field.regions.tree;
             let operator = |nth: usize| {
-                Operator::new(tree.clone(), self.covariance.clone(), tolerances[nth], self.vectors[nth])
+                let whole =
+                    Operator::new(tree.clone(), self.covariance.clone(), tolerances[nth], self.vectors[nth])?;
+                Some(if self.derivative.is_some() { whole.lower_half() } else { whole })
             };
             let [rough, fine] = [0, 1]
                 .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));

@@ -6,120 +6,119 @@
 //!
 //! Each derivative of `Sigma` is one more *matrix*, with two operators of its own. Of its product only `X' D X` is kept.
 //!
-//! | class           | a step for each | reads                      | holds                                    |
-//! |-----------------|-----------------|----------------------------|------------------------------------------|
-//! | `RegionProbes`  | span            | its `Probes`               | `X` on a region, in the tree's order     |
-//! | `Tolerances`    | region          | the size of `X` there      | what each operator may be off by         |
-//! | `Package`       |                 | its `RegionProbes`         | those, and the moments of its clusters   |
-//! | `Export`        |                 | its `Package`              | the part that one other node needs       |
-//! | `Distant`       | region          | its `Package`, or `Export` | what the pairs of whole regions give     |
-//! | `RegionProduct` | neighbour       | likewise, and `Distant`    | `Sigma X` on a region, and the witness   |
-//! | `SpanProduct`   | region          | its `RegionProduct`        | `Sigma X` on a span                      |
+//! The regions of the tree are the spans, and live with them. A *part* is a region, or a union of regions.
+//!
+//! | class          | a step for each | reads                                | holds                                     |
+//! |----------------|-----------------|--------------------------------------|-------------------------------------------|
+//! | `SolutionSize` |                 | its `Probes`                         | the size of the data's solution on a span |
+//! | `Tolerances`   | span            | that size                            | what each operator may be off by          |
+//! | `Package`      | source          | its `Probes`, or its halves' packages | the moments of a part's larger clusters  |
+//! | `Export`       | source          | its `Package` and its `Probes`       | what one other node reads of a part       |
+//! | `Distant`      | source          | `Export`s, or `Package`s and `Probes` | what its pairs give to a union           |
+//! | `SpanProduct`  | source          | likewise, and each `Distant` above   | `Sigma X` on a span, and the witness      |
 
-mod gather;
 mod matrix;
 mod packages;
 mod products;
 mod regions;
-mod scatter;
+mod sources;
 mod tolerances;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use farfield::Tree;
 use ptg::Home;
 use tile::{Dense, STRIP};
 
 use self::matrix::Matrix;
-use self::regions::Places;
-pub(crate) use self::regions::{FEWEST_SITES, Regions};
+pub(super) use self::regions::FEWEST_SITES;
+use self::regions::Regions;
 pub(crate) use self::tolerances::Aim;
 use super::{Operator, Spans};
 use crate::graph::class::{Node, Ran, doubles, finish};
 use crate::graph::{Class, LikelihoodGraph, Summary, Tile};
 use crate::problem::{Ordered, Problem};
+use crate::request::Product;
 use crate::setup::Setup;
-
-/// A package has at most about this many rows for each site of its region.
-const PACKAGE_ROWS: usize = 8;
 
 /// The product by the far field, for one attempt.
 #[derive(Clone)]
 pub(crate) struct FarField {
     setup: Arc<Setup>,
     regions: Arc<Regions>,
-    places: Arc<Places>,
     spans: Spans,
     aim: Aim,
+    /// Whether any tile but the residuals reads the [terms](Operator::terms).
+    keeps_terms: bool,
 }
 
 /// `Sigma`, and then each derivative. One node's classes share these.
 type Matrices = Arc<[Matrix]>;
 
 impl FarField {
-    /// For vectors on sites in this order.
-    pub fn new(problem: &Problem, setup: Arc<Setup>, order: &Arc<Ordered>, spans: Spans, aim: Aim) -> Self {
-        let regions = Regions::of(problem);
-        let places = Places::of(problem, &regions, order, spans.size);
-        Self { setup, regions, places, spans, aim }
+    /// For vectors on sites in this order. Nothing if every entry is to be taken.
+    pub fn if_chosen(
+        problem: &Problem,
+        setup: Arc<Setup>,
+        (order, spans): (&Arc<Ordered>, Spans),
+        asked: Option<Product>,
+        aim: Aim,
+    ) -> Option<Self> {
+        let regions = Regions::if_chosen(problem, &setup, (order, spans.size), asked)?;
+        Some(Self { setup, regions, spans, aim, keeps_terms: false })
     }
 
-    /// The most bytes that one step reads from another node.
+    /// For a graph in which a map reads the [terms](Operator::terms) too, so that they must be kept.
+    pub fn keeping_terms(self, keeps_terms: bool) -> Self {
+        Self { keeps_terms, ..self }
+    }
+
+    /// The most bytes that one step reads from another node. An export never has more rows than its span has sites.
     pub fn most_read(&self) -> u64 {
-        let data = farfield::Operator::width(self.setup.data_vectors());
-        bytes(PACKAGE_ROWS * self.regions.tree.rows(0).len() * (self.width() + data))
+        let widths = [self.setup.vectors(), self.setup.data_vectors()].map(farfield::Operator::width);
+        bytes(self.spans.size * (widths[0] + widths[1]))
     }
 
-    /// The numbers in a row of `X`.
-    fn width(&self) -> usize {
-        farfield::Operator::width(self.setup.vectors())
+    fn tree(&self) -> &Tree {
+        &self.regions.tree
     }
 
-    /// The numbers of `X` on a region.
-    fn numbers_on(&self, region: usize) -> usize {
-        self.regions.tree.rows(region).len() * self.width()
-    }
-
-    fn count(&self) -> usize {
-        self.regions.tree.regions()
-    }
-
-    fn all(&self) -> impl Iterator<Item = [usize; 1]> + Send + use<> {
-        (0..self.count()).map(|region| [region])
-    }
-
-    /// A node has a stretch of regions, so that many of their neighbours and their spans are its own.
-    fn home(&self, region: usize) -> Home {
-        Home { node: region * self.spans.nodes / self.count(), strand: region }
+    /// A union lives with the first span of its second half. So no span has more than one.
+    fn home(&self, part: usize) -> Home {
+        let second = self.tree().halves(part).map_or(part, |[_, second]| second);
+        self.spans.home(self.tree().run(second).start / self.spans.size)
     }
 
     fn regions_of(&self, node: usize) -> Range<usize> {
-        let first = |node: usize| (node * self.count()).div_ceil(self.spans.nodes);
-        first(node)..first(node + 1)
+        let (Spans { nodes, spare, .. }, count) = (self.spans, self.spans.count());
+        let first = |node: usize| (node.saturating_sub(spare) * count).div_ceil(nodes - spare);
+        first(node).min(self.tree().regions())..first(node + 1).min(self.tree().regions())
     }
 }
 
 impl Operator for FarField {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
         let matrices = Matrix::all(self);
-        graph.add(gather::Gather(self.clone()));
+        graph.add(tolerances::SolutionSizes(self.clone()));
         graph.add(tolerances::Tolerances(self.clone()));
         graph.add(packages::Packages(matrices.clone()));
         graph.add(packages::Exports(matrices.clone()));
         graph.add(products::Distant(matrices.clone()));
         graph.add(products::Products(matrices));
-        graph.add(scatter::Scatter(self.clone()));
-        self.all().map(|[region]| Class::RegionProduct.at([0, region])).collect()
+        (0..self.tree().regions()).map(|span| Class::SpanProduct.at([0, span])).collect()
     }
 
     /// The product's classes take them.
     fn add_forms(&self, _: &mut LikelihoodGraph) -> Vec<Tile> {
-        let all = itertools::iproduct!(1..=self.setup.derivatives().count(), 0..self.count());
-        all.map(|(matrix, region)| Class::RegionProduct.at([matrix, region])).collect()
+        let all = itertools::iproduct!(0..self.tree().regions(), 1..=self.setup.derivatives().count());
+        all.map(|(span, matrix)| Class::SpanProduct.at([matrix, span])).collect()
     }
 
+    /// A site of the padding has variance 1, and is independent of all.
     fn terms(&self, span: usize) -> Vec<Tile> {
-        vec![Class::SpanProduct.at([span])]
+        let has_sites = span < self.tree().regions();
+        vec![if has_sites { Class::SpanProduct.at([0, span]) } else { Class::Probes.at([span]) }]
     }
 }
 

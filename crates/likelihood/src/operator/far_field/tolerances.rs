@@ -12,6 +12,7 @@ use super::{FarField, numbers};
 use crate::check::INVERSE_MARGIN;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use crate::graph::{Class, Stage, Summary};
+use crate::operator::add;
 
 /// The norms of the blocks of the error that a site is in add up to about this many tolerances.
 const BLOCKS_A_SITE: f64 = 40.0;
@@ -52,23 +53,59 @@ pub(super) fn for_a_derivative([rough, fine]: [f64; 2]) -> [f64; 2] {
 #[derive(Default)]
 pub(super) struct Sizes([f64; 3]);
 
-impl Sizes {
-    pub fn add_site(&mut self, value: f64, x: f64) {
-        crate::operator::add(&mut self.0, &[value * x, x * x, x.powi(4)]);
+/// Announces the [`Sizes`] on one span.
+pub(super) struct SolutionSizes(pub FarField);
+
+impl TaskClass<1> for SolutionSizes {
+    type Task = ();
+    type State = ();
+
+    const CLASS: Class = Class::SolutionSize;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        self.0.regions_of(node).map(|span| [span])
     }
 
-    pub fn summary(&self) -> Summary {
-        Summary::Numbers(self.0.into())
+    fn home(&self, [span]: [usize; 1]) -> Home {
+        self.0.home(span)
+    }
+
+    fn rank(&self, [span]: [usize; 1]) -> u64 {
+        Stage::Packages.rank(0, span, 0)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Probes.at(at)])
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::Run(())
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, [span]: [usize; 1], (): &mut (), steps: &[Step<()>]) -> Ran {
+        let (FarField { setup, regions, .. }, mut sizes) = (&self.0, Sizes::default());
+        for (site, &[x, ..]) in regions.tree.run(span).zip(steps[0].operand(0).squares(0).as_flattened()) {
+            add(&mut sizes.0, &[setup.value(&regions.order, 0, site) * x, x * x, x.powi(4)]);
+        }
+        announce(Summary::Numbers(sizes.0.into()))
     }
 }
 
-/// A step for each region. It announces the rough tolerance, the fine one, and perhaps a quantum.
+/// A step for each span. It announces the rough tolerance, the fine one, and perhaps a quantum.
 pub(super) struct Tolerances(pub FarField);
 
 impl Tolerances {
     /// Each of the three terms of the error gets a third of what is allowed.
     fn choose(&self, Sizes([quadratic, squares, fourths]): &Sizes) -> [f64; 2] {
-        let (n, share) = (self.0.places.sites() as f64, self.0.aim.error / 3.0);
+        let (n, share) = (self.0.regions.order.rows.len() as f64, self.0.aim.error / 3.0);
         // If the model fits, `x^2` at a site is about the diagonal of the inverse there.
         let inverse_norm = INVERSE_MARGIN * fourths.sqrt() * n / quadratic.abs();
         let by_nugget = FROBENIUS * n.sqrt() / self.0.setup.least_noise;
@@ -80,7 +117,7 @@ impl Tolerances {
 
     /// The quantum with which the fine operator samples its entries. Nothing if their worst case will hardly count.
     fn quantum(&self, Sizes([_, squares, _]): &Sizes) -> Option<f64> {
-        let entry_error = self.0.setup.covariance.entry_error(&self.0.places.order().sites);
+        let entry_error = self.0.setup.covariance.entry_error(&self.0.regions.order.sites);
         let worst = ENTRIES_A_SITE * entry_error * squares;
         let excess = worst / (self.0.aim.error / 3.0);
         (excess > 0.25).then(|| worst / (OVERSAMPLING * excess * excess).clamp(DRAWS[0], DRAWS[1]))
@@ -106,11 +143,11 @@ impl TaskClass<0> for Tolerances {
     }
 
     fn steps(&self, []: [usize; 0]) -> usize {
-        self.0.count()
+        self.0.tree().regions()
     }
 
     fn inputs(&self, []: [usize; 0], region: usize) -> Inputs {
-        inputs([Class::RegionProbes.at([region])])
+        inputs([Class::SolutionSize.at([region])])
     }
 
     fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
@@ -123,8 +160,8 @@ impl TaskClass<0> for Tolerances {
 
     fn run(&self, _: &Node, []: [usize; 0], sizes: &mut Sizes, steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
-            crate::operator::add(&mut sizes.0, step.task);
-            if step.index + 1 == self.0.count() {
+            add(&mut sizes.0, step.task);
+            if step.index + 1 == self.0.tree().regions() {
                 return announce(Summary::Numbers(
                     self.choose(sizes).into_iter().chain(self.quantum(sizes)).collect(),
                 ));

@@ -1,0 +1,77 @@
+//! Chooses the fewest rows from which another node can make all that it reads of a region.
+//!
+//! A reader wants the moments of clusters that lie one inside another. To make them from sites, or from the moments of
+//! smaller clusters, takes far less time than to be sent them. So a cluster may travel in any of three ways.
+
+use rustc_hash::FxHashMap;
+
+use super::moments::{Wanted, largest, made_from};
+use super::package::{Contents, Package, Runs};
+use crate::tree::Id;
+use crate::{Orders, Tree, rank};
+
+#[derive(Clone, Copy)]
+enum Choice {
+    /// Its sites, which give everything in it.
+    Sites,
+    /// Its moments, if any are wanted, and whatever is read within it.
+    Moments(Option<Orders>),
+    /// Its halves, which must then give these orders.
+    Halves([Id; 2], Orders),
+}
+
+pub(super) struct Exporter<'a> {
+    tree: &'a Tree,
+    wanted: &'a Wanted,
+    package: Package<'a>,
+    /// By cluster, and by the orders that its parent wants of it.
+    best: FxHashMap<(Id, Option<Orders>), (usize, Choice)>,
+}
+
+impl<'a> Exporter<'a> {
+    /// What to send of a part, whose own package is given.
+    pub fn choose(tree: &'a Tree, (part, package): (usize, Package<'a>), wanted: &'a Wanted) -> Contents {
+        let (mut exporter, whole) =
+            (Self { tree, wanted, package, best: FxHashMap::default() }, Id::of_part(part));
+        let mut contents = Contents { is_export: true, ..Contents::default() };
+        if tree.is_union(whole) {
+            return Contents { moments: wanted.moments.clone(), ..contents };
+        }
+        let (mut sites, mut left) = (Vec::new(), vec![(whole, None)]);
+        while let Some((id, outer)) = left.pop() {
+            match exporter.best(id, outer).1 {
+                Choice::Sites => sites.push(tree.within_region(id)),
+                Choice::Moments(orders) => {
+                    contents.moments.extend(orders.map(|orders| (id, orders)));
+                    left.extend(wanted.within(tree, id).map(|half| (half, None)));
+                }
+                Choice::Halves(halves, orders) => left.extend(halves.map(|half| (half, Some(orders)))),
+            }
+        }
+        Contents { sites: Runs::new(sites), ..contents }
+    }
+
+    /// The way that takes the fewest rows, and their number.
+    fn best(&mut self, id: Id, outer: Option<Orders>) -> (usize, Choice) {
+        if let Some(&known) = self.best.get(&(id, outer)) {
+            return known;
+        }
+        let (tree, orders) = (self.tree, largest(outer, self.wanted.orders(id)));
+        let mut ways = vec![(tree[id].sites.len(), Choice::Sites)];
+        if !self.wanted.sites.contains(&id) {
+            let halves = orders.and_then(|orders| Some((made_from(tree, id)?, orders)));
+            // The owner makes a small cluster's moments for the occasion, but not a large one's.
+            if halves.is_none_or(|(_, orders)| self.package.moments(id, orders, 0).is_some()) {
+                let within: usize = self.wanted.within(tree, id).map(|half| self.best(half, None).0).sum();
+                ways.push((orders.map_or(0, rank) + within, Choice::Moments(orders)));
+            }
+            if let Some((halves, orders)) = halves {
+                let rows = halves.into_iter().map(|half| self.best(half, Some(orders)).0).sum();
+                ways.push((rows, Choice::Halves(halves, orders)));
+            }
+        }
+        let best = ways.into_iter().min_by_key(|way| way.0).expect("the sites will always do");
+        self.best.insert((id, outer), best);
+        best
+    }
+}

@@ -1,0 +1,206 @@
+//! The passes up and down a region's clusters.
+//!
+//! A cluster's moments are made in one way only: from its sites if it is small, and otherwise from the moments of its
+//! halves. A moment does not depend on how many others are made with it. So it has the same bits whether its reader is
+//! sent it, or is sent the sites and makes it.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tile::Doubles;
+
+use super::expansion::{Expansion, View, Way};
+use super::package::{Contents, Package, Runs, Vectors};
+use super::plan::Side;
+use crate::tree::Id;
+use crate::{Orders, Tree};
+
+/// A cluster of at most this many sites has about as many moments, so they are made from its sites and not kept.
+const SMALL: usize = 384;
+
+/// For each interpolated cluster, the largest orders at which it is.
+pub(super) type Needs = BTreeMap<Id, Orders>;
+
+/// The least orders that have both.
+pub(super) fn largest(a: Option<Orders>, b: Option<Orders>) -> Option<Orders> {
+    a.into_iter().chain(b).reduce(|a, b| [0, 1, 2].map(|axis| a[axis].max(b[axis])))
+}
+
+/// The halves whose moments give those of a cluster. Nothing if they come from its sites.
+pub(super) fn made_from(tree: &Tree, id: Id) -> Option<[Id; 2]> {
+    (tree.is_union(id) || tree[id].sites.len() > SMALL).then(|| tree.children(id))?
+}
+
+/// What some pairs read of one part.
+#[derive(Default)]
+pub(super) struct Wanted {
+    pub moments: Needs,
+    /// The clusters that are taken at their sites.
+    pub sites: FxHashSet<Id>,
+    /// Those within which something smaller is read.
+    above: FxHashSet<Id>,
+}
+
+impl Wanted {
+    pub fn new(tree: &Tree, sides: impl IntoIterator<Item = Side>) -> Self {
+        let mut wanted = Self::default();
+        for (id, orders) in sides {
+            match largest(orders, orders.and(wanted.orders(id))) {
+                Some(orders) => _ = wanted.moments.insert(id, orders),
+                None => _ = wanted.sites.insert(id),
+            }
+            for outer in tree.path(id).skip(1).take_while(|outer| outer.part() == id.part()) {
+                if !wanted.above.insert(outer) {
+                    break;
+                }
+            }
+        }
+        wanted
+    }
+
+    pub fn orders(&self, id: Id) -> Option<Orders> {
+        self.moments.get(&id).copied()
+    }
+
+    /// The halves of a cluster, if something within it is read.
+    pub fn within(&self, tree: &Tree, id: Id) -> impl Iterator<Item = Id> + use<> {
+        self.above.contains(&id).then(|| tree.children(id)).flatten().into_iter().flatten()
+    }
+}
+
+/// All that one task reads of one part.
+pub(super) struct Known<'a> {
+    tree: &'a Tree,
+    width: usize,
+    package: Package<'a>,
+    /// The sites that an export does not bring, and their rows.
+    gathered: (Runs, Doubles),
+    /// The moments that the package does not bring.
+    made: FxHashMap<Id, Expansion>,
+}
+
+impl<'a> Known<'a> {
+    pub fn new(
+        (tree, width): (&'a Tree, usize),
+        (part, package): (usize, Package<'a>),
+        wanted: &Wanted,
+        vectors: &dyn Vectors,
+    ) -> Self {
+        let mut known =
+            Self { tree, width, package, gathered: Default::default(), made: FxHashMap::default() };
+        if !package.contents.is_export {
+            let missing =
+                wanted.moments.iter().filter(|&(&id, &it)| package.moments(id, it, width).is_none());
+            let clusters = missing.map(|(id, _)| id).chain(&wanted.sites);
+            let runs = Runs::new(clusters.map(|&id| tree.within_region(id)).collect());
+            let rows = gather(tree, (part, &runs), width, vectors);
+            known.gathered = (runs, rows);
+        }
+        known.climb(Id::of_part(part), None, wanted);
+        known
+    }
+
+    /// The rows of a cluster that was wanted at its sites.
+    pub fn sites(&self, id: Id) -> &[f64] {
+        let (runs, rows) = match self.package.contents {
+            Contents { is_export: true, sites, .. } => (sites, self.package.numbers),
+            _ => (&self.gathered.0, &*self.gathered.1),
+        };
+        let place = runs.place(self.tree.within_region(id));
+        &rows[place.start * self.width..place.end * self.width]
+    }
+
+    /// The moments of a cluster that was wanted to these orders at least.
+    pub fn moments(&self, id: Id, orders: Orders) -> View<'_> {
+        self.package.moments(id, orders, self.width).unwrap_or_else(|| self.made[&id].view())
+    }
+
+    /// Those of a cluster that was wanted, to just these orders.
+    pub fn take(&mut self, id: Id, orders: Orders) -> Doubles {
+        match self.made.get_mut(&id).filter(|made| made.orders == orders) {
+            Some(made) => std::mem::take(&mut made.numbers),
+            None => Expansion::truncated(self.moments(id, orders), orders, self.width),
+        }
+    }
+
+    /// The rows that were gathered.
+    pub fn into_rows(self) -> Doubles {
+        self.gathered.1
+    }
+
+    /// Makes the wanted moments in a cluster, and its own to the `outer` orders at least.
+    fn climb(&mut self, id: Id, outer: Option<Orders>, wanted: &Wanted) {
+        let (tree, frame) = (self.tree, &self.tree[id].frame);
+        let orders = largest(outer, wanted.orders(id));
+        let mut missing = orders
+            .filter(|&orders| self.package.moments(id, orders, self.width).is_none())
+            .map(|orders| Expansion::zeros(orders, self.width));
+        if let Some(moments) = &mut missing
+            && let Some(halves) = made_from(tree, id)
+        {
+            for half in halves {
+                self.climb(half, orders, wanted);
+                moments.add_across(self.moments(half, moments.orders), [frame, &tree[half].frame], Way::Up);
+                if wanted.orders(half).is_none() {
+                    self.made.remove(&half);
+                }
+            }
+        } else {
+            missing
+                .iter_mut()
+                .for_each(|moments| moments.add_sites(frame, tree.sites_of(id), self.sites(id)));
+            wanted.within(tree, id).for_each(|half| self.climb(half, None, wanted));
+        }
+        self.made.extend(missing.map(|moments| (id, moments)));
+    }
+}
+
+/// The rows of some sites of a region on this node.
+pub(super) fn gather(
+    tree: &Tree,
+    (region, runs): (usize, &Runs),
+    width: usize,
+    from: &dyn Vectors,
+) -> Doubles {
+    let sites: Vec<_> = runs.sites().map(|site| tree.rows(region)[site]).collect();
+    let mut rows = Doubles::zeros(sites.len() * width);
+    if !sites.is_empty() {
+        from.gather(region, &sites, &mut rows);
+    }
+    rows
+}
+
+/// The polynomials that pairs have given to the clusters of one region.
+pub(super) struct Polynomials<'a> {
+    pub tree: &'a Tree,
+    pub width: usize,
+    pub wanted: &'a Wanted,
+    pub by_cluster: FxHashMap<Id, Expansion>,
+}
+
+impl Polynomials<'_> {
+    /// That of a cluster that is wanted.
+    pub fn at(&mut self, id: Id) -> &mut Expansion {
+        self.by_cluster.entry(id).or_insert_with(|| Expansion::zeros(self.wanted.moments[&id], self.width))
+    }
+
+    /// Adds to `y` the values of those in a cluster, and of its parent's.
+    pub fn hand_down(&mut self, id: Id, outer: Option<(Id, &Expansion)>, y: &mut [f64]) {
+        let (tree, frame, mut own) = (self.tree, &self.tree[id].frame, self.by_cluster.remove(&id));
+        if let Some((parent, outer)) = outer {
+            let orders = largest(Some(outer.orders), own.as_ref().map(|own| own.orders));
+            let mut sum = Expansion::zeros(orders.expect("the parent's has some"), self.width);
+            own.inspect(|own| sum.add(own.view()));
+            sum.add_across(outer.view(), [&tree[parent].frame, frame], Way::Down);
+            own = Some(sum);
+        }
+        if let Some(own) = &own {
+            if let Some(halves) = made_from(tree, id) {
+                return halves.into_iter().for_each(|half| self.hand_down(half, Some((id, own)), y));
+            }
+            let rows = tree.within_region(id);
+            own.evaluate(frame, tree.sites_of(id), &mut y[rows.start * self.width..rows.end * self.width]);
+        }
+        self.wanted.within(tree, id).for_each(|half| self.hand_down(half, None, y));
+    }
+}
