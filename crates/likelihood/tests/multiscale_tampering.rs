@@ -30,6 +30,11 @@ enum Harm {
         row: usize,
         bit: u32,
     },
+    /// In the first entry of this row. The largest of some moments is of the highest order, and hardly counts.
+    FlippedFirstBit {
+        row: usize,
+        bit: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +61,9 @@ impl Spy for Tamper {
         match self.1 {
             Harm::LostStep(_) | Harm::DoubledStep(_) => return,
             Harm::Narrowed(precision) => numbers = Original::new(numbers, precision).whole().to_dense(),
+            Harm::FlippedFirstBit { row, bit } => {
+                numbers.set(row, 0, f64::from_bits(numbers.get(row, 0).to_bits() ^ 1 << bit));
+            }
             Harm::FlippedBit { row, bit } => {
                 let row = row % numbers.rows();
                 let largest =
@@ -177,6 +185,9 @@ fn damage_tiles(victim: &Victim, tiles: impl Iterator<Item = Tile>) {
         // A row of the values, one of the mean's terms, and a probe.
         let flips =
             iproduct!([0, 2, 9], [30, 35, 40, 45, 51, 62]).map(|(row, bit)| Harm::FlippedBit { row, bit });
+        let has_moments = matches!(tile.class, Class::Package | Class::Export);
+        let in_first = iproduct!([0, 9], [40, 51, 62]).map(|(row, bit)| Harm::FlippedFirstBit { row, bit });
+        let flips = flips.chain(in_first.filter(|_| has_moments));
         let harms = flips.chain([Precision::F32, Precision::F16].map(Harm::Narrowed));
         let stopped = harms.filter(|&harm| victim.stops(Tamper(tile, harm))).count();
         // These are kept for kriging, which this method does not do.
@@ -409,11 +420,10 @@ fn far_field_victim() -> Victim {
 #[test]
 fn damage_to_a_tile_of_the_far_field_is_caught_or_bounded() {
     let victim = far_field_victim();
-    // The first node has the coarse matrix and the first two branches, so no other node reads those.
-    let is_read = |tile: &Tile| tile.class != Class::Branch || tile.indices() >= [2];
-    let classes =
-        one_of_each(victim.census.held.take().into_iter().filter(is_read).sorted().map(|tile| (tile, ())));
-    damage_tiles(&victim, FAR_FIELD.iter().map(|class| classes[class].0));
+    let held = victim.census.held.take().into_iter().sorted().into_group_map_by(|tile| tile.class);
+    // The first is a span's, and the last a union's, if the class has both.
+    let ends = |class| [held[class][0], held[class][held[class].len() - 1]];
+    damage_tiles(&victim, FAR_FIELD.iter().flat_map(ends).dedup());
 }
 
 #[test]

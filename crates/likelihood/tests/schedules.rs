@@ -142,7 +142,7 @@ fn nor_do_they_by_the_multiscale_method() {
 
 #[test]
 fn nor_do_they_with_the_far_field() {
-    let problems = [(road(1_300), 2), (problem(Case::Cities, 1_530), 2), (problem(Case::Medium, 120), 1)];
+    let problems = [(road(2_200), 2), (problem(Case::Cities, 1_530), 2), (problem(Case::Medium, 120), 1)];
     let subjects = problems.map(|(problem, levels)| -> Subject {
         (problem, Box::new(move |tile| multiscale(far_field(Case::Medium.model()), levels, tile)))
     });
