@@ -55,6 +55,11 @@ So on scattered sites H2's charge alone is forty times all that it and H3 stand 
 The checksum allows more than the rounding is charged. One such fault moves the trace by at most twice its size times `|UU'|_2`. That could be charged in every evaluation, but without a nugget the only bound
 on that norm makes the term several times the rotations' whole charge, in the cases where rounding already decides. So it is stated as open, with the nuggets for which it cannot break the promise.
 
+## Faults in maps
+
+A map had no test at all for a flipped bit. Computing each batch twice would cover everything, and double its cost. A checksum of a node's whole copy of the vectors would read 1 KB a site for every batch.
+So each batch checks only the data's vectors, which make the means. The blocks of `X` are checked as they are copied, and the results as they are collected. The arithmetic between is still unguarded.
+
 ## The entries of a derivative
 
 `DERIVATIVE_ROUNDINGS` took them to be within 32 times the covariance's error, for any family. But an interpolated family's tables are checked only to 1e-10.

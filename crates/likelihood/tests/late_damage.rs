@@ -13,7 +13,7 @@ use covariance::simulate::Case;
 use geometry::Columns;
 use itertools::iproduct;
 use likelihood::graph::{Class, Tile};
-use likelihood::{Answer, Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
+use likelihood::{Answer, Attempt, Held, Kernels, Mode, Places, Problem, Request, Verdict};
 use ptg::{Node, Stint};
 use tile::{Original, Precision};
 
@@ -120,6 +120,35 @@ fn in_the_multiscale_method() {
     {
         let attempt = Trial::on(2).last_multiscale_attempt(&problem, multiscale(request, 1, 32));
         spoil_the_last_reads(&problem, attempt, &[Class::Residual]);
+    }
+}
+
+/// The tiles of `Sigma X` have no checksum, so of the `Solutions` only the reads of `X` are spoilt.
+#[test]
+fn in_maps() {
+    let (problem, model) = (problem(Case::Medium, 300), Case::Medium.model());
+    let request = Request { places: Places::LeftOut, tile: Some(64), ..Request::at(model) };
+    let (trial, reads, attempt) = (Trial::on(2), Reads::default(), Attempt::first(request, 0));
+    assert!(matches!(trial.run(&problem, attempt.clone(), reads.clone()).unwrap().0, Verdict::Answer(_)));
+    for class in [Class::Solutions, Class::MapBatch, Class::Map] {
+        let read = *reads.0.borrow().iter().find(|read| read.0.class == class).expect("the class has read");
+        let (verdict, _) = trial.run(&problem, attempt.clone(), FlipFirst(read)).unwrap();
+        assert!(matches!(verdict, Verdict::Again(_)), "{read:?}");
+    }
+}
+
+/// Flips a bit of a tile's first number, for one read alone.
+#[derive(Clone, Copy)]
+struct FlipFirst(Read);
+
+impl Spy for FlipFirst {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        let (Self((tile, index, nth)), own) = (*self, stint.tile);
+        for step in stint.steps.iter_mut().filter(|step| (own, step.index) == (tile, index)) {
+            let mut numbers = step.operands[nth].numbers().to_dense();
+            numbers.set(0, 0, f64::from_bits(numbers.get(0, 0).to_bits() ^ 1 << 40));
+            step.operands[nth] = Held::Whole(Arc::new(Original::new(numbers, Precision::F64)));
+        }
     }
 }
 

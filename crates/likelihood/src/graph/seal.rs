@@ -17,7 +17,12 @@ pub struct Seal(Option<u64>);
 impl Seal {
     /// Finishes a tile, and announces its seal.
     pub(crate) fn finish(numbers: Original) -> Ran {
-        finish(Summary::Sealed(Self(Some(numbers.checksum()))), numbers)
+        Self::finish_with(numbers.checksum(), numbers)
+    }
+
+    /// The same with a checksum of only the numbers that matter, for a tile that is too large to be read whole each time.
+    pub(crate) fn finish_with(checksum: u64, numbers: Original) -> Ran {
+        finish(Summary::Sealed(Self(Some(checksum))), numbers)
     }
 
     /// That of the last of a step's inputs.
@@ -27,6 +32,11 @@ impl Seal {
 
     /// Fails if the tile has changed. Call it after the tile's use.
     pub(crate) fn check(self, tile: &Cast) -> Result<(), Failure> {
-        if self.0.is_none_or(|checksum| checksum == tile.checksum()) { Ok(()) } else { Err(Failure::Damaged) }
+        self.check_with(|| tile.checksum())
+    }
+
+    /// The same for a tile that was [finished with](Self::finish_with) a checksum of its own kind.
+    pub(crate) fn check_with(self, checksum: impl FnOnce() -> u64) -> Result<(), Failure> {
+        if self.0.is_none_or(|announced| announced == checksum()) { Ok(()) } else { Err(Failure::Damaged) }
     }
 }

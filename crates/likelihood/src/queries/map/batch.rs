@@ -12,8 +12,8 @@ use super::group::{Groups, Measured};
 use super::regression::Errors;
 use super::stations::Stations;
 use crate::check::{Checked, Estimate, Judge, Regressed};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs, whole};
-use crate::graph::{Class, Failure, Stage, Summary};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
+use crate::graph::{Class, Failure, Seal, Stage, Summary};
 
 /// The treecode aims to move a mean by at most this share of a standard error, for each box.
 const INTERPOLATED: f64 = 1e-5;
@@ -80,7 +80,7 @@ impl Batches {
 }
 
 impl TaskClass<1> for Batches {
-    type Task = Checked;
+    type Task = (Checked, Seal);
     type State = ();
 
     const CLASS: Class = Class::MapBatch;
@@ -109,11 +109,11 @@ impl TaskClass<1> for Batches {
         inputs([Class::Solutions.at([self.home(at).node]), Class::Remeasured.at([])])
     }
 
-    fn plan(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Checked> {
+    fn plan(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
         let solutions = whole([Class::Solutions.at([self.home(at).node])]);
-        self.mapping
-            .checked(inputs[1])
-            .map_or(Plan::Conclude(Summary::Nothing), |it| Plan::RunOn(it, solutions))
+        self.mapping.checked(inputs[1]).map_or(Plan::Conclude(Summary::Nothing), |it| {
+            Plan::RunOn((it, Seal::of_last(&inputs[..1])), solutions)
+        })
     }
 
     fn last_reader(&self, _: [usize; 1]) -> u64 {
@@ -124,8 +124,8 @@ impl TaskClass<1> for Batches {
         self.mapping.batch_bytes()
     }
 
-    fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Checked>]) -> Ran {
-        let (mapping, checked) = (&*self.mapping, steps[0].task);
+    fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let (mapping, (checked, seal)) = (&*self.mapping, steps[0].task);
         let (Mapping { setup, setting, .. }, width, part) = (mapping, mapping.width(), mapping.batch(index));
         let (x, rest) = steps[0].operand(0).carried().split_at(setting.sites * width);
         let (residuals, simulated) = rest.split_at(x.len());
@@ -143,7 +143,8 @@ impl TaskClass<1> for Batches {
         let groups = Groups { mapping, stations: self.stations(), judge, residuals };
         Batch { mapping, groups, judge, part, simulated, unsettled, products: &products, slip }
             .predict(part, &mut rows)?;
-        finish(Summary::Something, node.keep(Dense::carrying_numbers(&[&rows]))?)
+        seal.check_with(|| mapping.checksum(steps[0].operand(0).carried()))?;
+        Seal::finish(node.keep(Dense::carrying_numbers(&[&rows]))?)
     }
 }
 

@@ -8,13 +8,13 @@ use tile::{Dense, Precision};
 use super::Mapping;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs};
 use crate::graph::totals::FIRST_NODE;
-use crate::graph::{Class, Stage, Summary};
+use crate::graph::{Class, Seal, Stage, Summary};
 
 /// A step for each batch.
 pub(super) struct Collected(pub Arc<Mapping>);
 
 impl TaskClass<0> for Collected {
-    type Task = ();
+    type Task = Seal;
     type State = Option<Dense>;
 
     const CLASS: Class = Class::Map;
@@ -43,8 +43,12 @@ impl TaskClass<0> for Collected {
         inputs([Class::MapBatch.at([batch])])
     }
 
-    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<()> {
-        if let [Summary::Nothing] = inputs { Plan::Conclude(Summary::Nothing) } else { Plan::Run(()) }
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Seal> {
+        if let [Summary::Nothing] = inputs {
+            Plan::Conclude(Summary::Nothing)
+        } else {
+            Plan::Run(Seal::of_last(inputs))
+        }
     }
 
     /// It never travels: the graph's last tile lives where it does.
@@ -52,7 +56,7 @@ impl TaskClass<0> for Collected {
         0
     }
 
-    fn run(&self, node: &Node, []: [usize; 0], open: &mut Self::State, steps: &[Step<()>]) -> Ran {
+    fn run(&self, node: &Node, []: [usize; 0], open: &mut Self::State, steps: &[Step<Seal>]) -> Ran {
         let (columns, rows) = (self.0.columns(), &self.0.targets.rows);
         let mut tile = open.take().unwrap_or_else(|| Dense::carrying_zeros(rows.len() * columns));
         for step in steps {
@@ -60,6 +64,7 @@ impl TaskClass<0> for Collected {
             for (&row, numbers) in batch.iter().zip(step.operand(0).carried().chunks(columns)) {
                 all[row as usize * columns..][..columns].copy_from_slice(numbers);
             }
+            step.task.check(step.operand(0))?;
             if step.index + 1 == self.0.batches() {
                 return finish(Summary::Something, node.keep(tile)?);
             }

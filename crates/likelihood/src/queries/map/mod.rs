@@ -184,6 +184,14 @@ impl Mapping {
         1 + (rows * self.draws.count).div_ceil(2)
     }
 
+    /// A checksum of the data's vectors in a `Solutions` tile, from which the means are made. It leaves out the probes,
+    /// which are most of the tile and enter only the bounds.
+    fn checksum(&self, solutions: &[f64]) -> u64 {
+        let rows = solutions.chunks(self.width()).take(2 * self.setting.sites);
+        let entries = rows.flat_map(|row| &row[..self.setup.data_vectors()]);
+        entries.fold(0, |sum, entry| sum.rotate_left(1) ^ entry.to_bits())
+    }
+
     /// The numbers in a target's row.
     fn columns(&self) -> usize {
         ESTIMATES + self.draws.count + usize::from(self.draws.count > 0)

@@ -7,8 +7,8 @@ use ptg::{Form, Home};
 use tile::{Cast, Dense, Precision};
 
 use super::Mapping;
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs};
-use crate::graph::{Class, Stage, Summary};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
+use crate::graph::{Class, Seal, Stage, Summary};
 use crate::operator::Solution;
 
 /// A step for each [`Solution`]. The tile has a row for each site in halving order, first for `X` and then for the rest.
@@ -21,7 +21,7 @@ pub(super) struct Solutions {
 }
 
 impl TaskClass<1> for Solutions {
-    type Task = ();
+    type Task = Seal;
     type State = Option<Dense>;
 
     const CLASS: Class = Class::Solutions;
@@ -47,12 +47,12 @@ impl TaskClass<1> for Solutions {
         inputs(step.checked_sub(1).map_or(Some(Class::Remeasured.at([])), part))
     }
 
-    fn plan(&self, _: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<()> {
+    fn plan(&self, _: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Seal> {
         match inputs {
             [total] if step == 0 && self.mapping.checked(total).is_none() => Plan::Conclude(Summary::Nothing),
             _ if step == 0 => Plan::Skip,
             [Summary::Nothing] => Plan::Skip,
-            _ => Plan::Run(()),
+            _ => Plan::Run(Seal::of_last(inputs)),
         }
     }
 
@@ -61,7 +61,7 @@ impl TaskClass<1> for Solutions {
         0
     }
 
-    fn run(&self, node: &Node, _: [usize; 1], open: &mut Self::State, steps: &[Step<()>]) -> Ran {
+    fn run(&self, node: &Node, _: [usize; 1], open: &mut Self::State, steps: &[Step<Seal>]) -> Ran {
         let Mapping { setup, data, targets, draws, .. } = &*self.mapping;
         let (width, half) = (self.mapping.width(), self.places.len() * self.mapping.width());
         let mut tile = match open.take() {
@@ -92,9 +92,10 @@ impl TaskClass<1> for Solutions {
                         bytemuck::cast_slice_mut(singles),
                     );
                 }
-                return finish(Summary::Something, tile.into());
+                return Seal::finish_with(self.mapping.checksum(tile.carried_mut()), tile.into());
             };
             self.add(part, step.operand(0), if part.is_image { residuals } else { x });
+            step.task.check(step.operand(0))?;
         }
         *open = Some(tile);
         Ok(None)
