@@ -54,6 +54,7 @@ first from 6,000 sites.
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
 | [scrub](scrub.md) | finding and replacing damaged copies |
 | [checker](checker.md) | checking the promises from outside |
+| [combinations](combinations.md) | a search for wrong answers among combinations of features, through the shell, Python and R |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 
 | Statistics | |

@@ -1,0 +1,64 @@
+# A search among combinations of features
+
+## The problem
+
+Six wrong results were found in a2a83ec, though the error bound held on every matrix. They lay before the matrix or after it: a step that
+was derived again from new sites, a centre that depended on the order of the rows, a column that hid another. Each feature had tests. The
+mistakes needed two or three features together, and an awkward layout or name. One test also averaged over sites, and so hid those that were wrong.
+
+## What we built
+
+[`tests/combinations`](../tests/combinations/README.md) draws a problem and a question. It asks through the shell, Python and R, and holds each answer
+against a dense solution site by site. It then asks again after changes that must not matter. It was written from the documents, by someone
+who did not write the fixes.
+
+| Choice | Why | The alternative |
+|---|---|---|
+| Draw every case afresh | These mistakes are all or nothing, so there is no score to climb. | `search.py` breeds cases by error over bound, which suits rounding errors. |
+| Hold the changed question against the dense solution too | A finding then says which of two answers is wrong, and a mistake that both share is seen. | Comparing two answers alone needs no reference. We do that too, because it is free of the reference's own error. |
+| Numbers of at most 36 bits, and units such as 1000 or 5 / 2^20 | A change of units is then exact, and the two answers must agree within their own bounds. | Arbitrary units would need a tolerance that depends on the matrix's condition. |
+| A spline of the exact correlation | Draws were exact up to 2,000 sites, so only larger problems show their bias. The spline was within 2e-15 at five smoothnesses from 0.3 to 10. | The exact function is kept for the gradient's differences, on at most 250 rows. |
+| A chi-squared test of each site, difference of neighbours and region, at 1e-13 | An hour makes under 1e7 such tests, so a false alarm has a chance under 1e-6. | A mean over sites has more power against a bias that all share, and none against a few bad sites. |
+
+## What it finds in a2a83ec
+
+No case is planted. Of 240 cases from seed 2, which took three minutes on five cores, 51 were wrong. On the mended program none was.
+We sorted the findings by symptom and features, and a case may have several.
+
+| Known mistake | Cases | An example |
+|---|---|---|
+| a new site sends others to the wrong replicate | 8 | 2:92, a mean off by 0.55 under a bound of 1e-12 |
+| the centre depends on the rows | 7 | 2:186, a log-likelihood off by 1.5 on a global grid |
+| `--time` hides a column `time` | 5 | 2:121, a log-likelihood off by 4,300 |
+| the test of isotropy has the wrong distribution | 3 | 2:107 |
+| draws are biased | 5 | 2:52, a site on survey lines with 11 times the right variance |
+
+Map variances that were too large need more rows than most cases have. One case in 614 from another seed showed them.
+
+It also showed seven mistakes beyond those six. All are mended, each with a test.
+
+- R merged replicates whose labels differ only in the 16th digit.
+- A fold that held out a whole replicate was refused.
+- Python's `load` turned a factor with numbered levels into a number.
+- A validation of `x,y,z` data had two columns `z`, on which Python's `scores()` failed.
+- A loaded fit in Python had lost its rows' index, so after a dropped row the groups of a validation were shifted.
+- Python refused a covariate named `(noise)`.
+- A test's search under its hypothesis could stop on the bound for the range without a word. The statistic was 19.5, where a shorter range
+  gave 7.6. There is now a warning; the bound itself stays.
+
+## Our own false alarms
+
+- The gradient is judged in standard errors. Where all sites are far apart the range has next to no information, and an error of 3e-13 in its
+  derivative counted as 0.035 standard errors. The program's own bound was honest there. We now cap a standard error at 10,000 times its parameter.
+- The reference rounded a centre of exactly half a degree as NumPy does. It now follows the documented rule.
+- A test of a range far below the sites' spacing is refused, as documented, so the search no longer asks for one.
+- We required the fit to beat the hypothesis to within 0.02. The program warns of a lesser peak from 0.1, and the search now uses that.
+
+## What it cannot see
+
+- A standard error of the draws that is less than about 13% off at a site. The promise is tighter, and `test_draws.py` has to hold it.
+- Whether a p-value has the right size. It checks the statistic against the dense likelihood, and the p-value against the documented
+  distribution. [hypothesis-tests](hypothesis-tests.md) measures sizes.
+- Anything that a warning excuses: a variance more than 1% too large, draws that the program itself rejects, and the peak and p-value
+  of a fit that warns. Every warning is printed and counted.
+- More than 6,500 rows, ill-conditioned matrices, profile intervals, the coefficients' standard errors, rasters and coordinate systems.

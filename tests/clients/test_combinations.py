@@ -1,0 +1,10 @@
+"""A short run of the search in `tests/combinations`, from a fixed seed."""
+
+import sys
+from pathlib import Path
+
+
+def test_no_combination_of_features_gives_a_wrong_answer(run, r_library):
+    """`r_library` skips this where R is missing."""
+    log = run(sys.executable, "-m", "combinations", "--seed=4", "--cases=24", cwd=Path(__file__).parents[1])
+    assert "0 of 24 cases were wrong" in log
