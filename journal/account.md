@@ -45,6 +45,10 @@ None of these was built. Two things were simply too large, and were made small. 
 Counts can be wrong, and the allocator keeps freed pages for a minute. So a node also measures what is resident. Near the limit it returns freed pages,
 then empties its caches, and only then stops evaluations.
 
+**The ledger is in a voter's memory too.** An answer stays there until all earlier evaluations of its fit have ended, so one slow evaluation let
+thousands of answers pile up behind it. Those now count against the analyst's share of the queue, and beyond 2 MiB of them admission starts only the
+evaluations that they wait for. A fit's result has the covariance of its coefficients, so an analyst's fits have a limit in bytes as well as in number.
+
 ## Time
 
 Preparing a run used to be one uninterruptible task that went before all others on the workers. It now runs on a thread of its own, like parsing and
@@ -79,5 +83,6 @@ without an attack fails it. Each node is in a cgroup of exactly its `--memory`. 
 **What it found first** was not memory. With connections scaled to a small node, a flood pushed the other analyst's new connection out before its token had
 been checked. Connections that are known to be beyond their owner's share now go first, and a new one has half a second to show its token.
 
-**Left.** A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is in the fixed allowance, though it grows with the
-number of fits, datasets and idempotency keys. A task on a worker cannot be interrupted, so a cancellation waits for the longest task.
+**Left.** A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is bounded for each analyst, but is not reserved:
+many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good. Of the workers' tasks only a map's
+have checkpoints, so a cancellation can wait for one tile of the largest size.

@@ -72,11 +72,12 @@ class Attacker:
         return self.stock["datasets"][self.draw.choice(names or sorted(self.stock["datasets"]))]
 
     @contextlib.contextmanager
-    def fit(self, dataset, **fields):
-        """A new fit, which is cancelled after a moment, and deleted."""
+    def fit(self, dataset, patience=0, **fields):
+        """A new fit, which is cancelled a moment after its first evaluation has ended or its `patience` is over."""
         pause = self.draw.choice([0, 0.2, 1, 2])
         fit = (self.call("POST", "/v1/fits", {"dataset": dataset, **fields}, seconds=3) or {"id": "0"})["id"]
         yield f"/v1/fits/{fit}"
+        self.call("GET", f"/v1/fits/{fit}?ended=0&wait={patience}")
         time.sleep(pause)
         self.call("POST", f"/v1/fits/{fit}/cancel")
         self.call("DELETE", f"/v1/fits/{fit}")
@@ -175,12 +176,36 @@ def read_a_long_file_again_and_again(attacker):
 
 @route("POST /v1/fits/{id}/evaluations")
 def fill_the_caches_and_the_memory(attacker):
-    with attacker.fit(attacker.dataset("covariates")) as fit:
+    with attacker.fit(attacker.dataset("many means"), patience=2) as fit:
         for count in attacker.draw.sample(range(1, 100), 5):
             attacker.call("POST", fit + "/evaluations", {"parameters": POINT, "mean": {"covariates": COVARIATES[:count]}})
     fields = [{"precision": "double"}, {"gradient": True}, {"leave_one_out": True}, {"tile": 4096}, {"method": "cholesky"}, {}]
     attacker.evaluate(attacker.dataset("field", "medium", "rows"), **attacker.draw.choice(fields))
     attacker.evaluate(attacker.dataset("labels"), replicate="label")
+
+
+@route("POST /v1/fits/{id}/evaluations")
+def run_the_largest_that_is_admitted(attacker):
+    """Shrinks the dataset until the cluster takes it."""
+    fields = [{"precision": "double"}, {"gradient": True}, {"leave_one_out": True}, {"method": "cholesky"}, {}]
+    fields += [{"predict_at": attacker.dataset("field"), "draws": 20}, {"predict_at": attacker.dataset("rows")}]
+    body = {"parameters": POINT | {"nugget": attacker.draw.choice([0.05, 1e-6])}, **attacker.draw.choice(fields)}
+    for name in sorted((name for name in attacker.stock["datasets"] if name.isdigit()), key=int, reverse=True):
+        fit = "/v1/fits/" + (attacker.call("POST", "/v1/fits", {"dataset": attacker.dataset(name)}) or {"id": "0"})["id"]
+        attacker.call("POST", fit + "/evaluations", body)
+        evaluation = attacker.call("GET", fit + "/evaluations/0?wait=8") or {}
+        attacker.call("POST", fit + "/cancel")
+        attacker.call("DELETE", fit)
+        if evaluation.get("error", {}).get("code") != "too_large":
+            return
+
+
+@route("POST /v1/fits/{id}/evaluations")
+def pile_up_answers_behind_a_slow_evaluation(attacker):
+    with attacker.fit(attacker.dataset("many means")) as fit:
+        attacker.call("POST", fit + "/evaluations", {"parameters": POINT, "precision": "double", "tile": 1, "nodes": 1})
+        for _ in range(60):
+            attacker.call("POST", fit + "/evaluations", inputs.listed_sites(0, 3))
 
 
 @route("POST /v1/fits/{id}/evaluations/{seq}/cancel", "GET /v1/fits/{id}/evaluations/{seq}/tiles", "GET /v1/runs")

@@ -35,6 +35,7 @@ def lay_in_stock(call, memory):
     files = {
         "plain": lambda: inputs.plain(30, 0),
         "small": lambda: inputs.table(300, inputs.COVARIATES),
+        "many means": lambda: inputs.table(1500, inputs.COVARIATES),
         "medium": lambda: sites(5000),
         "field": lambda: sites(30_000),
         "rows": lambda: inputs.many_rows(memory // 1500),
@@ -44,6 +45,7 @@ def lay_in_stock(call, memory):
         "text": lambda: inputs.most_text(0.5),
         "labels": lambda: inputs.long_labels(memory // 4000),
     }
+    files |= {str(n): lambda n=n: sites(n) for n in (int(memory / 6000 / 1.3**step) for step in range(12))}
     datasets = {"plain": call("POST", "/v1/datasets", files.pop("plain")())["id"]}
     with ThreadPoolExecutor(THREADS) as pool:
         upload = lambda nth, file: call("POST", "/v1/datasets", file(), nth % 3)["id"]

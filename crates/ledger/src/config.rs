@@ -27,6 +27,10 @@ pub struct Config {
     pub founding_wait: Duration,
     /// Evaluations that may be unfinished at once. One owner may have a quarter of them.
     pub queue_limit: usize,
+    /// What the evaluations whose outcomes do not show yet may take in a voter's memory. Analysts share it.
+    pub queue_bytes: u64,
+    /// What one analyst's optimized fits may take there, with their options and results.
+    pub fit_bytes: u64,
     /// Log entries between snapshots.
     pub snapshot_every: u64,
     /// Bytes of requests and answers between snapshots, if that comes sooner.
@@ -49,6 +53,8 @@ impl Config {
             call_timeout: Duration::from_secs(10),
             founding_wait: Duration::from_millis(1500),
             queue_limit: 8192,
+            queue_bytes: 32 << 20,
+            fit_bytes: 64 << 20,
             snapshot_every: 8192,
             snapshot_bytes: 32 << 20,
             shelve_bytes: 1 << 20,

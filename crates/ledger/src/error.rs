@@ -132,6 +132,16 @@ pub enum Error {
         /// What its handshake showed.
         why: String,
     },
+    /// The caller's fits would take too much of each voter's memory.
+    #[error(
+        "the options and results of your fits may take {} MiB in all, and those with many covariates are large; save \
+         some fits and delete them",
+        most_bytes >> 20
+    )]
+    FitsTooLarge {
+        /// The limit.
+        most_bytes: u64,
+    },
 }
 
 /// What was not found.
@@ -162,7 +172,7 @@ impl Error {
             Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
             Self::Bulky { .. } | Self::Refused { .. } => "unavailable",
-            Self::OverQuota { .. } => "over_quota",
+            Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",

@@ -229,15 +229,20 @@ impl Ledger {
         self.write(Command::Holds { member: self.me(), hash, era }).await.map(drop)
     }
 
-    /// Creates a fit. With a `spec`, a member is appointed to run its optimizer.
+    /// Creates a fit. With a `spec`, a member is appointed to run its optimizer. That comes with about the most bytes
+    /// that its result will have.
     pub async fn create_fit(
         &self,
         caller: &Caller,
         key: Option<String>,
         dataset: DatasetId,
-        spec: Option<Bytes>,
+        spec: Option<(Bytes, u64)>,
     ) -> Result<Fit, Error> {
-        expect!(self.order(caller, key, Order::CreateFit { dataset, spec }).await, Fit)
+        let most_bytes = self.context.config.fit_bytes;
+        let order = spec.map_or(Order::CreateFit { dataset, spec: None }, |(spec, result_bytes)| {
+            Order::CreateSearch { dataset, bytes: spec.len() as u64 + result_bytes, spec, most_bytes }
+        });
+        expect!(self.order(caller, key, order).await, Fit)
     }
 
     /// A fit, as soon as it has closed or the wait is over.
@@ -284,8 +289,12 @@ impl Ledger {
         fit: FitId,
         submission: Submission,
     ) -> Result<Evaluation, Error> {
-        let queue_limit = self.context.config.queue_limit;
-        expect!(self.order(caller, key, Order::Submit { fit, submission, queue_limit }).await, Evaluation)
+        let (queue_limit, queue_bytes) =
+            (self.context.config.queue_limit, Some(self.context.config.queue_bytes));
+        expect!(
+            self.order(caller, key, Order::Submit { fit, submission, queue_limit, queue_bytes }).await,
+            Evaluation
+        )
     }
 
     /// The fit that was created with this idempotency key, if one was.

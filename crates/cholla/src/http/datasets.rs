@@ -55,7 +55,7 @@ pub async fn list_datasets(
     Query(range): Query<Range>,
 ) -> Result<Response, Error> {
     let ledger = app.ledger.clone();
-    let pages = listing::pages(&app, range.from.unwrap_or(1), move |from| {
+    let pages = listing::pages(range.from.unwrap_or(1), move |from| {
         let (ledger, caller) = (ledger.clone(), caller.clone());
         async move {
             Ok((

@@ -75,7 +75,7 @@ pub fn pages(
     from: u64,
 ) -> impl Stream<Item = Result<Vec<(u64, Evaluation)>, Error>> + use<> {
     let (ledger, caller) = (app.ledger.clone(), caller.clone());
-    let pages = listing::pages(app, from, move |from| {
+    let pages = listing::pages(from, move |from| {
         let (ledger, caller) = (ledger.clone(), caller.clone());
         async move {
             let (page, has_more) = ledger.evaluations(&caller, fit, from).await?;

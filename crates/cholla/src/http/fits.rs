@@ -29,27 +29,32 @@ pub async fn open_fit(
     Document(NewFit { dataset, optimize }): Document<NewFit>,
 ) -> Reply<Fit> {
     let dataset = dataset.parse().map_err(|_| not_found("dataset"))?;
+    let result_bytes =
+        sizes::estimate(api::Mean::model(optimize.as_ref().and_then(|it| it.mean.as_ref())).terms());
     let asked = optimize.as_ref().map(records::encode);
     let spec = match optimize {
         Some(optimize) => Some(records::encode(&resolve_search(&app, &caller, dataset, optimize).await?)),
         None => None,
     };
     let ledger = &app.ledger;
-    let fit =
-        match (ledger.create_fit(&caller, key.clone(), dataset, spec.clone()).await, key, asked.zip(spec)) {
-            // The ledger compares bytes, and an earlier release may have written the same request differently, or
-            // without its centre.
-            (Err(ledger::Error::KeyReused), Some(key), Some((asked, spec))) => {
-                let is_same = |first: &ledger::Fit| {
-                    first.dataset == dataset
-                        && first.spec.as_ref().is_some_and(|it| {
-                            [&asked, &spec].iter().any(|ours| records::agree::<Optimize>(it, ours))
-                        })
-                };
-                ledger.fit_by_key(&caller, key).await?.filter(is_same).ok_or(ledger::Error::KeyReused)?
-            }
-            (created, ..) => created?,
-        };
+    let fit = match (
+        ledger.create_fit(&caller, key.clone(), dataset, spec.clone().zip(Some(result_bytes))).await,
+        key,
+        asked.zip(spec),
+    ) {
+        // The ledger compares bytes, and an earlier release may have written the same request differently, or
+        // without its centre.
+        (Err(ledger::Error::KeyReused), Some(key), Some((asked, spec))) => {
+            let is_same = |first: &ledger::Fit| {
+                first.dataset == dataset
+                    && first.spec.as_ref().is_some_and(|it| {
+                        [&asked, &spec].iter().any(|ours| records::agree::<Optimize>(it, ours))
+                    })
+            };
+            ledger.fit_by_key(&caller, key).await?.filter(is_same).ok_or(ledger::Error::KeyReused)?
+        }
+        (created, ..) => created?,
+    };
     show(&fit).map(Json)
 }
 
@@ -92,7 +97,7 @@ pub fn pages(
     from: FitId,
 ) -> impl Stream<Item = Result<Vec<(u64, ledger::Fit)>, Error>> + use<> {
     let (ledger, caller) = (app.ledger.clone(), caller.clone());
-    listing::pages(app, from, move |from| {
+    listing::pages(from, move |from| {
         let (ledger, caller) = (ledger.clone(), caller.clone());
         async move { Ok((ledger.fits(&caller, from).await?.into_iter().map(|fit| (fit.id, fit)).collect(), true)) }
     })

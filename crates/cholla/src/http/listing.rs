@@ -27,18 +27,15 @@ pub struct Range {
 /// Some items in order, each with its id, and whether more may follow.
 pub type Page<T> = (Vec<(u64, T)>, bool);
 
-/// The pages that `read` gives, beginning with `from`. The memory for one is given back before the next is read.
+/// The pages that `read` gives, beginning with `from`. Each takes the place of the one before in the request's holding.
 pub fn pages<T, F: Future<Output = Result<Page<T>, Error>>, R: Fn(u64) -> F + Clone>(
-    app: &App,
     from: u64,
     read: R,
 ) -> impl Stream<Item = Result<Vec<(u64, T)>, Error>> + use<T, F, R> {
-    let holding = app.holding.clone();
     stream::try_unfold(Some(from), move |from| {
-        let (holding, read) = (holding.clone(), read.clone());
+        let read = read.clone();
         async move {
             let Some(from) = from else { return Ok(None) };
-            holding.keep(0);
             let (items, may_have_more) = read(from).await?;
             let next = items.last().filter(|_| may_have_more).map(|(id, _)| id + 1);
             Ok(Some((items, next)))

@@ -15,13 +15,23 @@ pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send 
 
 /// The same, but if the caller stops waiting, the work ends at its next [checkpoint](geometry::checkpoint).
 pub(crate) async fn interruptible<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    struct StopWhenDropped(Arc<AtomicBool>);
-    impl Drop for StopWhenDropped {
-        fn drop(&mut self) {
-            self.0.store(true, Ordering::Relaxed);
-        }
-    }
-    let guard = StopWhenDropped(Arc::default());
-    let stop = guard.0.clone();
+    let guard = StopWhenDropped::default();
+    let stop = guard.flag();
     blocking(move || geometry::interruptible(stop, work)).await.expect("it is stopped only when nobody waits")
+}
+
+/// Sets a flag for [`geometry::interruptible`] when it is dropped.
+#[derive(Default)]
+pub(crate) struct StopWhenDropped(Arc<AtomicBool>);
+
+impl StopWhenDropped {
+    pub fn flag(&self) -> Arc<AtomicBool> {
+        self.0.clone()
+    }
+}
+
+impl Drop for StopWhenDropped {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
 }

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::blocking::StopWhenDropped;
 use super::evaluating::Evaluating;
 use super::preparing::{self, Prepared, Stopwatch};
 use super::{Node, driver, maps, records};
@@ -129,12 +130,12 @@ fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
 
 /// Prepares a run, and stops it if it takes far longer than its owner may spend. Lasts until the run is withdrawn.
 async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handover)>) {
-    let stopwatch = Arc::new(Stopwatch::default());
+    let (stopwatch, guard) = (Arc::new(Stopwatch::default()), StopWhenDropped::default());
     let start = async {
         let attempt = attempt(&node, &run)?;
-        let (node, attempt, stopwatch) = (&node, &attempt, &stopwatch);
+        let (node, attempt, stopwatch, guard) = (&node, &attempt, &stopwatch, &guard);
         let prepare = move |run: Run| async move {
-            preparing::prepare(node, &run, attempt.clone(), stopwatch.clone()).await
+            preparing::prepare(node, &run, attempt.clone(), (stopwatch.clone(), guard.flag())).await
         };
         match persevere(node, run.run, prepare).await? {
             Ok(ready) => drop(prepared.send((run.run, Arc::new(Mutex::new(Some(ready))))).await),

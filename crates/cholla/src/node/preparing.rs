@@ -5,6 +5,7 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -25,6 +26,8 @@ pub struct Prepared {
     pub is_traced: bool,
     pub allowance: Allowance,
     pub stopwatch: Arc<Stopwatch>,
+    /// Set when the run is withdrawn.
+    pub stop: Arc<AtomicBool>,
     pub holdings: Holdings,
 }
 
@@ -53,7 +56,7 @@ pub async fn prepare(
     node: &Node,
     run: &Run,
     mut attempt: Attempt,
-    stopwatch: Arc<Stopwatch>,
+    (stopwatch, stop): (Arc<Stopwatch>, Arc<AtomicBool>),
 ) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
     let mut gang = run.gang.to_vec();
     gang.retain(|peer| Some(peer) != run.lost.and_then(|lost| run.gang.get(lost)));
@@ -76,7 +79,7 @@ pub async fn prepare(
         }
         let graph = evaluation.graph();
         stopwatch.add(started.elapsed());
-        Ok(Prepared { evaluation, graph, is_traced, allowance, stopwatch, holdings })
+        Ok(Prepared { evaluation, graph, is_traced, allowance, stopwatch, stop, holdings })
     };
     let built = AssertUnwindSafe(node.datasets.scan(&run.analyst, build)).catch_unwind().await;
     let crashed = || Verdict::Refused(Refusal::Bug("its preparation panicked; see the node's log".into()));

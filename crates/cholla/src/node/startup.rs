@@ -81,7 +81,8 @@ pub async fn start(
         // A scratch cluster has no earlier life to hear from.
         config.founding_wait = Duration::ZERO;
     }
-    // A voter holds the log since its last snapshot.
+    // These bound what a voter keeps in memory.
+    (config.queue_bytes, config.fit_bytes) = ((memory / 128).clamp(2 << 20, config.queue_bytes), memory / 64);
     config.snapshot_bytes = config.snapshot_bytes.min(budget.memory / 64);
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
 

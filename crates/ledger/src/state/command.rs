@@ -75,6 +75,8 @@ impl Command {
                 submission.request.len() + submission.attempt.len()
             }
             Self::Client { order: Order::CreateFit { spec: Some(bytes), .. }, .. }
+            | Self::Client { order: Order::CreateSearch { spec: bytes, .. }, .. }
+            | Self::Finish { result: bytes, .. }
             | Self::Report {
                 verdict: Verdict::Answer(bytes) | Verdict::Again { attempt: bytes, .. }, ..
             } => bytes.len(),
@@ -104,6 +106,9 @@ pub enum Order {
         fit: FitId,
         submission: Submission,
         queue_limit: usize,
+        /// See [`Config::queue_bytes`](crate::Config::queue_bytes). Without it, only waiting attempts are counted.
+        #[serde(default)]
+        queue_bytes: Option<u64>,
     },
     CancelEvaluation(Place),
     DeleteDataset(DatasetId),
@@ -111,6 +116,14 @@ pub enum Order {
     SetQuotas {
         owner: Option<String>,
         changes: Amounts,
+    },
+    /// Creates a fit with an optimizer, whose record will take `bytes` once it has its result. It is refused if the
+    /// owner's would then take over `most_bytes`.
+    CreateSearch {
+        dataset: DatasetId,
+        spec: Bytes,
+        bytes: u64,
+        most_bytes: u64,
     },
 }
 

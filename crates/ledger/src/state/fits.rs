@@ -14,9 +14,9 @@ use crate::{Error, Kind, Resource, share_of};
 
 /// One owner may fill this fraction of the queue, so that the others can still submit.
 const OWNERS_TO_FILL_QUEUE: usize = 4;
-/// What all waiting attempts may take in each voter's memory, and so in every snapshot.
-/// Only those with sites to predict are large.
+/// What all waiting attempts could take, under commands that name no limit of their own.
 const QUEUE_BYTES: u64 = 32 << 20;
+const LEAST_SHARE: u64 = 256 << 10;
 /// Roughly what an evaluation takes in memory, beside its request and its answer.
 const STEP_BYTES: usize = 160;
 
@@ -41,6 +41,9 @@ pub struct Series {
     /// The storage that its owner has been charged for it.
     #[serde(default)]
     charged: u64,
+    /// What its options and its result were expected to take in memory.
+    #[serde(default)]
+    record_bytes: u64,
 }
 
 impl Series {
@@ -54,6 +57,16 @@ impl Series {
 
     pub fn is_open(&self) -> bool {
         self.state == FitState::Open
+    }
+
+    /// The evaluations whose outcomes do not show yet. They cannot be moved to pages.
+    fn unsettled(&self) -> &[Step] {
+        &self.steps[self.index(self.settled)..]
+    }
+
+    /// The answers that wait in memory for earlier evaluations to end.
+    pub fn unshown_bytes(&self) -> u64 {
+        self.unsettled().iter().map(|step| step.answer_bytes() as u64).sum()
     }
 
     fn index(&self, seq: u64) -> usize {
@@ -71,6 +84,12 @@ pub struct Step {
     submitted: Stamp,
     pub started: Option<Stamp>,
     outcome: Option<(Stamp, Result<Bytes, Failure>)>,
+}
+
+impl Step {
+    fn answer_bytes(&self) -> usize {
+        self.outcome.as_ref().map_or(0, |(_, outcome)| outcome.as_ref().map_or(0, Bytes::len))
+    }
 }
 
 impl State {
@@ -138,10 +157,28 @@ impl State {
             created: self.now,
             ended: None,
             charged,
+            record_bytes: 0,
         };
         self.fits.insert(id, Arc::new(series));
         self.appoint_drivers();
         Ok(Subject::Fit(id))
+    }
+
+    pub(super) fn create_search(
+        &mut self,
+        caller: &Caller,
+        dataset: DatasetId,
+        spec: Bytes,
+        (bytes, most_bytes): (u64, u64),
+    ) -> Result<Subject, Error> {
+        let own = self.fits.values().filter(|series| series.owner == caller.owner);
+        let total = own.map(|series| series.record_bytes).fold(bytes, u64::saturating_add);
+        if total > most_bytes && caller.role == Role::Analyst {
+            return Err(Error::FitsTooLarge { most_bytes });
+        }
+        let created = self.create_fit(caller, dataset, Some(spec))?;
+        self.series_mut(self.last_fit).record_bytes = bytes;
+        Ok(created)
     }
 
     pub(super) fn appoint_drivers(&mut self) {
@@ -159,7 +196,7 @@ impl State {
         caller: &Caller,
         fit: FitId,
         submission: Submission,
-        queue_limit: usize,
+        (queue_limit, queue_bytes): (usize, Option<u64>),
     ) -> Result<Subject, Error> {
         let Submission { request, attempt, demand, nodes, seq, sites } = submission;
         let series = self.check_fit(caller, fit)?;
@@ -175,6 +212,14 @@ impl State {
             None => self.check_quotas(caller, &[(Resource::Storage, (STEP_BYTES + request.len()) as u64)])?,
         }
         self.check_room(&series.owner, queue_limit, attempt.len())?;
+        if let Some(capacity) = queue_bytes {
+            self.check_memory(
+                &series.owner,
+                queue_limit,
+                capacity,
+                STEP_BYTES + request.len() + attempt.len(),
+            )?;
+        }
         let sites = match sites {
             Some(NewSites::Dataset(id)) => self.check_dataset(caller, id).map(|()| Some(id))?,
             Some(NewSites::File(upload)) => Some(self.record_for(caller, upload, Some((fit, next)))?),
@@ -211,6 +256,25 @@ impl State {
             Err(Error::QueueShareFull { evaluations, bytes })
         } else {
             Ok(())
+        }
+    }
+
+    /// Refuses `bytes` more of an owner who has their share of the memory for evaluations that do not show yet.
+    fn check_memory(&self, owner: &str, limit: usize, capacity: u64, bytes: usize) -> Result<(), Error> {
+        let (mut own, mut others) = (bytes as u64, 0);
+        for &fit in self.active.keys() {
+            let series = self.series(fit);
+            let steps =
+                series.unsettled().iter().map(|step| STEP_BYTES + step.request.len() + step.answer_bytes());
+            let held: usize = steps.chain(self.tasks_of(fit).map(|task| task.attempt.len())).sum();
+            *if series.owner == owner { &mut own } else { &mut others } += held as u64;
+        }
+        // Answers can take the others beyond their shares, so a little is allowed in any case.
+        let bytes = share_of(capacity, others).max(LEAST_SHARE);
+        if own <= bytes {
+            Ok(())
+        } else {
+            Err(Error::QueueShareFull { evaluations: limit.div_ceil(OWNERS_TO_FILL_QUEUE), bytes })
         }
     }
 

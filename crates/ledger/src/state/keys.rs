@@ -110,6 +110,9 @@ pub fn gist(order: &Order) -> u64 {
         Order::Submit { fit, submission, .. } => {
             encode(&("submit", fit, &submission.request, submission.nodes))
         }
+        Order::CreateSearch { dataset, spec, .. } => {
+            return gist(&Order::CreateFit { dataset: *dataset, spec: Some(spec.clone()) });
+        }
         whole => encode(&("order", whole)),
     })
 }

@@ -1,5 +1,7 @@
 //! The fits and the members, as admission sees them.
 
+use std::collections::BTreeMap;
+
 use super::State;
 use super::runs::{Backlog, Task};
 use crate::admission::{Job, Node, Queue, Running, Tenant, Want};
@@ -7,6 +9,9 @@ use crate::record::*;
 
 /// Waiting evaluations of one fit that admission sees at once. It is called again when they have started.
 const LOOK_AHEAD: usize = 64;
+/// Answers stay in memory until all earlier ones of their fit have ended. While an owner has this many bytes of such
+/// answers, only the evaluations that they wait for may start.
+const MOST_UNSHOWN_BYTES: u64 = 2 << 20;
 
 impl State {
     /// The fits with evaluations that have not ended, and those whose drivers search for a starting point.
@@ -16,7 +21,16 @@ impl State {
         let searches = drives.filter(|&(_, fit)| self.series(fit).submitted() == 0);
         let searches =
             searches.map(|(driver, fit)| Queue { last_gang: vec![driver], ..self.empty_queue(fit) });
-        self.active.iter().map(|(&fit, backlog)| self.queue(fit, backlog, now)).chain(searches).collect()
+        let mut unshown = BTreeMap::<&str, u64>::new();
+        for series in self.active.keys().map(|&fit| self.series(fit)) {
+            *unshown.entry(&series.owner).or_default() += series.unshown_bytes();
+        }
+        let queues = self.active.iter().map(|(&fit, backlog)| {
+            let series = self.series(fit);
+            let is_held_back = unshown[series.owner.as_str()] > MOST_UNSHOWN_BYTES;
+            self.queue(fit, backlog, now, if is_held_back { series.settled } else { u64::MAX })
+        });
+        queues.chain(searches).collect()
     }
 
     fn empty_queue(&self, fit: FitId) -> Queue {
@@ -25,7 +39,8 @@ impl State {
         Queue { fit, owner, dataset, submitted, want: Want::ONE_NODE, ..Queue::default() }
     }
 
-    fn queue(&self, fit: FitId, backlog: &Backlog, now: Stamp) -> Queue {
+    /// With its waiting evaluations up to the `last`.
+    fn queue(&self, fit: FitId, backlog: &Backlog, now: Stamp, last: u64) -> Queue {
         let job = |(&seq, task): (&u64, &Task)| {
             let attempts = self.step((fit, seq)).attempts;
             Job { place: (fit, seq), attempts, demand: task.demand, forced: task.nodes }
@@ -35,7 +50,7 @@ impl State {
             let age = self.step(underway.place).started.map_or(0, |started| now.abs_diff(started));
             Running { job: job((seq, &underway.task)), run, width: underway.gang.len(), age }
         };
-        let jobs = Vec::from_iter(backlog.waiting.iter().take(LOOK_AHEAD).map(job));
+        let jobs = Vec::from_iter(backlog.waiting.range(..=last).take(LOOK_AHEAD).map(job));
         let running = Vec::from_iter(backlog.running.iter().map(running));
         let want = Want::total(jobs.iter().chain(running.iter().map(|it| &it.job)).map(Job::want));
         Queue {

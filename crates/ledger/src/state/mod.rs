@@ -164,10 +164,13 @@ impl State {
             Order::RecordDataset(upload) => self.record_upload(caller, upload),
             Order::DeleteDataset(id) => self.delete_dataset(caller, id),
             Order::CreateFit { dataset, spec } => self.create_fit(caller, dataset, spec),
+            Order::CreateSearch { dataset, spec, bytes, most_bytes } => {
+                self.create_search(caller, dataset, spec, (bytes, most_bytes))
+            }
             Order::CancelFit(fit) => self.cancel_fit(caller, fit),
             Order::DeleteFit(fit) => self.delete_fit(caller, fit),
-            Order::Submit { fit, submission, queue_limit } => {
-                self.submit(caller, fit, submission, queue_limit)
+            Order::Submit { fit, submission, queue_limit, queue_bytes } => {
+                self.submit(caller, fit, submission, (queue_limit, queue_bytes))
             }
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
             Order::SetQuotas { owner, changes } => self.set_quotas(caller, owner, changes),

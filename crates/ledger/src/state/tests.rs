@@ -71,7 +71,7 @@ impl State {
             seq: None,
             sites: None,
         };
-        self.order(Order::Submit { fit, submission, queue_limit: 80 })
+        self.order(Order::Submit { fit, submission, queue_limit: 80, queue_bytes: Some(1 << 20) })
     }
 
     fn place(&mut self, seq: u64, gang: &[MemberId]) -> RunId {
@@ -570,7 +570,9 @@ fn new_sites_last_until_their_evaluations_have_ended() {
     state.order(Order::RecordDataset(file(2))).unwrap();
     for sites in [NewSites::Dataset(2), NewSites::File(file(3)), NewSites::File(file(3))] {
         let submission = Submission { sites: Some(sites), ..Submission::default() };
-        state.order(Order::Submit { fit: 1, submission, queue_limit: 80 }).unwrap();
+        state
+            .order(Order::Submit { fit: 1, submission, queue_limit: 80, queue_bytes: Some(1 << 20) })
+            .unwrap();
     }
     assert_eq!(state.order(Order::DeleteDataset(2)), Err(Error::DatasetInUse { fit: 1 }));
     state.order(Order::CancelEvaluation((1, 1))).unwrap();
@@ -605,6 +607,28 @@ fn a_later_attempt_is_held_to_the_quota_of_seconds_too() {
         state.show_evaluation((1, 0)).state,
         EvaluationState::Failed(Failure::TooDear { seconds: 10, most: 9 })
     );
+}
+
+#[test]
+fn answers_do_not_pile_up_behind_a_slow_evaluation() {
+    let mut state = State::sample(3);
+    let slow = state.launch(&[1]);
+    (0..3).for_each(|_| drop(state.send(1)));
+    let (run, verdict) = (state.place(1, &[2]), Verdict::Answer(vec![0; 3 << 20].into()));
+    state.take(Command::Report { member: 2, run, verdict }).unwrap();
+    assert!(state.queues(0)[0].jobs.is_empty() && matches!(state.send(1), Err(Error::QueueShareFull { .. })));
+    state.succeed(1, slow).unwrap();
+    assert!(state.queues(0)[0].jobs.len() == 2 && state.send(1).is_ok());
+}
+
+#[test]
+fn an_analysts_fits_have_a_limit_in_bytes() {
+    let mut state = State::sample(3);
+    let create = || Order::CreateSearch { dataset: 1, spec: "s".into(), bytes: 60, most_bytes: 100 };
+    state.order(create()).unwrap();
+    assert_eq!(state.order(create()), Err(Error::FitsTooLarge { most_bytes: 100 }));
+    state.order(Order::CancelFit(3)).and_then(|_| state.order(Order::DeleteFit(3))).unwrap();
+    state.order(create()).unwrap();
 }
 
 proptest! {
@@ -645,7 +669,7 @@ proptest! {
     /// A command that made the record panic would do so on every voter, and again at every restart.
     #[test]
     fn nothing_that_decodes_can_poison_the_record(
-        messages in prop::collection::vec((0..26u8, 0..12u8, prop::collection::vec(0..4u8, 120)), 200),
+        messages in prop::collection::vec((0..26u8, 0..13u8, prop::collection::vec(0..4u8, 120)), 200),
     ) {
         let mut state = State::sample(3);
         state.launch(&[1, 2]);

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use itertools::Itertools;
 use ptg::{Form, Graph, Home, Kernel, Outcome, ROUTINE, Read, Stint};
@@ -157,6 +158,7 @@ impl Graph for LikelihoodGraph {
 pub struct Kernels {
     graph: Arc<LikelihoodGraph>,
     node: Node,
+    stop: Arc<AtomicBool>,
 }
 
 impl Kernels {
@@ -167,7 +169,13 @@ impl Kernels {
         memory: Allowance,
         take_tally: impl Fn() -> Tally + Send + Sync + 'static,
     ) -> Self {
-        Self { graph, node: Node::new(memory, Box::new(take_tally)) }
+        Self { graph, node: Node::new(memory, Box::new(take_tally)), stop: Arc::default() }
+    }
+
+    /// Once `stop` is set, a long task unwinds at its next [checkpoint](geometry::checkpoint), as a panic would.
+    /// Set it only for an attempt that has been withdrawn.
+    pub fn stopped_by(self, stop: Arc<AtomicBool>) -> Self {
+        Self { stop, ..self }
     }
 }
 
@@ -179,7 +187,10 @@ impl Kernel for Kernels {
     fn run(&self, stint: Stint<Self>) -> Outcome<Self> {
         match stint.steps.last().map(|step| &step.task) {
             Some(Task::Announce(summary)) => Outcome::Finished(summary.clone(), None),
-            _ => self.graph.class(stint.tile).run(&self.node, stint),
+            _ => geometry::interruptible(self.stop.clone(), || {
+                self.graph.class(stint.tile).run(&self.node, stint)
+            })
+            .unwrap_or_else(|| std::panic::resume_unwind(Box::new("the attempt was withdrawn"))),
         }
     }
 }

@@ -32,7 +32,7 @@ pub struct Evaluating {
 impl Evaluating {
     /// Quick, since all the slow work has been done.
     pub fn new(prepared: Prepared, place: Place) -> Result<Self, Box<Verdict>> {
-        let Prepared { evaluation, graph, is_traced, allowance, stopwatch, holdings } = prepared;
+        let Prepared { evaluation, graph, is_traced, allowance, stopwatch, stop, holdings } = prepared;
         let meter = Arc::new(Meter::new(place.busy, place.me, is_traced));
         let (needed, budget) = (evaluation.least_receive_bytes(), place.receive_budget);
         if place.nodes > 1 && budget < needed {
@@ -44,7 +44,7 @@ impl Evaluating {
             .into());
         }
         let counters = meter.clone();
-        let kernels = Kernels::new(graph.clone(), allowance, move || counters.take());
+        let kernels = Kernels::new(graph.clone(), allowance, move || counters.take()).stopped_by(stop);
         Ok(Self { evaluation, graph, kernels, meter, stopwatch, _holdings: holdings })
     }
 

@@ -69,6 +69,11 @@ pub fn search(n: usize, terms: usize, marks: &Marks, threads: usize) -> u64 {
         + VECCHIA_THREAD * threads
 }
 
+/// A fit's result as JSON, which has the covariance matrix of the mean's coefficients.
+pub fn estimate(terms: usize) -> u64 {
+    1536 + 24 * (terms as u64 + 1).pow(2)
+}
+
 fn new_sites(request: &Request) -> u64 {
     match request.places {
         Places::Stored { rows, .. } => rows as u64,

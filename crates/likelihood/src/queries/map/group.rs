@@ -74,6 +74,7 @@ impl<'a> Groups<'a> {
         let (mut best, mut spent, allowed) = (None::<Measured>, 0.0, self.allowed_flops(part));
         let mut rounds = 0;
         loop {
+            geometry::checkpoint();
             let predictors = Predictors::new(self.stations, &cover, field);
             let flops = predictors.flops(part.count());
             if flops > allowed && cover.thin() {
