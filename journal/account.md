@@ -62,6 +62,9 @@ ordering and every dot product fallible.
 A large evaluation that waits has memory kept for it on every node. That stopped tiny ones beside idle nodes. Now a run that is forecast to take under ten
 seconds may use that memory, but only while earlier runs block the large one anyway. So the large one is delayed by one quick run at most. And a 32nd
 of each node is only for small runs, one for each analyst, so those start even beside the largest evaluation that the cluster admits.
+We also tried to limit one analyst's several runs to a half, and to three quarters, of a node. Both kept that analyst's own fits from starting, so we dropped it.
+An evaluation that is too large for the lane still waits for the runs that came before it: 20,000 sites waited for over 45 s on three nodes of 1 GiB,
+behind fits that each read a 4 GiB file.
 
 ## Disk
 

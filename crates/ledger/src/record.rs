@@ -245,7 +245,7 @@ pub enum NewSites {
     /// In a dataset.
     Dataset(DatasetId),
     /// In a file that is recorded with the evaluation, and deleted when that ends.
-    File(Upload),
+    File(Box<Upload>),
 }
 
 /// An evaluation, as its fit's order lets it be seen.

@@ -53,7 +53,7 @@ pub async fn store_sites(
     };
     let incoming = table(node.datasets.receive(caller), header, rows, write).await?;
     Ok(match node.datasets.copy(incoming, Some(rows)).await? {
-        Received::New(upload, arrival) => (NewSites::File(upload), Some(arrival)),
+        Received::New(upload, arrival) => (NewSites::File(upload.into()), Some(arrival)),
         Received::Known(dataset) => (NewSites::Dataset(dataset.id), None),
     })
 }

@@ -222,7 +222,7 @@ impl State {
         }
         let sites = match sites {
             Some(NewSites::Dataset(id)) => self.check_dataset(caller, id).map(|()| Some(id))?,
-            Some(NewSites::File(upload)) => Some(self.record_for(caller, upload, Some((fit, next)))?),
+            Some(NewSites::File(upload)) => Some(self.record_for(caller, *upload, Some((fit, next)))?),
             None => None,
         };
         let (submitted, most_seconds) = (self.now, self.most_seconds(caller));

@@ -568,7 +568,7 @@ fn a_result_stays_only_if_its_evaluation_is_saved() {
 fn new_sites_last_until_their_evaluations_have_ended() {
     let mut state = State::sample(3);
     state.order(Order::RecordDataset(file(2))).unwrap();
-    for sites in [NewSites::Dataset(2), NewSites::File(file(3)), NewSites::File(file(3))] {
+    for sites in [NewSites::Dataset(2), NewSites::File(file(3).into()), NewSites::File(file(3).into())] {
         let submission = Submission { sites: Some(sites), ..Submission::default() };
         state
             .order(Order::Submit { fit: 1, submission, queue_limit: 80, queue_bytes: Some(1 << 20) })

@@ -1,8 +1,8 @@
 //! How a node divides its `--memory`, which is the most that its process has resident.
 
 const MIB: u64 = 1 << 20;
-/// The program, its threads' stacks and small buffers, and a voter's copy of the ledger.
-const UNCOUNTED: u64 = 40 * MIB;
+/// The program, its threads' stacks and small buffers, and a voter's copy of the ledger. An idle voter has 44 MiB.
+const UNCOUNTED: u64 = 48 * MIB;
 /// About the most that an HTTP connection holds without a reservation: a long head, or a short body and answer.
 const CONNECTION: u64 = 64 << 10;
 const MOST_CONNECTIONS: u64 = 4096;
