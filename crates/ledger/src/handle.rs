@@ -361,6 +361,12 @@ impl Ledger {
         self.context.health.lock().speed = speed;
     }
 
+    /// Tells the leader how much work one of this node's workers has lately done in a second, in any unit that all
+    /// nodes share. A gang's work is divided by that.
+    pub fn report_throughput(&self, throughput: Option<f64>) {
+        self.context.health.lock().throughput = throughput;
+    }
+
     /// Says how much of the memory for runs is taken by other work, such as searches. Admission prefers other nodes.
     pub fn report_occupied(&self, bytes: u64) {
         self.context.health.lock().occupied = bytes;

@@ -218,6 +218,9 @@ pub struct Demand {
     /// Milliseconds on one node, or zero if unknown.
     #[serde(default)]
     pub work: u64,
+    /// Whether faster members can be given [larger shares](Run::shares) of the work.
+    #[serde(default)]
+    pub takes_shares: bool,
 }
 
 /// An evaluation to be queued.
@@ -409,6 +412,8 @@ pub struct Run {
     pub attempt: Bytes,
     /// Whether every member has fast bf16.
     pub bf16: bool,
+    /// Each member's share of the work, in the gang's order. There are none if all have the same.
+    pub shares: Arc<[u16]>,
 }
 
 /// An optimizer that a member is to run. It may have been begun elsewhere: read the fit's evaluations.

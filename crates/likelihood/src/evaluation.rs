@@ -11,7 +11,7 @@ use crate::graph::totals::Judge;
 use crate::graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use crate::methods::Factor;
 use crate::methods::extended::Extended;
-use crate::methods::multiscale::Multiscale;
+use crate::methods::multiscale::{Multiscale, Shape};
 use crate::methods::whole::Whole;
 use crate::policy::retry::Failed;
 use crate::policy::{Answer, Attempt, Layout, Refusal, Verdict, budget};
@@ -25,11 +25,13 @@ use crate::tiled::{Rule, Tiling};
 
 /// What the graph needs to know about its nodes.
 #[derive(Clone, Copy, Debug)]
-pub struct Gang {
+pub struct Gang<'a> {
     /// How many.
     pub nodes: usize,
     /// Whether all multiply bfloat16 faster than single.
     pub fast_bf16: bool,
+    /// The multiscale method gives each node work in proportion to its share. With none, all get the same.
+    pub shares: &'a [u16],
 }
 
 /// One attempt, ready to run. Every node of the gang builds its own.
@@ -76,6 +78,7 @@ impl Evaluation {
                 Box::new(if attempt.overrides.is_unscouted { whole.without_scouts() } else { whole })
             }
             Layout::Multiscale(shape) => {
+                let shape = Shape { spans: shape.spans.weighed(gang.shares), ..shape };
                 Box::new(Multiscale::new(problem, setup.clone(), shape, budget).with_product(
                     problem,
                     &attempt,

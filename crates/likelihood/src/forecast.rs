@@ -29,6 +29,8 @@ pub struct Demand {
     pub bytes_per_node: u64,
     /// More nodes than this would not be worth having.
     pub useful_nodes: usize,
+    /// Whether faster nodes can be given [larger shares](crate::Gang::shares).
+    pub takes_shares: bool,
 }
 
 /// The expected cost of one attempt on `n` sites.
@@ -59,7 +61,12 @@ impl<'a> Forecast<'a> {
         let useful =
             widths.take_while(|&nodes| nodes <= WIDEST_GANG).min_by(|a, b| price(a).total_cmp(&price(b)));
         let useful_nodes = useful.map_or(1, |nodes| grid(nodes).nodes());
-        Demand { bytes: bytes as u64, bytes_per_node: bytes_per_node as u64, useful_nodes }
+        Demand {
+            bytes: bytes as u64,
+            bytes_per_node: bytes_per_node as u64,
+            useful_nodes,
+            takes_shares: self.attempt.method == Method::Multiscale,
+        }
     }
 
     /// The most that a node of a gang of `nodes` has resident for it, beside its inputs.

@@ -29,6 +29,7 @@ pub mod graph;
 mod landmarks;
 mod methods;
 mod operator;
+mod pace;
 mod policy;
 mod problem;
 mod queries;
@@ -44,6 +45,7 @@ pub use graph::{
     Allowance, ByPrecision, Bytes, Ceiling, Held, Interval, Kernels, Pool, Regressed, Tally, Work,
 };
 pub use methods::multiscale::Difficulty;
+pub use pace::Pace;
 pub use policy::{Answer, Attempt, Refusal, Verdict};
 pub use problem::Problem;
 pub use queries::{Coefficients, Gradient, MAX_NEW_SITES, Prediction};

@@ -59,6 +59,9 @@ fn record(trial: &Trial, problem: &Problem, attempt: &Attempt) -> Result<Record,
 /// A problem, and its attempt with tiles of any size.
 type Subject = (Problem, Box<dyn Fn(usize) -> Attempt + Sync>);
 
+/// Shares of the work, of which some come to nothing.
+const UNEVEN: [u16; 16] = [1, 90, 30, 1, 100, 50, 250, 10, 80, 100, 100, 3, 60, 200, 40, 100];
+
 /// Returns whether a lost node's tiles were made again.
 fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
@@ -69,6 +72,7 @@ fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     let attempt = attempt(tile);
     let mut trial = Trial::on(nodes);
     trial.is_cold = attempt.method() == Method::Multiscale && seed % 2 == 1;
+    trial.gang.shares = if seed.is_multiple_of(3) { &UNEVEN[..nodes] } else { &[] };
     trial.gang.fast_bf16 = rng.random();
     trial.cluster.workers = rng.random_range(1..=3);
     let limits = &mut trial.cluster.limits;

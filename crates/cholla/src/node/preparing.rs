@@ -69,9 +69,10 @@ pub async fn prepare(
         attempt = attempt.with_new_sites(sites);
     }
     let (file, holdings) = (lease.file.verified.clone(), Holdings { lease, _reservation: reservation });
-    let (gang, allowance) =
-        (Gang { nodes: run.gang.len(), fast_bf16: run.bf16 }, Allowance::new(node.pool.clone(), run.memory));
+    let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.gang.len());
+    let (fast_bf16, shares) = (run.bf16, run.shares.clone());
     let build = move || {
+        let gang = Gang { nodes, fast_bf16, shares: &shares };
         let (started, is_traced) = (Instant::now(), attempt.request().trace);
         let evaluation = Evaluation::new(&holdings.lease.problem, attempt, gang).map_err(Verdict::Refused)?;
         if let Some(verdict) = evaluation.foregone() {

@@ -266,7 +266,7 @@ fn check_new_sites(
 
 fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     let forecast = Forecast::new(n, &attempt, machine);
-    let likelihood::Demand { bytes, bytes_per_node, useful_nodes } = forecast.demand();
+    let likelihood::Demand { bytes, bytes_per_node, useful_nodes, takes_shares } = forecast.demand();
     let alone = forecast.seconds(1);
     let mut widths = std::iter::successors(Some(useful_nodes), |&nodes| (nodes > 1).then(|| nodes * 7 / 8));
     let efficient_nodes =
@@ -278,7 +278,7 @@ fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
         attempt = attempt.with_new_sites(Arc::new(Columns(first)));
     }
     let attempt = postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data");
-    (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes, efficient_nodes, work })
+    (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes, efficient_nodes, work, takes_shares })
 }
 
 pub fn verdict(verdict: Verdict, n: usize, machine: Machine, apart: Apart) -> ledger::Verdict {

@@ -1,11 +1,13 @@
 //! Measures how much of a core this node's workers really get, so that admission can avoid a slow machine.
 //!
 //! The measure is the process's CPU time over the wall time that its workers spend in tasks. It falls when other
-//! programs, a cgroup's quota or a hypervisor take the cores. It says nothing of how fast a core is.
+//! programs, a cgroup's quota or a hypervisor take the cores. It says nothing of how fast a core is: for that the
+//! node also reports its [`Pace`].
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use likelihood::Pace;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{Node, blocking};
@@ -21,9 +23,14 @@ const PROBE_AFTER: Duration = Duration::from_secs(4);
 
 pub async fn keep_measuring(node: Arc<Node>) {
     let workers = node.executor.workers() as f64;
+    // Nodes on one machine start alike.
+    if !node.endpoint.me().address.ip().is_loopback() {
+        blocking(Pace::try_out).await;
+    }
     let clocks = || (cpu_seconds(ClockId::ProcessCPUTime), node.executor.status().busy_seconds);
     let (mut speed, mut before, mut measured) = (1.0, clocks(), Instant::now());
     loop {
+        node.ledger.report_throughput(Pace::now());
         tokio::time::sleep(INTERVAL).await;
         let now = clocks();
         let (cpu, busy) = (now.0 - before.0, now.1 - before.1);

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
-use super::{Cuts, Job, Node, Queue, Tenant};
+use super::{Cuts, Job, Node, Queue, Tenant, shares};
 use crate::record::{Demand, FitId, MemberId, OwnerId, RunId};
 use crate::share_of;
 
@@ -78,14 +78,15 @@ impl<'a> Cluster<'a> {
         self.reserved.get_or_insert(Reservation { since, bytes, is_blocked });
     }
 
-    /// Takes the fastest gang with one of these `widths`. Returns its members, and the bytes that it has on each.
+    /// Takes the fastest gang with one of these `widths`. Returns its members, the bytes that it has on each, and their
+    /// shares of the work.
     pub fn take_gang(
         &mut self,
         job: &Job,
         queue: &Queue,
         widths: RangeInclusive<usize>,
         access: Access,
-    ) -> Option<(Vec<MemberId>, u64)> {
+    ) -> Option<(Vec<MemberId>, u64, Vec<u16>)> {
         let (narrowest, width) = widths.into_inner();
         let is_quick = job.demand.work > 0 && job.demand.work / width as u64 <= QUICK;
         let room_on = |i: usize| self.room(i, queue.owner, is_quick);
@@ -108,12 +109,21 @@ impl<'a> Cluster<'a> {
         }
         gang.truncate(best?.1.0);
 
-        let memory = footprint(&job.demand, gang.len());
+        if job.demand.takes_shares {
+            // A member keeps what it has worked out for its place in the gang, so places should not move.
+            gang.sort_unstable();
+        }
+        let speed = |&i: &usize| {
+            let Node { throughput, threads, .. } = self.nodes[i];
+            throughput * threads as f64 / (self.nodes[i].runs.len() + 1) as f64
+        };
+        let room = gang.iter().map(|&i| room_on(i)).min()?;
+        let (shares, memory) = shares::divide(&job.demand, &Vec::from_iter(gang.iter().map(speed)), room);
         for &i in &gang {
             self.nodes[i].runs.push(Tenant { run: RunId::MAX, owner: queue.owner, memory });
         }
         self.kept.iter_mut().for_each(|kept| _ = kept.take_if(|(fit, _)| *fit == queue.fit));
-        Some((gang.iter().map(|&i| self.nodes[i].peer.id).collect(), memory))
+        Some((gang.iter().map(|&i| self.nodes[i].peer.id).collect(), memory, shares))
     }
 
     /// Up to `width` of the `open` nodes that reach each other: the fastest first, and of those the warmest.

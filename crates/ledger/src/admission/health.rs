@@ -17,6 +17,8 @@ const DISTANT: Duration = Duration::from_millis(30);
 pub struct Health {
     /// The fraction of a core that each of its workers gets while it has work.
     pub speed: f64,
+    /// How much work one of its workers has lately done in a second, in any unit that all nodes share.
+    pub throughput: Option<f64>,
     /// The shortest of its latest round trips to the voters, once it has made any.
     pub round_trip: Option<Duration>,
     /// The bytes of its memory for runs that other work has reserved, or waits for.
@@ -25,7 +27,7 @@ pub struct Health {
 
 impl Default for Health {
     fn default() -> Self {
-        Self { speed: 1.0, round_trip: None, occupied: 0 }
+        Self { speed: 1.0, throughput: None, round_trip: None, occupied: 0 }
     }
 }
 
@@ -33,6 +35,9 @@ impl Default for Health {
 pub fn grade(nodes: &mut [Node], healths: &[Health]) {
     let mut speeds = Vec::from_iter(healths.iter().map(|health| health.speed));
     let mut round_trips = Vec::from_iter(healths.iter().filter_map(|health| health.round_trip));
+    let throughput = |health: &Health| health.throughput.filter(|&it| it.is_normal() && it > 0.0);
+    let mut throughputs = Vec::from_iter(healths.iter().filter_map(throughput));
+    throughputs.sort_unstable_by(f64::total_cmp);
     speeds.sort_unstable_by(f64::total_cmp);
     round_trips.sort_unstable();
     let usual_round_trip = round_trips.get(round_trips.len().saturating_sub(1) / 2);
@@ -40,6 +45,7 @@ pub fn grade(nodes: &mut [Node], healths: &[Health]) {
         node.occupied = health.occupied;
         let speed = health.speed / speeds[speeds.len() / 2];
         node.speed = if speed < SLOW { speed } else { 1.0 };
+        node.throughput = throughput(health).map_or(1.0, |own| own / throughputs[throughputs.len() / 2]);
         let round_trips = health.round_trip.zip(usual_round_trip);
         node.is_distant =
             round_trips.is_some_and(|(own, &usual)| own > usual.saturating_mul(2).saturating_add(DISTANT));

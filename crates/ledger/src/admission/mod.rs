@@ -11,12 +11,14 @@
 //! | `division` | how many nodes each analyst and each fit may count on |
 //! | this one | whose turn it is, how wide its gang should be, and which young runs give nodes back |
 //! | `gang` | which nodes |
+//! | `shares` | how much of the work each of them gets |
 //! | `history`, `health` | what the leader has seen of the fits and of the nodes, beyond the record |
 
 mod division;
 mod gang;
 mod health;
 mod history;
+mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -55,6 +57,8 @@ pub struct Node {
     pub answering: bool,
     /// One, unless it is much slower than the others.
     pub speed: f64,
+    /// The work that one of its workers does in a second, over the median's.
+    pub throughput: f64,
     /// Whether its link is much slower than the others'.
     pub is_distant: bool,
     /// Those that it has computed on lately.
@@ -124,6 +128,7 @@ impl Node {
             runs,
             answering: true,
             speed: 1.0,
+            throughput: 1.0,
             is_distant: false,
             datasets,
         }
@@ -253,13 +258,14 @@ impl Claim {
             return None;
         }
         let access = if self.held == 0 || width <= due { access } else { Access::Idle };
-        let Some((gang, memory)) = cluster.take_gang(&job, &self.queue, narrowest..=width, access) else {
+        let Some((gang, memory, shares)) = cluster.take_gang(&job, &self.queue, narrowest..=width, access)
+        else {
             if self.held == 0 {
                 cluster.reserve(self.queue.since, &demand, width);
             }
             return None;
         };
-        Some(Decision::Start { place, attempts, gang, memory })
+        Some(Decision::Start { place, attempts, gang, memory, shares })
     }
 }
 

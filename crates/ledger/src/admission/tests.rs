@@ -142,7 +142,8 @@ fn a_burst_recalls_a_young_run_but_not_an_old_one() {
 
 #[test]
 fn a_slow_or_distant_node_is_used_only_where_it_helps() {
-    let well = Health { speed: 0.9, round_trip: Some(Duration::from_millis(1)), occupied: 0 };
+    let well =
+        Health { speed: 0.9, throughput: None, round_trip: Some(Duration::from_millis(1)), occupied: 0 };
     for sick in
         [Health { speed: 0.25, ..well }, Health { round_trip: Some(Duration::from_millis(200)), ..well }]
     {

@@ -144,6 +144,8 @@ pub enum Decision {
         attempts: u32,
         gang: Vec<MemberId>,
         memory: u64,
+        #[serde(default)]
+        shares: Vec<u16>,
     },
     TooLarge {
         place: Place,

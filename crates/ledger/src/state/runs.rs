@@ -58,6 +58,8 @@ pub struct Underway {
     repairable: bool,
     /// It was under way when the quorum went away, so its losses are not counted.
     pardoned: bool,
+    #[serde(default)]
+    shares: Arc<[u16]>,
 }
 
 /// A lost node. It is the same node if it comes back with either the same address or the same disk.
@@ -119,10 +121,10 @@ impl State {
     pub(super) fn admit(&mut self, decision: Decision) {
         let waits = |(fit, seq)| self.active.get(&fit).is_some_and(|b| b.waiting.contains_key(&seq));
         match decision {
-            Decision::Start { place, attempts, gang, memory }
+            Decision::Start { place, attempts, gang, memory, shares }
                 if waits(place) && self.step(place).attempts == attempts =>
             {
-                self.start(place, &gang, memory);
+                self.start(place, &gang, memory, shares.into());
             }
             Decision::TooLarge { place, needed, available } if waits(place) => {
                 self.end(place, Err(Failure::TooLarge { needed, available }));
@@ -132,7 +134,13 @@ impl State {
         }
     }
 
-    fn start(&mut self, place @ (fit, seq): Place, gang: &[MemberId], memory: u64) -> Option<()> {
+    fn start(
+        &mut self,
+        place @ (fit, seq): Place,
+        gang: &[MemberId],
+        memory: u64,
+        shares: Arc<[u16]>,
+    ) -> Option<()> {
         let members: Vec<&Member> =
             gang.iter().map(|&id| self.member(id).filter(|member| !member.leaving)).collect::<Option<_>>()?;
         let arithmetic = &members.first()?.profile.arithmetic;
@@ -146,8 +154,17 @@ impl State {
         let (run, now) = (self.last_run, self.now);
         backlog.running.insert(seq, run);
         backlog.since = run;
-        let underway =
-            Underway { place, task, gang: peers, lost: None, memory, bf16, repairable, pardoned: false };
+        let underway = Underway {
+            place,
+            task,
+            gang: peers,
+            lost: None,
+            memory,
+            bf16,
+            repairable,
+            pardoned: false,
+            shares,
+        };
         self.runs.insert(run, underway);
         for &id in gang {
             self.touch(id).map(|enrolled| enrolled.runs.insert(run));
@@ -243,7 +260,8 @@ impl State {
     }
 
     pub(super) fn show_run(&self, run: RunId) -> Run {
-        let Underway { place: (fit, seq), ref task, ref gang, lost, memory, bf16, .. } = self.runs[&run];
+        let Underway { place: (fit, seq), ref task, ref gang, lost, memory, bf16, ref shares, .. } =
+            self.runs[&run];
         let dataset = self.show_dataset(self.series(fit).dataset);
         let (request, attempt) = (self.step((fit, seq)).request.clone(), task.attempt.clone());
         let owner = self.series(fit).owner_id();
@@ -263,6 +281,7 @@ impl State {
             request,
             attempt,
             bf16,
+            shares: shares.clone(),
         }
     }
 }

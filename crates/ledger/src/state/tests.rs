@@ -7,8 +7,14 @@ use crate::quota::DEFAULT_QUOTAS;
 use crate::wire::{decode, encode};
 use crate::{Kind, Resource};
 
-const DEMAND: Demand =
-    Demand { bytes: 100, bytes_per_node: 0, useful_nodes: 3, efficient_nodes: None, work: 9_000 };
+const DEMAND: Demand = Demand {
+    bytes: 100,
+    bytes_per_node: 0,
+    useful_nodes: 3,
+    efficient_nodes: None,
+    work: 9_000,
+    takes_shares: false,
+};
 const HASH: Digest = [1; 32];
 
 fn analyst(owner: &str) -> Caller {
@@ -77,6 +83,7 @@ impl State {
     fn place(&mut self, seq: u64, gang: &[MemberId]) -> RunId {
         let attempts = self.step((1, seq)).attempts;
         self.take(Command::Admit(vec![Decision::Start {
+            shares: Vec::new(),
             place: (1, seq),
             attempts,
             gang: gang.into(),

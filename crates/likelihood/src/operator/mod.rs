@@ -8,6 +8,7 @@ mod every_entry;
 mod far_field;
 mod forecast;
 mod forms;
+mod partition;
 mod spans;
 
 use std::ops::Range;

@@ -90,7 +90,7 @@ pub fn lattice(sites: usize) -> Problem {
 }
 
 pub fn evaluation(problem: &Problem, attempt: &Attempt, nodes: usize) -> Evaluation {
-    Evaluation::new(problem, attempt.clone(), Gang { nodes, fast_bf16: false }).unwrap()
+    Evaluation::new(problem, attempt.clone(), Gang { nodes, fast_bf16: false, shares: &[] }).unwrap()
 }
 
 /// Every input is made once, and ranks before its reader.
@@ -160,7 +160,7 @@ impl<S: Spy> Costs for Watched<S> {
 /// A gang and its surroundings.
 #[derive(Clone)]
 pub struct Trial {
-    pub gang: Gang,
+    pub gang: Gang<'static>,
     pub cluster: Cluster,
     pub faults: Faults,
     pub memory: u64,
@@ -172,7 +172,7 @@ pub struct Trial {
 
 impl Trial {
     pub fn on(nodes: usize) -> Self {
-        let gang = Gang { nodes, fast_bf16: true };
+        let gang = Gang { nodes, fast_bf16: true, shares: &[] };
         Self {
             gang,
             cluster: CLUSTER,

@@ -14,33 +14,35 @@ use super::shape::Shape;
 /// The first level that is nearly all within reach of each of its hosts.
 pub(super) const FIRST_TOP: usize = 3;
 
-/// How many nodes a level with so many blocks is worth spreading over.
-fn most_hosts(level: usize, blocks: usize) -> usize {
-    match level {
-        0 | 1 => usize::MAX,
-        2 => (blocks / 16).max(1),
-        FIRST_TOP.. => (blocks / 48).max(1),
-    }
-}
+/// The top levels get as much of the gang as one span for this many. They are about a thirtieth of the work, but can
+/// start only when level 1 has handed up its pairs, and the product waits for them.
+const SPANS_FOR_TOP: usize = 12;
+/// A host of level 2 has at least this many of its blocks.
+const FEWEST_BLOCKS: usize = 16;
 
-/// The nodes that have the top levels and no span. They are taken only where spans do not divide evenly, so that the
-/// busiest of the other nodes has no more for it.
-pub(super) fn spare_nodes(sites: usize, span: usize, levels: usize, nodes: usize) -> usize {
-    let (spans, wanted) =
-        (sites.div_ceil(span), most_hosts(FIRST_TOP, sites / Hierarchy::sites_in_cell(FIRST_TOP + 1)));
-    let spare = wanted.min(nodes - spans.div_ceil(spans.div_ceil(nodes)));
-    if levels > FIRST_TOP && 2 * spare >= wanted { spare } else { 0 }
+/// With this many sites a node has about 100 MB of near pairs at level 1.
+const MOST_FOR_EARLY_BANDS: usize = 50_000;
+
+/// The share of the gang that the top levels get, counted in spans.
+pub(super) fn work_of_top(spans: usize, levels: usize) -> usize {
+    if levels > FIRST_TOP { spans.div_ceil(SPANS_FOR_TOP) } else { 0 }
 }
 
 impl Shape {
     pub fn home_of_patch(&self, patch: usize) -> Home {
-        let ((level, nth), spare) = (self.level_of(patch), self.spans.spare);
-        let nodes = if level >= FIRST_TOP && spare > 0 { 0..spare } else { spare..self.nodes };
-        let hosts = most_hosts(level, self.blocks_in(level)).min(nodes.len());
-        if nodes.start == spare && hosts == nodes.len() {
-            return self.home_of_site(self.start_of_patch(patch));
+        match (self.level_of(patch), self.start_of_patch(patch)) {
+            ((level @ FIRST_TOP.., nth), _) => self.spans.home_of_other_work(nth, self.patches_in(level)),
+            ((2, _), site) if self.blocks_in(2) < FEWEST_BLOCKS * self.nodes => {
+                self.home_of_site(site - site % (FEWEST_BLOCKS * Hierarchy::sites_in_cell(3)))
+            }
+            (_, site) => self.home_of_site(site),
         }
-        Home { node: nodes.start + nth * hosts / self.patches_in(level) * nodes.len() / hosts, strand: 0 }
+    }
+
+    /// Whether a node makes its near pairs of level 2 before any regression, which lets the upper levels start early.
+    /// It must then keep all its pairs of level 1 at once.
+    pub fn bands_go_first(&self) -> bool {
+        self.nodes > 1 && self.n <= MOST_FOR_EARLY_BANDS * self.nodes
     }
 
     /// Where the span that has a site lives.

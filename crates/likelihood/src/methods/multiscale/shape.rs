@@ -5,7 +5,7 @@ use std::ops::Range;
 use geometry::{Hierarchy, SIBLINGS};
 use tile::PANEL;
 
-use super::placement::spare_nodes;
+use super::placement::work_of_top;
 use crate::operator::Spans;
 use crate::tiled::{Arithmetic, Tiling, grid};
 
@@ -60,7 +60,7 @@ impl Shape {
             .max(at_most(n / USUAL_SPANS).min(2 * FINEST_PATCH))
             .max((n / MOST_SPANS).next_power_of_two());
         let sites = n.next_multiple_of(top_cell);
-        let spans = Spans { sites, size, nodes, spare: spare_nodes(sites, size, levels, nodes) };
+        let spans = Spans::new(sites, size, nodes, work_of_top(sites.div_ceil(size), levels));
         let order = spans.sites / SIBLINGS.pow(levels as u32);
         let tile = tile.unwrap_or(COARSE_TILE);
         let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(PANEL);

@@ -91,9 +91,8 @@ impl FarField {
     }
 
     fn regions_of(&self, node: usize) -> Range<usize> {
-        let (Spans { nodes, spare, .. }, count) = (self.spans, self.spans.count());
-        let first = |node: usize| (node.saturating_sub(spare) * count).div_ceil(nodes - spare);
-        first(node).min(self.tree().regions())..first(node + 1).min(self.tree().regions())
+        let (spans, regions) = (self.spans.of_node(node), self.tree().regions());
+        spans.start.min(regions)..spans.end.min(regions)
     }
 }
 

@@ -89,8 +89,12 @@ impl TaskClass<2> for Band {
 
     fn inputs(&self, at @ [matrix, patch]: [usize; 2], _: usize) -> Inputs {
         let node = self.home(at).node;
-        let own = if matrix == 0 { Class::Patch.at([patch]) } else { Class::PatchTrace.at(at) };
-        [Class::Halo.at([node]), gathered(matrix, self.0.shape.level_of(patch).0, node).unwrap_or(own)].into()
+        let own = match matrix {
+            0 => (!self.0.shape.bands_go_first()).then(|| Class::Patch.at([patch])),
+            _ => Some(Class::PatchTrace.at(at)),
+        };
+        let pairs = gathered(matrix, self.0.shape.level_of(patch).0, node).or(own);
+        inputs([Class::Halo.at([node])].into_iter().chain(pairs))
     }
 
     fn plan(&self, _: [usize; 2], _: usize, _: &[&Summary]) -> Plan<()> {
@@ -228,7 +232,7 @@ impl TaskClass<3> for Bands {
         for step in steps {
             let Some((extents, slice)) = step.task else {
                 // The patches of level 1 and their bands are behind the node.
-                if level == FIRST_SHARED {
+                if level == FIRST_SHARED && (nth > 0 || !self.context.shape.bands_go_first()) {
                     matrix.forget(level - 1);
                 }
                 return announce(Summary::Nothing);

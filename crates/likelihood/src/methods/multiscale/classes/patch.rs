@@ -17,16 +17,18 @@ use crate::methods::multiscale::shape::Shape;
 
 pub(super) struct Patches(pub Arc<Context>);
 
-/// The patches in order of [rank]. All levels above level 1 wait for what that hands up, so it goes first. The finest
-/// level waits for nothing, and fills the time.
+/// The patches in order of [rank]. All levels above level 1 wait for what that hands up, so it goes first,
+/// unless [its bands do](Shape::bands_go_first). The finest level waits for nothing, and fills the time.
 pub(super) fn in_order(shape: Shape) -> impl Iterator<Item = usize> + Send + use<> {
-    (1..shape.levels).chain([0]).flat_map(move |level| shape.patches_of(level))
+    let late = if shape.bands_go_first() { 2 } else { 1 }.min(shape.levels);
+    (late..shape.levels).chain((0..late).rev()).flat_map(move |level| shape.patches_of(level))
 }
 
 /// Of a patch's regressions, and of the tasks that follow them at once.
 pub(super) fn rank(shape: &Shape, patch: usize, least: usize) -> u64 {
     match shape.level_of(patch).0 {
-        0 => Stage::FinestPatches.rank(0, patch, least),
+        0 => Stage::FinestPatches.rank(1, patch, least),
+        1 if shape.bands_go_first() => Stage::FinestPatches.rank(0, patch, least),
         1 => band::rank(0, 0, patch, least),
         _ => Stage::UpperPatches.rank(0, patch, least),
     }

@@ -31,8 +31,12 @@ impl TaskClass<2> for PatchTraces {
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
         let shape = self.0.shape;
-        (0..self.0.matrices())
-            .flat_map(move |matrix| patch::in_order(shape).map(move |patch| [matrix, patch]))
+        (0..self.0.matrices()).flat_map(move |matrix| {
+            (1..shape.levels)
+                .chain([0])
+                .flat_map(move |level| shape.patches_of(level))
+                .map(move |patch| [matrix, patch])
+        })
     }
 
     fn home(&self, [_, patch]: [usize; 2]) -> Home {

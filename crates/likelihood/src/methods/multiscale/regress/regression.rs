@@ -1,6 +1,7 @@
 //! Regressing a block on its predictors.
 
 use std::num::Wrapping;
+use std::time::Instant;
 
 use geometry::SIBLINGS;
 use itertools::Itertools;
@@ -15,6 +16,7 @@ use super::workspace::Workspace;
 use crate::faults::{self, Place};
 use crate::graph::{ByPrecision, Regressed};
 use crate::methods::multiscale::matrix::Matrix;
+use crate::pace::Pace;
 
 /// The quads of a block.
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
@@ -66,6 +68,7 @@ fn strays(weights: &[Square], panels: usize) -> u64 {
 /// Works on the blocks of one patch, one after another.
 pub(crate) struct Regressor<'a> {
     pub(super) nearby: Nearby<'a>,
+    level: usize,
     bordered: &'a mut Bordered,
     /// Of the residuals, as the last call of [`Self::factor`] left them.
     pub(super) sketch: Sketch,
@@ -78,11 +81,21 @@ impl<'a> Regressor<'a> {
     /// For a level of the matrix.
     pub fn new(matrix: &'a Matrix, level: usize, Workspace { made, bordered }: &'a mut Workspace) -> Self {
         let (sketch, members, rows) = Default::default();
-        Self { nearby: Nearby::new(matrix, level, made), bordered, sketch, members, rows }
+        Self { nearby: Nearby::new(matrix, level, made), level, bordered, sketch, members, rows }
     }
 
     /// Aims to add no more than `budget` to `|F|^2`.
     pub fn regress(&mut self, block: usize, budget: f64) -> Result<Regression, Pivot> {
+        let began = Instant::now();
+        let regression = self.regress_untimed(block, budget)?;
+        if self.level == 0 {
+            let ByPrecision { f64, f32, .. } = regression.cost.flops;
+            Pace::record(f64 + f32 / 2, began.elapsed());
+        }
+        Ok(regression)
+    }
+
+    fn regress_untimed(&mut self, block: usize, budget: f64) -> Result<Regression, Pivot> {
         self.begin(block);
         let unexplained = select(self, block, budget)?;
         // Or `U` would not be triangular, and its diagonal would say nothing of its determinant.

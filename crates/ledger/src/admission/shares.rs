@@ -1,0 +1,52 @@
+//! Dividing an evaluation's work between the members of its gang, by their speeds.
+
+use super::gang::footprint;
+use crate::record::Demand;
+
+/// Members whose speeds are all within this factor get equal shares. Smaller differences are mostly noise.
+const ALIKE: f64 = 1.2;
+/// No share is more than this many times the mean, as one heir must be able to take it over.
+const LARGEST: f64 = 2.5;
+/// The mean share.
+const MEAN: f64 = 1_000.0;
+
+/// Returns each member's share, or none if they are to be equal, and the bytes to set aside on each member. Those are
+/// for the largest share, which is kept small enough for the least `room` that a member has.
+pub fn divide(demand: &Demand, speeds: &[f64], room: u64) -> (Vec<u16>, u64) {
+    let even = footprint(demand, speeds.len());
+    let spread = (even - demand.bytes_per_node).max(1) as f64;
+    // As in a roomy gang, a tenth is left for small runs.
+    let largest = ((room / 10 * 9).saturating_sub(demand.bytes_per_node) as f64 / spread).min(LARGEST);
+    let (slowest, fastest) =
+        speeds.iter().fold((f64::MAX, 0.0_f64), |(a, b), &speed| (a.min(speed), b.max(speed)));
+    if !demand.takes_shares || fastest < ALIKE * slowest || largest <= 1.0 {
+        return (Vec::new(), even);
+    }
+    // The fastest count as slower than they are, until their shares fit.
+    let mean_below = |cap: f64| speeds.iter().map(|speed| speed.min(cap)).sum::<f64>() / speeds.len() as f64;
+    let caps = std::iter::successors(Some(fastest), |cap| Some(0.97 * cap));
+    let cap = caps
+        .take_while(|&cap| cap > slowest)
+        .find(|&cap| cap <= largest * mean_below(cap))
+        .unwrap_or(slowest);
+    let mean = mean_below(cap);
+    let shares = speeds.iter().map(|speed| (MEAN * speed.min(cap) / mean).ceil() as u16).collect();
+    (shares, even.max(demand.bytes_per_node + (spread * cap / mean) as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shares_follow_speeds_as_far_as_memory_allows() {
+        let demand = Demand { bytes: 4_000, bytes_per_node: 100, takes_shares: true, ..Demand::default() };
+        let (even, speeds) = (footprint(&demand, 4), [1.0, 1.0, 2.0, 4.0]);
+        assert_eq!(divide(&demand, &speeds, 10_000), (vec![500, 500, 1_000, 2_000], 2 * even - 100));
+        let (shares, bytes) = divide(&demand, &speeds, 2_000);
+        assert!(shares[0] < shares[3] && shares[3] < 1_400 && (even..=1_800).contains(&bytes));
+        assert_eq!(divide(&demand, &speeds, even), (vec![], even));
+        assert_eq!(divide(&demand, &[1.0, 1.1, 1.0, 0.95], 10_000), (vec![], even));
+        assert_eq!(divide(&Demand { takes_shares: false, ..demand }, &speeds, 10_000), (vec![], even));
+    }
+}
