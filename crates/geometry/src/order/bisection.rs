@@ -1,8 +1,13 @@
 //! A balanced k-d order. Unlike a Hilbert curve it needs no grid, so no cluster is too tight for it.
 
+use std::cmp::Ordering;
+
 use itertools::Itertools;
 
 use crate::sites::{Bounds, Sites};
+
+/// No node has fewer sites than this, so the order within such a part does not matter to a gang.
+const SMALLEST_ON_PATH: usize = 1_024;
 
 #[derive(Clone, Copy)]
 pub(super) struct Site {
@@ -15,7 +20,7 @@ pub(super) struct Site {
 pub(super) fn bisect_replicates(sites: &Sites, cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
     let replicate = |site: &Site| sites.replicate_of(&site.point);
     if cell.iter().map(replicate).all_equal() {
-        return bisect(cell, first_half);
+        return bisect_along_path(cell, first_half, &mut None, None);
     }
     let (cut, diagonal) = (first_half(cell.len()), |site: &Site| site.point.iter().sum::<f64>());
     cell.select_nth_unstable_by(cut, |a, b| {
@@ -26,23 +31,52 @@ pub(super) fn bisect_replicates(sites: &Sites, cell: &mut [Site], first_half: &i
     bisect_replicates(sites, high, first_half);
 }
 
+/// As [`bisect`], but large parts come in an order like a Hilbert curve's, so that any run of them is compact. Of two
+/// halves, the first is the one that is nearer to where the path comes `from`, and further from where it goes `to`.
+fn bisect_along_path(
+    cell: &mut [Site],
+    first_half: &impl Fn(usize) -> usize,
+    from: &mut Option<[f64; 3]>,
+    to: Option<[f64; 3]>,
+) {
+    let (bounds, cut) = (bounds_of(cell), first_half(cell.len()));
+    if cell.len() <= SMALLEST_ON_PATH {
+        *from = Some(bounds.centre());
+        return bisect(cell, first_half);
+    }
+    let axis = longest_axis(&bounds);
+    let [start, end] = [*from, to].map(|point| point.unwrap_or(bounds.centre())[axis]);
+    cell.select_nth_unstable_by(cut, |a, b| if start > end { compare(b, a, axis) } else { compare(a, b, axis) });
+    let (first, second) = cell.split_at_mut(cut);
+    bisect_along_path(first, first_half, from, Some(bounds_of(second).centre()));
+    bisect_along_path(second, first_half, from, to);
+}
+
 /// Cuts across the longest side, where `first_half` says.
 pub(super) fn bisect(cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
     if cell.len() < 2 {
         return;
     }
-    crate::checkpoint();
-    let sides = Bounds::of(cell.iter().map(|site| site.point)).sides();
-    let axis = (0..3).fold(0, |longest, axis| if sides[axis] > sides[longest] { axis } else { longest });
-    let cut = first_half(cell.len());
-    // A total order, so that the halves do not depend on how the selection breaks ties.
-    cell.select_nth_unstable_by(cut, |a, b| {
-        let along = |turn: usize| a.point[(axis + turn) % 3].total_cmp(&b.point[(axis + turn) % 3]);
-        along(0).then_with(|| along(1)).then_with(|| along(2)).then(a.index.cmp(&b.index))
-    });
+    let (axis, cut) = (longest_axis(&bounds_of(cell)), first_half(cell.len()));
+    cell.select_nth_unstable_by(cut, |a, b| compare(a, b, axis));
     let (low, high) = cell.split_at_mut(cut);
     bisect(low, first_half);
     bisect(high, first_half);
+}
+
+fn bounds_of(cell: &[Site]) -> Bounds {
+    Bounds::of(cell.iter().map(|site| site.point))
+}
+
+fn longest_axis(bounds: &Bounds) -> usize {
+    let sides = bounds.sides();
+    (0..3).fold(0, |longest, axis| if sides[axis] > sides[longest] { axis } else { longest })
+}
+
+/// A total order, so that the halves do not depend on how a selection breaks ties.
+fn compare(a: &Site, b: &Site, axis: usize) -> Ordering {
+    let along = |turn: usize| a.point[(axis + turn) % 3].total_cmp(&b.point[(axis + turn) % 3]);
+    along(0).then_with(|| along(1)).then_with(|| along(2)).then(a.index.cmp(&b.index))
 }
 
 /// How many of a cell's sites go to its first half: about half, in whole tiles, strips or panels.
