@@ -3,12 +3,12 @@
 //! The probes are multiplied by a rough operator, with error `R`, and so measure `F - U'RU` in place of `F`. The data's
 //! solutions `x` are multiplied by a fine one, with error `E`, and by the rough one too.
 
-use covariance::Sample;
 use farfield::Errors;
 use serde::{Deserialize, Serialize};
 use tile::{Strided, add_matrix_product, dot};
 
 use super::grams::Direction;
+use super::sampled::EntryRounding;
 use super::{Grams, PROBES, Sensitivity, Setting, accumulate};
 
 /// Counts of probes, each with its margin of Lemma 3: `|UU'|` is at most that many times the root mean square of `Ug . Uh`,
@@ -87,6 +87,12 @@ impl FarFieldSums {
         grams.asymmetry.iter_mut().zip(&self.skews).for_each(|(asymmetry, skew)| *asymmetry -= skew);
     }
 
+    /// What the rounding of the fine operator's entries does to the quadratic forms.
+    pub(super) fn entry_rounding(&self, setting: &Setting) -> EntryRounding {
+        let [_, fine] = &self.errors;
+        EntryRounding::new(&fine.weights, fine.sample, setting)
+    }
+
     /// Lemma 14. `seen` bounds the spectral norm of the `F` that the probes saw.
     pub(super) fn bounds(&self, sensitivity: &Sensitivity, setting: &Setting, seen: f64) -> FarFieldBounds {
         let ([rough, fine], sites, pairs) = (&self.errors, setting.padded as f64, self.overlaps.len());
@@ -98,11 +104,7 @@ impl FarFieldSums {
         let interpolated = (largest * rough.squares.sqrt()).min(frobenius * rough.norms);
         let rounded = rough.magnified * (sites * largest).min(sensitivity.gain(sites));
         let roots = |squares: &[f64]| squares.iter().map(|square| square.sqrt()).collect();
-        let worst = fine.weights.first().copied().unwrap_or(0.0);
-        let unseen = Sample::ROUNDING + setting.precise_error() / setting.entry_error;
-        let sampled = fine.sample.map_or(worst, |(quantum, sample)| sample.bound(quantum) + unseen * worst);
         FarFieldBounds {
-            of_values: worst.min(sampled),
             norm: interpolated + rounded,
             factor: largest.sqrt(),
             rough_norm: rough.norms,
@@ -135,8 +137,6 @@ pub(super) struct FarFieldBounds {
     entry_gain: f64,
     /// Errors in the entries between interpolation nodes move `z` by at most this times the 1-norm of `x`.
     whitened: f64,
-    /// On what errors in the generated entries do to `x' Sigma x`, for the first of the data's vectors (Lemma 24).
-    of_values: f64,
     forms: Vec<f64>,
     differences: Vec<f64>,
     weights: Vec<f64>,
@@ -155,26 +155,8 @@ impl FarFieldBounds {
         along(a, &self.forms) * along(b, &self.forms) + witness / 2.0
     }
 
-    /// Bounds what errors in the generated entries do to `x_a' Sigma x_b`. Each term but that of the first vector with itself is
-    /// taken at its worst.
-    pub fn entries(&self, a: &Direction, b: &Direction) -> f64 {
-        let [first_a, first_b] = [a, b].map(|direction| direction.weights[0].abs());
-        let [rest_a, rest_b] = [a, b].map(|direction| {
-            direction
-                .weights
-                .iter()
-                .zip(&self.weights)
-                .skip(1)
-                .map(|(weight, norm)| weight.abs() * norm)
-                .sum::<f64>()
-        });
-        first_a * first_b * self.of_values
-            + (first_a * rest_b + first_b * rest_a) * self.weights[0]
-            + rest_a * rest_b
-    }
-
     /// At their worst, errors in the generated entries move `x_a' Sigma x_b` by this for `a`, times this for `b`.
-    pub fn weight(&self, direction: &Direction) -> f64 {
+    fn weight(&self, direction: &Direction) -> f64 {
         along(direction, &self.weights)
     }
 

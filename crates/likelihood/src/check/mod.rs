@@ -16,10 +16,11 @@ mod probes;
 mod regressed;
 mod remeasured;
 mod rounding;
+mod sampled;
 
 use std::ops::AddAssign;
 
-use covariance::Precise;
+use covariance::{Precise, Sample};
 use serde::{Deserialize, Serialize};
 use tile::{Fingerprint, Twofold};
 
@@ -34,6 +35,7 @@ pub(crate) use self::regressed::{Estimate, Judge, Regressed};
 pub(crate) use self::remeasured::{Parts, Remeasured};
 pub(crate) use self::rounding::Sensitivity;
 use self::rounding::Unseen;
+use self::sampled::EntryRounding;
 
 /// How many probes the first-order check uses. The second-order check draws [more](Probes), and these are the first of them.
 pub(crate) const PROBES: usize = 30;
@@ -82,6 +84,8 @@ pub struct Sums {
     pub(crate) sensitivity: Sensitivity,
     /// `None` if the product with `Sigma` took every entry.
     pub(crate) far_field: Option<FarFieldSums>,
+    /// The quantum and the sums of a sample of entries, if that product had one. The far field keeps its own.
+    pub(crate) sample: Option<(f64, Sample)>,
     pub(crate) remeasured: Remeasured,
     /// How many other sums have been added into these. Each addition rounds.
     pub(crate) additions: u32,
@@ -107,6 +111,7 @@ impl Sums {
         self.defect += other.defect;
         self.sensitivity.add(&other.sensitivity);
         other.far_field.iter().for_each(|more| self.far_field.get_or_insert_default().add(more));
+        self.sample = self.sample.or(other.sample);
         self.remeasured.add(&other.remeasured);
         self.additions += 1 + other.additions;
         self.checksum = self.checksum.wrapping_add(other.checksum);
@@ -196,6 +201,7 @@ struct Defects {
     unseen: Unseen,
     /// As in [`Setting`].
     entry_error: f64,
+    entry_rounding: EntryRounding,
     /// The error of an entry in the quadratic forms, if those were computed again in double-double.
     precise_error: Option<f64>,
     /// A bound on the rounding error of a sum over the sites, divided by the sum of its terms' absolute values.
@@ -250,6 +256,12 @@ impl Defects {
                 + sum_error * terms
                 + of_basis,
         };
+        let by_every_entry = || {
+            let worst: Vec<_> = grams.absolute.iter().map(|norm| setting.entry_error * norm * norm).collect();
+            EntryRounding::new(&worst, sums.sample, setting)
+        };
+        let entry_rounding =
+            sums.far_field.as_ref().map_or_else(by_every_entry, |far| far.entry_rounding(setting));
         let precise_error = sums.remeasured.parts.has(Parts::FORMS).then(|| setting.precise_error());
         let image = second_order.map(|f| ImageBound {
             margin: f.margin,
@@ -262,6 +274,7 @@ impl Defects {
                 image,
                 unseen,
                 entry_error: setting.entry_error,
+                entry_rounding,
                 precise_error,
                 sum_error,
                 gram_error,
@@ -302,8 +315,10 @@ impl Defects {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
         let norms = self.absolute(a) * self.absolute(b);
         let far_field = self.far_field.as_ref().filter(|_| self.precise_error.is_none());
+        let entries = self.entry_rounding.form(a, b);
+        // By every entry, the 1-norm of a direction may be far below the sum of those of its terms.
         let (interpolated, entries) =
-            far_field.map_or((0.0, self.entry_error * norms), |far| (far.form(a, b), far.entries(a, b)));
+            far_field.map_or((0.0, entries.min(self.entry_error * norms)), |far| (far.form(a, b), entries));
         let first_order = match self.precise_error {
             Some(error) => error * norms,
             // We know only the length of the error in `z`, so we bound its product with `w` by Cauchy and Schwarz.

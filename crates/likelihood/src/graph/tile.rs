@@ -64,6 +64,8 @@ classes! {
     Defect [t] "check" "block {t} of the defect sweep";
     Audit [patch] "check" "the audit of patch {patch}";
 
+    Solved [span] "product" "the values' solution on span {span}";
+    EntrySample [] "product" "the sample of entries";
     Product [row, column] "product" "product ({row}, {column})";
     Share [span, node] "check" "share {node} of the products of span {span}";
     SolutionSize [span] "product" "the size of the solution on span {span}";

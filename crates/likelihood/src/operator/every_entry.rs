@@ -15,6 +15,7 @@ use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision};
 use super::Operator;
 use super::entries::Entries;
 use super::forms::Forms;
+use super::sampling::{EntrySample, Solved};
 use super::spans::{Spans, add_squares};
 use crate::check::Sums;
 use crate::faults::{self, Place};
@@ -105,13 +106,18 @@ pub(crate) struct EveryEntry {
     pub products: Products,
     pub setup: Arc<Setup>,
     pub entries: Entries,
+    /// What the rounding of entries may add to twice the log-likelihood, if a sample can show that.
+    pub rounding: f64,
 }
 
 impl Operator for EveryEntry {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
         graph.add(self.clone());
         graph.add(Share { products: self.products, setup: self.setup.clone() });
-        self.products.all().map(|at| Class::Product.at(at)).collect()
+        let (spans, Self { setup, entries, rounding: aim, .. }) = (self.products.spans, self.clone());
+        graph.add(Solved(spans));
+        graph.add(EntrySample { spans, setup, entries, aim });
+        self.products.all().map(|at| Class::Product.at(at)).chain([Class::EntrySample.at([])]).collect()
     }
 
     fn add_forms(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {

@@ -9,6 +9,7 @@ mod far_field;
 mod forecast;
 mod forms;
 mod partition;
+mod sampling;
 mod spans;
 
 use std::ops::Range;

@@ -98,6 +98,11 @@ pub(crate) fn for_far_field(problem: &Problem, setup: &Setup, budget: f64) -> Ai
     }
 }
 
+/// What a sample of entries aims to keep their rounding below, in the product by every entry. The far field's has as much.
+pub(crate) fn for_rounding(setup: &Setup, n: usize, budget: f64) -> f64 {
+    FAR_FIELD_SHARE / 3.0 * allowed(setup, n, budget)
+}
+
 /// The effective rank that `F^2` is taken to have on `n` sites.
 fn rank(n: f64) -> f64 {
     (n / SITES_A_RANK).min(MOST_RANK)

@@ -37,7 +37,8 @@ impl FromIterator<f64> for Urn {
 }
 
 impl Urn {
-    fn total(&self) -> f64 {
+    /// The 1-norm of the vector.
+    pub fn total(&self) -> f64 {
         self.cumulative.last().copied().unwrap_or(0.0)
     }
 

@@ -35,6 +35,7 @@ use crate::graph::class::doubles;
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::operator::{Aim, Entries, EveryEntry, FarField, Operator, Products, Solution};
 use crate::policy::Attempt;
+use crate::policy::budget::for_rounding;
 use crate::problem::{Ordered, Problem};
 use crate::setup::Setup;
 use crate::tiled::Tiling;
@@ -86,7 +87,13 @@ impl Multiscale {
         match &self.far_field {
             Some(far_field) => Box::new(far_field.clone()),
             None => {
-                Box::new(EveryEntry { products: Products::new(shape.spans), setup: setup.clone(), entries })
+                let rounding = for_rounding(setup, shape.n, self.budget);
+                Box::new(EveryEntry {
+                    products: Products::new(shape.spans),
+                    setup: setup.clone(),
+                    entries,
+                    rounding,
+                })
             }
         }
     }

@@ -13,6 +13,7 @@ use crate::check::INVERSE_MARGIN;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use crate::graph::{Class, Stage, Summary};
 use crate::operator::add;
+use crate::operator::sampling::draws;
 
 /// The norms of the blocks of the error that a site is in add up to about this many tolerances.
 const BLOCKS_A_SITE: f64 = 40.0;
@@ -20,19 +21,14 @@ const BLOCKS_A_SITE: f64 = 40.0;
 const FROBENIUS: f64 = 0.2;
 /// The two products of `x` differ, group by group, by about this many of the rough one's tolerances, times `|x|^2`.
 const WITNESS: f64 = 2e-5;
-/// Below this the rounding of the entries is by far the larger error.
-const FINEST: f64 = 5e-15;
+/// Below this the rounding of the entries is the larger error, even as a sample measures it.
+const FINEST: f64 = 2e-17;
 /// The two tolerances differ by at least this factor, so that the operators have different nodes.
 const APART: f64 = 16.0;
 /// Nothing is gained above this.
 const ROUGHEST: f64 = 1e-4;
 /// At its worst, the rounding of entries moves `x' Sigma x` by about this many times `|x|^2` and the error of one entry.
 const ENTRIES_A_SITE: f64 = 2e4;
-/// A sample of `k` entries bounds that by about the worst case over the root of `k`. This many times as many are drawn
-/// as would then be needed.
-const OVERSAMPLING: f64 = 16.0;
-/// The fewest and the most entries that are drawn, if any are. The most take about a third of a second.
-const DRAWS: [f64; 2] = [1e4, 4e6];
 
 /// What the far field should be accurate enough for.
 #[derive(Clone, Copy, Debug)]
@@ -119,8 +115,7 @@ impl Tolerances {
     fn quantum(&self, Sizes([_, squares, _]): &Sizes) -> Option<f64> {
         let entry_error = self.0.setup.covariance.entry_error(&self.0.regions.order.sites);
         let worst = ENTRIES_A_SITE * entry_error * squares;
-        let excess = worst / (self.0.aim.error / 3.0);
-        (excess > 0.25).then(|| worst / (OVERSAMPLING * excess * excess).clamp(DRAWS[0], DRAWS[1]))
+        Some(worst / draws(worst, self.0.aim.error / 3.0)?)
     }
 }
 

@@ -1,0 +1,168 @@
+//! Measures what the rounding of entries does to `x' Sigma x`, on a random sample of them (Lemma 24).
+//!
+//! The far field samples its own blocks as it multiplies by them. The product by every entry has these two classes,
+//! which run beside it:
+//!
+//! | class         | a step for each | reads            | announces                             |
+//! |---------------|-----------------|------------------|---------------------------------------|
+//! | `Solved`      |                 | its `Probes`     | the values' solution `x` on a span    |
+//! | `EntrySample` | span            | its `Solved`     | the sample's sums                     |
+
+use std::sync::Arc;
+
+use covariance::{Sample, Urn};
+use ptg::{Form, Home};
+use tile::{PANEL, Precision, Twofold};
+
+use super::{Entries, Spans};
+use crate::check::Sums;
+use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
+use crate::graph::{Class, Failure, Seal, Stage, Summary};
+use crate::setup::Setup;
+
+/// A sample of `k` entries has a bound of about the worst case over the root of `k`. This many times as many are drawn
+/// as would then be needed.
+const OVERSAMPLING: f64 = 16.0;
+/// The fewest and the most entries that are drawn, if any are.
+const DRAWS: [f64; 2] = [1e4, 4e6];
+/// Nothing is drawn if the worst case is below this share of the error that the sample aims at.
+const NEGLIGIBLE: f64 = 0.25;
+/// A draw takes about as long as this many entries of the [precise forms](crate::remeasure::Forms).
+const COST_OF_A_DRAW: f64 = 32.0;
+
+/// How many entries to draw, to bring the `worst` case of their rounding below `aim`. The choice only steers the work.
+pub(super) fn draws(worst: f64, aim: f64) -> Option<f64> {
+    (worst > NEGLIGIBLE * aim).then(|| (OVERSAMPLING * (worst / aim).powi(2)).clamp(DRAWS[0], DRAWS[1]))
+}
+
+/// Takes one vector out of `X`, so that the sample is sent 8 bytes a site.
+pub(super) struct Solved(pub Spans);
+
+impl TaskClass<1> for Solved {
+    type Task = Seal;
+    type State = ();
+
+    const CLASS: Class = Class::Solved;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.0.count()).map(|span| [span])
+    }
+
+    fn home(&self, [span]: [usize; 1]) -> Home {
+        self.0.home(span)
+    }
+
+    fn rank(&self, [span]: [usize; 1]) -> u64 {
+        Stage::Packages.rank(0, span, 0)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Probes.at(at)])
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Seal> {
+        Plan::Run(Seal::of_last(inputs))
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Seal>]) -> Ran {
+        let all = steps[0].operand(0);
+        let x = (0..all.cols()).map(|site| all.get(0, site)).collect();
+        steps[0].task.check(all)?;
+        announce(Summary::Numbers(x))
+    }
+}
+
+/// Gathers `x`, and then draws from the rows of each span as from one block.
+pub(super) struct EntrySample {
+    pub spans: Spans,
+    pub setup: Arc<Setup>,
+    pub entries: Entries,
+    /// What the rounding of entries should be shown to stay below.
+    pub aim: f64,
+}
+
+impl EntrySample {
+    /// Nothing if no sample is needed, or the family has no precise entries.
+    fn measure(&self, x: &[f64]) -> Option<(f64, Sample)> {
+        let Entries { order, covariance } = &self.entries;
+        let (sites, x) = (&order.sites, &x[..order.rows.len()]);
+        let (columns, error): (Urn, _) = (x.iter().copied().collect(), covariance.entry_error(sites));
+        let (worst, all_entries) = (error * columns.total().powi(2), (x.len() as f64).powi(2));
+        let sampler =
+            self.setup.sampler(worst / draws(worst, self.aim)?.min(all_entries / COST_OF_A_DRAW))?;
+        let mut sample = Sample::default();
+        for (span, rows) in x.chunks(self.spans.size).enumerate() {
+            let mut draws = sampler.draw(span as u64, [&rows.iter().copied().collect(), &columns], error);
+            for draw in &mut draws.entries {
+                draw.at[0] += span * self.spans.size;
+                let ([row, column], mut panel) = (draw.at, [[0.0; PANEL]]);
+                covariance.panels(sites, row..row + 1, column..column + 1)(0, &mut panel);
+                draw.generated = panel[0][0];
+            }
+            let noise = |[row, column]: [usize; 2]| match row == column {
+                true => covariance.precise_noise(sites, row),
+                false => Twofold::ZERO,
+            };
+            sample.add(&sampler.measure(&draws, |at| at.map(|site| sites.placed(site)), noise));
+        }
+        Some((sampler.quantum, sample))
+    }
+}
+
+impl TaskClass<0> for EntrySample {
+    type Task = Arc<[f64]>;
+    /// `x` on the spans so far.
+    type State = Vec<f64>;
+
+    const CLASS: Class = Class::EntrySample;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        Home { node: self.spans.nodes - 1, strand: 0 }
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::Packages.rank(1, 0, 0)
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        self.spans.count()
+    }
+
+    fn inputs(&self, []: [usize; 0], span: usize) -> Inputs {
+        inputs([Class::Solved.at([span])])
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let Summary::Numbers(x) = inputs[0] else { unreachable!("that class announces numbers") };
+        Plan::RunOn(x.clone(), Reads::new())
+    }
+
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, []: [usize; 0], x: &mut Vec<f64>, steps: &[Step<Self::Task>]) -> Ran {
+        for step in steps {
+            if x.len() != self.spans.range(step.index).start {
+                return Err(Failure::Damaged);
+            }
+            x.extend_from_slice(step.task);
+        }
+        if x.len() < self.spans.sites {
+            return Ok(None);
+        }
+        announce(Summary::of_sums(Sums { sample: self.measure(x), ..Sums::default() }))
+    }
+}
