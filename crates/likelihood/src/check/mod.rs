@@ -9,6 +9,7 @@
 mod derivatives;
 mod far_field;
 mod grams;
+mod groups;
 mod kriging;
 mod measure;
 mod moments;
@@ -28,6 +29,7 @@ pub(crate) use self::derivatives::{DerivativeSums, Term, form};
 use self::far_field::FarFieldBounds;
 pub(crate) use self::far_field::{FarFieldSums, INVERSE_MARGIN};
 pub(crate) use self::grams::{Direction, Grams};
+pub(crate) use self::groups::Group;
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 pub(crate) use self::moments::Moments;
 pub(crate) use self::probes::Probes;

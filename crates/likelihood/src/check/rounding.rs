@@ -4,15 +4,14 @@
 //! the errors, none larger than `e`, and `U` the inverse factor. The check then sees `F + U'EU` in place of `F`. We assume
 //! nothing about the signs in `E`.
 
-use std::array::from_fn;
 use std::ops::AddAssign;
 
 use geometry::{Hierarchy, Level};
 use serde::{Deserialize, Serialize};
-use tile::{Cast, PANEL, QUAD, QUADS_IN_PANEL, Square};
+use tile::{Cast, PANEL, Square, TARGET_PANELS};
 
 use super::probes::Probes;
-use super::{Parts, ROUNDOFF, Setting, Sums, accumulate};
+use super::{Group, Parts, ROUNDOFF, Setting, Sums, accumulate};
 
 /// Multiplying a matrix by an orthogonal one of order `k` adds at most `k + sqrt(k)` roundoffs of its Frobenius norm
 /// (Lemma 11). A cell's rotation has order 16, and is applied on both sides.
@@ -31,7 +30,7 @@ pub(crate) struct Sensitivity {
 /// Sums over the regressions of one level.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct OfLevel {
-    /// The sum of `N^2` over their columns, where `N` bounds the 1-norm of a column's weights on the sites (Lemma 10).
+    /// The sum of `M` over their blocks. An error of at most 1 in each entry moves a block's trace by at most `M` (Lemma 10).
     weights: f64,
     /// How many roundoffs the rotations up to this level add to the error of an entry.
     roundings: f64,
@@ -64,25 +63,19 @@ impl Sensitivity {
 
     /// Counts a block of regressions at the last of these `levels`, given its quads and the panels of its weights.
     ///
-    /// This computes `N` of Lemma 10. The quads are grouped by their [support](Level::support). The variables of a group are
-    /// orthonormal on `s` sites, so the 1-norm of its weights on those sites is at most `sqrt(s)` times their Euclidean norm.
+    /// This computes `M` of Lemma 10 in both of its forms, and keeps the smaller.
     pub fn add_regressions(&mut self, levels: &[Level], quads: &[u32], weights: &[Square]) {
         let level = levels.len() - 1;
-        let support = |&(_, quad): &(usize, &u32)| levels[level].support(*quad as usize / QUADS_IN_PANEL);
-        let mut members: Vec<_> = quads.iter().enumerate().collect();
-        members.sort_unstable_by_key(|&(_, quad)| quad);
         let mixed = levels.iter().filter(|level| level.has_mixed()).count();
         let roundings = levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS;
-        for panel in weights.as_flattened().chunks(quads.len() * QUAD) {
-            let mut norms = [0.0; PANEL];
-            for group in members.chunk_by(|a, b| support(a) == support(b)) {
-                let rows = group.iter().flat_map(|(nth, _)| &panel[nth * QUAD..][..QUAD]);
-                let squares = rows.fold([0.0; PANEL], |sums, row| from_fn(|k| sums[k] + row[k] * row[k]));
-                let sites = (support(&group[0]).len() * Hierarchy::sites_in_cell(level)) as f64;
-                norms = from_fn(|k| norms[k] + (sites * squares[k]).sqrt());
-            }
-            *self.level(level) += OfLevel { weights: tile::dot(&norms, &norms), roundings, traces: 0.0 };
+        let (mut columns, mut together) = ([0.0; TARGET_PANELS * PANEL], 0.0);
+        for group in Group::all(&levels[level], quads, weights) {
+            let root = ((group.cells * Hierarchy::sites_in_cell(level)) as f64).sqrt();
+            columns.iter_mut().zip(group.columns.as_flattened()).for_each(|(sum, norm)| *sum += root * norm);
+            together += root * group.norm;
         }
+        let weights = tile::dot(&columns, &columns).min(together * together);
+        *self.level(level) += OfLevel { weights, roundings, traces: 0.0 };
     }
 
     pub fn add_rounding_of_trace(&mut self, level: usize, rounding: f64) {

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{Precision, QUAD};
+use tile::Precision;
 
 use super::columns::{Block, announced, blocks};
-use crate::check::Sums;
+use crate::check::{Group, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
 use crate::graph::{Class, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
@@ -51,18 +51,13 @@ impl TaskClass<1> for Audits {
     }
 
     fn run(&self, _: &Node, [nth]: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
-        let (Context { setup, shape, matrix, .. }, patch) = (&*self.0, steps[0].task);
+        let (Context { setup, basis, shape, matrix, .. }, patch) = (&*self.0, steps[0].task);
         let level = shape.patch(nth).0;
-        let weighed =
-            blocks(patch, steps[0].operand(0), setup.panels())?.map(|Block { places, weights, .. }| {
-                let mut squares = vec![0.0; places.len()];
-                // The finest level has no expansions to weigh.
-                let quads = weights.as_flattened().chunks(QUAD).filter(|_| level > 0);
-                for (quad, at) in quads.zip((0..places.len()).cycle()) {
-                    squares[at] += tile::dot(quad.as_flattened(), quad.as_flattened());
-                }
-                (places, squares)
-            });
+        let weigh = |(Block { places, weights, .. }, quads): (Block, &Vec<u32>)| {
+            // The finest level has no expansions to weigh.
+            (places, if level == 0 { Vec::new() } else { Group::all(&basis.levels[level], quads, &weights) })
+        };
+        let weighed = blocks(patch, steps[0].operand(0), setup.panels())?.zip(&patch.quads).map(weigh);
         let Audit { sources, error } = matrix.audit(level, &patch.cells, weighed);
         matrix.check_what_was_used()?;
         announce(Summary::of_sums(Sums { unmatched: -sources, expanded: error, ..Sums::default() }))

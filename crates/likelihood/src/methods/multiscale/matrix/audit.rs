@@ -18,7 +18,7 @@ use super::mixed::UNDOING_ERROR;
 use super::store::tables;
 use super::table::Table;
 use super::{Extent, Matrix, Purpose};
-use crate::check::ORTHOGONALITY;
+use crate::check::{Group, ORTHOGONALITY};
 use crate::graph::Failure;
 use crate::methods::multiscale::shape::Shape;
 
@@ -102,15 +102,14 @@ pub(crate) struct Audit {
 }
 
 impl Matrix {
-    /// Each block is given by the places of its quads among those of the `cells`, and the sum of the squares of each
-    /// quad's weights.
+    /// Each block is given by the places of its quads among those of the `cells`, and its groups.
     pub(crate) fn audit(
         &self,
         level: usize,
         cells: &[u32],
-        blocks: impl Iterator<Item = (Vec<usize>, Vec<f64>)>,
+        blocks: impl Iterator<Item = (Vec<usize>, Vec<Group>)>,
     ) -> Audit {
-        let (basis, mut audit) = (&self.levels()[level], Audit::default());
+        let mut audit = Audit::default();
         let mut known = vec![0u32; cells.len() * (cells.len() + 1) / 2];
         // Each with whether it is only to the smooth quads. All the cells of two mixed blocks share one.
         let (mut witnesses, mut mixed) = (vec![(Witness::default(), false)], FxHashMap::default());
@@ -138,7 +137,7 @@ impl Matrix {
             }
             *witness
         };
-        for (places, squares) in blocks {
+        for (places, groups) in blocks {
             for (nth, &row) in places.iter().enumerate() {
                 for &column in &places[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)] {
                     let is_transposed = row / QUADS_IN_PANEL < column / QUADS_IN_PANEL;
@@ -149,16 +148,9 @@ impl Matrix {
                         + mark(pair.map(|at| cells[at] as usize), quad, is_transposed);
                 }
             }
-            if level == 0 {
-                continue;
-            }
-            // Between two groups of variables, `|tr(V' E W)|` is at most the product of the three Frobenius norms.
-            let mut quads: Vec<_> = places.iter().map(|place| place / QUADS_IN_PANEL).zip(squares).collect();
-            quads.sort_by_key(|&(place, _)| place);
-            let support = |place: usize| basis.support(cells[place] as usize);
-            let norm =
-                |group: &[(usize, f64)]| (group[0].0, group.iter().map(|quad| quad.1).sum::<f64>().sqrt());
-            let groups: Vec<_> = quads.chunk_by(|a, b| support(a.0) == support(b.0)).map(norm).collect();
+            // Between two groups of variables, `|tr(V' E W)|` is at most `|E|` times the two groups' norms (Lemma 15).
+            let groups: Vec<_> =
+                groups.iter().map(|group| (places[group.first] / QUADS_IN_PANEL, group.norm)).collect();
             for (nth, &(a, norm)) in groups.iter().enumerate() {
                 let earlier: f64 =
                     groups[..nth].iter().map(|&(b, norm)| witness([a, b], 0).error * norm).sum();
