@@ -90,14 +90,14 @@ pub(super) struct EntrySample {
 }
 
 impl EntrySample {
-    /// Nothing if no sample is needed, or the family has no precise entries.
+    /// Nothing if no sample is needed, if the precise forms would take less time, or if the family has no precise entries.
     fn measure(&self, x: &[f64]) -> Option<(f64, Sample)> {
         let Entries { order, covariance } = &self.entries;
         let (sites, x) = (&order.sites, &x[..order.rows.len()]);
         let (columns, error): (Urn, _) = (x.iter().copied().collect(), covariance.entry_error(sites));
         let (worst, all_entries) = (error * columns.total().powi(2), (x.len() as f64).powi(2));
-        let sampler =
-            self.setup.sampler(worst / draws(worst, self.aim)?.min(all_entries / COST_OF_A_DRAW))?;
+        let count = draws(worst, self.aim).filter(|count| COST_OF_A_DRAW * count <= all_entries)?;
+        let sampler = self.setup.sampler(worst / count)?;
         let mut sample = Sample::default();
         for (span, rows) in x.chunks(self.spans.size).enumerate() {
             let mut draws = sampler.draw(span as u64, [&rows.iter().copied().collect(), &columns], error);
