@@ -8,8 +8,8 @@ use super::Operator;
 use super::block::{Multiplier, Vectors};
 use super::plan::{Pair, Side, points};
 use super::sampling::{BlockSample, SampledSide};
-use crate::Points;
 use crate::tree::Id;
+use crate::{Points, lebesgue};
 
 /// Is shown numbers before they are used, so that a test can spoil them.
 pub type Watch<'a> = &'a dyn Fn(Watched, &mut [f64]);
@@ -40,6 +40,10 @@ struct Grid<'a> {
     weights: Option<Weights<'a>>,
     /// Nothing until a block adds to them. It never does on a side whose products are another task's.
     values: Option<Doubles>,
+    /// The 1-norm of each vector's weights.
+    norms: Vec<f64>,
+    /// For each vector, the most by which the rounding of its pairs so far moves one of its values.
+    moved: Vec<f64>,
     /// The sum, over its pairs so far, of the error of an entry times the points of the other side over its own.
     ratios: f64,
     /// Nothing unless entries are sampled.
@@ -56,23 +60,15 @@ impl Grid<'_> {
         }
     }
 
-    /// Its term of [`Errors::weights`](super::Errors::weights), since `2 |a| |b| <= r |a|^2 + |b|^2 / r` for any `r`.
-    /// The two sums of its sample follow.
-    fn rounding(&self, width: usize) -> Vec<f64> {
-        let mut norms = vec![0.0; width];
-        tile::vectorized(
-            #[inline(always)]
-            || {
-                for row in self.weights().chunks(width) {
-                    norms.iter_mut().zip(row).for_each(|(norm, weight)| *norm += weight.abs());
-                }
-            },
-        );
-        norms
-            .iter()
-            .map(|norm| self.ratios * norm * norm)
-            .chain([self.sample.sum, self.sample.squares])
-            .collect()
+    /// Its terms of [`Rounding`](super::errors::Rounding). Those of the weights follow from
+    /// `2 |a| |b| <= r |a|^2 + |b|^2 / r`, for any `r`.
+    fn rounding(&self, (_, orders): Side) -> Vec<f64> {
+        let magnification = orders.map_or(1.0, lebesgue);
+        // The lower half of an operator may not read the weights of a side that it writes.
+        let norms = (0..self.moved.len()).map(|vector| self.norms.get(vector).unwrap_or(&0.0));
+        let weights = norms.map(|norm| self.ratios * norm * norm);
+        let moved = self.moved.iter().map(|moved| magnification * moved);
+        weights.chain(moved).chain([self.sample.sum, self.sample.squares]).collect()
     }
 }
 
@@ -114,6 +110,10 @@ impl<'a> Across<'a> {
             let error = (entry_error + misplacement) * if is_diagonal { 0.5 } else { 1.0 };
             both[0].ratios += error * ratio;
             both[1].ratios += error / ratio;
+            for own in 0..2 {
+                let [own, other] = both.get_disjoint_mut([own, 1 - own]).expect("there are two");
+                own.moved.iter_mut().zip(&other.norms).for_each(|(moved, norm)| *moved += error * norm);
+            }
             for (side, mut grid) in sides.into_iter().zip(both) {
                 let left = uses.get_mut(&side).expect("every side was counted");
                 *left -= 1;
@@ -121,7 +121,7 @@ impl<'a> Across<'a> {
                     grids.insert(side, grid);
                 } else if let Some(mut values) = grid.values.take() {
                     (self.watch)(Watched::Values, &mut values);
-                    close(side, values, &grid.rounding(width));
+                    close(side, values, &grid.rounding(side));
                 }
             }
         }
@@ -130,8 +130,20 @@ impl<'a> Across<'a> {
     fn open(&self, side @ (cluster, orders): Side) -> Grid<'a> {
         let tree = &*self.operator.tree;
         let nodes = orders.map(|orders| tree[cluster].frame.nodes(orders));
-        let (weights, values, ratios, sampled, sample) = Default::default();
-        Grid { cluster, points: points(tree, side), nodes, weights, values, ratios, sampled, sample }
+        let (weights, values, norms, ratios, sampled, sample) = Default::default();
+        let moved = vec![0.0; self.operator.width];
+        Grid {
+            cluster,
+            points: points(tree, side),
+            nodes,
+            weights,
+            values,
+            norms,
+            moved,
+            ratios,
+            sampled,
+            sample,
+        }
     }
 
     fn read(&self, side: Side, mut weights: Weights<'a>, grid: &mut Grid<'a>) {
@@ -139,6 +151,16 @@ impl<'a> Across<'a> {
             (self.watch)(Watched::Weights, weights);
         }
         grid.weights = Some(weights);
+        let mut norms = vec![0.0; self.operator.width];
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for row in grid.weights().chunks(norms.len()) {
+                    norms.iter_mut().zip(row).for_each(|(norm, weight)| *norm += weight.abs());
+                }
+            },
+        );
+        grid.norms = norms;
         let first_vector = grid.weights().iter().step_by(self.operator.width).copied();
         grid.sampled = self.operator.sampler.as_ref().map(|_| SampledSide::new(side, first_vector));
     }

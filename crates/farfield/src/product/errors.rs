@@ -4,6 +4,7 @@ use covariance::Sample;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::add;
 use super::plan::{Pair, Side, points};
 use crate::tree::Id;
 use crate::{Tree, lebesgue};
@@ -23,25 +24,76 @@ pub struct Errors {
     pub weights: Vec<f64>,
     /// The `weights` of any vector add up to at most its squared length times the largest of these.
     pub gain: f64,
+    /// For each vector, the most by which the rounding of generated entries moves its product at one site.
+    pub moved: Vec<f64>,
     /// If entries were [sampled](super::Operator::sampled): the quantum, and what their rounding did to the quadratic form
     /// of the first vector.
     pub sample: Option<(f64, Sample)>,
 }
 
+/// What the sides of one region's pairs say of the rounding of their entries.
+///
+/// A side's terms are a list of numbers: its [weights](Errors::weights), what it adds to [`Errors::moved`] at each of its
+/// sites, and the two sums of its sample.
+pub(super) struct Rounding {
+    weights: Vec<f64>,
+    moved: FxHashMap<Id, Vec<f64>>,
+    sample: Sample,
+}
+
+impl Rounding {
+    /// For this many vectors.
+    pub fn new(width: usize) -> Self {
+        Self { weights: vec![0.0; width], moved: FxHashMap::default(), sample: Sample::default() }
+    }
+
+    /// The length of a side's list.
+    pub fn numbers(width: usize) -> usize {
+        2 * width + 2
+    }
+
+    /// Takes in a side that has these sites of the region. Of all the regions that a side has, only one `counts` its sums.
+    pub fn add(&mut self, sites: Id, terms: &[f64], counts: bool) {
+        let width = self.weights.len();
+        add(self.moved.entry(sites).or_insert_with(|| vec![0.0; width]), &terms[width..]);
+        if counts {
+            add(&mut self.weights, terms);
+            self.sample.add(&Sample { sum: terms[2 * width], squares: terms[2 * width + 1] });
+        }
+    }
+
+    /// A site is moved by all the sides that it is in.
+    fn most_moved(&self, tree: &Tree) -> Vec<f64> {
+        let (mut most, mut on_path) = (Vec::new(), vec![0.0; self.weights.len()]);
+        for &cluster in self.moved.keys() {
+            on_path.fill(0.0);
+            tree.path(cluster)
+                .filter_map(|id| self.moved.get(&id))
+                .for_each(|moved| add(&mut on_path, moved));
+            keep_larger(&mut most, &on_path);
+        }
+        most
+    }
+}
+
+fn keep_larger(most: &mut Vec<f64>, others: &[f64]) {
+    most.resize(most.len().max(others.len()), 0.0);
+    most.iter_mut().zip(others).for_each(|(most, other)| *most = most.max(*other));
+}
+
 impl Errors {
-    /// From all the pairs that have rows in a region, and its `weights` followed by the two sums of its sample. Nothing
-    /// unless they have as many entries there as the matrix.
+    /// From all the pairs that have rows in a region. Nothing unless they have as many entries there as the matrix.
     pub(super) fn of<'a>(
         tree: &Tree,
         region: usize,
         pairs: impl Iterator<Item = &'a Pair>,
         entry_error: f64,
-        mut weights: Vec<f64>,
+        rounding: Rounding,
         quantum: Option<f64>,
     ) -> Option<Self> {
-        let sample = Sample { squares: weights.pop()?, sum: weights.pop()? };
+        let (moved, Rounding { weights, sample, .. }) = (rounding.most_moved(tree), rounding);
         let sample = quantum.map(|quantum| (quantum, sample));
-        let (mut errors, mut entries) = (Self { weights, sample, ..Self::default() }, 0);
+        let (mut errors, mut entries) = (Self { weights, moved, sample, ..Self::default() }, 0);
         let size = |(cluster, _): Side| tree[cluster].sites.len();
         let run = tree.run(region);
         let meets_region = |id: Id| tree[id].sites.start < run.end && run.start < tree[id].sites.end;
@@ -82,7 +134,8 @@ impl Errors {
         self.squares += other.squares;
         self.magnified = self.magnified.max(other.magnified);
         self.weights.resize(self.weights.len().max(other.weights.len()), 0.0);
-        super::add(&mut self.weights, &other.weights);
+        add(&mut self.weights, &other.weights);
+        keep_larger(&mut self.moved, &other.moved);
         if let Some((quantum, more)) = &other.sample {
             self.sample.get_or_insert((*quantum, Sample::default())).1.add(more);
         }

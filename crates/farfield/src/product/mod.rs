@@ -32,6 +32,7 @@ use tile::Doubles;
 use self::across::{Across, Weights};
 pub use self::across::{Watch, Watched};
 pub use self::errors::Errors;
+use self::errors::Rounding;
 use self::expansion::{Expansion, Way};
 use self::export::Exporter;
 use self::moments::{Known, Polynomials, Wanted, gather, largest, made_from};
@@ -202,14 +203,14 @@ impl Operator {
                 add(&mut result, norms);
             },
         );
-        result[self.rounding_numbers()..].copy_from_slice(&polynomial.numbers);
+        result[Rounding::numbers(self.width)..].copy_from_slice(&polynomial.numbers);
         result
     }
 
     /// How many numbers that is.
     pub fn distant_numbers(&self, union: usize) -> usize {
         self.distant_orders(union)
-            .map_or(0, |orders| self.rounding_numbers() + crate::rank(orders) * self.width)
+            .map_or(0, |orders| Rounding::numbers(self.width) + crate::rank(orders) * self.width)
     }
 
     /// The product on a region, with what is [distant](Self::distant) from each union above it that has any.
@@ -222,24 +223,21 @@ impl Operator {
         watch: Watch,
     ) -> Option<Product> {
         let (tree, width, whole) = (&*self.tree, self.width, Id::of_part(region));
-        let (pairs, mut norms) = (self.pairs_to_multiply(region), vec![0.0; self.rounding_numbers()]);
+        let (pairs, mut rounding) = (self.pairs_to_multiply(region), Rounding::new(width));
         let above = || tree.above(region).filter_map(|union| Some((union, self.distant_orders(union)?)));
         let own = pairs.iter().flat_map(|pair| pair.sides).filter(|side| side.0.part() == region);
         let wanted = Wanted::new(tree, own.chain(above().map(|(_, orders)| (whole, Some(orders)))));
         let mut polynomials = Polynomials { tree, width, wanted: &wanted, by_cluster: FxHashMap::default() };
         for (union, orders) in above() {
-            let (rounding, polynomial) = distant(union).split_at(self.rounding_numbers());
+            let (terms, polynomial) = distant(union).split_at(Rounding::numbers(self.width));
             let frames = [&tree[Id::of_part(union)].frame, &tree[whole].frame];
             polynomials.at(whole).add_across((orders, polynomial), frames, Way::Down);
-            // The union's rounding must count once.
-            if tree.run(union).start == tree.run(region).start {
-                add(&mut norms, rounding);
-            }
+            rounding.add(whole, terms, tree.run(union).start == tree.run(region).start);
         }
         let (mut y, mut sources) =
             (Doubles::zeros(tree.run(region).len() * width), self.sources(region, &pairs, vectors));
-        self.multiply_pairs(region, &pairs, &sources, watch, |(id, orders), values, more| {
-            add(&mut norms, more);
+        self.multiply_pairs(region, &pairs, &sources, watch, |(id, orders), values, terms| {
+            rounding.add(id, terms, true);
             match orders {
                 Some(orders) => polynomials.at(id).add_values((orders, &values)),
                 None => add(&mut y[tree.within_region(id).start * width..], &values),
@@ -248,13 +246,8 @@ impl Operator {
         polynomials.hand_down(whole, None, &mut y);
         let all = self.pairs(region).chain(tree.above(region).flat_map(|union| self.pairs(union)));
         let quantum = self.sampler.as_ref().map(|sampler| sampler.quantum);
-        let errors = Errors::of(tree, region, all, self.entry_error, norms, quantum)?;
+        let errors = Errors::of(tree, region, all, self.entry_error, rounding, quantum)?;
         Some(Product { x: sources.remove(&region)?.into_rows(), y, errors })
-    }
-
-    /// The [weights](Errors::weights), and the two sums of the sample.
-    fn rounding_numbers(&self) -> usize {
-        self.width + 2
     }
 
     fn planner(&self) -> Planner<'_> {

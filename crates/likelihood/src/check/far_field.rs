@@ -102,7 +102,8 @@ impl FarFieldSums {
         let least = setting.nugget.min(1.0) - rough.norms - sites * setting.entry_error.max(rough.magnified);
         let largest = frobenius.min((1.0 + seen) / least.max(0.0));
         let interpolated = (largest * rough.squares.sqrt()).min(frobenius * rough.norms);
-        let rounded = rough.magnified * (sites * largest).min(sensitivity.gain(sites));
+        let gain = (sites * largest).min(sensitivity.gain(sites));
+        let rounded = rough.magnified * gain;
         let roots = |squares: &[f64]| squares.iter().map(|square| square.sqrt()).collect();
         FarFieldBounds {
             norm: interpolated + rounded,
@@ -110,7 +111,7 @@ impl FarFieldSums {
             rough_norm: rough.norms,
             rough_entry: rough.magnified,
             fine_norm: fine.norms,
-            whitened: fine.magnified * (sites * largest).min(sensitivity.gain(sites)).sqrt(),
+            whitened: fine.moved.iter().map(|moved| gain.sqrt() * moved).collect(),
             entry_gain: fine.gain.sqrt(),
             forms: roots(&self.forms),
             differences: roots(&self.differences),
@@ -135,8 +136,8 @@ pub(super) struct FarFieldBounds {
     fine_norm: f64,
     /// Errors in the generated entries move `Sigma x` by at most this times the [weight](Self::weight) of `x`.
     entry_gain: f64,
-    /// Errors in the entries between interpolation nodes move `z` by at most this times the 1-norm of `x`.
-    whitened: f64,
+    /// On what they do to `z`, from the most that they move `Sigma x` at one site.
+    whitened: Vec<f64>,
     forms: Vec<f64>,
     differences: Vec<f64>,
     weights: Vec<f64>,
@@ -160,9 +161,10 @@ impl FarFieldBounds {
         along(direction, &self.weights)
     }
 
-    /// Bounds the fine operator's error in a direction's `z`, given the 1-norm of its `x` (Lemma 14).
-    pub fn slack(&self, direction: &Direction, absolute: f64) -> f64 {
-        let rounded = (self.factor * self.entry_gain * self.weight(direction)).min(self.whitened * absolute);
+    /// Bounds the fine operator's error in a direction's `z`, with that of its entries (Lemma 14).
+    pub fn slack(&self, direction: &Direction) -> f64 {
+        let rounded =
+            (self.factor * self.entry_gain * self.weight(direction)).min(along(direction, &self.whitened));
         self.factor * (self.fine_norm * direction.solution + along(direction, &self.differences)) + rounded
     }
 }

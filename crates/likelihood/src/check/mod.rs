@@ -293,11 +293,12 @@ impl Defects {
     }
 
     /// A bound on the distance from a direction's computed residual `z` to the exact one: `d` of Lemma 16. Its terms are for
-    /// the solves, the entries, the far field, and the rounding of the data when the mean was subtracted.
+    /// the solves, the product's entries and interpolation, and the rounding of the data when the mean was subtracted.
     fn slack(&self, along: &Direction) -> f64 {
-        let far_field = self.far_field.as_ref().map_or(0.0, |far| far.slack(along, self.absolute(along)));
+        let by_every_entry = self.unseen.whitened * self.absolute(along);
+        let of_product = self.far_field.as_ref().map_or(by_every_entry, |far| far.slack(along));
         let of_data = self.unseen.whitened / self.entry_error * ROUNDOFF * along.reach.data;
-        along.z_error + self.unseen.whitened * self.absolute(along) + far_field + of_data
+        along.z_error + of_product + of_data
     }
 
     /// The computed quadratic form leaves out the product of `z` with a vector of at most this length: `inv(I + F) z` at
@@ -434,10 +435,7 @@ impl Checked {
     /// Estimates the far field's part of `factor_error` and of `rounding_error`, so that a retry can choose to do without it.
     pub fn far_field_errors(&self) -> [f64; 2] {
         let (Some(far), along) = (&self.defects.far_field, &self.residual) else { return [0.0; 2] };
-        [
-            (far.norm * self.defects.size + far.form(along, along)) / 2.0,
-            far.slack(along, self.defects.absolute(along)) * along.residual,
-        ]
+        [(far.norm * self.defects.size + far.form(along, along)) / 2.0, far.slack(along) * along.residual]
     }
 
     /// Whether the bound is within the tolerance. False if anything is not a number.
