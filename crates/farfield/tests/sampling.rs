@@ -35,6 +35,7 @@ fn on_every_layout() {
             let mut all = Errors::default();
             let (_, by_region) = common::multiply_watched((&tree, &operator), &x, nodes, &plant);
             by_region.iter().for_each(|errors| all.add(errors));
+            assert!(all.moved[0] >= covariance.entry_error(&sites) * x.iter().sum::<f64>(), "{layout}");
             (all.weights[0], all.sample.unwrap().1)
         };
 

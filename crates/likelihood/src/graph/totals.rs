@@ -17,6 +17,7 @@ use tile::Precision;
 
 use super::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use super::classes::LikelihoodGraph;
+use super::failure::Failure;
 use super::order::Stage;
 use super::summary::Summary;
 use super::tile::{Class, Index, Tile};
@@ -55,6 +56,17 @@ fn adding(input: &Summary) -> Plan<Option<Arc<Sums>>> {
     }
 }
 
+/// How many terms a sum has taken. Nothing else would show that one was lost, or added twice.
+#[derive(Default)]
+struct Steps(usize);
+
+impl Steps {
+    fn count(&mut self, index: usize) -> Result<(), Failure> {
+        self.0 += 1;
+        if self.0 == index + 1 { Ok(()) } else { Err(Failure::Damaged) }
+    }
+}
+
 /// Each with its terms. It lives with the first of them.
 #[derive(Default)]
 struct Subtotals(Vec<(Home, Vec<Tile>)>);
@@ -78,7 +90,7 @@ impl Subtotals {
 
 impl TaskClass<1> for Subtotals {
     type Task = Option<Arc<Sums>>;
-    type State = Sums;
+    type State = (Sums, Steps);
 
     const CLASS: Class = Class::Subtotal;
     const CAN_FAIL: bool = false;
@@ -116,8 +128,17 @@ impl TaskClass<1> for Subtotals {
         0
     }
 
-    fn run(&self, _: &Node, at: [usize; 1], total: &mut Sums, steps: &[Step<Self::Task>]) -> Ran {
-        steps.iter().flat_map(|step| step.task).for_each(|sums| total.add(sums));
+    fn run(
+        &self,
+        _: &Node,
+        at: [usize; 1],
+        (total, taken): &mut Self::State,
+        steps: &[Step<Self::Task>],
+    ) -> Ran {
+        for step in steps {
+            taken.count(step.index)?;
+            step.task.iter().for_each(|sums| total.add(sums));
+        }
         match steps.iter().any(|step| step.index + 1 == self.steps(at)) {
             true => announce(Summary::of_sums(std::mem::take(total))),
             false => Ok(None),
@@ -137,7 +158,7 @@ struct Total<const WHICH: u8> {
 
 impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
     type Task = Option<Arc<Sums>>;
-    type State = Sums;
+    type State = (Sums, Steps);
 
     const CLASS: Class = [Class::Total, Class::Remeasured, Class::WithGradient][WHICH as usize];
     const CAN_FAIL: bool = false;
@@ -182,8 +203,15 @@ impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
         0
     }
 
-    fn run(&self, _: &Node, []: [usize; 0], total: &mut Sums, steps: &[Step<Self::Task>]) -> Ran {
+    fn run(
+        &self,
+        _: &Node,
+        []: [usize; 0],
+        (total, taken): &mut Self::State,
+        steps: &[Step<Self::Task>],
+    ) -> Ran {
         for step in steps {
+            taken.count(step.index)?;
             match step.task {
                 // A copy rounds nothing, so the verdict reads the very sums that were judged here.
                 Some(first) if WHICH == WITH_GRADIENT && step.index == 0 => *total = Sums::clone(first),
