@@ -107,6 +107,7 @@ impl FarFieldSums {
         let roots = |squares: &[f64]| squares.iter().map(|square| square.sqrt()).collect();
         FarFieldBounds {
             norm: interpolated + rounded,
+            rounded,
             factor: largest.sqrt(),
             rough_norm: rough.norms,
             rough_entry: rough.magnified,
@@ -126,6 +127,8 @@ impl FarFieldSums {
 pub(super) struct FarFieldBounds {
     /// On `|U'RU|`.
     pub norm: f64,
+    /// The part of that which is the rounding of entries.
+    pub rounded: f64,
     /// On the largest singular value of `U`.
     pub factor: f64,
     /// On the eigenvalues of `R`, but for rounding.

@@ -432,10 +432,13 @@ impl Checked {
         self.factor_error + self.rounding_error
     }
 
-    /// Estimates the far field's part of `factor_error` and of `rounding_error`, so that a retry can choose to do without it.
+    /// Estimates what the far field adds to the bound, so that a retry can choose to do without it: the part that tighter
+    /// tolerances would remove, and the part that is rounding.
     pub fn far_field_errors(&self) -> [f64; 2] {
         let (Some(far), along) = (&self.defects.far_field, &self.residual) else { return [0.0; 2] };
-        [(far.norm * self.defects.size + far.form(along, along)) / 2.0, far.slack(along) * along.residual]
+        let [interpolated, rounded] =
+            [far.norm - far.rounded, far.rounded].map(|norm| norm * self.defects.size / 2.0);
+        [interpolated + far.form(along, along) / 2.0, rounded + far.slack(along) * along.residual]
     }
 
     /// Whether the bound is within the tolerance. False if anything is not a number.

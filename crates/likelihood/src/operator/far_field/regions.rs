@@ -37,7 +37,6 @@ impl Regions {
     ) -> Option<Arc<Self>> {
         let n = order.rows.len();
         let is_possible = asked.map_or(n >= FEWEST_SITES, |asked| asked == Product::FarField)
-            && (asked.is_some() || !is_too_sharp(setup, n))
             && !order.sites.has_fourth()
             && setup.derivatives().all(|(_, derivative)| ErrorBound::new(derivative).is_some());
         let bound = is_possible.then(|| ErrorBound::new(&setup.covariance))??;
@@ -47,11 +46,4 @@ impl Regions {
         let cost = |(tolerance, cost)| cost * Operator::entries_for_a_site(&regions.tree, &bound, tolerance);
         (asked.is_some() || USUAL.map(cost).iter().sum::<f64>() < n as f64 / 2.0).then_some(regions)
     }
-}
-
-/// Without noise, the closest sites of a smooth field magnify the far field's rounding beyond the tolerance
-/// (`journal/rounding.md`). The check would find that, but only after an attempt. Larger datasets still try.
-fn is_too_sharp(setup: &Setup, sites: usize) -> bool {
-    let model = setup.covariance.model();
-    sites <= 200_000 && setup.least_noise < 1e-8 && model.family().smoothness(model.shape()) > 0.75
 }
