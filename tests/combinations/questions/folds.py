@@ -48,7 +48,7 @@ class Folds(Question):
         if self.options["folds"]:
             yield from self.check_dealing(answer["fold"])
         expected = self.expected(answer["fold"]) if self.options["folds"] else self.solution.leave_one_out()
-        yield from check_sites(answer, expected, self.solution.parameters["variance"])
+        yield from check_sites(answer, expected, self.solution.parameters["variance"], may_be_listed=bool(self.options["folds"]))
         squares = (self.problem.data["value"].to_numpy() - answer["mean"]) ** 2
         for name, score in ("rmse", np.sqrt(squares.mean())), ("mean_squared_z", np.mean(squares / answer["variance"])):
             yield from beyond(f"{name} is not that of the rows", abs(answer[name] / score - 1), 1e-8)

@@ -10,11 +10,12 @@ from .question import Question, beyond
 VARIANCE_SHARE, MEAN_SHARE = 0.01, 0.01
 # Without a nugget a variance can be zero. No share of less than this part of the field's variance is asked for.
 LEAST_VARIANCE = 1e-7
-# More new sites travel as a dataset. Only fewer, without draws, may take the route whose variances err either way.
-LISTED_SITES = 4096
+# So many new sites, without draws, may take the route of the whole factor. Its variances err either way and it does not warn:
+# it promises only 1e-4 of a measurement's variance. We ask for 1% there too, but of no less than this part of the field's.
+LISTED_SITES, LEAST_LISTED_VARIANCE = 4096, 1e-4
 
 
-def check_sites(answer, expected, sill):
+def check_sites(answer, expected, sill, may_be_listed):
     """`expected` has the means, the variances, and the reference's own error in each."""
     mean, variance, of_mean, of_variance = expected
     off, excess = abs(answer["mean"] - mean), abs(answer["variance"] - variance)
@@ -23,9 +24,10 @@ def check_sites(answer, expected, sill):
         yield from beyond("a variance is beyond its bound", excess, answer["variance_bound"] + of_variance)
     scale = np.maximum(variance, LEAST_VARIANCE * sill)
     yield from beyond("a mean is off", off, MEAN_SHARE * np.sqrt(scale) + of_mean)
-    yield from beyond("a variance is too small", variance - answer["variance"], VARIANCE_SHARE * scale + of_variance)
+    allowed = VARIANCE_SHARE * np.maximum(scale, may_be_listed * LEAST_LISTED_VARIANCE * sill) + of_variance
+    yield from beyond("a variance is too small", variance - answer["variance"], allowed)
     if not any("% too large" in warning for warning in answer["warnings"]):
-        yield from beyond("a variance is too large, with no warning", answer["variance"] - variance, VARIANCE_SHARE * scale + of_variance)
+        yield from beyond("a variance is too large, with no warning", answer["variance"] - variance, allowed)
 
 
 class Map(Question):
@@ -36,9 +38,10 @@ class Map(Question):
         self.options = {"verb": "predict", "draws": 0, "level": pick(rng, 0.5, 0.99), "limit": float(problem.data["value"].median())}
 
     def check(self, answer):
-        yield from check_sites(answer, self.expected, self.solution.parameters["variance"])
         mean, variance = answer["mean"], answer["variance"]
-        if self.options["draws"] or len(mean) > LISTED_SITES:
+        may_be_listed = not self.options["draws"] and len(mean) <= LISTED_SITES
+        yield from check_sites(answer, self.expected, self.solution.parameters["variance"], may_be_listed)
+        if not may_be_listed:
             yield from beyond("a variance is too small by more than rounding", self.expected[1] - variance, self.expected[3])
         if "upper" in answer:
             half = stats.norm.isf((1 - self.options["level"]) / 2) * np.sqrt(variance + self.problem.parameters["nugget"])
