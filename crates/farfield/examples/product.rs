@@ -35,6 +35,7 @@ fn main() {
     for _ in 0..3 {
         let start = Instant::now();
         let operator = Operator::new(tree.clone(), covariance.clone(), tolerance, width).expect("a Matérn");
+        let operator = if width > 4 { operator.without_weights() } else { operator };
         (y, by_region) = common::multiply(&tree, &operator, &x, 1);
         fastest = fastest.min(start.elapsed().as_secs_f64());
     }
@@ -57,7 +58,7 @@ fn main() {
         error / tolerance,
         (sum(|it| it.squares) / n as f64).sqrt() / tolerance,
         sum(|it| it.norms) / regions as f64 / tolerance,
-        sum(|it| it.weights[0]) / n as f64 / covariance.entry_error(&sites),
+        sum(|it| it.weights.first().copied().unwrap_or(f64::NAN)) / n as f64 / covariance.entry_error(&sites),
     );
     if errors.len() == n {
         let form: f64 = errors.iter().map(|(x, error)| *x * error).sum();

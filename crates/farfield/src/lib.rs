@@ -17,6 +17,8 @@ mod treecode;
 
 pub use difference::{Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
-pub use product::{Contents, Errors, Operator, Package, Packing, Product, Vectors, Watch, Watched};
+pub use product::{
+    Contents, Errors, MUCH_READ, Operator, Package, Packing, Product, Vectors, Watch, Watched,
+};
 pub use tree::Tree;
 pub use treecode::{Sources, Treecode};

@@ -64,7 +64,7 @@ impl Grid<'_> {
     /// `2 |a| |b| <= r |a|^2 + |b|^2 / r`, for any `r`.
     fn rounding(&self, (_, orders): Side) -> Vec<f64> {
         let magnification = orders.map_or(1.0, lebesgue);
-        // The lower half of an operator may not read the weights of a side that it writes.
+        // An operator without weights has no norms.
         let norms = (0..self.moved.len()).map(|vector| self.norms.get(vector).unwrap_or(&0.0));
         let weights = norms.map(|norm| self.ratios * norm * norm);
         let moved = self.moved.iter().map(|moved| magnification * moved);
@@ -87,7 +87,7 @@ impl<'a> Across<'a> {
         is_own: impl Fn(Id) -> bool,
         mut close: impl FnMut(Side, Doubles, &[f64]),
     ) {
-        let Operator { width, entry_error, .. } = *self.operator;
+        let Operator { width, entry_error, has_weights, .. } = *self.operator;
         let (mut uses, mut grids) = (FxHashMap::<Side, usize>::default(), FxHashMap::default());
         pairs.iter().flat_map(|pair| pair.sides).for_each(|side| *uses.entry(side).or_default() += 1);
         let mut multiplier = Multiplier::new(width);
@@ -98,7 +98,7 @@ impl<'a> Across<'a> {
             let takes = [0, 1].map(|nth| self.operator.takes([sides[nth].0, sides[1 - nth].0]));
             let is_written = [0, 1].map(|nth| takes[nth] && is_own(sides[nth].0));
             for (nth, grid) in both.iter_mut().enumerate() {
-                if takes[1 - nth] && grid.weights.is_none() {
+                if (has_weights || is_written[1 - nth]) && grid.weights.is_none() {
                     self.read(sides[nth], weights(sides[nth]), grid);
                 }
                 if is_written[nth] && grid.values.is_none() {
@@ -151,6 +151,9 @@ impl<'a> Across<'a> {
             (self.watch)(Watched::Weights, weights);
         }
         grid.weights = Some(weights);
+        if !self.operator.has_weights {
+            return;
+        }
         let mut norms = vec![0.0; self.operator.width];
         tile::vectorized(
             #[inline(always)]

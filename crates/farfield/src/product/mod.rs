@@ -41,6 +41,10 @@ use self::plan::{Pair, Planner, Side};
 use crate::tree::Id;
 use crate::{ErrorBound, Orders, Tree};
 
+/// In a region of at most this many sites, even a small cluster is read by so many others that its moments are kept.
+/// Elsewhere each reader makes them, which takes a twentieth longer and saves more than a copy of the vectors.
+pub const MUCH_READ: usize = 2_048;
+
 /// A symmetric approximation of one covariance matrix, or of one of its derivatives, for a number of vectors.
 pub struct Operator {
     tree: Arc<Tree>,
@@ -52,6 +56,8 @@ pub struct Operator {
     width: usize,
     /// Whether only the blocks below the diagonal are multiplied, and half of those on it.
     is_lower_half: bool,
+    /// Whether [`Errors::weights`] and [`Errors::moved`] are wanted. That takes the vectors on both sides of every pair.
+    has_weights: bool,
     sampler: Option<Sampler>,
     plans: Vec<OnceLock<Plan>>,
 }
@@ -93,16 +99,22 @@ impl Operator {
             tolerance,
             width: Self::width(vectors),
             is_lower_half: false,
+            has_weights: true,
             sampler: None,
         })
     }
 
     /// An operator `L` for which `L + L'` is this one. That is enough for `X' A X`, and takes half the work.
     pub fn lower_half(self) -> Self {
-        Self { is_lower_half: true, ..self }
+        Self { is_lower_half: true, ..self.without_weights() }
     }
 
-    /// The same, but it also measures the rounding of its entries on a [sample](Errors::sample). It must be whole.
+    /// The same, but its [`Errors::weights`] and [`Errors::moved`] are left empty.
+    pub fn without_weights(self) -> Self {
+        Self { has_weights: false, ..self }
+    }
+
+    /// The same, but it also measures the rounding of its entries on a [sample](Errors::sample). It must have its weights.
     pub fn sampled(self, sampler: Option<Sampler>) -> Self {
         Self { sampler, ..self }
     }
@@ -168,6 +180,9 @@ impl Operator {
             };
             contents.moments.extend(orders.map(|orders| (id, orders)));
             left.extend(halves.map(|half| (half, orders)));
+        }
+        if tree.run(part).len() <= MUCH_READ {
+            read.moments.iter().for_each(|(&id, &orders)| _ = contents.moments.entry(id).or_insert(orders));
         }
         let orders = largest(self.plan(part).orders, read.orders(whole));
         contents.moments.extend(orders.map(|orders| (whole, orders)));
@@ -246,7 +261,10 @@ impl Operator {
         polynomials.hand_down(whole, None, &mut y);
         let all = self.pairs(region).chain(tree.above(region).flat_map(|union| self.pairs(union)));
         let quantum = self.sampler.as_ref().map(|sampler| sampler.quantum);
-        let errors = Errors::of(tree, region, all, self.entry_error, rounding, quantum)?;
+        let mut errors = Errors::of(tree, region, all, self.entry_error, rounding, quantum)?;
+        if !self.has_weights {
+            (errors.weights, errors.moved) = Default::default();
+        }
         Some(Product { x: sources.remove(&region)?.into_rows(), y, errors })
     }
 
@@ -294,10 +312,15 @@ impl Operator {
         !self.is_lower_half || self.tree[rows].sites.start >= self.tree[columns].sites.start
     }
 
-    /// Those that add to the product on a part.
+    /// Those that add to the product on a part. Those of one cluster come together, while its vectors are in the cache.
     fn pairs_to_multiply(&self, part: usize) -> Vec<Pair> {
         let adds = |[own, other]: [Side; 2]| other.0.part() == part || self.takes([own.0, other.0]);
-        self.pairs(part).filter(|pair| !pair.is_dropped && adds(pair.seen_from(part))).copied().collect()
+        let place = |pair: &Pair| {
+            let sites = &self.tree[pair.seen_from(part)[0].0].sites;
+            (sites.end, sites.len())
+        };
+        let all = self.pairs(part).filter(|pair| !pair.is_dropped && adds(pair.seen_from(part)));
+        all.copied().sorted_by_key(place).collect()
     }
 
     /// The sides in a part that are read by the pairs of some parts.
@@ -336,7 +359,11 @@ impl Operator {
         from: &'a dyn Vectors,
     ) -> FxHashMap<usize, Known<'a>> {
         let ways = pairs.iter().flat_map(|&Pair { sides: [a, b], .. }| [[a, b], [b, a]]);
-        let read = ways.filter(|[rows, columns]| self.takes([rows.0, columns.0])).map(|[_, columns]| columns);
+        let read = ways
+            .filter(|[rows, columns]| {
+                self.has_weights || rows.0.part() == own && self.takes([rows.0, columns.0])
+            })
+            .map(|[_, columns]| columns);
         let read = read.chain((own < self.tree.regions()).then_some((Id::of_part(own), None)));
         let by_part = read.into_group_map_by(|side| side.0.part());
         by_part.into_iter().map(|(part, sides)| (part, self.known(part, sides, from))).collect()

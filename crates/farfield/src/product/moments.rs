@@ -15,7 +15,7 @@ use super::plan::Side;
 use crate::tree::Id;
 use crate::{Orders, Tree};
 
-/// A cluster of at most this many sites has about as many moments, so they are made from its sites and not kept.
+/// A cluster of at most this many sites has about as many moments, so they are made from its sites.
 const SMALL: usize = 384;
 
 /// For each interpolated cluster, the largest orders at which it is.

@@ -6,7 +6,7 @@ use crate::tree::Id;
 use crate::{ErrorBound, MAX_ORDER, Orders, Tree, rank};
 
 /// A frame is not interpolated unless the gap is this many times its longest half side.
-const NEAREST: f64 = 0.9;
+const NEAREST: f64 = 1.3;
 /// Nor if that takes more than this many nodes for each site.
 const MOST_NODES: f64 = 0.9;
 /// Frames whose gap is this many times the longest half side gain nothing by being cut.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use covariance::Covariance;
 use farfield::{Contents, Errors, Operator, Package, Packing, Tree, Vectors, Watch};
-use geometry::Sites;
+use geometry::{Hierarchy, Sites};
 use rand::Rng;
 use tile::{CompensatedSum, Doubles, PANEL};
 
@@ -64,10 +64,11 @@ impl Vectors for OnNode<'_> {
     }
 }
 
-/// The tree of these sites, which are first put in a k-d order. Returns them in that order too.
+/// The tree of these sites, which are first put in the multiscale method's order. Returns them in that order too.
 pub fn tree_of(sites: &Sites, regions: usize) -> (Arc<Sites>, Arc<Tree>) {
     let size = sites.len().div_ceil(regions);
-    let sites = Arc::new(sites.select(&geometry::curve_order(sites)));
+    let sites =
+        Arc::new(sites.select(&Hierarchy::new(sites, 1 + size.ilog2().saturating_sub(4) as usize / 2).rows));
     (sites.clone(), Arc::new(Tree::new(sites.clone(), sites.len(), size)))
 }
 

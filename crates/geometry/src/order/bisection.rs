@@ -46,7 +46,10 @@ fn bisect_along_path(
     }
     let axis = longest_axis(&bounds);
     let [start, end] = [*from, to].map(|point| point.unwrap_or(bounds.centre())[axis]);
-    cell.select_nth_unstable_by(cut, |a, b| if start > end { compare(b, a, axis) } else { compare(a, b, axis) });
+    cell.select_nth_unstable_by(
+        cut,
+        |a, b| if start > end { compare(b, a, axis) } else { compare(a, b, axis) },
+    );
     let (first, second) = cell.split_at_mut(cut);
     bisect_along_path(first, first_half, from, Some(bounds_of(second).centre()));
     bisect_along_path(second, first_half, from, to);

@@ -10,10 +10,11 @@ use crate::request::Product;
 const GENERATING: f64 = 63.0;
 /// For each site, the far field generates about this many entries, and multiplies each vector by this many.
 const FAR_FIELD_ENTRIES: [f64; 2] = [11_000.0, 3_500.0];
-/// It keeps this many copies of the vectors, and sends this many, besides the moments of whole regions.
-const FAR_FIELD_COPIES: [f64; 2] = [7.0, 4.0];
-/// The rows of those moments.
-const REGION_RANK: f64 = 330.0;
+/// A node among many is sent this many rows of the vectors for each site along the side of its square of sites. That was
+/// right to a tenth on 2 to 256 nodes (`journal/far-field-in-a-gang.md`).
+const ROWS_ROUND_A_NODE: f64 = 380.0;
+/// The packages and the product come to this many copies of the vectors, with large spans and with small ones.
+const FAR_FIELD_COPIES: [f64; 2] = [2.0, 3.3];
 
 /// For sites in a plane or on the sphere. A solid cloud may take every entry after all.
 pub(crate) struct ProductCost {
@@ -40,8 +41,11 @@ impl ProductCost {
         }
         let ([generated, multiplied], regions) = (FAR_FIELD_ENTRIES, spans.count());
         let busiest = regions.div_ceil(spans.nodes).div_ceil(threads) as f64 / regions as f64;
-        let moments = REGION_RANK * (regions * spans.nodes.min(regions)) as f64 / n;
-        let [kept, sent] = FAR_FIELD_COPIES.map(|copies| copies + moments);
+        // The sides at the edge of the domain have no neighbour.
+        let across = (spans.nodes.min(regions) as f64).sqrt();
+        let sent = ROWS_ROUND_A_NODE * (across - 1.0) / n.sqrt();
+        // An export is kept by its owner and by its reader.
+        let kept = FAR_FIELD_COPIES[usize::from(spans.size <= farfield::MUCH_READ)] + 2.0 * sent;
         Self { flops: busiest * n * (GENERATING * generated + multiplying * multiplied), kept, sent }
     }
 }

@@ -66,6 +66,20 @@ impl Product<'_> {
     #[inline(always)]
     unsafe fn bands<V: Solving<Word = f64> + AddTo<f64>>(&mut self) {
         let mut row = 0;
+        // With 32 registers, four to a row take fewer loads for each product.
+        while V::COLUMNS == 8 && self.width.is_multiple_of(4 * V::LANES) && row < self.rows {
+            // SAFETY: as below, and the rows are whole fours of vectors.
+            row += unsafe {
+                match self.rows - row {
+                    6 | 9.. => self.wide_band::<V, 6>(row),
+                    5 => self.wide_band::<V, 5>(row),
+                    4 | 7 | 8 => self.wide_band::<V, 4>(row),
+                    3 => self.wide_band::<V, 3>(row),
+                    2 => self.wide_band::<V, 2>(row),
+                    _ => self.wide_band::<V, 1>(row),
+                }
+            };
+        }
         while row < self.rows {
             // SAFETY: the caller vouches for `V`, and no band has more rows than are left.
             row += unsafe {
@@ -78,6 +92,41 @@ impl Product<'_> {
                 }
             };
         }
+    }
+
+    /// As [`Self::band`], for rows whose length is a multiple of four vectors.
+    #[inline(always)]
+    unsafe fn wide_band<V: Solving<Word = f64> + AddTo<f64>, const N: usize>(&mut self, row: usize) -> usize {
+        let (lanes, width) = (V::LANES, self.width);
+        for column in (0..width).step_by(4 * lanes) {
+            // SAFETY: the caller vouches for `V`. The shapes were checked, and each vector is within a row.
+            unsafe {
+                let mut sums = [[V::zero(); 4]; N];
+                let mut a = self.a.entries.as_ptr().add(row * self.a.to_next_row);
+                let mut b = self.b.as_ptr().add(column);
+                for _ in 0..self.depth {
+                    let vectors = [
+                        V::load(b),
+                        V::load(b.add(lanes)),
+                        V::load(b.add(2 * lanes)),
+                        V::load(b.add(3 * lanes)),
+                    ];
+                    for (n, sums) in sums.iter_mut().enumerate() {
+                        let word = V::splat(*a.add(n * self.a.to_next_row));
+                        for (sum, vector) in sums.iter_mut().zip(vectors) {
+                            *sum = vector.mul_add(word, *sum);
+                        }
+                    }
+                    (a, b) = (a.wrapping_add(self.a.to_next_column), b.wrapping_add(width));
+                }
+                for (n, sums) in sums.iter().enumerate() {
+                    for (nth, sum) in sums.iter().enumerate() {
+                        sum.add_to(self.c.as_mut_ptr().add((row + n) * width + column + nth * lanes), 1.0);
+                    }
+                }
+            }
+        }
+        N
     }
 
     /// Updates `N` rows that exist, from `row` on, and returns `N`.

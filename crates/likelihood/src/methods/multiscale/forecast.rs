@@ -33,12 +33,12 @@ const FACTOR_BYTES: f64 = 3_000.0;
 /// Copies of the vectors that are kept besides the product's: by patches with their halos, by spans, and as residuals.
 const COPIES: f64 = 5.0;
 /// What the far field keeps for a derivative, for each site.
-const DERIVATIVE_BYTES: f64 = 2_000.0;
+const DERIVATIVE_BYTES: f64 = 1_000.0;
 /// What the stages' notes take, for each other node.
 const NOTE_SECONDS: f64 = 0.005;
 /// The rotations and the moments of the basis, for each site. A node has those of its own sites and round them.
 const BASIS_BYTES: f64 = 900.0;
-/// What every node has for each site of the dataset: the sites in the hierarchy's order and in the far field's.
+/// What every node has for each site of the dataset: the sites in the hierarchy's order, and at most once in the far field's.
 const ORDER_BYTES: f64 = 130.0;
 
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.

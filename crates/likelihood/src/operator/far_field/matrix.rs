@@ -86,7 +86,10 @@ impl Matrix {
             };
             let [rough, fine] = [0, 1]
                 .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
-            [rough, fine.sampled(quantum.and_then(|&quantum| self.field.setup.sampler(quantum)))]
+            [
+                rough.without_weights(),
+                fine.sampled(quantum.and_then(|&quantum| self.field.setup.sampler(quantum))),
+            ]
         })
     }
 }
