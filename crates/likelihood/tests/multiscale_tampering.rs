@@ -239,10 +239,13 @@ fn flip_bits_inside_tasks(victim: &Victim, places: &[Place]) {
         // Most quads that a patch keeps are never read by a trace. The first whole square is a block's own, and is.
         let first_whole = visits.iter().position(|length| Some(length) == visits.iter().max());
         let chosen = (0..6).map(|sixth| visits.len() * sixth / 6).chain(first_whole).unique();
-        for (visit, bit) in iproduct!(chosen, [0, 24, 30, 33, 36, 39, 42, 45, 63]) {
+        // Among the far field's vectors the last ones are probes or padding, so the first, which is the data's, is flipped too.
+        let ends =
+            if matches!(place, Place::Weights | Place::Values) { &[false, true][..] } else { &[false] };
+        for (visit, &is_first, bit) in iproduct!(chosen, ends, [0, 24, 30, 33, 36, 39, 42, 45, 63]) {
             let flip = move |nth, numbers: &mut [f64]| {
                 // The last but one is in a detail, where the inverse is largest, and off the diagonal.
-                let number = &mut numbers[numbers.len().saturating_sub(2)];
+                let number = &mut numbers[if is_first { 0 } else { numbers.len().saturating_sub(2) }];
                 *number = f64::from_bits(number.to_bits() ^ u64::from(nth == visit) << bit);
             };
             stopped += usize::from(victim.is_stopped(victim.run_with(2, place, flip), (place, visit, bit)));
@@ -411,15 +414,17 @@ fn a_lost_or_doubled_product_of_distant_spans_is_caught() {
 /// The classes of the far field that have data.
 const FAR_FIELD: [Class; 4] = [Class::Package, Class::Export, Class::Distant, Class::SpanProduct];
 
-/// It has five spans, which are the fewest among which a union of two has a pair of its own.
-fn far_field_victim() -> Victim {
+/// The sites of five spans, which are the fewest among which a union of two has a pair of its own.
+const WITH_UNIONS: usize = 2_200;
+
+fn far_field_victim(sites: usize) -> Victim {
     let mean = Mean { intercept: true, covariates: vec!["x".into()] };
-    Victim::new(road(2_200), Request { mean, restricted: true, ..far_field(Case::Medium.model()) }, 2)
+    Victim::new(road(sites), Request { mean, restricted: true, ..far_field(Case::Medium.model()) }, 2)
 }
 
 #[test]
 fn damage_to_a_tile_of_the_far_field_is_caught_or_bounded() {
-    let victim = far_field_victim();
+    let victim = far_field_victim(WITH_UNIONS);
     let held = victim.census.held.take().into_iter().sorted().into_group_map_by(|tile| tile.class);
     // The first is a span's, and the last a union's, if the class has both.
     let ends = |class| [held[class][0], held[class][held[class].len() - 1]];
@@ -428,7 +433,7 @@ fn damage_to_a_tile_of_the_far_field_is_caught_or_bounded() {
 
 #[test]
 fn so_is_a_lost_or_doubled_step_of_the_far_field() {
-    let victim = far_field_victim();
+    let victim = far_field_victim(WITH_UNIONS);
     let (chains, mut stopped) = (one_of_each(victim.census.steps.take()), 0);
     for (tile, steps) in FAR_FIELD.iter().chain([&Class::Tolerances]).map(|class| &chains[class]) {
         for &(step, _) in &steps[..steps.len() - 1] {
@@ -441,15 +446,14 @@ fn so_is_a_lost_or_doubled_step_of_the_far_field() {
 
 #[test]
 fn so_is_a_flipped_bit_inside_the_far_field_or_beside_it() {
-    let victim = far_field_victim();
-    flip_bits_inside_tasks(&victim, &[Place::Weights, Place::Values]);
-    flip_bits_inside_tasks(&victim, &PLACES);
+    flip_bits_inside_tasks(&far_field_victim(WITH_UNIONS), &[Place::Weights, Place::Values]);
+    flip_bits_inside_tasks(&far_field_victim(900), &PLACES);
 }
 
 /// Within a region a block is used both ways, so a fault in it leaves no asymmetry. Only the other operator shows it.
 #[test]
 fn so_is_a_panel_of_the_far_field_that_is_slightly_wrong_or_lost() {
-    let (victim, visits) = (far_field_victim(), Rc::new(Cell::new(0)));
+    let (victim, visits) = (far_field_victim(900), Rc::new(Cell::new(0)));
     let count = visits.clone();
     assert!(
         !victim
