@@ -203,7 +203,7 @@ def run_the_largest_that_is_admitted(attacker):
 @route("POST /v1/fits/{id}/evaluations")
 def pile_up_answers_behind_a_slow_evaluation(attacker):
     with attacker.fit(attacker.dataset("many means")) as fit:
-        attacker.call("POST", fit + "/evaluations", {"parameters": POINT, "precision": "double", "tile": 1, "nodes": 1})
+        attacker.call("POST", fit + "/evaluations", {"parameters": POINT, "precision": "double", "tile": 8, "nodes": 1})
         for _ in range(60):
             attacker.call("POST", fit + "/evaluations", inputs.listed_sites(0, 3))
 
@@ -212,7 +212,7 @@ def pile_up_answers_behind_a_slow_evaluation(attacker):
 def watch_and_cancel_slow_evaluations(attacker):
     with attacker.fit(attacker.dataset("medium")) as fit:
         for _ in range(3):
-            attacker.call("POST", fit + "/evaluations", {"parameters": POINT, "precision": "double", "tile": attacker.draw.choice([2, 16])})
+            attacker.call("POST", fit + "/evaluations", {"parameters": POINT, "precision": "double", "tile": attacker.draw.choice([2, 16, 32])})
         for request in [("GET", fit + "/evaluations/0/tiles"), ("GET", "/v1/runs"), ("POST", fit + "/evaluations/1/cancel")]:
             attacker.crowd(*request)
     attacker.crowd("POST", f"/v1/fits/{attacker.stock['history']}/evaluations/1/cancel")

@@ -26,6 +26,8 @@ pub fn run(options: Options) -> Result<(), Error> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.min(2))
         .max_blocking_threads(64 + 2 * threads)
+        // A sleeping thread keeps pages that others have freed.
+        .thread_keep_alive(Duration::from_secs(1))
         .thread_name("cholla-io")
         .enable_all()
         .build()

@@ -18,8 +18,8 @@ use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
 use super::listing::{self, Range};
 use crate::api::{Dataset, DatasetCentre, Datasets, Error, StoredDataset, invalid};
+use crate::node::blocking;
 use crate::node::datasets::{LARGEST_FILE, Received};
-use crate::node::interruptible;
 use crate::node::memory::sizes;
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
@@ -111,7 +111,7 @@ pub async fn stream(
             let length = reader.by_ref().take(PART as u64).read_to_end(&mut part)?;
             io::Result::Ok((length > 0).then_some((part, reader)))
         };
-        interruptible(read).await
+        blocking(read).await
     });
     Ok(Body::from_stream(parts))
 }

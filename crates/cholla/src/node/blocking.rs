@@ -13,11 +13,22 @@ pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send 
     }
 }
 
-/// The same, but if the caller stops waiting, the work ends at its next [checkpoint](geometry::checkpoint).
+/// Runs work on a dataset. If the caller stops waiting, it ends at its next [checkpoint](geometry::checkpoint).
+///
+/// It gets a thread that ends with it. The allocator cannot return what others free of a thread's memory while that
+/// thread sleeps, as those of a pool do.
 pub(crate) async fn interruptible<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let guard = StopWhenDropped::default();
-    let stop = guard.flag();
-    blocking(move || geometry::interruptible(stop, work)).await.expect("it is stopped only when nobody waits")
+    let (stop, runtime) = (guard.flag(), tokio::runtime::Handle::current());
+    let on_its_own = move || {
+        let thread = move || {
+            let _within = runtime.enter();
+            geometry::interruptible(stop, work)
+        };
+        std::thread::spawn(thread).join()
+    };
+    let ended = blocking(on_its_own).await.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    ended.expect("it is stopped only when nobody waits")
 }
 
 /// Sets a flag for [`geometry::interruptible`] when it is dropped.

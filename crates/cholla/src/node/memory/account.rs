@@ -18,6 +18,8 @@ use crate::node::{blocking, host};
 /// How often the resident memory is measured while anything is reserved, and while nothing is.
 const BUSY_WATCH: Duration = Duration::from_millis(100);
 const IDLE_WATCH: Duration = Duration::from_secs(1);
+/// About what a thread can bring into memory between two of those measurements.
+const GROWTH: u64 = 64 << 20;
 
 /// Something that is kept only because it may be wanted again.
 pub trait Cache: Send + Sync {
@@ -109,14 +111,18 @@ impl Account {
     /// were freed: those go first, and then the caches, before any evaluation has to be stopped.
     pub async fn keep_watch(self: Arc<Self>, ledger: Ledger) {
         let high = self.budget.ceiling() - self.budget.memory / 32;
+        let wary = self.budget.ceiling() - GROWTH.min(self.budget.memory / 4);
         loop {
             let is_busy = self.reserved_bytes() > 0 || self.requests.used() > 0;
             _ = timeout(if is_busy { BUSY_WATCH } else { IDLE_WATCH }, self.changed.notified()).await;
             ledger.report_occupied(self.book.lock().occupied());
-            if self.is_overdrawn() || resident_bytes() > high {
+            if self.is_overdrawn() || resident_bytes() > wary {
                 let this = self.clone();
                 blocking(move || {
                     this.evict_while(|| this.is_overdrawn());
+                    if resident_bytes() > wary {
+                        host::release(true);
+                    }
                     this.evict_while(|| {
                         resident_bytes() > high && {
                             host::release(true);
@@ -150,7 +156,7 @@ impl Account {
 
     /// Whether this many more bytes might not fit beside the pages that the allocator keeps for later.
     fn is_cramped(&self, bytes: u64) -> bool {
-        resident_bytes() + bytes > self.budget.ceiling()
+        resident_bytes() + bytes + GROWTH > self.budget.ceiling()
     }
 
     fn make_room(&self, bytes: u64) {

@@ -58,6 +58,6 @@ impl Budget {
 
     /// The resident memory at which evaluations that have outgrown their forecasts are stopped.
     pub fn ceiling(&self) -> u64 {
-        self.memory - OVERSHOOT.min(self.memory / 8)
+        self.memory - OVERSHOOT.min(self.memory / 6)
     }
 }

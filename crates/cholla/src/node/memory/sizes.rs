@@ -14,6 +14,8 @@ const SITE: u64 = 88;
 const LABEL: u64 = 160;
 /// A new site beside its covariates: its coordinates as read, as placed and as ordered, and its results.
 const NEW_SITE: u64 = 240;
+/// What a group of new sites takes while it is predicted. Maps were measured at up to 33 MiB beyond their forecasts.
+const REGRESSION: u64 = 48 << 20;
 /// The warm start keeps 144 sites for each block of 32, and has at most 8,192 blocks.
 const VECCHIA_ROWS: u64 = 32 * 8192;
 /// The sums of the warm start's terms that are held at once.
@@ -44,8 +46,10 @@ pub fn inputs(n: usize, request: &Request) -> u64 {
     let is_placed = request.marks != Marks::default() || !request.model.metric().is_euclidean();
     let placed = if is_placed { 3 * SITE * n as u64 + labels(n, &request.marks) } else { 0 };
     let new_sites = (NEW_SITE + 24 * request.mean.terms() as u64) * new_sites(request);
+    let regressions =
+        REGRESSION.min((16 << 10) * self::new_sites(request) + (4 << 10) * request.draws.count as u64);
     let timeline = if request.trace { TIMELINE } else { 0 };
-    dataset(n) + design(n, request.mean.terms()) + placed + new_sites + timeline
+    dataset(n) + design(n, request.mean.terms()) + placed + new_sites + regressions + timeline
 }
 
 /// The milliseconds that each of those nodes spends on the mean's basis, which grow with the square of its terms.
