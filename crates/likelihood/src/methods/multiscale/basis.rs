@@ -4,7 +4,6 @@
 //! field. Every part is a function of the sites and the model alone, so it has the same bits whether a node makes it,
 //! has kept it from an earlier evaluation, or [is sent it](super::classes).
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use covariance::Covariance;
@@ -15,8 +14,6 @@ use super::matrix::{Cuboids, Moments};
 use crate::faults::{self, Place};
 use crate::problem::{Cached, Ordered, Problem};
 
-/// How many bases of one dataset are kept ready. Two, as a search may step to and fro across a change of basis.
-const KEPT: usize = 2;
 /// A block is mixed if the field's details have at most this many times the variance of the noise. Near this ratio
 /// both ways cost the same (`journal/wavelet-basis.md`).
 const MOST_SIGNAL: f64 = 0.2;
@@ -34,22 +31,21 @@ pub(super) struct Basis {
     cuboids: Arc<OnceLock<Arc<Cuboids>>>,
 }
 
-/// What all bases of a dataset share, and the last few of them.
+/// What all bases of a dataset share, and the one that was used last.
 struct Kept {
     order: Arc<Ordered>,
     cells: Vec<Arc<Cells>>,
     cuboids: Arc<OnceLock<Arc<Cuboids>>>,
-    /// The one used last comes first.
-    bases: Mutex<VecDeque<Arc<Basis>>>,
+    last: Mutex<Option<Arc<Basis>>>,
 }
 
 impl Cached for Kept {
     fn heap_bytes(&self) -> usize {
-        let bases = self.bases.lock().unwrap_or_else(PoisonError::into_inner);
+        let last = self.last.lock().unwrap_or_else(PoisonError::into_inner);
         self.order.heap_bytes()
             + self.cells.iter().map(|cells| cells.heap_bytes()).sum::<usize>()
             + self.cuboids.get().map_or(0, |cuboids| cuboids.heap_bytes())
-            + bases.iter().map(|basis| basis.heap_bytes()).sum::<usize>()
+            + last.as_ref().map_or(0, |basis| basis.heap_bytes())
     }
 }
 
@@ -61,7 +57,7 @@ impl Basis {
                 order: Arc::new(Ordered { rows, sites }),
                 cells,
                 cuboids: Arc::default(),
-                bases: Mutex::default(),
+                last: Mutex::default(),
             }
         };
         let kept = problem.cached(|kept: &Kept| kept.cells.len() == levels, make);
@@ -75,21 +71,37 @@ impl Basis {
         };
         let levels: Vec<_> = kept.cells.iter().enumerate().map(level).collect();
 
-        let mut bases = kept.bases.lock().unwrap_or_else(PoisonError::into_inner);
-        let will_do = |basis: &Arc<Self>| basis.levels.iter().zip(&levels).all(|(a, b)| a.mixes_like(b));
-        let found = bases.iter().position(will_do).and_then(|nth| bases.remove(nth));
-        let basis = found.unwrap_or_else(|| {
-            Arc::new(Self {
-                order: kept.order.clone(),
-                rotations: Lazy::new(levels.iter().map(|level| level.count() / SIBLINGS)),
-                levels,
-                moments: OnceLock::new(),
-                cuboids: kept.cuboids.clone(),
-            })
-        });
-        bases.push_front(basis.clone());
-        bases.truncate(KEPT);
-        basis
+        let mut last = kept.last.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(same) =
+            last.as_ref().filter(|it| it.levels.iter().zip(&levels).all(|(a, b)| a.mixes_like(b)))
+        {
+            return same.clone();
+        }
+        let basis = Self {
+            order: kept.order.clone(),
+            rotations: Lazy::new(levels.iter().map(|level| level.count() / SIBLINGS)),
+            levels,
+            moments: OnceLock::new(),
+            cuboids: kept.cuboids.clone(),
+        };
+        last.iter().for_each(|last| basis.inherit(last));
+        last.insert(Arc::new(basis)).clone()
+    }
+
+    /// Takes over what another basis of the same sites has made, wherever the same blocks are mixed underneath.
+    fn inherit(&self, other: &Self) {
+        let mut are_same = Vec::<Vec<bool>>::new();
+        for (own, its) in self.levels.iter().zip(&other.levels) {
+            let is_same = |cells: &[usize]| {
+                own.is_mixed(cells[0]) == its.is_mixed(cells[0])
+                    && are_same.last().is_none_or(|below| cells.iter().all(|&cell| below[cell]))
+            };
+            are_same.push(Vec::from_iter(0..own.count()).chunks(SIBLINGS).map(is_same).collect());
+        }
+        self.rotations.inherit(&other.rotations, |level, block| are_same[level][block]);
+        if let Some(moments) = other.moments.get() {
+            self.moments().cells.inherit(&moments.cells, |level, cell| are_same[level - 1][cell]);
+        }
     }
 
     /// Those of one block. If the node lacks them it makes them, with all those below.

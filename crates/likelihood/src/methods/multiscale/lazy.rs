@@ -1,7 +1,7 @@
 //! Values for the cells or the blocks of every level, each made when a node first reads it.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use geometry::Rotations;
 
@@ -9,7 +9,7 @@ use crate::problem::Cached;
 
 /// A value may be made from values of lower levels. So threads that wait for each other's values cannot form a circle.
 pub(super) struct Lazy<T> {
-    levels: Vec<Vec<OnceLock<Box<T>>>>,
+    levels: Vec<Vec<OnceLock<Arc<T>>>>,
     bytes: AtomicUsize,
 }
 
@@ -29,13 +29,25 @@ impl<T: Cached> Lazy<T> {
         self.levels[level][index].get_or_init(|| {
             let made = make();
             self.bytes.fetch_add(size_of::<T>() + made.heap_bytes(), Relaxed);
-            Box::new(made)
+            Arc::new(made)
         })
     }
 
     /// Keeps a value, unless it has that one already.
     pub fn offer(&self, level: usize, index: usize, value: T) {
         self.get_or_make(level, index, || value);
+    }
+
+    /// Shares those of another's values that `are_same` here, by their level and index.
+    pub fn inherit(&self, other: &Self, are_same: impl Fn(usize, usize) -> bool) {
+        for (level, (own, others)) in self.levels.iter().zip(&other.levels).enumerate() {
+            for (index, (own, other)) in own.iter().zip(others).enumerate() {
+                if let Some(value) = other.get().filter(|_| are_same(level, index)) {
+                    self.bytes.fetch_add(size_of::<T>() + value.heap_bytes(), Relaxed);
+                    _ = own.set(value.clone());
+                }
+            }
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -206,7 +206,7 @@ impl Matrix {
 
     /// To the [smooth quads](Self::smooth_between) of two mixed blocks. At the finest level it is to all their quads.
     fn of_smooth(&self, level: usize, blocks: [usize; 2]) -> Witness {
-        if level == 0 || self.plan(level + 1, blocks, Purpose::Own).1 {
+        if level == 0 || self.is_near(level + 1, blocks) {
             return self.of_blocks(level, blocks, Purpose::NextLevel);
         }
         let above = self.witness(level + 1, blocks);

@@ -10,7 +10,7 @@ use geometry::SIBLINGS;
 use tile::{Fingerprint, QUAD};
 
 use super::audit::Witness;
-use super::{Extent, Matrix, Pair, Purpose};
+use super::{Extent, Matrix, Pair};
 
 /// A row has at most this many pairs, which only a solid cloud reaches. The others are made where they are wanted.
 const LONGEST_ROW: usize = 192;
@@ -61,11 +61,13 @@ impl Matrix {
     /// For each row, the cells up to it that are near, among the children of those that are near its parent. Without
     /// expansions all are near, and none is listed.
     fn near_columns(&self, level: usize, rows: Range<usize>) -> Vec<Vec<usize>> {
-        let Some(far) = &self.far else { return Vec::new() };
+        if self.far.is_none() {
+            return Vec::new();
+        }
         let parents = rows.start / SIBLINGS..rows.end.div_ceil(SIBLINGS);
         let above = (level < self.levels().len()).then(|| self.near_columns(level + 1, parents.clone()));
         let row = |a: usize| {
-            let is_near = |&b: &usize| b <= a && far.plan(level, [a, b], Purpose::Own).is_none();
+            let is_near = |&b: &usize| b <= a && self.is_near(level, [a, b]);
             let children = |&parent: &usize| parent * SIBLINGS..(parent + 1) * SIBLINGS;
             match &above {
                 Some(above) => {

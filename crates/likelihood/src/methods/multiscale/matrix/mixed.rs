@@ -51,7 +51,7 @@ impl Matrix {
         if level > 0 && self.unrotated.copy(above, blocks, (Extent::All, purpose), pair) {
             return;
         }
-        let is_near = self.plan(above, blocks, Purpose::Own).1;
+        let is_near = self.is_near(above, blocks);
         if !is_near && purpose == Purpose::Own {
             let Aligned(square) = &mut Aligned(BLANK);
             let balance = self.square(above, blocks, purpose, square);

@@ -32,6 +32,7 @@ pub(crate) use self::mixed::transposed;
 pub(crate) use self::moments::{Cuboids, Moments, OfCell};
 use self::store::Store;
 use super::basis::Basis;
+use super::placement::FIRST_TOP;
 use super::shape::Shape;
 use crate::faults::{self, Place};
 use crate::operator::Entries;
@@ -203,9 +204,22 @@ impl Matrix {
         let plan = |purpose| self.far.as_ref()?.plan(level, cells, purpose);
         match (plan(Purpose::Own), purpose) {
             (None, _) => (None, true),
+            _ if self.is_too_near_to_hand_up(level, cells) => (None, true),
             (own, Purpose::Own) => (own, false),
             (_, Purpose::NextLevel) => (plan(purpose), false),
         }
+    }
+
+    /// Whether a pair of a top level is needed for a near pair above it, and cannot be expanded accurately enough for
+    /// that. It then counts as near, so that it is made where the level below is, and comes in a band.
+    fn is_too_near_to_hand_up(&self, level: usize, cells: [usize; 2]) -> bool {
+        (FIRST_TOP..self.levels().len()).contains(&level)
+            && self.far.as_ref().is_some_and(|far| far.plan(level, cells, Purpose::NextLevel).is_none())
+            && self.is_near(level + 1, cells.map(|cell| cell / SIBLINGS))
+    }
+
+    fn is_near(&self, level: usize, cells: [usize; 2]) -> bool {
+        self.plan(level, cells, Purpose::Own).1
     }
 
     /// All of a pair, as one square. Returns its balance, for the [whole](Witness::whole) of its sources.
