@@ -20,6 +20,12 @@ def test_a_harder_point_is_forecast_to_take_longer(data):
     assert 0 < seconds(range=0.001, nugget=1) < seconds(range=0.3, nugget=0.001)
 
 
+def test_a_fit_of_800_000_sites_is_planned_for_42_machines_of_4_gib():
+    plain, with_gradient = (printed("plan", "--sites=800000", "--nodes=42", "--all", *flags) for flags in ([], ["--gradient"]))
+    assert with_gradient["fits_in_memory"]
+    assert all(plain[cost] < with_gradient[cost] for cost in ("seconds", "bytes_moved", "bytes_per_node"))
+
+
 def test_a_point_needs_the_dataset_and_four_valid_parameters(data):
     for arguments, named in [
         ([data, "--variance=1"], "all the parameters"),

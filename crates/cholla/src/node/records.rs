@@ -378,3 +378,26 @@ impl From<&ledger::Failure> for api::Error {
         Self::new(Code::named(failure.code()), failure)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use covariance::simulate::Case;
+
+    use super::*;
+    use crate::node::{Budget, USUAL_NETWORK_RATE, parse_size};
+
+    /// A node takes seven eighths of its machine's memory, and a machine of 4 GiB reports about 3.8.
+    #[test]
+    fn twelve_fits_of_800_000_sites_start_together_on_512_small_machines_and_one_on_42() {
+        let (sites, network) = (800_000, parse_size(USUAL_NETWORK_RATE).unwrap() as f64);
+        let memory = Budget::new((3_800 << 20) / 8 * 7, None).unwrap().for_runs(1);
+        let mean = covariance::Mean { intercept: true, covariates: Vec::new() };
+        let request = Request { gradient: vec![0, 1, 2, 3], mean, ..Request::at(Case::Medium.model()) };
+        let machine = Machine { threads: 1, flops: Machine::USUAL_FLOPS, network };
+        let (_, demand) = price(Attempt::first(request, sites), sites, machine);
+
+        let widths = ledger::rehearse(512, 1, memory, &[demand; 12]);
+        assert!(widths.iter().all(|&width| width >= 42) && widths.iter().sum::<usize>() <= 512, "{widths:?}");
+        assert_eq!(ledger::rehearse(42, 1, memory, &[demand]), [42]);
+    }
+}

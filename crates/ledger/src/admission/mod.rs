@@ -212,6 +212,33 @@ pub fn admit(mut nodes: Vec<Node>, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decis
     }
 }
 
+/// The gangs on which an idle cluster of like nodes would start these evaluations at once, if each had another owner.
+/// An evaluation that would be refused, or would have to wait, has a width of zero.
+pub fn rehearse(nodes: usize, threads: usize, memory: u64, demands: &[Demand]) -> Vec<usize> {
+    let node = |id| Node::new(Peer { id, address: ([127, 0, 0, 1], 0).into() }, threads, memory);
+    let queue = |(fit, &demand)| {
+        let job = Job { place: (fit, 0), attempts: 1, demand, forced: None };
+        Queue {
+            fit,
+            owner: fit,
+            dataset: fit,
+            jobs: [job].into(),
+            unfinished: 1,
+            want: job.want(),
+            ..Queue::default()
+        }
+    };
+    let mut widths = vec![0; demands.len()];
+    for decision in
+        admit((0..nodes as u64).map(node).collect(), (0..).zip(demands).map(queue).collect(), &Cuts::new())
+    {
+        if let Decision::Start { place: (fit, _), gang, .. } = decision {
+            widths[fit as usize] = gang.len();
+        }
+    }
+    widths
+}
+
 /// The first of a burst of fits cannot know of the rest, and takes too many nodes. If the rest find too few idle,
 /// runs that are wider than their shares and have only just begun go back to the head of their queues.
 fn recall(claims: &mut [Claim], nodes: &mut [Node], capacities: &Capacities) -> Vec<Decision> {

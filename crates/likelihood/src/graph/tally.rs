@@ -3,29 +3,28 @@
 use serde::{Deserialize, Serialize};
 use tile::Precision;
 
-use super::tile::{Class, Tile};
+use super::tile::Tile;
 
 /// Bytes sent between nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bytes {
-    /// Tiles of the factor in double.
+    /// Tiles in double: of a factor, of vectors, or of what a node keeps for later.
     pub f64: u64,
-    /// Tiles of the factor in single.
+    /// Tiles in single.
     pub f32: u64,
-    /// Tiles of the factor in either 16-bit format.
+    /// Tiles in either 16-bit format.
     pub f16: u64,
-    /// Blocks of vectors, and notes.
+    /// Notes, with the summaries that they carry.
     pub other: u64,
 }
 
 impl Bytes {
     /// Counts one copy of a tile.
-    pub fn count(&mut self, tile: Tile, precision: Precision, bytes: u64) {
-        *match (matches!(tile.class, Class::Factor | Class::Sample | Class::Coarse), precision) {
-            (true, Precision::F64) => &mut self.f64,
-            (true, Precision::F32) => &mut self.f32,
-            (true, Precision::F16 | Precision::Bf16) => &mut self.f16,
-            _ => &mut self.other,
+    pub fn count(&mut self, precision: Precision, bytes: u64) {
+        *match precision {
+            Precision::F64 => &mut self.f64,
+            Precision::F32 => &mut self.f32,
+            Precision::F16 | Precision::Bf16 => &mut self.f16,
         } += bytes;
     }
 }

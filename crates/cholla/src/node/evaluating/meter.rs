@@ -72,7 +72,7 @@ impl Meter {
     pub fn sent_copy(&self, tile: Tile, precision: Precision, bytes: usize) {
         let Counts { tally, by_class, .. } = &mut *self.counts.lock();
         by_class.entry(tile.class).or_default().bytes_sent += bytes;
-        tally.bytes.count(tile, precision, bytes as u64);
+        tally.bytes.count(precision, bytes as u64);
     }
 
     pub fn sent_notes(&self, bytes: usize) {

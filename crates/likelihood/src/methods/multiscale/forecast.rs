@@ -1,7 +1,6 @@
 //! What the multiscale method is expected to cost.
 
 use geometry::SIBLINGS;
-use tile::PANEL;
 
 use super::difficulty::{Difficulty, POWER};
 use super::matrix::Matrix;
@@ -14,18 +13,19 @@ use crate::tiled::forecast::{Cost, USUAL_LEGS, sweep_flops};
 
 /// The regressions of a level take as long as this many flops for each of its variables.
 const REGRESSING: f64 = 3.9e6;
-/// Above the finest level, making and auditing their covariances takes as long as this many more, before the halo.
-const EXPANDING: f64 = 0.8e6;
-/// A patch also makes them for a halo of this many variables, which its neighbours make too.
-const HALO: f64 = 49.0;
-/// The near pairs that a node's neighbours are sent, for each site, if the gang is so wide that all are.
-const BAND_BYTES: f64 = 1_500.0;
+/// Above the finest level, making and auditing their covariances takes as long as this many more.
+const EXPANDING: f64 = 2.4e6;
+/// A node's *halo* is what it reads round its own sites. For one with `m` sites, that is as much as this many times the
+/// root of `m` more sites would be.
+const HALO: f64 = 200.0;
+/// The near pairs that a node is sent, for each site of its halo.
+const BAND_BYTES: f64 = 1_100.0;
+/// A site of the halo costs this share of the regressions of one of the node's own.
+const HALO_WORK: f64 = 0.2;
 /// A pass over the matrix waits for its slowest node, which is slower by this share for each doubling of the gang.
 const STRAGGLING: f64 = 0.03;
 /// The regressions wait for their dearest patches too, by this share times the square of the doublings.
-const UNEVENNESS: f64 = 0.1;
-/// A node's patches at one level send to, or read from, this many spans of other nodes.
-const SPANS_REACHED: f64 = 66.0;
+const UNEVENNESS: f64 = 0.05;
 /// Between the stages the gang waits as long as these bytes would take, for each doubling.
 const WAITING_BYTES: f64 = 0.64e6;
 /// The columns of the inverse factor, for each site, when they are on the long side and in single.
@@ -54,9 +54,8 @@ pub(crate) fn cost(
     let (n, copy, coarse) = (shape.n as f64, vector_bytes(shape, vectors), &shape.tiling);
     let (products, [pairs, own_pairs]) = (product.kept * copy, Matrix::bytes(shape, 1..=shape.levels));
     let shared = FACTOR_BYTES * difficulty.0[0] * n + COPIES * copy + products + 16.0 * coarse.entries();
-    // By every entry a wider gang has more products, and the copy on each node more than allows for them.
-    let reached =
-        if asked == Some(Product::EveryEntry) { 1.0 } else { SPANS_REACHED / shape.spans.count() as f64 };
+    // By every entry a wider gang has more products, and a copy on each node more than allows for them.
+    let reached = if asked == Some(Product::EveryEntry) { 1.0 } else { 2.0 * HALO / n.sqrt() };
     Cost {
         seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
             + seconds(shape, machine, vectors, difficulty, &product),
@@ -70,13 +69,13 @@ pub(crate) fn cost(
     }
 }
 
-/// With this many derivatives to generate. Each takes about half as long as the likelihood. They are taken in turn, so
+/// With this many derivatives to generate. Each adds about a third to the time and to the traffic. They are taken in turn, so
 /// the pairs of level 1, which are most of a matrix, are there for one at a time.
 pub(crate) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost {
     let (generated, [pairs, own_pairs]) = (generated as f64, Matrix::bytes(shape, 2..=shape.levels));
     Cost {
-        seconds: cost.seconds * (1.0 + generated / 2.0),
-        bytes_moved: cost.bytes_moved + 2.0 * shape.tiling.bytes_moved(),
+        seconds: cost.seconds * (1.0 + generated / 3.0),
+        bytes_moved: cost.bytes_moved * (1.0 + generated / 3.0) + 2.0 * shape.tiling.bytes_moved(),
         bytes: cost.bytes
             + 8.0 * shape.tiling.entries()
             + generated * (DERIVATIVE_BYTES * shape.n as f64 + pairs),
@@ -89,17 +88,16 @@ fn vector_bytes(shape: &Shape, vectors: usize) -> f64 {
     (shape.padded() * vectors.next_multiple_of(tile::STRIP) * 8) as f64
 }
 
-/// Besides what the product sends, a node's patches at each level reach into some spans of other nodes.
+/// The sites in all the nodes' halos, for each site.
+fn halos(shape: &Shape) -> f64 {
+    let (share, others) = (shape.n as f64 / shape.nodes as f64, shape.nodes as f64 - 1.0);
+    (HALO / share.sqrt() * others / shape.nodes as f64).min(others)
+}
+
+/// Besides what the product sends, the probes and the residuals cross the halos, and so do near pairs.
 fn bytes_moved(shape: &Shape, vectors: usize, product: &ProductCost) -> f64 {
-    let copies = product.sent + 1.0;
-    // The spans of the higher tiers are small.
-    let reaching: usize =
-        (0..shape.levels.min(2)).map(|level| shape.patches_in(level).min(shape.nodes)).sum();
-    let halos = reaching as f64 * (SPANS_REACHED / shape.spans.count() as f64).min(1.0);
-    let share = shape.cells_in(2) as f64 / shape.nodes as f64;
-    let bands = BAND_BYTES * shape.n as f64 * (HALO / PANEL as f64 / share.sqrt()).min(1.0);
-    (1.0 - 1.0 / shape.nodes as f64)
-        * ((copies + halos) * vector_bytes(shape, vectors) + bands + 16.0 * shape.tiling.entries())
+    let (copy, elsewhere) = (vector_bytes(shape, vectors), 1.0 - 1.0 / shape.nodes as f64);
+    halos(shape) * (copy + BAND_BYTES * shape.n as f64) + elsewhere * product.sent * copy
 }
 
 /// Besides the factor of the coarse matrix.
@@ -116,11 +114,11 @@ fn seconds(
         let (sites, patches) = (SIBLINGS.pow(level as u32) as f64, shape.patches_in(level));
         let size = sizes[level];
         let variables = n / sites / patches as f64;
-        let expanding = if level > 0 { EXPANDING * (1.0 + HALO / variables.sqrt()).powi(2) } else { 0.0 };
+        let expanding = if level > 0 { EXPANDING } else { 0.0 };
         patches.div_ceil(workers) as f64 * variables * (REGRESSING * size.powf(POWER) + expanding)
     };
     let (regressions, doublings) = ((0..shape.levels).map(regressing).sum::<f64>(), nodes.log2());
-    (regressions * (1.0 + UNEVENNESS * doublings * doublings)
+    (regressions * (1.0 + HALO_WORK * halos(shape)) * (1.0 + UNEVENNESS * doublings * doublings)
         + product.flops * (1.0 + STRAGGLING * doublings))
         / flops
         + (bytes_moved(shape, vectors, product) / nodes + WAITING_BYTES * doublings) / network

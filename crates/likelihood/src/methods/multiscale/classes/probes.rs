@@ -41,6 +41,11 @@ impl TaskClass<1> for OfPatch {
         Stage::Probes.end()
     }
 
+    /// Which spans a patch reaches is known only once it is finished.
+    fn is_private(&self, _: [usize; 1]) -> bool {
+        self.0.shape.nodes == 1
+    }
+
     fn progress(&self, [patch]: [usize; 1]) -> f64 {
         patch::progress(&self.0.shape, patch)
     }
