@@ -45,6 +45,11 @@ None of these was built. Two things were simply too large, and were made small. 
 Counts can be wrong, and the allocator keeps freed pages for a minute. So a node also measures what is resident. Near the limit it returns freed pages,
 then empties its caches, and only then stops evaluations.
 
+**Wrong at first.** A long run of the test took a node of 384 MiB to 400. We compared reservations with real growth for fifteen kinds of work, one at a time. Searches
+took 66 to 69% of what they reserved, but maps with draws took up to 33 MiB more, so maps now reserve for their regressions. We also suspected pages that
+a sleeping thread's heap keeps after other threads have freed them, so work on a dataset now gets a thread that ends with it, and freed pages are returned
+earlier. We made these changes together, and did not measure them apart. Three further runs peaked at 346 MiB.
+
 **The ledger is in a voter's memory too.** An answer stays there until all earlier evaluations of its fit have ended, so one slow evaluation let
 thousands of answers pile up behind it. Those now count against the analyst's share of the queue, and beyond 2 MiB of them admission starts only the
 evaluations that they wait for. A fit's result has the covariance of its coefficients, so an analyst's fits have a limit in bytes as well as in number.
@@ -63,8 +68,11 @@ A large evaluation that waits has memory kept for it on every node. That stopped
 seconds may use that memory, but only while earlier runs block the large one anyway. So the large one is delayed by one quick run at most. And a 32nd
 of each node is only for small runs, one for each analyst, so those start even beside the largest evaluation that the cluster admits.
 We also tried to limit one analyst's several runs to a half, and to three quarters, of a node. Both kept that analyst's own fits from starting, so we dropped it.
-An evaluation that is too large for the lane still waits for the runs that came before it: 20,000 sites waited for over 45 s on three nodes of 1 GiB,
-behind fits that each read a 4 GiB file.
+
+**Work that has not begun to compute gives way.** An attack by someone who had not written this found two ways to keep an evaluation of 20,000 sites
+waiting for over 40 s: one search that reserved most of a node, and runs that held their memory while they queued for their owner's threads. Both can simply
+start again. So a search that has had four seconds yields to another analyst's admitted run, and gets twice as long next time. And heartbeats name the runs that are
+still being prepared; admission recalls all but each analyst's oldest, if another's evaluation then fits. A run that computes still keeps its memory until it ends.
 
 ## Disk
 

@@ -142,6 +142,11 @@ impl Ledger {
         expect!(self.read(Query::Quotas(caller.clone())).await, Quotas)
     }
 
+    /// The caller's quota of seconds, if there is one.
+    pub async fn most_seconds(&self, caller: &Caller) -> Result<Option<u64>, Error> {
+        expect!(self.read(Query::MostSeconds(caller.clone())).await, MostSeconds)
+    }
+
     /// Changes some quotas of `owner`, or else the defaults. With no `changes`, `owner` has the defaults again.
     pub async fn set_quotas(
         &self,
@@ -370,6 +375,11 @@ impl Ledger {
     /// Says how much of the memory for runs is taken by other work, such as searches. Admission prefers other nodes.
     pub fn report_occupied(&self, bytes: u64) {
         self.context.health.lock().occupied = bytes;
+    }
+
+    /// Says which of this node's runs have not begun to compute. Admission may recall those for another analyst.
+    pub fn report_preparing(&self, mut runs: impl Iterator<Item = RunId>) {
+        self.context.health.lock().preparing = std::array::from_fn(|_| runs.next().unwrap_or(0));
     }
 
     /// Says that a member of a run's gang cannot be reached. Repeat it for as long as that lasts.

@@ -122,12 +122,12 @@ pub async fn stream(
 pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>) -> Reply<DatasetCentre> {
     let dataset = app.ledger.dataset(&caller, id).await?;
     let _turn = app.checks.take(&caller, 1).await?;
-    let find = |dataset: &geometry::Dataset| {
+    let find = |dataset: &geometry::Dataset, _: &_| {
         let lack = if dataset.is_geographic() { DataError::NoCentre } else { DataError::CentreInPlane };
         Centre::of(dataset.sites()).ok_or_else(|| invalid(lack))
     };
     let need = (sizes::check(dataset.n, 0, &Default::default()), "finding the centre");
-    Ok(Json(DatasetCentre { centre: app.node.datasets.examine(&caller.owner, &dataset, need, find).await? }))
+    Ok(Json(DatasetCentre { centre: app.node.datasets.examine(&caller, &dataset, need, find).await? }))
 }
 
 /// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.

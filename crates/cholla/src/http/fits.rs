@@ -72,11 +72,9 @@ async fn resolve_search(
     // A fit that no node like this one could search for is refused now.
     let what = "the search for a starting point";
     app.node.account.check_size(sizes::search(dataset.n, terms, &marks, app.node.machine.threads), what)?;
-    let resolve = move |dataset: &geometry::Dataset| Ok(Search::new(dataset, &optimize)?.options().clone());
-    app.node
-        .datasets
-        .examine(&caller.owner, &dataset, (sizes::check(dataset.n, terms, &marks), what), resolve)
-        .await
+    let resolve =
+        move |dataset: &geometry::Dataset, _: &_| Ok(Search::new(dataset, &optimize)?.options().clone());
+    app.node.datasets.examine(caller, &dataset, (sizes::check(dataset.n, terms, &marks), what), resolve).await
 }
 
 /// List your fits, or all of them for an operator.

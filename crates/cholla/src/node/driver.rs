@@ -81,9 +81,6 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, M
     let (owner, threads) = (&drive.caller.owner, node.machine.threads);
     let bytes =
         sizes::search(drive.dataset.n, Mean::model(spec.mean.as_ref()).terms(), &spec.marks(), threads);
-    // A cancellation drops this future, which cannot stop the threads of a pool. The guard tells them to stop.
-    let stop = CancellationToken::new();
-    let _stop_when_dropped = stop.clone().drop_guard();
     loop {
         // Taken first, so that a fit holds no memory while it waits.
         let turn = node.searches.take(owner, 1).await;
@@ -95,13 +92,16 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, M
         // The dataset's sources change as nodes come and go.
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
         let dataset = latest.ok_or(ledger::Error::Superseded)?.dataset;
-        let (options, stop) = (spec.clone(), stop.clone());
-        let chore = move |dataset: &geometry::Dataset| {
+        let options = spec.clone();
+        let chore = move |dataset: &geometry::Dataset, stop: &CancellationToken| {
             let search = Search::new(dataset, &options)?;
-            let first = earlier.unwrap_or_else(|| search.warm_start(dataset, threads, &stop));
+            let first = earlier.unwrap_or_else(|| search.warm_start(dataset, threads, stop));
             Ok((search, first))
         };
-        match node.datasets.examine(owner, &dataset, (bytes, "the search for a starting point"), chore).await
+        match node
+            .datasets
+            .examine(&drive.caller, &dataset, (bytes, "the search for a starting point"), chore)
+            .await
         {
             Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
             begun => return Ok(begun?),

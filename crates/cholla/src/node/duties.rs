@@ -15,16 +15,14 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::blocking::StopWhenDropped;
+use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
 use super::preparing::{self, Prepared, Stopwatch};
 use super::{Node, driver, maps, records};
-use crate::api::{self, Code};
+use crate::api;
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
-/// A run is stopped once one of its nodes has spent this many times its part of the owner's quota of seconds. The
-/// forecast was within the quota, and the nodes of a gang do not get equal parts.
-const OVERRUN: f64 = 2.0;
 
 /// Follows the ledger's assignments for as long as the node runs.
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
@@ -81,6 +79,9 @@ impl Duties {
         let duties =
             assigned.runs.iter().filter_map(|run| Some(duty(run, self.ready.get(&run.run)?.clone())));
         node.executor.reconcile(duties.collect());
+        node.ledger.report_preparing(
+            assigned.runs.iter().map(|run| run.run).filter(|run| !self.ready.contains_key(run)),
+        );
         self.runs.keep(
             assigned
                 .runs
@@ -147,11 +148,7 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     if let Some(most) = run.most_seconds {
         let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.gang.len() as f64;
         stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX)).await;
-        let message = format!(
-            "this evaluation has taken far longer than was forecast, and your `seconds` quota is {most}; ask an \
-             operator to raise it with `cholla quota set`"
-        );
-        refuse(&node, run.run, &api::Error::new(Code::OverQuota, message));
+        refuse(&node, run.run, &overrun("this evaluation", most));
     }
     std::future::pending().await
 }

@@ -129,8 +129,11 @@ impl Node {
             .find(|mine| mine.run == run)
             .map(|run| run.dataset.hash);
         let fetching = hash.is_some_and(|hash| !self.datasets.is_cached(&hash));
-        let waiting_for =
-            hash.map(|_| if fetching { "the dataset" } else { "memory, or the preparation of its data" });
+        let waiting_for = hash.map(|_| match fetching {
+            _ if self.account.has_waiting_run(None) => "memory that other work holds",
+            true => "the dataset",
+            false => "the preparation of its data",
+        });
         Progress { done: 0.0, waiting_for: waiting_for.map(Into::into) }
     }
 }

@@ -43,6 +43,8 @@ pub struct Cluster<'a> {
     kept: Vec<Option<(FitId, OwnerId)>>,
     cuts: &'a Cuts,
     reserved: Option<Reservation>,
+    /// Runs to recall. Their memory is counted on only once they have gone.
+    pub giving_way: BTreeSet<RunId>,
 }
 
 /// Memory kept for the longest-waiting evaluation that did not fit: runs later than `since` must leave
@@ -65,7 +67,7 @@ impl<'a> Cluster<'a> {
     ) -> Self {
         let kept: HashMap<_, _> = kept.map(|(node, queue)| (node, (queue.fit, queue.owner))).collect();
         let kept = nodes.iter().map(|node| kept.get(&node.peer.id).copied()).collect();
-        Self { nodes, kept, cuts, reserved: None }
+        Self { nodes, kept, cuts, reserved: None, giving_way: BTreeSet::new() }
     }
 
     pub fn reserve(&mut self, since: RunId, demand: &Demand, width: usize) {
@@ -76,6 +78,27 @@ impl<'a> Cluster<'a> {
         };
         let is_blocked = self.nodes.iter().filter(would_fit).count() < width;
         self.reserved.get_or_insert(Reservation { since, bytes, is_blocked });
+    }
+
+    /// An analyst's runs on a node are prepared a few at a time, and the rest hold memory that they do not use. Those
+    /// give way to an evaluation of another `owner`, if it then fits. The oldest on each node goes on.
+    pub fn make_way(&mut self, owner: OwnerId, demand: &Demand, width: usize) {
+        let mut idle = BTreeSet::new();
+        for node in &self.nodes {
+            let preparing =
+                || node.runs.iter().filter(|it| it.owner != owner && node.preparing.contains(&it.run));
+            let is_behind =
+                |it: &&Tenant| preparing().any(|other| other.owner == it.owner && other.run < it.run);
+            idle.extend(preparing().filter(is_behind).map(|it| it.run));
+        }
+        let would_fit = |node: &&Node| {
+            let staying =
+                node.runs.iter().filter(|it| !idle.contains(&it.run)).map(|it| it.memory).sum::<u64>();
+            staying.saturating_add(footprint(demand, width)) <= node.memory
+        };
+        if self.nodes.iter().filter(would_fit).count() >= width {
+            self.giving_way.append(&mut idle);
+        }
     }
 
     /// Takes the fastest gang with one of these `widths`. Returns its members, the bytes that it has on each, and their

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Node;
+use super::{MOST_RUNS_PER_NODE, Node};
+use crate::record::RunId;
 
 /// A node is slow below this fraction of the median's speed. Smaller differences come and go, and following them
 /// would move fits off their warm nodes.
@@ -23,11 +24,13 @@ pub struct Health {
     pub round_trip: Option<Duration>,
     /// The bytes of its memory for runs that other work has reserved, or waits for.
     pub occupied: u64,
+    /// Its runs that have not begun to compute, and then zeros.
+    pub preparing: [RunId; MOST_RUNS_PER_NODE],
 }
 
 impl Default for Health {
     fn default() -> Self {
-        Self { speed: 1.0, throughput: None, round_trip: None, occupied: 0 }
+        Self { speed: 1.0, throughput: None, round_trip: None, occupied: 0, preparing: [0; _] }
     }
 }
 
@@ -43,6 +46,7 @@ pub fn grade(nodes: &mut [Node], healths: &[Health]) {
     let usual_round_trip = round_trips.get(round_trips.len().saturating_sub(1) / 2);
     for (node, health) in nodes.iter_mut().zip(healths) {
         node.occupied = health.occupied;
+        node.preparing = health.preparing.into_iter().filter(|&run| run != 0).collect();
         let speed = health.speed / speeds[speeds.len() / 2];
         node.speed = if speed < SLOW { speed } else { 1.0 };
         node.throughput = throughput(health).map_or(1.0, |own| own / throughputs[throughputs.len() / 2]);

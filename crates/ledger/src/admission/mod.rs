@@ -53,6 +53,8 @@ pub struct Node {
     /// goes before all later work. So this only steers gangs, and a stream of such work cannot keep runs out.
     pub occupied: u64,
     pub runs: Vec<Tenant>,
+    /// Those of them that have not begun to compute.
+    pub preparing: Vec<RunId>,
     /// A quiet node is in no new gang, but its memory still counts against a refusal.
     pub answering: bool,
     /// One, unless it is much slower than the others.
@@ -118,7 +120,7 @@ pub type Cuts = BTreeSet<(SocketAddr, SocketAddr)>;
 impl Node {
     /// A node in good health, with no runs.
     pub fn new(peer: Peer, threads: usize, memory: u64) -> Self {
-        let (runs, datasets) = Default::default();
+        let (runs, preparing, datasets) = Default::default();
         Self {
             peer,
             threads,
@@ -126,6 +128,7 @@ impl Node {
             small_lane: 0,
             occupied: 0,
             runs,
+            preparing,
             answering: true,
             speed: 1.0,
             throughput: 1.0,
@@ -197,7 +200,10 @@ pub fn admit(mut nodes: Vec<Node>, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decis
     loop {
         let has_its_share = |claim: &Claim| held_by[&claim.queue.owner] >= claim.share.of_owner;
         let turn = |&i: &usize| (has_its_share(&claims[i]), claims[i].held, claims[i].queue.since);
-        let Some(next) = (0..claims.len()).min_by_key(turn) else { return decisions };
+        let Some(next) = (0..claims.len()).min_by_key(turn) else {
+            decisions.extend(cluster.giving_way.into_iter().map(Decision::Recall));
+            return decisions;
+        };
         let claim = &mut claims[next];
         let access = if has_its_share(claim) { Access::BesideOwnRuns } else { Access::Anywhere };
         let Some(decision) = claim.decide(&mut cluster, &capacities, access) else {
@@ -289,6 +295,9 @@ impl Claim {
         else {
             if self.held == 0 {
                 cluster.reserve(self.queue.since, &demand, width);
+                if access == Access::Anywhere {
+                    cluster.make_way(self.queue.owner, &demand, width);
+                }
             }
             return None;
         };

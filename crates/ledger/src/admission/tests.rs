@@ -142,8 +142,12 @@ fn a_burst_recalls_a_young_run_but_not_an_old_one() {
 
 #[test]
 fn a_slow_or_distant_node_is_used_only_where_it_helps() {
-    let well =
-        Health { speed: 0.9, throughput: None, round_trip: Some(Duration::from_millis(1)), occupied: 0 };
+    let well = Health {
+        speed: 0.9,
+        throughput: None,
+        round_trip: Some(Duration::from_millis(1)),
+        ..Health::default()
+    };
     for sick in
         [Health { speed: 0.25, ..well }, Health { round_trip: Some(Duration::from_millis(200)), ..well }]
     {
@@ -225,6 +229,18 @@ fn one_small_run_of_each_other_analyst_starts_on_a_full_node() {
     occupy(&mut cluster, &mut full, 1, 4 * GIB);
     let small = |fit, owner| Queue { owner, ..queue(fit, 2, 16 << 20, 1) };
     assert_eq!(starts(cluster, vec![full, small(2, 0), small(3, 1)]), [(3, 1)]);
+}
+
+#[test]
+fn runs_that_wait_to_be_prepared_give_way_to_another_analyst() {
+    let decide = |preparing: &[RunId], bytes| {
+        let (mut cluster, mut batch) = (nodes(1), queue(1, 4, GIB, 1));
+        (1..=4).for_each(|run| occupy(&mut cluster, &mut batch, run, GIB));
+        cluster[0].preparing = preparing.into();
+        admit(cluster, vec![batch, Queue { owner: 1, since: 4, ..queue(2, 1, bytes, 1) }], &Cuts::new())
+    };
+    assert_eq!(decide(&[2, 3, 4], GIB), [Decision::Recall(3), Decision::Recall(4)]);
+    assert!(decide(&[4], GIB / 2).is_empty() && decide(&[2, 3, 4], 3 * GIB).is_empty());
 }
 
 proptest! {

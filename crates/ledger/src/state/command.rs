@@ -184,4 +184,5 @@ pub enum Reply {
     Condemned(Vec<Digest>),
     Quotas(Quotas),
     Held(Vec<Digest>),
+    MostSeconds(Option<u64>),
 }

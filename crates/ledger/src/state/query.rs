@@ -65,6 +65,7 @@ pub enum Query {
     },
     /// A dataset, even one that was deleted during this backup.
     UnderHold(HoldId, DatasetId),
+    MostSeconds(Caller),
 }
 
 impl Query {
@@ -143,6 +144,7 @@ impl State {
                 Reply::Held(rest.take(LISTED_BYTES / size_of::<Digest>()).collect())
             }
             Query::UnderHold(hold, id) => Reply::Dataset(self.show_held(*hold, *id)?),
+            Query::MostSeconds(caller) => Reply::MostSeconds(self.most_seconds(caller)),
             Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
             Query::MayUpload(caller, hash, size) => {
                 self.check_upload(caller, hash, *size).map(|()| Reply::Done)?

@@ -40,7 +40,7 @@ pub struct Datasets {
     copying: Semaphore,
     /// Turns at going through a whole dataset.
     scans: Shares,
-    account: Arc<Account>,
+    pub(super) account: Arc<Account>,
 }
 
 impl Datasets {
@@ -108,29 +108,6 @@ impl Datasets {
         self.scan_within(owner, reservation, load).await
     }
 
-    /// Runs a chore on a parsed dataset. It takes `bytes` at most, the dataset included, and a refusal calls it `what`.
-    pub async fn examine<T: Send + 'static>(
-        &self,
-        owner: &str,
-        dataset: &Dataset,
-        (bytes, what): (u64, &str),
-        chore: impl FnOnce(&geometry::Dataset) -> Result<T, api::Error> + Send + 'static,
-    ) -> Result<T, api::Error> {
-        let file = self.obtain(dataset, &[]).await?;
-        let reservation = Arc::new(self.account.reserve(owner, bytes, what).await?);
-        reservation.make_room().await;
-        let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.to_owned());
-        let work = move || {
-            let dataset = parse(&cache, &files, &file)?;
-            let outcome = chore(&dataset).map_err(|error| files.blame(&file.verified, error));
-            if cache.find(&file.verified.hash).is_none() {
-                cache.insert(&name, file, None, Problem::new(dataset));
-            }
-            outcome
-        };
-        self.scan_within(owner, &reservation, work).await
-    }
-
     /// Becomes one of the dataset's holders, or makes sure that it still is one.
     pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
         let _turn = self.copying.acquire().await;
@@ -183,7 +160,7 @@ impl Datasets {
 }
 
 /// Copies the dataset from the cache, or else parses it. It blocks.
-fn parse(cache: &Cache, files: &Arc<Files>, file: &File) -> Result<geometry::Dataset, api::Error> {
+pub(super) fn parse(cache: &Cache, files: &Arc<Files>, file: &File) -> Result<geometry::Dataset, api::Error> {
     if let Some((problem, _)) = cache.find(&file.verified.hash) {
         return Ok(problem.dataset().clone());
     }

@@ -1,6 +1,7 @@
 //! Datasets on a node: uploads, the copies that the ledger asks for, and a cache of parsed ones.
 
 mod cache;
+mod chores;
 mod content;
 mod disk;
 mod files;
@@ -11,6 +12,7 @@ mod sweep;
 mod upload;
 
 pub use cache::{Lease, View};
+pub use chores::{OVERRUN, overrun};
 pub use content::{Content, Draft, Verified};
 pub use disk::Disk;
 pub use files::LARGEST_FILE;

@@ -99,6 +99,11 @@ impl Account {
         Some(reservation)
     }
 
+    /// Whether a run waits for memory, other than those of this `owner`.
+    pub fn has_waiting_run(&self, owner: Option<&str>) -> bool {
+        self.book.lock().has_waiting_run(owner)
+    }
+
     pub fn reserved_bytes(&self) -> u64 {
         self.book.lock().reserved()
     }
@@ -176,6 +181,11 @@ impl Account {
 }
 
 impl Reservation {
+    /// Whether giving it back would be of use to a run. What fits in the small lane is not.
+    pub fn is_large(&self) -> bool {
+        self.bytes > self.account.budget.small_lane / 2
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

@@ -64,6 +64,13 @@ impl Book {
         self.held(|entry| entry.kind == Kind::Chore).max(chores.map(|entry| entry.bytes).max().unwrap_or(0))
     }
 
+    /// Whether a run waits, other than those of this `owner`.
+    pub fn has_waiting_run(&self, owner: Option<&str>) -> bool {
+        self.entries
+            .values()
+            .any(|it| it.kind == Kind::Run && it.waiter.is_some() && Some(&*it.owner) != owner)
+    }
+
     fn held(&self, counts: impl Fn(&Entry) -> bool) -> u64 {
         self.entries
             .values()

@@ -1,0 +1,80 @@
+//! Work on a dataset that is no part of a run, such as the search for a fit's starting point.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::{Caller, Dataset};
+use likelihood::Problem;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::Datasets;
+use super::library::parse;
+use crate::api::{self, Code};
+
+/// Work is stopped once it has taken this many times its owner's quota of seconds. Forecasts are rough, and the nodes
+/// of a gang do not get equal parts.
+pub const OVERRUN: f64 = 2.0;
+/// A chore that has held its memory for this long gives it up to another analyst's run, and starts again. It then has
+/// twice as long, so that it ends however many runs come, and wastes at most twice its own time.
+const FIRST_GRACE: Duration = Duration::from_secs(4);
+const GLANCE: Duration = Duration::from_millis(250);
+
+/// The refusal of `what` has taken far longer than a quota of `most` seconds.
+pub fn overrun(what: &str, most: u64) -> api::Error {
+    let message = format!(
+        "{what} was stopped, because your `seconds` quota is {most} and it has taken far longer; ask an operator to \
+         raise that with `cholla quota set`"
+    );
+    api::Error::new(Code::OverQuota, message)
+}
+
+impl Datasets {
+    /// Runs a chore on a parsed dataset. It takes `bytes` at most, the dataset included, and a refusal calls it `what`.
+    /// It may be interrupted and run again. Any threads that it starts must watch the token that it is given.
+    pub async fn examine<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        dataset: &Dataset,
+        (bytes, what): (u64, &str),
+        chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
+    ) -> Result<T, api::Error> {
+        let (owner, chore, mut grace) = (&caller.owner, Arc::new(chore), FIRST_GRACE);
+        let (file, most) = (self.obtain(dataset, &[]).await?, self.ledger.most_seconds(caller).await?);
+        let limit = most.and_then(|most| Duration::try_from_secs_f64(OVERRUN * most as f64).ok());
+        loop {
+            let reservation = Arc::new(self.account.reserve(owner, bytes, what).await?);
+            reservation.make_room().await;
+            let (stop, (begin, begun)) = (CancellationToken::new(), oneshot::channel());
+            let _stop_when_dropped = stop.clone().drop_guard();
+            let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.clone());
+            let (file, chore) = (file.clone(), chore.clone());
+            let work = move || {
+                _ = begin.send(());
+                let dataset = parse(&cache, &files, &file)?;
+                let outcome = chore(&dataset, &stop).map_err(|error| files.blame(&file.verified, error));
+                if cache.find(&file.verified.hash).is_none() {
+                    cache.insert(&name, file, None, Problem::new(dataset));
+                }
+                outcome
+            };
+            let is_in_the_way = async {
+                sleep(grace).await;
+                while !self.account.has_waiting_run(Some(owner)) {
+                    sleep(GLANCE).await;
+                }
+            };
+            let is_overdue = async {
+                _ = begun.await;
+                sleep(limit.unwrap_or_default()).await;
+            };
+            tokio::select! {
+                outcome = self.scan_within(owner, &reservation, work) => return outcome,
+                () = is_overdue, if limit.is_some() => return Err(overrun(what, most.unwrap_or_default())),
+                () = is_in_the_way, if reservation.is_large() => grace *= 2,
+            }
+            tracing::info!(owner, what, "giving way to another analyst's evaluation");
+        }
+    }
+}
