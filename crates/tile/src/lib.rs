@@ -44,7 +44,7 @@ pub use kernels::quads::{
 pub use kernels::ragged::{LaneSums, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
-pub use kernels::trace::{Trace, trace_of_form};
+pub use kernels::trace::{Trace, trace_of_form, unchecked_trace_of_form};
 pub use kernels::twofold::vectorized;
 pub use original::{Original, Widening};
 pub use precision::Precision;

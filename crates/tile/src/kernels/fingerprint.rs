@@ -28,8 +28,22 @@ pub fn fingerprints(quads: &[Quad; PANEL]) -> [Fingerprint; PANEL] {
 
 #[inline(always)]
 pub(super) fn sum(numbers: &[f64]) -> Fingerprint {
-    // The upper half is added again at the bottom, or a wrong sign that is counted twice would overflow away.
-    numbers.iter().map(|number| Wrapping(number.to_bits())).map(|bits| bits + (bits >> 32)).sum()
+    numbers.iter().map(of_one).sum()
+}
+
+/// Adds the fingerprint of each entry to its own sum, which saves adding up lanes for every quad.
+#[inline(always)]
+pub(super) fn add_by_lane(sums: &mut [Fingerprint; PANEL], quad: &Quad) {
+    for (sum, number) in sums.iter_mut().zip(quad.as_flattened()) {
+        *sum += of_one(number);
+    }
+}
+
+/// The upper half is added again at the bottom, or a wrong sign that is counted twice would overflow away.
+#[inline(always)]
+fn of_one(number: &f64) -> Fingerprint {
+    let bits = Wrapping(number.to_bits());
+    bits + (bits >> 32)
 }
 
 struct Sum<'a>(&'a [f64]);

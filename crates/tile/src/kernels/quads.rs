@@ -29,26 +29,38 @@ pub struct QuadId(u32);
 
 impl QuadId {
     /// The same numbers, with rows for columns.
+    #[inline]
     pub fn transposed(self) -> Self {
         Self(self.0 ^ 1)
     }
 
     /// Whether it names the transpose.
+    #[inline]
     pub fn is_transposed(self) -> bool {
         self.0 & 1 == 1
     }
 
     /// How many quads were stored before it.
+    #[inline]
     pub fn index(self) -> usize {
         self.0 as usize / 2
     }
 
     /// Names the quad that has this index.
+    #[inline]
     pub fn new(index: usize, is_transposed: bool) -> Self {
         Self(2 * index as u32 + u32::from(is_transposed))
     }
 
+    /// How many stored entries it is to the next row, and to the next column. The flag follows no pattern.
+    #[inline(always)]
+    pub(super) fn strides(self) -> (usize, usize) {
+        let more = (QUAD - 1) * usize::from(self.is_transposed());
+        (1 + more, QUAD - more)
+    }
+
     /// Another quad of the rotated square that this is the first of.
+    #[inline]
     pub fn at(self, row: usize, column: usize) -> Self {
         Self(self.0 + 2 * (column * QUADS_IN_PANEL + row) as u32)
     }
@@ -71,6 +83,7 @@ impl Quads {
     }
 
     /// What they take.
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.count * size_of::<Quad>()
     }
@@ -94,7 +107,7 @@ impl Quads {
     }
 
     #[inline(always)]
-    fn stored(&self, id: QuadId) -> &Quad {
+    pub(super) fn stored(&self, id: QuadId) -> &Quad {
         &self.memory.entries()[id.index()]
     }
 
@@ -338,7 +351,7 @@ impl Job for Times<'_> {
                 {
                     self.quads.prefetch(*self.next.get(k).unwrap_or(id));
                     let quad = self.quads.stored(*id).as_flattened().as_ptr();
-                    let (down, across) = if id.is_transposed() { (QUAD, 1) } else { (1, QUAD) };
+                    let (down, across) = id.strides();
                     for (c, Aligned(weights)) in weights.iter().enumerate() {
                         let weights = I::Double::load(weights.as_ptr().add(lane));
                         for (r, sum) in sums[c % 2].iter_mut().enumerate() {

@@ -2,13 +2,14 @@
 
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
-use super::prefetch::Ahead;
-use super::quads::{QUADS_IN_PANEL, QuadId, Quads};
+use super::quads::{QUAD, QUADS_IN_PANEL, QuadId, Quads};
 use super::real::folded;
-use super::simd::Isa;
-use super::squares::multiply;
-use crate::buffer::Scratch;
-use crate::{Aligned, BLANK, PANEL, Square};
+use super::simd::{AddTo, Isa, Solving, Vector};
+use super::unroll;
+use crate::{Aligned, BLANK, PANEL, Square, TARGET_PANELS};
+
+/// The quads of a row that are multiplied at once. Their columns of `U` stay in the first cache for the next three rows.
+const RUN: usize = 16;
 
 /// The trace of `U A U'`, and what vouches for it.
 pub struct Trace {
@@ -23,55 +24,187 @@ pub struct Trace {
     pub fingerprint: Fingerprint,
 }
 
-/// For the panels of `U` one after another, and an `A` given as for [`Bordered`](crate::Bordered).
+/// For the [`TARGET_PANELS`] of `U` one after another, and an `A` given as for [`Bordered`](crate::Bordered).
 pub fn trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> Trace {
-    Family::current().run(Form { u, quads, rows })
+    Family::current().run(Checked(Form::new(u, quads, rows)))
 }
 
+/// The [value](Trace::value) alone, but for rounding.
+pub fn unchecked_trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> f64 {
+    Family::current().run(Form::new(u, quads, rows))
+}
+
+type Lanes = [f64; PANEL];
+
+/// The lower half of `A`, with its diagonal squares halved, gives half of the trace.
+#[derive(Clone, Copy)]
 struct Form<'a> {
-    u: &'a [Square],
+    /// For each panel, by variables.
+    u: [&'a [Lanes]; TARGET_PANELS],
     quads: &'a Quads,
     rows: &'a [Vec<QuadId>],
 }
 
-impl Job for Form<'_> {
-    type Output = Trace;
+impl<'a> Form<'a> {
+    fn new(u: &'a [Square], quads: &'a Quads, rows: &'a [Vec<QuadId>]) -> Self {
+        let panels = rows.len() / QUADS_IN_PANEL;
+        assert_eq!(u.len(), TARGET_PANELS * panels);
+        Self { u: std::array::from_fn(|t| u[t * panels..][..panels].as_flattened()), quads, rows }
+    }
 
-    /// The lower half of `A`, with its diagonal squares halved, gives half of the trace. The checksums are those of
-    /// Huang and Abraham: the rows of `U A` must add up to the sum of those of `U`, times `A`.
+    /// `U` times panel `i` of that half. Then shows `see` each run of quads that it has read, with the place of their
+    /// row in the panel, their first column, and their share.
     #[inline(always)]
-    fn run<I: Isa>(self, isa: I) -> Trace {
-        let Self { u, quads, rows } = self;
-        let (panels, mut fingerprint) = (rows.len() / QUADS_IN_PANEL, Fingerprint::default());
-        let (mut scratch, mut by_lane, mut again) = (Scratch::zeros::<Square>(panels), [0.0; PANEL], 0.0);
-        let mut reaches = vec![[0.0; PANEL]; u.len() / panels];
-        let mut totals = vec![[0.0; PANEL]; panels];
-        for u in u.chunks(panels) {
-            for (total, lanes) in totals.as_flattened_mut().iter_mut().zip(u.as_flattened()) {
-                *total += folded(*lanes, |a, b| a + b);
+    fn product<I: Isa>(
+        self,
+        isa: I,
+        i: usize,
+        mut see: impl FnMut(&[QuadId], usize, usize, f64),
+    ) -> Aligned<[Square; TARGET_PANELS]> {
+        let (mut products, diagonal) = (Aligned([BLANK; TARGET_PANELS]), i * QUADS_IN_PANEL);
+        let mut first = 0;
+        while first <= diagonal {
+            let (end, share) = match first < diagonal {
+                true => (diagonal.min(first + RUN), 1.0),
+                false => (diagonal + QUADS_IN_PANEL, 0.5),
+            };
+            for r in 0..QUADS_IN_PANEL {
+                let run = &self.rows[diagonal + r][first..end];
+                let next = self.rows.get(diagonal + QUADS_IN_PANEL + r).map_or(run, |next| &next[first..]);
+                match I::Double::COLUMNS {
+                    8 => self.add_run::<I, 2>(isa, [run, next], (r, first, share), &mut products.0),
+                    _ => self.add_run::<I, 1>(isa, [run, next], (r, first, share), &mut products.0),
+                }
+                see(run, r, first, share);
             }
+            first = end;
         }
-        for i in 0..panels {
-            let (lower, mut checksums) = (&mut scratch.entries_mut::<Square>()[..=i], [[0.0; PANEL]; 4]);
-            for (j, square) in lower.iter_mut().enumerate() {
-                quads.gather_any(isa, rows, [i, j], square);
-                quads.prefetch_any(rows, [i + 1, j]);
-                fingerprint += fingerprint::sum(square.as_flattened());
-                let share = if j == i { 0.5 } else { 1.0 };
-                for (columns, totals) in square.as_chunks::<4>().0.iter().zip(totals[j].as_chunks::<4>().0) {
-                    for k in 0..4 {
-                        add_scaled(&mut checksums[k], &columns[k], share * totals[k]);
+        for next in self.rows.iter().skip(diagonal + QUADS_IN_PANEL).take(QUADS_IN_PANEL) {
+            next[first..][..QUADS_IN_PANEL].iter().for_each(|&id| self.quads.prefetch(id));
+        }
+        products
+    }
+
+    /// Multiplies straight from the stored quads, with `N` vectors of each panel of `U` at a time. The same run of the
+    /// `next` panel is fetched meanwhile.
+    #[inline(always)]
+    #[allow(clippy::needless_range_loop, reason = "the indices are those of the formula")]
+    fn add_run<I: Isa, const N: usize>(
+        self,
+        _: I,
+        [run, next]: [&[QuadId]; 2],
+        (r, first, share): (usize, usize, f64),
+        products: &mut [Square; TARGET_PANELS],
+    ) {
+        let (lanes, mut u) = (I::Double::LANES, [std::ptr::null::<f64>(); TARGET_PANELS]);
+        for t in 0..TARGET_PANELS {
+            u[t] = self.u[t][first * QUAD..][..run.len() * QUAD].as_ptr().cast();
+        }
+        for lane in (0..PANEL).step_by(N * lanes) {
+            // SAFETY: the argument proves the features, and `N` vectors divide a panel. Each panel of `u` has four
+            // columns for each quad of the run, and no entry of a quad is past the sixteenth.
+            unsafe {
+                let mut sums = [[[I::Double::zero(); N]; TARGET_PANELS]; QUAD];
+                for (nth, (&id, &next)) in run.iter().zip(next).enumerate() {
+                    if lane == 0 {
+                        self.quads.prefetch(next);
+                    }
+                    let quad = self.quads.stored(id).as_flattened().as_ptr();
+                    let (down, across) = id.strides();
+                    unroll!(c in [0 1 2 3] {
+                        let mut columns = [[I::Double::zero(); N]; TARGET_PANELS];
+                        for t in 0..TARGET_PANELS {
+                            for n in 0..N {
+                                columns[t][n] = I::Double::load(u[t].add((nth * QUAD + c) * PANEL + lane + n * lanes));
+                            }
+                        }
+                        for v in 0..QUAD {
+                            let entry = I::Double::splat(*quad.add(v * down + c * across));
+                            for t in 0..TARGET_PANELS {
+                                for n in 0..N {
+                                    sums[v][t][n] = columns[t][n].mul_add(entry, sums[v][t][n]);
+                                }
+                            }
+                        }
+                    });
+                }
+                for v in 0..QUAD {
+                    for t in 0..TARGET_PANELS {
+                        for n in 0..N {
+                            sums[v][t][n].add_to(products[t][r * QUAD + v].as_mut_ptr().add(lane + n * lanes), share);
+                        }
                     }
                 }
             }
-            let deviations: [f64; PANEL] = std::array::from_fn(|v| lower[i][v][v].abs().sqrt());
-            lower[i].as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);
+        }
+    }
+}
+
+impl Job for Form<'_> {
+    type Output = f64;
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) -> f64 {
+        let mut by_lane = [0.0; PANEL];
+        for i in 0..self.rows.len() / QUADS_IN_PANEL {
+            let Aligned(products) = &self.product(isa, i, |_, _, _, _| {});
+            for (product, u) in products.iter().zip(self.u) {
+                add_products_by_lane(isa, &mut by_lane, product, &u[i * PANEL..]);
+            }
+        }
+        2.0 * by_lane.iter().sum::<f64>()
+    }
+}
+
+struct Checked<'a>(Form<'a>);
+
+impl Job for Checked<'_> {
+    type Output = Trace;
+
+    /// The checksums are those of Huang and Abraham: the rows of `U A` must add up to the sum of those of `U`, times `A`.
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) -> Trace {
+        let Self(form @ Form { u, quads, rows }) = self;
+        let (panels, mut fingerprints) = (rows.len() / QUADS_IN_PANEL, [Fingerprint::default(); PANEL]);
+        let (mut by_lane, mut again, mut reaches) = ([0.0; PANEL], 0.0, [[0.0; PANEL]; TARGET_PANELS]);
+        let mut totals = vec![0.0; panels * PANEL];
+        for (v, total) in totals.iter_mut().enumerate() {
+            let mut lanes = [0.0; PANEL];
+            for u in u {
+                add_scaled(&mut lanes, &u[v], 1.0);
+            }
+            *total = folded(std::hint::black_box(lanes), |a, b| a + b);
+        }
+        for i in 0..panels {
+            let mut checksums = [[0.0; QUAD]; QUADS_IN_PANEL];
+            let Aligned(products) = &form.product(
+                isa,
+                i,
+                #[inline(always)]
+                |run, r, first, share| {
+                    let mut sums = [[0.0; QUAD]; QUAD];
+                    for (&id, totals) in run.iter().zip(&totals.as_chunks::<QUAD>().0[first..]) {
+                        let stored = quads.stored(id);
+                        fingerprint::add_by_lane(&mut fingerprints, stored);
+                        let quad = isa.transposed_if(id.is_transposed(), stored);
+                        for c in 0..QUAD {
+                            sums[c] = isa.add_multiple(sums[c], quad[c], totals[c]);
+                        }
+                    }
+                    for sum in sums {
+                        checksums[r] = isa.add_multiple(checksums[r], sum, share);
+                    }
+                },
+            );
+            let mut deviations = [0.0; PANEL];
+            for (v, deviation) in deviations.iter_mut().enumerate() {
+                let own = i * QUADS_IN_PANEL + v / QUAD;
+                *deviation = quads.stored(rows[own][own])[v % QUAD][v % QUAD].abs().sqrt();
+            }
             let Aligned([sums, dots, sizes]) = &mut Aligned([BLANK; 3]);
             let mut of_panel = [0.0; PANEL];
-            for (u, reach) in u.chunks(panels).zip(&mut reaches) {
-                let Aligned(product) = &mut Aligned(BLANK);
-                multiply::<I, true>(isa, (product, 1.0), &u[..=i], (lower, 1), &mut Ahead::default());
-                for (v, (product, u)) in product.iter().zip(&u[i]).enumerate() {
+            for ((product, u), reach) in products.iter().zip(u).zip(&mut reaches) {
+                for (v, (product, u)) in product.iter().zip(&u[i * PANEL..]).enumerate() {
                     for lane in 0..PANEL {
                         of_panel[lane] += product[lane] * u[lane];
                         reach[lane] += deviations[v] * u[lane].abs();
@@ -86,17 +219,35 @@ impl Job for Form<'_> {
                 }
             }
             add_scaled(&mut by_lane, &of_panel, 1.0);
-            for v in 0..PANEL {
-                let checksum = (checksums[0][v] + checksums[1][v]) + (checksums[2][v] + checksums[3][v]);
+            for (v, checksum) in checksums.as_flattened().iter().enumerate() {
                 let missed = (checksum - folded(sums[v], |a, b| a + b)).abs();
                 again += folded(dots[v], |a, b| a + b) + 2.0 * missed * folded(sizes[v], larger);
             }
         }
-        // No entry exceeds the product of two deviations, and no term goes through more roundings than this.
-        let roundings = ((PANEL + 1) * panels + PANEL * (reaches.len() + 2)) as f64;
+        // No entry exceeds the product of two deviations, and no term goes through more roundings than this: in its
+        // run, among the runs, among the panels of rows, and within one of those and among the lanes.
+        let in_run = (RUN * QUAD).min(PANEL * panels);
+        let runs = (panels * QUADS_IN_PANEL).div_ceil(RUN) + 1;
+        let roundings = (in_run + runs + panels + PANEL * (TARGET_PANELS + 2)) as f64;
         let rounding =
             roundings * f64::EPSILON / 2.0 * crate::dot(reaches.as_flattened(), reaches.as_flattened());
+        let fingerprint = fingerprints.iter().sum();
         Trace { value: 2.0 * by_lane.iter().sum::<f64>(), again: 2.0 * again, rounding, fingerprint }
+    }
+}
+
+/// Adds up the products of each column of a square with one of `columns`.
+#[inline(always)]
+fn add_products_by_lane<I: Isa>(_: I, sums: &mut Lanes, square: &Square, columns: &[Lanes]) {
+    for lane in (0..PANEL).step_by(I::Double::LANES) {
+        // SAFETY: the first argument proves the features, and a vector divides a panel.
+        unsafe {
+            let mut sum = I::Double::load(sums.as_ptr().add(lane));
+            for (a, b) in square.iter().zip(columns) {
+                sum = I::Double::load(a.as_ptr().add(lane)).mul_add(I::Double::load(b.as_ptr().add(lane)), sum);
+            }
+            sum.store(sums.as_mut_ptr().add(lane));
+        }
     }
 }
 

@@ -203,6 +203,7 @@ fn the_trace_of_a_form_matches_plain_sums() {
             let trace = crate::trace_of_form(&u, &quads, &rows);
             assert_near(trace.value, sum(TARGET_PANELS * PANEL, form));
             assert_near(trace.again, trace.value);
+            assert_near(crate::unchecked_trace_of_form(&u, &quads, &rows), trace.value);
         }
     });
 }

@@ -111,7 +111,7 @@ impl TaskClass<2> for Band {
         let ((below, rows), matrix) = (self.0.shape.patch(patch), self.0.nth_matrix(nth));
         let home = self.home([nth, patch]).node;
         let (mut records, mut pairs) = (Records::default(), Vec::new());
-        matrix.make_band(below + 1, rows, nth == 0, |smooth, pair| {
+        matrix.make_band(below + 1, rows, |smooth, pair| {
             if pairs.len() < MOST_SENT
                 && self.0.reach(home).is_read_elsewhere(below + 1, smooth.cells[0] as usize)
             {
@@ -246,7 +246,6 @@ impl TaskClass<3> for Bands {
                     level,
                     &smooth,
                     whole.as_deref().map(bytemuck::pod_read_unaligned).as_ref(),
-                    nth == 0,
                 );
             }
         }

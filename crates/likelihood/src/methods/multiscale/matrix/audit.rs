@@ -160,6 +160,10 @@ impl Matrix {
         audit
     }
 
+    fn witnessed(&self) -> &Witnessed {
+        self.witnessed.as_ref().expect("only an audited matrix is asked for a witness")
+    }
+
     /// To a [pair](Self::pair), or to a square of the [coarse](Self::coarse) matrix.
     pub(crate) fn witness(&self, level: usize, cells: [usize; 2]) -> Witness {
         self.witness_for(level, cells, (Extent::All, Purpose::Own))
@@ -173,13 +177,13 @@ impl Matrix {
     ) -> Witness {
         if level == 0 {
             let seen = self
-                .witnessed
+                .witnessed()
                 .entries
                 .with(cells.map(|cell| cell / SIBLINGS), |all| all[a % SIBLINGS * SIBLINGS + b % SIBLINGS]);
             return Witness::of_all(seen.unwrap_or_else(|| self.generated::<1>(a, b, 1)[0]), 0.0);
         }
         let known = || {
-            self.witnessed.pairs[level - 1]
+            self.witnessed().pairs[level - 1]
                 .with(cells, |&mut (witness, is_sure)| is_sure.then_some(witness))
                 .flatten()
         };
@@ -199,7 +203,7 @@ impl Matrix {
             self.of_blocks(level - 1, cells, Purpose::NextLevel)
         };
         if is_near || purpose == Purpose::Own {
-            self.witnessed.confirm(level, cells, witness);
+            self.witnessed().confirm(level, cells, witness);
         }
         witness
     }
@@ -223,7 +227,7 @@ impl Matrix {
         }
         let extent = if self.is_mixed(level, blocks) { Extent::All } else { Extent::Smooth };
         let kept = (extent == Extent::All && purpose == Purpose::NextLevel)
-            .then(|| &self.witnessed.unrotated[level]);
+            .then(|| &self.witnessed().unrotated[level]);
         if let Some(witness) = kept.and_then(|kept| kept.with(blocks, |witness| *witness)) {
             return witness;
         }
@@ -241,13 +245,13 @@ impl Matrix {
 
     /// The fingerprint of the entries between two blocks of the finest level.
     fn entries_between(&self, blocks @ [a, b]: [usize; 2]) -> Fingerprint {
-        self.witnessed.entries.with(blocks, |all| all.iter().sum()).unwrap_or_else(|| {
+        self.witnessed().entries.with(blocks, |all| all.iter().sum()).unwrap_or_else(|| {
             let row = |r: usize| {
                 self.generated(a * SIBLINGS + r, b * SIBLINGS, if a == b { r + 1 } else { SIBLINGS })
             };
             let all: [Fingerprint; PANEL] =
                 bytemuck::cast::<[[_; SIBLINGS]; SIBLINGS], _>(std::array::from_fn(row));
-            self.witnessed.entries.add(blocks, Box::new(all), |_, _| ());
+            self.witnessed().entries.add(blocks, Box::new(all), |_, _| ());
             all.iter().sum()
         })
     }
@@ -262,10 +266,11 @@ impl Matrix {
     /// Must follow every use of the rotations, the mixings or the moments of these cells.
     #[inline]
     pub(crate) fn note_use<const N: usize>(&self, level: usize, cells: [usize; N]) {
+        let Some(witnessed) = &self.witnessed else { return };
         for block in cells.map(|cell| cell / SIBLINGS) {
-            let flag = &self.witnessed.is_used[level][block];
+            let flag = &witnessed.is_used[level][block];
             if !flag.load(SeqCst) && !flag.swap(true, SeqCst) {
-                self.witnessed.used.lock().unwrap_or_else(PoisonError::into_inner).push((level, block));
+                witnessed.used.lock().unwrap_or_else(PoisonError::into_inner).push((level, block));
             }
         }
     }
@@ -273,15 +278,15 @@ impl Matrix {
     /// Fails unless all that this node has used of the dataset's cache is still sound. The log-determinant counts on
     /// the basis being orthogonal, and both generations of an expansion read the same moments.
     pub(crate) fn check_what_was_used(&self) -> Result<(), Failure> {
-        let used = std::mem::take(&mut *self.witnessed.used.lock().unwrap_or_else(PoisonError::into_inner));
+        let used = std::mem::take(&mut *self.witnessed().used.lock().unwrap_or_else(PoisonError::into_inner));
         for (level, block) in used {
-            self.witnessed.is_used[level][block].store(false, SeqCst);
+            self.witnessed().is_used[level][block].store(false, SeqCst);
             let is_sound = (level == self.levels().len()
                 || self.basis.rotations.get(level, block).is_none_or(|block| is_orthogonal(block.basis())))
                 && (level == 0 || self.far.is_none() || self.basis.moments().are_intact(level, block));
-            self.witnessed.is_damaged.fetch_or(!is_sound, SeqCst);
+            self.witnessed().is_damaged.fetch_or(!is_sound, SeqCst);
         }
-        if self.witnessed.is_damaged.load(SeqCst) { Err(Failure::Damaged) } else { Ok(()) }
+        if self.witnessed().is_damaged.load(SeqCst) { Err(Failure::Damaged) } else { Ok(()) }
     }
 }
 

@@ -27,19 +27,18 @@ pub(crate) struct Smooth {
 
 impl Matrix {
     /// Makes and keeps the near pairs in these rows, and shows each to `each`. Only the pairs of a matrix that
-    /// `is_audited` come with a second generation's witness.
+    /// [is audited](Self::is_audited) come with a second generation's witness.
     pub(crate) fn make_band(
         &self,
         level: usize,
         rows: Range<usize>,
-        is_audited: bool,
         mut each: impl FnMut(&Smooth, &Pair),
     ) {
         let mut pair = Pair::default();
         for (a, columns) in rows.clone().zip(self.near_columns(level, rows)) {
             for &b in columns.iter().rev().take(LONGEST_ROW) {
                 self.pair(level, [a, b], Extent::All, &mut pair);
-                let witness = if is_audited { self.witness(level, [a, b]) } else { Witness::default() };
+                let witness = if self.is_audited() { self.witness(level, [a, b]) } else { Witness::default() };
                 let cells = [a as u32, b as u32];
                 each(&Smooth { quad: pair.quads[0], balance: pair.balances[0], witness, cells }, &pair);
             }
@@ -47,14 +46,14 @@ impl Matrix {
     }
 
     /// Keeps a pair that another node has made, or its smooth quad alone.
-    pub(crate) fn adopt(&self, level: usize, smooth: &Smooth, whole: Option<&Pair>, is_audited: bool) {
+    pub(crate) fn adopt(&self, level: usize, smooth: &Smooth, whole: Option<&Pair>) {
         let cells = smooth.cells.map(|cell| cell as usize);
         match whole {
             Some(pair) => self.store.keep(level, cells, pair, true),
             None => self.store.keep_smooth(level, cells, (smooth.quad, smooth.balance)),
         }
-        if is_audited {
-            self.witnessed.confirm(level, cells, smooth.witness);
+        if let Some(witnessed) = &self.witnessed {
+            witnessed.confirm(level, cells, smooth.witness);
         }
     }
 

@@ -104,6 +104,9 @@ impl Matrix {
         }
         let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
         faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
+        if !self.is_audited() {
+            return (Wrapping(0), [Wrapping(0); N]);
+        }
         let review = tile::review_blocks(quads, squares, bases);
         self.note_use(level, blocks.map(|block| block * SIBLINGS));
         let is_right = review.gap <= MIXING_SLACK * Hierarchy::sites_in_cell(level + 1) as f64;

@@ -96,7 +96,8 @@ pub(crate) struct Matrix {
     store: Store,
     /// Near pairs before their rotation, where the level below is mixed.
     unrotated: Store,
-    witnessed: Witnessed,
+    /// Nothing if it is not audited. Then nothing is reviewed either, and balances mean nothing.
+    witnessed: Option<Witnessed>,
     /// Whether a rotation is made in double-double, and rounded once.
     rotates_exactly: bool,
     /// If given, entries are rounded from this.
@@ -114,7 +115,7 @@ impl Matrix {
             far,
             store: Store::new(shape),
             unrotated: Store::new(shape),
-            witnessed: Witnessed::new(shape),
+            witnessed: Some(Witnessed::new(shape)),
             rotates_exactly: false,
             precise: None,
         }
@@ -123,6 +124,16 @@ impl Matrix {
     /// The same expansions, with slower rotations that add far less error, and likewise entries if they can be had.
     pub(crate) fn made_exactly(self, precise: Option<Arc<Precise>>) -> Self {
         Self { identity: new_identity(), rotates_exactly: true, precise, ..self }
+    }
+
+    /// The same numbers, for a reader that takes them on trust.
+    pub(crate) fn unaudited(self) -> Self {
+        Self { witnessed: None, ..self }
+    }
+
+    /// Whether its quads come with balances, and its bands with witnesses.
+    pub(crate) fn is_audited(&self) -> bool {
+        self.witnessed.is_some()
     }
 
     /// The same with every pair made from its entries.
@@ -177,14 +188,16 @@ impl Matrix {
             self.note_use(level, cells);
             pair.balances[0] = Wrapping(0);
             if extent == Extent::All {
-                let own = tile::fingerprints(&pair.quads);
-                let witness = Witness::of_expansion(&own, error);
-                (1..PANEL).for_each(|quad| pair.balances[quad] = witness.of(quad) - own[quad]);
-                if purpose == Purpose::Own {
-                    self.witnessed.note(level, cells, witness);
-                    if cost > DEAR && level < self.levels().len() {
-                        self.store.keep(level, cells, pair, false);
+                if let Some(witnessed) = &self.witnessed {
+                    let own = tile::fingerprints(&pair.quads);
+                    let witness = Witness::of_expansion(&own, error);
+                    (1..PANEL).for_each(|quad| pair.balances[quad] = witness.of(quad) - own[quad]);
+                    if purpose == Purpose::Own {
+                        witnessed.note(level, cells, witness);
                     }
+                }
+                if purpose == Purpose::Own && cost > DEAR && level < self.levels().len() {
+                    self.store.keep(level, cells, pair, false);
                 }
             }
             return;
@@ -313,16 +326,20 @@ impl Matrix {
                 false => *smooth = [tile::project(square, rows, columns)],
             }
             faults::expose(Place::Projected, smooth[0].as_flattened_mut());
-            let review = tile::review(smooth, square, rows, columns);
-            settle(review.gap, review.square, &review.quads);
+            if self.is_audited() {
+                let review = tile::review(smooth, square, rows, columns);
+                settle(review.gap, review.square, &review.quads);
+            }
         } else {
             match self.rotates_exactly {
                 true => tile::rotate_exactly(quads, square, rows, columns),
                 false => tile::rotate(quads, square, rows, columns),
             }
             faults::expose(Place::Rotated, quads.as_flattened_mut().as_flattened_mut());
-            let review = tile::review(quads, square, rows, columns);
-            settle(review.gap, review.square, &review.quads);
+            if self.is_audited() {
+                let review = tile::review(quads, square, rows, columns);
+                settle(review.gap, review.square, &review.quads);
+            }
         }
         self.note_use(level, cells);
     }

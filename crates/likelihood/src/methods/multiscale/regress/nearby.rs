@@ -83,7 +83,7 @@ pub(super) struct Made {
     /// The [identity](Matrix::identity) of the matrix, and the level.
     owner: Option<(u64, usize)>,
     quads: Quads,
-    /// For each quad, with its [`mark`].
+    /// For each quad of an audited matrix, with its [`mark`].
     balances: Vec<Fingerprint>,
     slots: FxHashMap<u32, u32>,
     /// By the slots of the row and of the column.
@@ -145,13 +145,12 @@ impl<'a> Nearby<'a> {
     pub fn extend(&mut self, of: Member, row: &mut Vec<QuadId>, columns: &[Member]) {
         row.reserve(columns.len().saturating_sub(row.len()));
         while let Some(missing @ [_, ..]) = columns.get(row.len()..) {
-            let (known, quads) = (&self.made.known[of.slot as usize][..], &self.made.quads);
+            let known = &self.made.known[of.slot as usize][..];
             for &column in missing {
                 let Some(id) = known.get(column.slot as usize).and_then(|known| known.quad(of, column))
                 else {
                     break;
                 };
-                quads.prefetch(id);
                 row.push(id);
             }
             if let Some(&column) = columns.get(row.len()) {
@@ -186,13 +185,14 @@ impl<'a> Nearby<'a> {
     #[inline(never)]
     fn learn(&mut self, a: Member, b: Member) {
         let (cells, known, wanted) = (self.cells(), self.known(a, b), Known::needed(a, b));
-        let [made, detailed] = self.made.foresight.counts(cells.separation(a.cell as usize, b.cell as usize));
-        *made += u32::from(known.first(Known::SMOOTH).is_none());
-        *detailed += u32::from(wanted == Known::ALL);
         // Above the finest level a smooth quad is far cheaper than all, or all is kept already.
-        let is_likely = self.level == 0
-            && f64::from(*detailed) > Foresight::LIKELY * f64::from(*made)
-            && self.made.quads.bytes() < Workspace::MOST_QUAD_BYTES;
+        let is_likely = self.level == 0 && {
+            let [made, detailed] = self.made.foresight.counts(cells.separation(a.cell as usize, b.cell as usize));
+            *made += u32::from(known.first(Known::SMOOTH).is_none());
+            *detailed += u32::from(wanted == Known::ALL);
+            f64::from(*detailed) > Foresight::LIKELY * f64::from(*made)
+                && self.made.quads.bytes() < Workspace::MOST_QUAD_BYTES
+        };
         let extent = if is_likely { wanted.max(Known::UNASKED) } else { wanted };
         let is_mixed = [a, b].iter().any(|member| cells.is_mixed(member.cell as usize));
         let blocks = [a, b].map(|member| member.cell as usize / SIBLINGS);
@@ -229,7 +229,9 @@ impl<'a> Nearby<'a> {
         let wanted = if extent == Known::SMOOTH { Extent::Smooth } else { Extent::All };
         let (pair, count) = (quads.spare::<Pair>(), wanted as usize);
         self.matrix.pair(self.level, cells, wanted, pair);
-        balances.extend((0..count).map(|quad| pair.balances[quad] + mark(cells, quad, false)));
+        if self.matrix.is_audited() {
+            balances.extend((0..count).map(|quad| pair.balances[quad] + mark(cells, quad, false)));
+        }
         faults::expose(Place::Kept, pair.quads[..count].as_flattened_mut().as_flattened_mut());
         let first = quads.keep(count);
         self.note(a, b, first, extent);
@@ -243,7 +245,9 @@ impl<'a> Nearby<'a> {
         let own = self.matrix.between_blocks(self.level, blocks, made);
         for ((made, own), (a, b)) in made.chunks_mut(each).zip(own.chunks(each)).zip(pairs) {
             let cells = [a.cell as usize, b.cell as usize];
-            balances.extend((0..each).map(|quad| own[quad] + mark(cells, quad, false)));
+            if self.matrix.is_audited() {
+                balances.extend((0..each).map(|quad| own[quad] + mark(cells, quad, false)));
+            }
             if a.cell >= b.cell {
                 faults::expose(Place::Kept, made.as_flattened_mut().as_flattened_mut());
             }

@@ -25,6 +25,6 @@ impl<'a> Tracer<'a> {
         for (nth, (&member, row)) in members.iter().zip(&mut rows).enumerate() {
             nearby.extend(member, row, &members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
         }
-        tile::trace_of_form(weights, nearby.quads(), &rows).value
+        tile::unchecked_trace_of_form(weights, nearby.quads(), &rows)
     }
 }
