@@ -131,7 +131,8 @@ impl<'a> Form<'a> {
                 for v in 0..QUAD {
                     for t in 0..TARGET_PANELS {
                         for n in 0..N {
-                            sums[v][t][n].add_to(products[t][r * QUAD + v].as_mut_ptr().add(lane + n * lanes), share);
+                            sums[v][t][n]
+                                .add_to(products[t][r * QUAD + v].as_mut_ptr().add(lane + n * lanes), share);
                         }
                     }
                 }
@@ -244,7 +245,8 @@ fn add_products_by_lane<I: Isa>(_: I, sums: &mut Lanes, square: &Square, columns
         unsafe {
             let mut sum = I::Double::load(sums.as_ptr().add(lane));
             for (a, b) in square.iter().zip(columns) {
-                sum = I::Double::load(a.as_ptr().add(lane)).mul_add(I::Double::load(b.as_ptr().add(lane)), sum);
+                sum =
+                    I::Double::load(a.as_ptr().add(lane)).mul_add(I::Double::load(b.as_ptr().add(lane)), sum);
             }
             sum.store(sums.as_mut_ptr().add(lane));
         }

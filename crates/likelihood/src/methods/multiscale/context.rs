@@ -47,8 +47,10 @@ impl Context {
             Matrix::new(basis.clone(), entries, &shape, allowed)
         };
         let matrix = matrix_of(&setup.covariance, allowed);
-        let derivatives =
-            setup.derivatives().map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * allowed).unaudited())).collect();
+        let derivatives = setup
+            .derivatives()
+            .map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * allowed).unaudited()))
+            .collect();
         let (identity, exact_matrix, unexpanded, has_given_up) = Default::default();
         Self {
             setup,

@@ -242,11 +242,7 @@ impl TaskClass<3> for Bands {
             for &extent in extents.iter().flatten() {
                 let smooth = bytemuck::pod_read_unaligned(&next(size_of::<Smooth>())?);
                 let whole = (extent == Extent::All).then(|| next(size_of::<Pair>())).transpose()?;
-                matrix.adopt(
-                    level,
-                    &smooth,
-                    whole.as_deref().map(bytemuck::pod_read_unaligned).as_ref(),
-                );
+                matrix.adopt(level, &smooth, whole.as_deref().map(bytemuck::pod_read_unaligned).as_ref());
             }
         }
         Ok(None)

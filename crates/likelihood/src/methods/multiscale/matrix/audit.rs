@@ -17,7 +17,7 @@ use tile::{Aligned, BLANK, BlockBasis, Fingerprint, PANEL, QUADS_IN_PANEL, Quad,
 use super::mixed::UNDOING_ERROR;
 use super::store::tables;
 use super::table::Table;
-use super::{Extent, Matrix, Purpose};
+use super::{Extent, Matrix, Purpose, shared};
 use crate::check::{Group, ORTHOGONALITY};
 use crate::graph::Failure;
 use crate::methods::multiscale::shape::Shape;
@@ -61,6 +61,8 @@ pub(super) struct Witnessed {
     entries: Table<Box<[Fingerprint; PANEL]>>,
     /// By level from 1, for near pairs of mixed blocks below it. A band's may be from a node that rounds otherwise.
     unrotated: Vec<Table<Witness>>,
+    /// For [`shared`] quads: the fingerprint and the error.
+    shared: Table<(Fingerprint, f64)>,
     /// By level and block: whether its basis or its moments were used since they were last checked.
     is_used: Vec<Vec<AtomicBool>>,
     used: Mutex<Vec<(usize, usize)>>,
@@ -74,6 +76,7 @@ impl Witnessed {
         Self {
             pairs,
             entries,
+            shared: tables(shape).swap_remove(0),
             unrotated: tables(shape),
             is_used: (0..=shape.levels).map(flags).collect(),
             used: Mutex::default(),
@@ -126,12 +129,18 @@ impl Matrix {
                     true => *mixed
                         .entry(blocks)
                         .or_insert_with(|| add((self.of_smooth(level, blocks), level > 0))),
-                    false => add((self.witness(level, pair), false)),
+                    false => add(match self.of_shared(level, pair) {
+                        Some(smooth) => (smooth, true),
+                        None => (self.witness(level, pair), false),
+                    }),
                 };
             }
             let (witness, is_partial) = &mut witnesses[*known as usize];
             if *is_partial && quad > 0 {
-                let details = self.of_blocks(level, blocks, Purpose::Own);
+                let details = match self.is_mixed(level, blocks) {
+                    true => self.of_blocks(level, blocks, Purpose::Own),
+                    false => self.witness(level, pair),
+                };
                 (witness.sources[1], witness.error, *is_partial) =
                     (details.of(1), witness.error + details.error, false);
             }
@@ -182,6 +191,11 @@ impl Matrix {
                 .with(cells.map(|cell| cell / SIBLINGS), |all| all[a % SIBLINGS * SIBLINGS + b % SIBLINGS]);
             return Witness::of_all(seen.unwrap_or_else(|| self.generated::<1>(a, b, 1)[0]), 0.0);
         }
+        if (extent, purpose) == (Extent::Smooth, Purpose::NextLevel)
+            && let Some(witness) = self.of_shared(level, cells)
+        {
+            return witness;
+        }
         let known = || {
             self.witnessed().pairs[level - 1]
                 .with(cells, |&mut (witness, is_sure)| is_sure.then_some(witness))
@@ -206,6 +220,18 @@ impl Matrix {
             self.witnessed().confirm(level, cells, witness);
         }
         witness
+    }
+
+    /// To the smooth quad of a pair, if it is a [`shared`] one.
+    fn of_shared(&self, level: usize, cells: [usize; 2]) -> Option<Witness> {
+        let seen = (level == shared::LEVEL).then_some(&self.witnessed().shared)?;
+        let (sources, error) = seen.with(cells, |seen| *seen).or_else(|| {
+            let (quad, error) = self.expand_shared(cells)?;
+            let found = (tile::fingerprint(quad.as_flattened()), error);
+            seen.add(cells, found, |_, _| ());
+            Some(found)
+        })?;
+        Some(Witness::of_all(sources, error))
     }
 
     /// To the [smooth quads](Self::smooth_between) of two mixed blocks. At the finest level it is to all their quads.

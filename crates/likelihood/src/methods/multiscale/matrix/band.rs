@@ -28,17 +28,13 @@ pub(crate) struct Smooth {
 impl Matrix {
     /// Makes and keeps the near pairs in these rows, and shows each to `each`. Only the pairs of a matrix that
     /// [is audited](Self::is_audited) come with a second generation's witness.
-    pub(crate) fn make_band(
-        &self,
-        level: usize,
-        rows: Range<usize>,
-        mut each: impl FnMut(&Smooth, &Pair),
-    ) {
+    pub(crate) fn make_band(&self, level: usize, rows: Range<usize>, mut each: impl FnMut(&Smooth, &Pair)) {
         let mut pair = Pair::default();
         for (a, columns) in rows.clone().zip(self.near_columns(level, rows)) {
             for &b in columns.iter().rev().take(LONGEST_ROW) {
                 self.pair(level, [a, b], Extent::All, &mut pair);
-                let witness = if self.is_audited() { self.witness(level, [a, b]) } else { Witness::default() };
+                let witness =
+                    if self.is_audited() { self.witness(level, [a, b]) } else { Witness::default() };
                 let cells = [a as u32, b as u32];
                 each(&Smooth { quad: pair.quads[0], balance: pair.balances[0], witness, cells }, &pair);
             }

@@ -187,7 +187,8 @@ impl<'a> Nearby<'a> {
         let (cells, known, wanted) = (self.cells(), self.known(a, b), Known::needed(a, b));
         // Above the finest level a smooth quad is far cheaper than all, or all is kept already.
         let is_likely = self.level == 0 && {
-            let [made, detailed] = self.made.foresight.counts(cells.separation(a.cell as usize, b.cell as usize));
+            let [made, detailed] =
+                self.made.foresight.counts(cells.separation(a.cell as usize, b.cell as usize));
             *made += u32::from(known.first(Known::SMOOTH).is_none());
             *detailed += u32::from(wanted == Known::ALL);
             f64::from(*detailed) > Foresight::LIKELY * f64::from(*made)
