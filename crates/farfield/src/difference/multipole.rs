@@ -1,7 +1,7 @@
 //! The moments of sixteen weighted sums over some sites. They do not depend on the model.
 
 use geometry::{Bounds, Sites};
-use tile::{CompensatedSum, Lanes, MOST_ORDER, Monomials, PANEL, QUAD, QUADS_IN_PANEL, Square};
+use tile::{Lanes, MOST_ORDER, Monomials, PANEL, QUAD, QUADS_IN_PANEL, Square, TwofoldColumn};
 
 /// Covers the rounding of a side's length.
 const SLACK: f64 = 1.0 + 4.0 * f64::EPSILON;
@@ -26,10 +26,14 @@ pub struct Cuboid {
 
 impl Cuboid {
     /// The squared distance between the centres, over the squared half diagonal of the box of differences.
+    #[inline]
     pub fn squared_separation(&self, other: &Self) -> f64 {
-        let square = |of: &dyn Fn(usize) -> f64| (0..3).map(|axis| of(axis) * of(axis)).sum::<f64>();
-        square(&|axis| self.centre[axis] - other.centre[axis])
-            / square(&|axis| self.half[axis] + other.half[axis])
+        let (mut apart, mut across) = (0.0, 0.0);
+        for axis in 0..3 {
+            apart += (self.centre[axis] - other.centre[axis]).powi(2);
+            across += (self.half[axis] + other.half[axis]).powi(2);
+        }
+        apart / across
     }
 }
 
@@ -127,21 +131,31 @@ impl Expansion {
 
     /// Of sixteen sites from `first` on, each by itself, of which those from `end` on count for nothing.
     pub fn of_sites(&self, sites: &Sites, first: usize, end: usize) -> Multipole {
-        let (cuboid, mut powers) = (self.cuboid_of_sites(sites, first), [[Lanes::default(); MOST_ORDER]; 3]);
-        for (nth, (axis, powers)) in self.axes.into_iter().zip(&mut powers).enumerate() {
-            let offsets = offsets(sites, first, axis, cuboid.centre[nth]);
-            powers[0] = Lanes(std::array::from_fn(|r| f64::from(first + r < end)));
-            for power in 1..MOST_ORDER {
-                let scale = 1.0 / self.unit;
-                powers[power] = Lanes(std::array::from_fn(|r| {
-                    powers[power - 1].0[r] * (offsets[r] * scale) / power as f64
-                }));
-            }
-        }
-        let moment = |&[i, j, k]: &[usize; 3]| {
-            Lanes(std::array::from_fn(|r| powers[0][i].0[r] * powers[1][j].0[r] * powers[2][k].0[r]))
-        };
-        Multipole { cuboid, moments: self.monomials.below(MOST_ORDER).iter().map(moment).collect(), steps: 0 }
+        let (cuboid, mut powers) = (self.cuboid_of_sites(sites, first), [[[0.0; PANEL]; MOST_ORDER]; 3]);
+        let (exponents, scale) = (self.monomials.below(MOST_ORDER), 1.0 / self.unit);
+        let mut moments = Vec::with_capacity(exponents.len());
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (nth, powers) in powers.iter_mut().enumerate() {
+                    let offsets = offsets(sites, first, self.axes[nth], cuboid.centre[nth]);
+                    powers[0][..end.saturating_sub(first).min(PANEL)].fill(1.0);
+                    for power in 1..MOST_ORDER.div_ceil(self.monomials.costs()[nth]) {
+                        for r in 0..PANEL {
+                            powers[power][r] = powers[power - 1][r] * (offsets[r] * scale) / power as f64;
+                        }
+                    }
+                }
+                for &[i, j, k] in exponents {
+                    let (mut moment, second, third) = (powers[0][i], &powers[1][j], &powers[2][k]);
+                    for r in 0..PANEL {
+                        moment[r] = moment[r] * second[r] * third[r];
+                    }
+                    moments.push(Lanes(moment));
+                }
+            },
+        );
+        Multipole { cuboid, moments, steps: 0 }
     }
 
     /// Puts one quad of the sums of each part side by side, about a centre of them all.
@@ -163,6 +177,9 @@ impl Expansion {
 
     /// Moves the sites of each sum by its own amount along an axis, by the binomial theorem.
     fn shift(&self, moments: &mut [Lanes], axis: usize, by: [f64; PANEL]) {
+        if by == [0.0; PANEL] {
+            return;
+        }
         let mut powers = [[1.0; PANEL]; MOST_ORDER];
         for power in 1..MOST_ORDER {
             powers[power] = std::array::from_fn(|lane| powers[power - 1][lane] * by[lane] / power as f64);
@@ -174,7 +191,10 @@ impl Expansion {
                     let (Lanes(mut sums), mut at, mut power) = (moments[term], term, 0);
                     while let Some(lower) = self.lower[axis][at] {
                         (at, power) = (lower.into(), power + 1);
-                        (0..PANEL).for_each(|lane| sums[lane] += powers[power][lane] * moments[at].0[lane]);
+                        let (powers, Lanes(lower)) = (&powers[power], &moments[at]);
+                        for lane in 0..PANEL {
+                            sums[lane] += powers[lane] * lower[lane];
+                        }
                     }
                     moments[term] = Lanes(sums);
                 }
@@ -217,17 +237,22 @@ impl Multipole {
                     for (sums, Lanes(given)) in moments.iter_mut().zip(&part.moments) {
                         let Lanes(mut all) = *sums;
                         for (moment, weights) in given.iter().zip(weights) {
-                            (0..PANEL).for_each(|v| all[v] += moment * weights[v]);
+                            for v in 0..PANEL {
+                                all[v] += moment * weights[v];
+                            }
                         }
                         *sums = Lanes(all);
                     }
                 }
                 // These meet the largest term of every expansion, so they are rounded only once.
-                for v in 0..PANEL {
-                    let totals = parts.iter().flat_map(|part| part.moments[0].0);
-                    let weights = weights.as_flattened().iter().map(|row| row[v]);
-                    moments[0].0[v] = CompensatedSum::of_products(totals.zip(weights)).value();
+                let mut totals = TwofoldColumn::default();
+                for (part, weights) in parts.iter().zip(weights) {
+                    for (&total, weights) in part.moments[0].0.iter().zip(weights) {
+                        totals.add_doubles(weights, total);
+                    }
+                    totals.fold();
                 }
+                moments[0] = Lanes(totals.hi);
             },
         );
         Self { cuboid: parts[0].cuboid, moments, steps: parts[0].steps + parts.len() as u32 }

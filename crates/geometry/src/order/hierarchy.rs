@@ -121,6 +121,7 @@ impl Level {
     }
 
     /// Whether this cell's block is mixed.
+    #[inline]
     pub fn is_mixed(&self, cell: usize) -> bool {
         self.is_mixed[cell / SIBLINGS]
     }

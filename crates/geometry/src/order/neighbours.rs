@@ -67,10 +67,16 @@ fn seen_from(cell: usize, tiers: &[Vec<Bounds>]) -> Vec<u32> {
 
 /// Every cell, the nearest to `own` first.
 fn by_distance<'a>(own: &'a Bounds, tiers: &'a [Vec<Bounds>]) -> impl Iterator<Item = usize> + 'a {
-    let (centre, mut heap) = (own.centre(), BinaryHeap::from([Reverse((0, tiers.len() - 1, 0))]));
+    // One number compares faster than three.
+    let key = |distance: f64, tier: usize, index: usize| {
+        Reverse(u128::from(distance.to_bits()) << 64 | (tier as u128) << 32 | index as u128)
+    };
+    let (centre, mut heap) = (own.centre(), BinaryHeap::with_capacity(SEARCHED));
+    heap.push(key(0.0, tiers.len() - 1, 0));
     std::iter::from_fn(move || {
         loop {
-            let Reverse((_, tier, index)) = heap.pop()?;
+            let Reverse(nearest) = heap.pop()?;
+            let (tier, index) = ((nearest >> 32) as u32 as usize, nearest as u32 as usize);
             let Some(tier) = tier.checked_sub(1) else { return Some(index) };
             for (half, bounds) in tiers[tier].iter().enumerate().skip(2 * index).take(2) {
                 let to_centre = if tier == 0 {
@@ -79,7 +85,7 @@ fn by_distance<'a>(own: &'a Bounds, tiers: &'a [Vec<Bounds>]) -> impl Iterator<I
                     bounds.squared_distance_to(centre)
                 };
                 let distance = own.squared_gap(bounds).sqrt() + CENTRES * to_centre.sqrt();
-                heap.push(Reverse((distance.to_bits(), tier, half)));
+                heap.push(key(distance, tier, half));
             }
         }
     })

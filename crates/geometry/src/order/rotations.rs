@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tile::{BlockBasis, MIXED_QUADS, Mixing, PANEL, QUAD, Square};
 
-use super::basis::{self, Weights};
+use super::basis::{self, Weights, combined};
 use super::hierarchy::{Hierarchy, SIBLINGS};
 use crate::Sites;
 
@@ -35,7 +35,7 @@ impl Rotations {
         let own = count.min(block * whole)..count.min((block + 1) * whole);
         let points: Vec<_> = own.clone().map(|site| sites.point(site)).collect();
         let weights = weights_in_cells(level, own, below);
-        let mut cells = [basis::rotation(Vec::new()); SIBLINGS];
+        let mut cells = [std::array::from_fn(|r| std::array::from_fn(|v| f64::from(r == v))); SIBLINGS];
         for (rotation, (points, weights)) in
             cells.iter_mut().zip(points.chunks(size).zip(weights.chunks(size)))
         {
@@ -54,21 +54,29 @@ impl Rotations {
     }
 
     /// As the kernels take them.
+    #[inline]
     pub fn basis(&self) -> BlockBasis<'_> {
         BlockBasis { rotations: &self.cells, mixing: self.mixing.as_deref() }
     }
 
-    /// From a site's weights in the variables of one of the block's cells, those in the block's smooth variables.
-    fn hand_up(&self, cell: usize, weights: &Weights) -> Weights {
-        let rotated: [f64; MIXED] = combined(weights, &self.cells[cell]);
-        match self.mixing.as_deref() {
-            Some([smooth, _]) => {
-                let rows: [Weights; MIXED] =
-                    std::array::from_fn(|r| smooth[r / QUAD][cell * QUAD + r % QUAD]);
-                combined(&rotated, &rows)
-            }
-            None => std::array::from_fn(|v| if v / QUAD == cell { rotated[v % QUAD] } else { 0.0 }),
-        }
+    /// Turns sites' weights in the variables of one of the block's cells into those in the block's smooth variables.
+    fn hand_up(&self, cell: usize, sites: &mut [Weights]) {
+        let rotation = &self.cells[cell];
+        let rows: Option<[Weights; MIXED]> = (self.mixing.as_deref())
+            .map(|[smooth, _]| std::array::from_fn(|r| smooth[r / QUAD][cell * QUAD + r % QUAD]));
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for weights in sites {
+                    let rotated: [f64; MIXED] = combined(weights, rotation);
+                    *weights = [0.0; PANEL];
+                    match &rows {
+                        Some(rows) => *weights = combined(&rotated, rows),
+                        None => weights[cell * QUAD..][..QUAD].copy_from_slice(&rotated[..QUAD]),
+                    }
+                }
+            },
+        );
     }
 }
 
@@ -78,23 +86,15 @@ fn weights_in_cells<'a>(
     sites: Range<usize>,
     rotations: &dyn Fn(usize, usize) -> &'a Rotations,
 ) -> Vec<Weights> {
-    let own = |site: usize| std::array::from_fn(|v| f64::from(v == site % PANEL));
-    let mut weights: Vec<Weights> = sites.clone().map(own).collect();
+    let mut weights = vec![[0.0; PANEL]; sites.len()];
+    weights.iter_mut().zip(sites.clone()).for_each(|(weights, site)| weights[site % PANEL] = 1.0);
     for below in 0..level {
         let size = Hierarchy::sites_in_cell(below);
         for (cell, weights) in (sites.start / size..).zip(weights.chunks_mut(size)) {
-            let rotations = rotations(below, cell / SIBLINGS);
-            weights.iter_mut().for_each(|weights| *weights = rotations.hand_up(cell % SIBLINGS, weights));
+            rotations(below, cell / SIBLINGS).hand_up(cell % SIBLINGS, weights);
         }
     }
     weights
-}
-
-/// The first `M` entries of a combination of rows.
-fn combined<const M: usize, const N: usize>(weights: &[f64], rows: &[[f64; N]]) -> [f64; M] {
-    let add =
-        |sums: [f64; M], (weight, row): (&f64, &[f64; N])| std::array::from_fn(|v| sums[v] + weight * row[v]);
-    weights.iter().zip(rows).filter(|(weight, _)| **weight != 0.0).fold([0.0; M], add)
 }
 
 /// Cuts up a mixing whose rows go cell by cell.

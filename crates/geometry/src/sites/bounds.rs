@@ -15,8 +15,9 @@ impl<const AXES: usize> Bounds<AXES> {
         let (mut low, mut high) = ([f64::INFINITY; AXES], [f64::NEG_INFINITY; AXES]);
         for point in points {
             for axis in 0..AXES {
-                low[axis] = low[axis].min(point[axis]);
-                high[axis] = high[axis].max(point[axis]);
+                // `min` and `max` would also look for a bound that is not a number, at three times the cost.
+                low[axis] = if point[axis] < low[axis] { point[axis] } else { low[axis] };
+                high[axis] = if point[axis] > high[axis] { point[axis] } else { high[axis] };
             }
         }
         Self { low, high }
@@ -50,6 +51,7 @@ impl<const AXES: usize> Bounds<AXES> {
 }
 
 impl Bounds {
+    #[inline]
     pub(crate) fn squared_distance_to(&self, point: [f64; 3]) -> f64 {
         squared_distance(point, [0, 1, 2].map(|axis| point[axis].clamp(self.low[axis], self.high[axis])))
     }
