@@ -104,6 +104,67 @@ pub(crate) struct Audit {
     pub error: f64,
 }
 
+/// The witnesses to the pairs among a patch's cells, each found when it is first wanted.
+struct OfPatch<'a> {
+    matrix: &'a Matrix,
+    level: usize,
+    cells: &'a [u32],
+    /// For the lower half of the pairs, row after row, a place among those found.
+    places: Vec<u32>,
+    /// Each with how many of the pair's quads it vouches for. The first is for pairs that have none yet.
+    found: Vec<(Witness, usize)>,
+    /// All the cells of two mixed blocks share one.
+    mixed: FxHashMap<[usize; 2], u32>,
+}
+
+impl<'a> OfPatch<'a> {
+    fn new(matrix: &'a Matrix, level: usize, cells: &'a [u32]) -> Self {
+        let places = vec![0; cells.len() * (cells.len() + 1) / 2];
+        Self { matrix, level, cells, places, found: vec![Default::default()], mixed: FxHashMap::default() }
+    }
+
+    /// By the places of two cells, the later first, and for one of their quads.
+    #[inline(always)]
+    fn to(&mut self, [a, b]: [usize; 2], quad: usize) -> &Witness {
+        let at = a * (a + 1) / 2 + b;
+        while self.found[self.places[at] as usize].1 <= quad {
+            self.find_more(at, [a, b].map(|place| self.cells[place] as usize));
+        }
+        &self.found[self.places[at] as usize].0
+    }
+
+    /// The witness to a pair's smooth quad, or if it has that, to the others.
+    #[cold]
+    fn find_more(&mut self, at: usize, pair: [usize; 2]) {
+        let Self { matrix, level, ref mut places, ref mut found, ref mut mixed, .. } = *self;
+        let blocks = pair.map(|cell| cell / SIBLINGS);
+        let is_mixed = matrix.is_mixed(level, blocks);
+        if places[at] > 0 {
+            let details = if is_mixed {
+                matrix.of_blocks(level, blocks, Purpose::Own)
+            } else {
+                matrix.witness(level, pair)
+            };
+            let (witness, quads) = &mut found[places[at] as usize];
+            (witness.sources[1], witness.error, *quads) =
+                (details.of(1), witness.error + details.error, PANEL);
+            return;
+        }
+        let mut add = |witness, quads| {
+            found.push((witness, quads));
+            found.len() as u32 - 1
+        };
+        places[at] = if is_mixed {
+            let quads = if level == 0 { PANEL } else { 1 };
+            *mixed.entry(blocks).or_insert_with(|| add(matrix.of_smooth(level, blocks), quads))
+        } else if let Some(smooth) = matrix.of_shared(level, pair) {
+            add(smooth, 1)
+        } else {
+            add(matrix.witness(level, pair), PANEL)
+        };
+    }
+}
+
 impl Matrix {
     /// Each block is given by the places of its quads among those of the `cells`, and its groups.
     pub(crate) fn audit(
@@ -112,48 +173,16 @@ impl Matrix {
         cells: &[u32],
         blocks: impl Iterator<Item = (Vec<usize>, Vec<Group>)>,
     ) -> Audit {
-        let mut audit = Audit::default();
-        let mut known = vec![0u32; cells.len() * (cells.len() + 1) / 2];
-        // Each with whether it is only to the smooth quads. All the cells of two mixed blocks share one.
-        let (mut witnesses, mut mixed) = (vec![(Witness::default(), false)], FxHashMap::default());
-        // By the places of two cells, the later first, and for one of their quads.
-        let mut witness = |[a, b]: [usize; 2], quad: usize| {
-            let (known, pair) = (&mut known[a * (a + 1) / 2 + b], [a, b].map(|place| cells[place] as usize));
-            let blocks = pair.map(|cell| cell / SIBLINGS);
-            if *known == 0 {
-                let mut add = |witness| {
-                    witnesses.push(witness);
-                    witnesses.len() as u32 - 1
-                };
-                *known = match self.is_mixed(level, blocks) {
-                    true => *mixed
-                        .entry(blocks)
-                        .or_insert_with(|| add((self.of_smooth(level, blocks), level > 0))),
-                    false => add(match self.of_shared(level, pair) {
-                        Some(smooth) => (smooth, true),
-                        None => (self.witness(level, pair), false),
-                    }),
-                };
-            }
-            let (witness, is_partial) = &mut witnesses[*known as usize];
-            if *is_partial && quad > 0 {
-                let details = match self.is_mixed(level, blocks) {
-                    true => self.of_blocks(level, blocks, Purpose::Own),
-                    false => self.witness(level, pair),
-                };
-                (witness.sources[1], witness.error, *is_partial) =
-                    (details.of(1), witness.error + details.error, false);
-            }
-            *witness
-        };
+        let (mut audit, mut witnesses) = (Audit::default(), OfPatch::new(self, level, cells));
         for (places, groups) in blocks {
             for (nth, &row) in places.iter().enumerate() {
                 for &column in &places[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)] {
                     let is_transposed = row / QUADS_IN_PANEL < column / QUADS_IN_PANEL;
-                    let (row, column) = if is_transposed { (column, row) } else { (row, column) };
+                    let (row, column) =
+                        std::hint::select_unpredictable(is_transposed, (column, row), (row, column));
                     let pair = [row / QUADS_IN_PANEL, column / QUADS_IN_PANEL];
                     let quad = column % QUADS_IN_PANEL * QUADS_IN_PANEL + row % QUADS_IN_PANEL;
-                    audit.sources += witness(pair, quad).of(quad)
+                    audit.sources += witnesses.to(pair, quad).of(quad)
                         + mark(pair.map(|at| cells[at] as usize), quad, is_transposed);
                 }
             }
@@ -162,8 +191,8 @@ impl Matrix {
                 groups.iter().map(|group| (places[group.first] / QUADS_IN_PANEL, group.norm)).collect();
             for (nth, &(a, norm)) in groups.iter().enumerate() {
                 let earlier: f64 =
-                    groups[..nth].iter().map(|&(b, norm)| witness([a, b], 0).error * norm).sum();
-                audit.error += norm * (2.0 * earlier + witness([a, a], 0).error * norm);
+                    groups[..nth].iter().map(|&(b, norm)| witnesses.to([a, b], 0).error * norm).sum();
+                audit.error += norm * (2.0 * earlier + witnesses.to([a, a], 0).error * norm);
             }
         }
         audit
