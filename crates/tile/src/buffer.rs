@@ -139,6 +139,11 @@ impl Scratch {
         Self(vec![Line::zeroed(); (len * size_of::<T>()).div_ceil(LINE)])
     }
 
+    /// Makes room to grow to this many bytes without moving. Pages that are not reached are not touched.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.0.reserve_exact((bytes / LINE).saturating_sub(self.0.len()));
+    }
+
     /// To at least this many bytes, a page at a time.
     #[inline]
     pub fn grow_to(&mut self, bytes: usize) {

@@ -77,6 +77,11 @@ pub struct Quads {
 }
 
 impl Quads {
+    /// Makes room for quads of this many bytes in all, so that they need not be moved as more come.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.memory.reserve(bytes);
+    }
+
     /// Forgets all, and keeps the memory.
     pub fn clear(&mut self) {
         self.count = 0;

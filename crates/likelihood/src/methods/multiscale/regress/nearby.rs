@@ -92,6 +92,14 @@ pub(super) struct Made {
 }
 
 impl Made {
+    /// For quads of this many bytes.
+    pub fn with_room(bytes: usize) -> Self {
+        let mut made = Self::default();
+        made.quads.reserve(bytes);
+        made.balances.reserve_exact(bytes / size_of::<Quad>());
+        made
+    }
+
     fn forget(&mut self) {
         self.quads.clear();
         self.balances.clear();

@@ -21,6 +21,9 @@ impl Workspace {
 
 impl Default for Workspace {
     fn default() -> Self {
-        Self { made: Made::default(), bordered: Bordered::new(MOST_PREDICTORS / QUADS_IN_PANEL) }
+        Self {
+            made: Made::with_room(Self::MOST_QUAD_BYTES + Self::MOST_QUAD_BYTES / 3),
+            bordered: Bordered::new(MOST_PREDICTORS / QUADS_IN_PANEL),
+        }
     }
 }
