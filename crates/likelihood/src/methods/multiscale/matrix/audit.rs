@@ -17,7 +17,7 @@ use tile::{Aligned, BLANK, BlockBasis, Fingerprint, PANEL, QUADS_IN_PANEL, Quad,
 use super::mixed::UNDOING_ERROR;
 use super::store::tables;
 use super::table::Table;
-use super::{Extent, Matrix, Purpose, shared};
+use super::{Extent, Matrix, Purpose};
 use crate::check::{Group, ORTHOGONALITY};
 use crate::graph::Failure;
 use crate::methods::multiscale::shape::Shape;
@@ -61,8 +61,6 @@ pub(super) struct Witnessed {
     entries: Table<Box<[Fingerprint; PANEL]>>,
     /// By level from 1, for near pairs of mixed blocks below it. A band's may be from a node that rounds otherwise.
     unrotated: Vec<Table<Witness>>,
-    /// For [`shared`] quads: the fingerprint and the error.
-    shared: Table<(Fingerprint, f64)>,
     /// By level and block: whether its basis or its moments were used since they were last checked.
     is_used: Vec<Vec<AtomicBool>>,
     used: Mutex<Vec<(usize, usize)>>,
@@ -76,7 +74,6 @@ impl Witnessed {
         Self {
             pairs,
             entries,
-            shared: tables(shape).swap_remove(0),
             unrotated: tables(shape),
             is_used: (0..=shape.levels).map(flags).collect(),
             used: Mutex::default(),
@@ -133,18 +130,13 @@ impl<'a> OfPatch<'a> {
         &self.found[self.places[at] as usize].0
     }
 
-    /// The witness to a pair's smooth quad, or if it has that, to the others.
+    /// Above the finest level, mixed blocks have one witness to their smooth quads and another to the rest.
     #[cold]
     fn find_more(&mut self, at: usize, pair: [usize; 2]) {
         let Self { matrix, level, ref mut places, ref mut found, ref mut mixed, .. } = *self;
         let blocks = pair.map(|cell| cell / SIBLINGS);
-        let is_mixed = matrix.is_mixed(level, blocks);
         if places[at] > 0 {
-            let details = if is_mixed {
-                matrix.of_blocks(level, blocks, Purpose::Own)
-            } else {
-                matrix.witness(level, pair)
-            };
+            let details = matrix.of_blocks(level, blocks, Purpose::Own);
             let (witness, quads) = &mut found[places[at] as usize];
             (witness.sources[1], witness.error, *quads) =
                 (details.of(1), witness.error + details.error, PANEL);
@@ -154,11 +146,9 @@ impl<'a> OfPatch<'a> {
             found.push((witness, quads));
             found.len() as u32 - 1
         };
-        places[at] = if is_mixed {
+        places[at] = if matrix.is_mixed(level, blocks) {
             let quads = if level == 0 { PANEL } else { 1 };
             *mixed.entry(blocks).or_insert_with(|| add(matrix.of_smooth(level, blocks), quads))
-        } else if let Some(smooth) = matrix.of_shared(level, pair) {
-            add(smooth, 1)
         } else {
             add(matrix.witness(level, pair), PANEL)
         };
@@ -220,11 +210,6 @@ impl Matrix {
                 .with(cells.map(|cell| cell / SIBLINGS), |all| all[a % SIBLINGS * SIBLINGS + b % SIBLINGS]);
             return Witness::of_all(seen.unwrap_or_else(|| self.generated::<1>(a, b, 1)[0]), 0.0);
         }
-        if (extent, purpose) == (Extent::Smooth, Purpose::NextLevel)
-            && let Some(witness) = self.of_shared(level, cells)
-        {
-            return witness;
-        }
         let known = || {
             self.witnessed().pairs[level - 1]
                 .with(cells, |&mut (witness, is_sure)| is_sure.then_some(witness))
@@ -249,18 +234,6 @@ impl Matrix {
             self.witnessed().confirm(level, cells, witness);
         }
         witness
-    }
-
-    /// To the smooth quad of a pair, if it is a [`shared`] one.
-    fn of_shared(&self, level: usize, cells: [usize; 2]) -> Option<Witness> {
-        let seen = (level == shared::LEVEL).then_some(&self.witnessed().shared)?;
-        let (sources, error) = seen.with(cells, |seen| *seen).or_else(|| {
-            let (quad, error) = self.expand_shared(cells)?;
-            let found = (tile::fingerprint(quad.as_flattened()), error);
-            seen.add(cells, found, |_, _| ());
-            Some(found)
-        })?;
-        Some(Witness::of_all(sources, error))
     }
 
     /// To the [smooth quads](Self::smooth_between) of two mixed blocks. At the finest level it is to all their quads.

@@ -13,7 +13,6 @@ pub(crate) mod band;
 mod far;
 mod mixed;
 mod moments;
-mod shared;
 mod store;
 mod table;
 
@@ -31,7 +30,6 @@ use self::audit::{Witness, Witnessed};
 use self::far::{DEAR, Far};
 pub(crate) use self::mixed::transposed;
 pub(crate) use self::moments::{Cuboids, Moments, OfCell};
-use self::shared::Recent;
 use self::store::Store;
 use super::basis::Basis;
 use super::placement::FIRST_TOP;
@@ -98,7 +96,6 @@ pub(crate) struct Matrix {
     store: Store,
     /// Near pairs before their rotation, where the level below is mixed.
     unrotated: Store,
-    recent: Recent,
     /// Nothing if it is not audited. Then nothing is reviewed either, and balances mean nothing.
     witnessed: Option<Witnessed>,
     /// Whether a rotation is made in double-double, and rounded once.
@@ -118,7 +115,6 @@ impl Matrix {
             far,
             store: Store::new(shape),
             unrotated: Store::new(shape),
-            recent: Recent::new(),
             witnessed: Some(Witnessed::new(shape)),
             rotates_exactly: false,
             precise: None,
@@ -147,19 +143,13 @@ impl Matrix {
 
     /// About what is kept of some of its levels over a whole gang, and on each node besides.
     pub(crate) fn bytes(shape: &Shape, levels: RangeInclusive<usize>) -> [f64; 2] {
-        let recent =
-            if levels.contains(&shared::LEVEL) { Recent::bytes(shape.cells_in(shared::LEVEL)) } else { 0 };
-        let [in_all, on_each] = Store::bytes(shape, levels);
-        [in_all, on_each + recent as f64]
+        Store::bytes(shape, levels)
     }
 
     /// Frees the pairs that are kept of one level. A pair that is wanted after all is made again.
     pub(crate) fn forget(&self, level: usize) {
         self.store.forget(level);
         self.unrotated.forget(level);
-        if level == shared::LEVEL {
-            self.recent.clear();
-        }
     }
 
     /// Whether far pairs are expanded from their moments.
@@ -174,19 +164,6 @@ impl Matrix {
     /// Writes at least that much of the pair of cells `a >= b`. Its bits do not depend on what was asked before.
     #[inline]
     pub(crate) fn pair(&self, level: usize, cells: [usize; 2], extent: Extent, pair: &mut Pair) {
-        if level == shared::LEVEL {
-            // Only near pairs are kept for the next level.
-            if self.store.copy(level, cells, (extent, Purpose::NextLevel), pair) {
-                return;
-            }
-            if let Some(smooth) = self.shared(cells) {
-                if extent == Extent::All {
-                    self.make(level, cells, (extent, Purpose::Own), pair);
-                }
-                (pair.quads[0], pair.balances[0]) = (smooth, Wrapping(0));
-                return;
-            }
-        }
         self.make(level, cells, (extent, Purpose::Own), pair);
     }
 
@@ -203,12 +180,6 @@ impl Matrix {
             return self.rotate(level, cells, (&square[0], Wrapping(0)), extent, pair);
         }
         if self.store.copy(level, cells, (extent, purpose), pair) {
-            return;
-        }
-        if (level, extent, purpose) == (shared::LEVEL, Extent::Smooth, Purpose::NextLevel)
-            && let Some(smooth) = self.shared(cells)
-        {
-            (pair.quads[0], pair.balances[0]) = (smooth, Wrapping(0));
             return;
         }
         let (plan, is_near) = self.plan(level, cells, purpose);
