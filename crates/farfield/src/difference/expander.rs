@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use covariance::Covariance;
 use geometry::PARTS;
-use tile::{Aligned, Axis, BLANK, Lanes, MOST_ORDER, PANEL, Polynomial, QUAD, Quad, Square};
+use tile::{Aligned, Axis, BLANK, MOST_ORDER, PANEL, Polynomial, QUAD, Quad, Square};
 
 use super::{Cuboid, Expansion, Multipole};
 use crate::ErrorBound;
@@ -21,9 +21,6 @@ const CAUTION: f64 = 30.0;
 const NODE_ROUNDINGS: f64 = 5.2;
 /// Taking the polynomial to powers, and those to the unit of the moments.
 const CONVERSION_ROUNDINGS: f64 = 80.0;
-
-/// The moments below this order are asked for before it is known how many the fit will need.
-const USUAL_ORDER: usize = 9;
 
 thread_local! {
     static POLYNOMIAL: RefCell<Polynomial> = RefCell::default();
@@ -134,9 +131,6 @@ impl Expander {
             half: cuboid.half[axis] / expansion.unit,
             transform: transform(orders[axis]),
         });
-        for moments in [&a.moments, &b.moments] {
-            Lanes::prefetch(&moments[..expansion.terms(most_order.min(USUAL_ORDER))], quads.len());
-        }
         let fit = POLYNOMIAL.with_borrow_mut(|polynomial| {
             self.sample(expansion, grid, polynomial.values([orders[1], orders[2]]));
             let fit = polynomial.fit(&expansion.monomials, axes, tolerance, most_order);

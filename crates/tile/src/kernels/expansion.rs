@@ -10,7 +10,6 @@ use std::sync::LazyLock;
 use bytemuck::{Pod, Zeroable};
 
 use super::family::{Family, Job};
-use super::prefetch;
 use super::quads::{QUAD, QUADS_IN_PANEL, Quad};
 use super::simd::{Isa, Solving, Vector};
 use crate::{Aligned, BLANK, PANEL, Square, checksum};
@@ -26,19 +25,6 @@ const STRIDE: usize = MOST_ORDER + GROUP;
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub struct Lanes(pub [f64; PANEL]);
-
-impl Lanes {
-    /// Asks for the moments that a [translation](Polynomial::translate) to this many quads reads, while other work goes on.
-    #[inline]
-    pub fn prefetch(moments: &[Self], quads: usize) {
-        for moment in moments {
-            prefetch::into_l2(moment);
-            if quads > 1 {
-                prefetch::into_l2(&moment.0[PANEL / 2]);
-            }
-        }
-    }
-}
 
 const ZEROS: Lanes = Lanes([0.0; PANEL]);
 
