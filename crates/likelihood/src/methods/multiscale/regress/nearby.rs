@@ -68,8 +68,9 @@ impl Known {
 struct Foresight([[u32; 2]; 32]);
 
 impl Foresight {
-    /// With a smaller chance, the details cost more to make and keep than they are likely to save.
-    const LIKELY: f64 = 0.6;
+    /// With a smaller chance, the details cost more to make and keep than they are likely to save. The second is
+    /// for the levels above the finest, where half of an expansion's cost is the same for one quad as for all.
+    const LIKELY: [f64; 2] = [0.6, 0.5];
 
     /// How many pairs as far apart as these have been made, and of how many the details were wanted.
     fn counts(&mut self, separation: f64) -> &mut [u32; 2] {
@@ -193,17 +194,17 @@ impl<'a> Nearby<'a> {
     #[inline(never)]
     fn learn(&mut self, a: Member, b: Member) {
         let (cells, known, wanted) = (self.cells(), self.known(a, b), Known::needed(a, b));
-        // Above the finest level a smooth quad is far cheaper than all, or all is kept already.
-        let is_likely = self.level == 0 && {
+        let is_mixed = [a, b].iter().any(|member| cells.is_mixed(member.cell as usize));
+        // Above the finest level, the smooth quads of mixed blocks are far cheaper than all.
+        let is_likely = (self.level == 0 || !is_mixed) && {
             let [made, detailed] =
                 self.made.foresight.counts(cells.separation(a.cell as usize, b.cell as usize));
             *made += u32::from(known.first(Known::SMOOTH).is_none());
             *detailed += u32::from(wanted == Known::ALL);
-            f64::from(*detailed) > Foresight::LIKELY * f64::from(*made)
+            f64::from(*detailed) > Foresight::LIKELY[self.level.min(1)] * f64::from(*made)
                 && self.made.quads.bytes() < Workspace::MOST_QUAD_BYTES
         };
         let extent = if is_likely { wanted.max(Known::UNASKED) } else { wanted };
-        let is_mixed = [a, b].iter().any(|member| cells.is_mixed(member.cell as usize));
         let blocks = [a, b].map(|member| member.cell as usize / SIBLINGS);
         match (known.first(Known::UNASKED), is_mixed, extent) {
             (Some(first), false, _) => self.note(a, b, first, extent),
