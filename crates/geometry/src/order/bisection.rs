@@ -60,6 +60,7 @@ pub(super) fn bisect(cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
     if cell.len() < 2 {
         return;
     }
+    crate::checkpoint();
     let (axis, cut) = (longest_axis(&bounds_of(cell)), first_half(cell.len()));
     cell.select_nth_unstable_by(cut, |a, b| compare(a, b, axis));
     let (low, high) = cell.split_at_mut(cut);
@@ -77,7 +78,12 @@ fn longest_axis(bounds: &Bounds) -> usize {
 }
 
 /// A total order, so that the halves do not depend on how a selection breaks ties.
+#[inline]
 fn compare(a: &Site, b: &Site, axis: usize) -> Ordering {
+    let (x, y) = (a.point[axis], b.point[axis]);
+    if x != y {
+        return std::hint::select_unpredictable(x < y, Ordering::Less, Ordering::Greater);
+    }
     let along = |turn: usize| a.point[(axis + turn) % 3].total_cmp(&b.point[(axis + turn) % 3]);
     along(0).then_with(|| along(1)).then_with(|| along(2)).then(a.index.cmp(&b.index))
 }
