@@ -11,7 +11,7 @@ use crate::graph::totals::Judge;
 use crate::graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use crate::methods::Factor;
 use crate::methods::extended::Extended;
-use crate::methods::multiscale::{Multiscale, Shape};
+use crate::methods::multiscale::Multiscale;
 use crate::methods::whole::Whole;
 use crate::policy::retry::Failed;
 use crate::policy::{Answer, Attempt, Layout, Refusal, Verdict, budget};
@@ -78,7 +78,7 @@ impl Evaluation {
                 Box::new(if attempt.overrides.is_unscouted { whole.without_scouts() } else { whole })
             }
             Layout::Multiscale(shape) => {
-                let shape = Shape { spans: shape.spans.weighed(gang.shares), ..shape };
+                let shape = shape.weighed(gang.shares);
                 Box::new(Multiscale::new(problem, setup.clone(), shape, budget).with_product(
                     problem,
                     &attempt,

@@ -4,7 +4,7 @@ mod common;
 
 use std::fmt::Write;
 
-use common::{Trial, assert_well_formed, attempt, lattice, multiscale, problem};
+use common::{Trial, assert_well_formed, attempt, far_field, lattice, multiscale, problem};
 use covariance::Mean;
 use covariance::simulate::{Case, Simulation};
 use geometry::Dataset;
@@ -46,6 +46,29 @@ fn the_factor_has_the_same_bits_on_any_gang() {
             assert_eq!((answer.report.method, answer.checksum), (Method::Multiscale, alone.checksum));
             assert!((answer.loglik / alone.loglik - 1.0).abs() < 1e-12, "{levels} levels, {nodes} nodes");
         }
+    }
+}
+
+/// Four levels, so that the top has hosts of its own.
+#[test]
+fn by_the_far_field_so_have_the_answer_and_its_gradient_whatever_the_shares_and_whatever_nodes_have_kept() {
+    let problem = problem(Case::Cities, 8_100);
+    let request = Request { gradient: vec![0, 1, 3], ..far_field(Case::Cities.model()) };
+    let attempt = multiscale(request.clone(), 4, 32);
+    let alone = Trial::on(1).answer(&problem, attempt.clone());
+    for (shares, is_cold) in
+        [(&[1; 3][..], true), (&[10, 200, 1, 90, 100], false), (&[300, 7, 100, 50], true)]
+    {
+        // This leaves another basis with the problem, of which a part is taken over.
+        let noisier =
+            Request { model: request.model.with("nugget", 0.5), gradient: Vec::new(), ..request.clone() };
+        if !is_cold {
+            Trial::on(1).answer(&problem, multiscale(noisier, 4, 32));
+        }
+        let mut trial = Trial { is_cold, ..Trial::on(shares.len()) };
+        trial.gang.shares = shares;
+        let answer = trial.answer(&problem, attempt.clone());
+        assert_eq!((answer.loglik.to_bits(), &answer.gradient), (alone.loglik.to_bits(), &alone.gradient));
     }
 }
 

@@ -25,7 +25,14 @@ enum Harm {
     DoubledStep(u32),
     /// Narrowed, then widened again and passed off as the tile itself.
     Narrowed(Precision),
-    /// In the largest entry of this row. In a tile of records, of which readers take only slices, in all its entries.
+    /// In one entry of a row, which is this many eighths along it.
+    FlippedAlong {
+        row: usize,
+        eighths: usize,
+    },
+    /// In every entry of a row. A reader takes only a slice of some tiles, which one flip may miss.
+    FlippedRow(usize),
+    /// In the largest entry of this row.
     FlippedBit {
         row: usize,
         bit: u32,
@@ -66,13 +73,16 @@ impl Spy for Tamper {
             }
             Harm::FlippedBit { row, bit } => {
                 let row = row % numbers.rows();
-                let largest =
+                let column =
                     (0..numbers.cols()).max_by_key(|&c| numbers.get(row, c).abs().to_bits()).unwrap();
-                let has_records = matches!(tile.class, Class::Branch | Class::Band);
-                for column in if has_records { 0..numbers.cols() } else { largest..largest + 1 } {
-                    numbers.set(row, column, f64::from_bits(numbers.get(row, column).to_bits() ^ 1 << bit));
-                }
+                numbers.set(row, column, f64::from_bits(numbers.get(row, column).to_bits() ^ 1 << bit));
             }
+            Harm::FlippedAlong { row, eighths } => {
+                let column = eighths * numbers.cols() / 8;
+                numbers.set(row, column, f64::from_bits(numbers.get(row, column).to_bits() ^ 1 << 45));
+            }
+            Harm::FlippedRow(row) => (0..numbers.cols())
+                .for_each(|c| numbers.set(row, c, f64::from_bits(numbers.get(row, c).to_bits() ^ 1 << 45))),
         }
         *held = Held::Whole(Arc::new(Original::new(numbers, Precision::F64)));
     }
@@ -180,6 +190,12 @@ fn damage_to_any_class_of_tile_is_caught_or_bounded() {
     damage_tiles(&victim, classes.into_values().map(|it| it.0));
 }
 
+/// Further damage to a tile whose readers each take only some of its records.
+fn flips_in_records(tile: Tile) -> impl Iterator<Item = Harm> {
+    let flips = (0..8).map(|eighths| Harm::FlippedAlong { row: 3 * eighths, eighths });
+    flips.chain([Harm::FlippedRow(0)]).filter(move |_| matches!(tile.class, Class::Branch | Class::Band))
+}
+
 fn damage_tiles(victim: &Victim, tiles: impl Iterator<Item = Tile>) {
     for tile in tiles {
         // A row of the values, one of the mean's terms, and a probe.
@@ -187,7 +203,7 @@ fn damage_tiles(victim: &Victim, tiles: impl Iterator<Item = Tile>) {
             iproduct!([0, 2, 9], [30, 35, 40, 45, 51, 62]).map(|(row, bit)| Harm::FlippedBit { row, bit });
         let has_moments = matches!(tile.class, Class::Package | Class::Export);
         let in_first = iproduct!([0, 9], [40, 51, 62]).map(|(row, bit)| Harm::FlippedFirstBit { row, bit });
-        let flips = flips.chain(in_first.filter(|_| has_moments));
+        let flips = flips.chain(in_first.filter(|_| has_moments)).chain(flips_in_records(tile));
         let harms = flips.chain([Precision::F32, Precision::F16].map(Harm::Narrowed));
         let stopped = harms.filter(|&harm| victim.stops(Tamper(tile, harm))).count();
         // These are kept for kriging, which this method does not do.
@@ -308,7 +324,11 @@ fn damage_to_a_band_or_to_a_span_of_the_upper_tier_is_caught_or_bounded() {
         let steps = victim.census.steps.borrow()[&tile].clone();
         let lost =
             steps.iter().rev().skip(1).flat_map(|&(step, _)| [Harm::LostStep(step), Harm::DoubledStep(step)]);
-        let stopped = flips.chain(lost).filter(|&harm| victim.stops(Tamper(tile, harm))).count();
+        let stopped = flips
+            .chain(flips_in_records(tile))
+            .chain(lost)
+            .filter(|&harm| victim.stops(Tamper(tile, harm)))
+            .count();
         assert!(stopped > 0, "{tile} never mattered, so this shows nothing");
     }
 }

@@ -347,7 +347,7 @@ mod tests {
     #[test]
     fn every_pair_of_spans_is_taken_once() {
         for (sites, nodes) in iproduct!([64, 704, 5_056, 33_024, 210_944], [1, 3, 21, 300]) {
-            let spans = Spans::new(sites, 512, nodes, 0);
+            let spans = Spans::new(sites, 512, nodes);
             let products = Products::new(spans);
             let pairs = products.all().flat_map(|at| products.pairs(at)).map(|[i, j]| (i.max(j), i.min(j)));
             assert!(pairs.sorted().eq((0..spans.count()).flat_map(|i| (0..=i).map(move |j| (i, j)))));

@@ -16,22 +16,13 @@ pub(crate) struct Spans {
     pub size: usize,
     /// Nodes in the gang.
     pub nodes: usize,
-    /// Other work, as much as this many spans, goes to the first nodes in their place.
-    other_work: usize,
-    /// Of that work, and then the spans.
     partition: Partition,
 }
 
 impl Spans {
-    /// In equal stretches, after some `other_work`, which is counted in spans.
-    pub fn new(sites: usize, size: usize, nodes: usize, other_work: usize) -> Self {
-        Self {
-            sites,
-            size,
-            nodes,
-            other_work,
-            partition: Partition::even(other_work + sites.div_ceil(size), nodes),
-        }
+    /// In equal stretches.
+    pub fn new(sites: usize, size: usize, nodes: usize) -> Self {
+        Self { sites, size, nodes, partition: Partition::even(sites.div_ceil(size), nodes) }
     }
 
     /// In stretches that are in proportion to the nodes' shares, if they have any.
@@ -57,18 +48,12 @@ impl Spans {
     /// A node has a stretch of spans, so that most of their neighbours are its own. If it is lost, one heir takes them
     /// all: each heir would have to make the surroundings of its part again.
     pub fn home(&self, span: usize) -> Home {
-        Home { node: self.partition.node_of(self.other_work + span), strand: 0 }
+        Home { node: self.partition.node_of(span), strand: 0 }
     }
 
     /// The spans that live on a node. There may be none.
     pub fn of_node(&self, node: usize) -> Range<usize> {
-        let units = self.partition.stretch(node);
-        units.start.saturating_sub(self.other_work)..units.end.saturating_sub(self.other_work)
-    }
-
-    /// Where the `nth` of some equal `parts` of the other work lives.
-    pub fn home_of_other_work(&self, nth: usize, parts: usize) -> Home {
-        Home { node: self.partition.node_of(nth * self.other_work / parts), strand: 0 }
+        self.partition.stretch(node)
     }
 }
 

@@ -4,6 +4,7 @@
 //! it reads round them are many times as many. So an upper level is *agglomerated*, as in multigrid: it goes to fewer
 //! nodes, which then have more of it. `journal/domains.md` has the measurements.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use geometry::Hierarchy;
@@ -14,24 +15,58 @@ use super::shape::Shape;
 /// The first level that is nearly all within reach of each of its hosts.
 pub(super) const FIRST_TOP: usize = 3;
 
-/// The top levels get as much of the gang as one span for this many. They are about a thirtieth of the work, but can
-/// start only when level 1 has handed up its pairs, and the product waits for them.
-const SPANS_FOR_TOP: usize = 12;
-/// A host of level 2 has at least this many of its blocks.
+/// A host of an upper level has at least this many of its blocks.
 const FEWEST_BLOCKS: usize = 16;
-
+/// The top levels are about a twentieth of the work, which their hosts are spared in spans.
+const SHARE_OF_TOP: f64 = 0.05;
+/// In a wider gang the hosts are not chosen by their speed.
+const MOST_CHOSEN: usize = 64;
 /// With this many sites a node has about 100 MB of near pairs at level 1.
 const MOST_FOR_EARLY_BANDS: usize = 50_000;
 
-/// The share of the gang that the top levels get, counted in spans.
-pub(super) fn work_of_top(spans: usize, levels: usize) -> usize {
-    if levels > FIRST_TOP { spans.div_ceil(SPANS_FOR_TOP) } else { 0 }
+/// The gang is cut into groups of consecutive nodes, and one node of each group hosts a part of the top levels. This
+/// says which one, counted from the group's first.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Hosts([u8; MOST_CHOSEN]);
+
+impl Default for Hosts {
+    fn default() -> Self {
+        Self([0; MOST_CHOSEN])
+    }
 }
 
 impl Shape {
+    /// Gives each node spans in proportion to its share, or equally if there are no shares. The fastest node of each
+    /// group becomes its host, and gets fewer.
+    pub fn weighed(mut self, shares: &[u16]) -> Self {
+        let mut shares = if shares.len() == self.nodes { shares.to_vec() } else { vec![1_000; self.nodes] };
+        let groups = self.hosts_of(FIRST_TOP);
+        if self.levels > FIRST_TOP && groups < self.nodes && groups <= MOST_CHOSEN {
+            let spared =
+                SHARE_OF_TOP * shares.iter().map(|&share| f64::from(share)).sum::<f64>() / groups as f64;
+            for group in 0..groups {
+                let members = &mut shares[group * self.nodes / groups..(group + 1) * self.nodes / groups];
+                let fastest = members.iter_mut().zip(0..=u8::MAX).min_by_key(|(share, _)| Reverse(**share));
+                let (share, place) = fastest.expect("a group has a node");
+                (*share, self.hosts.0[group]) = (share.saturating_sub(spared as u16), place);
+            }
+        }
+        Self { spans: self.spans.weighed(&shares), ..self }
+    }
+
+    /// How many nodes a top level is spread over.
+    fn hosts_of(&self, level: usize) -> usize {
+        (self.blocks_in(level) / FEWEST_BLOCKS).clamp(1, self.nodes)
+    }
+
     pub fn home_of_patch(&self, patch: usize) -> Home {
         match (self.level_of(patch), self.start_of_patch(patch)) {
-            ((level @ FIRST_TOP.., nth), _) => self.spans.home_of_other_work(nth, self.patches_in(level)),
+            ((level @ FIRST_TOP.., nth), _) => {
+                let (hosts, groups) = (self.hosts_of(level), self.hosts_of(FIRST_TOP));
+                let group = nth * hosts / self.patches_in(level) * groups / hosts;
+                let place = self.hosts.0.get(group).copied().unwrap_or(0);
+                Home { node: group * self.nodes / groups + usize::from(place), strand: 0 }
+            }
             ((2, _), site) if self.blocks_in(2) < FEWEST_BLOCKS * self.nodes => {
                 self.home_of_site(site - site % (FEWEST_BLOCKS * Hierarchy::sites_in_cell(3)))
             }

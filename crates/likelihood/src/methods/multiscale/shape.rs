@@ -5,7 +5,7 @@ use std::ops::Range;
 use geometry::{Hierarchy, SIBLINGS};
 use tile::PANEL;
 
-use super::placement::work_of_top;
+use super::placement::Hosts;
 use crate::operator::Spans;
 use crate::tiled::{Arithmetic, Tiling, grid};
 
@@ -43,6 +43,8 @@ pub(crate) struct Shape {
     pub spans: Spans,
     /// Of the coarse matrix.
     pub tiling: Tiling,
+    /// Of the top levels.
+    pub(super) hosts: Hosts,
 }
 
 impl Shape {
@@ -60,7 +62,7 @@ impl Shape {
             .max(at_most(n / USUAL_SPANS).min(2 * FINEST_PATCH))
             .max((n / MOST_SPANS).next_power_of_two());
         let sites = n.next_multiple_of(top_cell);
-        let spans = Spans::new(sites, size, nodes, work_of_top(sites.div_ceil(size), levels));
+        let spans = Spans::new(sites, size, nodes);
         let order = spans.sites / SIBLINGS.pow(levels as u32);
         let tile = tile.unwrap_or(COARSE_TILE);
         let tile = tile.clamp(order.div_ceil(MOST_COARSE_TILES), order).next_multiple_of(PANEL);
@@ -70,6 +72,7 @@ impl Shape {
             nodes,
             levels,
             spans,
+            hosts: Hosts::default(),
             tiling: Tiling::new(order, tile, nodes, grid(working), Arithmetic::Double),
         }
     }

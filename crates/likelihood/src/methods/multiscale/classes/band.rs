@@ -88,12 +88,19 @@ impl TaskClass<2> for Band {
     }
 
     fn inputs(&self, at @ [matrix, patch]: [usize; 2], _: usize) -> Inputs {
-        let node = self.home(at).node;
-        let own = match matrix {
-            0 => (!self.0.shape.bands_go_first()).then(|| Class::Patch.at([patch])),
-            _ => Some(Class::PatchTrace.at(at)),
+        let (shape, node) = (&self.0.shape, self.home(at).node);
+        let (level, blocks) = shape.patch(patch);
+        // A row is put together from the rows of its children, and from no other band.
+        let [first, last] = [blocks.start * SIBLINGS, blocks.end * SIBLINGS - 1]
+            .map(|row| shape.patch_with(level - 1, row * SIBLINGS));
+        let pairs = match level {
+            FIRST_SHARED.. if first == last && shape.home_of_patch(first).node == node => {
+                Some(Class::Band.at([matrix, first]))
+            }
+            FIRST_SHARED.. => gathered(matrix, level, node),
+            _ if matrix > 0 => Some(Class::PatchTrace.at(at)),
+            _ => (!shape.bands_go_first()).then(|| Class::Patch.at([patch])),
         };
-        let pairs = gathered(matrix, self.0.shape.level_of(patch).0, node).or(own);
         inputs([Class::Halo.at([node])].into_iter().chain(pairs))
     }
 
