@@ -14,7 +14,7 @@ mod small_factor;
 
 pub use extension::Extension;
 pub use family::{BranchCut, FAMILIES, Family};
-pub use generator::{Covariance, Draw, Draws, Precise, Sample, Sampler, Urn};
+pub use generator::{Covariance, Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
 pub use mean::{Design, MAX_COVARIATES, Mean, MeanError};
 pub use model::{Model, ModelError};
 pub use parameter::{Domain, Parameter, Role, Search, Transform};

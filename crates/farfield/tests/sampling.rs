@@ -5,7 +5,7 @@ mod common;
 
 use std::sync::Arc;
 
-use covariance::{Covariance, Model, Precise, Sample, Sampler};
+use covariance::{Covariance, Model, Precise, Sample, Sampler, Sampling};
 use farfield::{Errors, Operator, Watched};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,7 +24,8 @@ fn on_every_layout() {
         let precise = Arc::new(Precise::new(&model).unwrap());
         let x: Vec<_> = (0..SITES).map(|_| rng.random::<f64>() - 0.3).collect();
         let measure = |quantum: f64, planted: f64, nodes: usize| -> (f64, Sample) {
-            let sampler = Sampler { precise: precise.clone(), quantum, seed: [seed as u8; 32] };
+            let sampling = Sampling { quantum, combination: vec![1.0] };
+            let sampler = Sampler { precise: precise.clone(), sampling, seed: [seed as u8; 32] };
             let operator =
                 Operator::new(tree.clone(), covariance.clone(), 1e-3, 1).unwrap().sampled(Some(sampler));
             let plant = |watched, numbers: &mut [f64]| {

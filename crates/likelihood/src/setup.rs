@@ -4,7 +4,7 @@ use std::f64::consts::LN_2;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use covariance::{Covariance, Design, Model, Precise, Sampler};
+use covariance::{Covariance, Design, Model, Precise, Sampler, Sampling};
 use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -79,8 +79,9 @@ impl Setup {
     }
 
     /// Draws entries to compare with those, independently of the probes.
-    pub fn sampler(&self, quantum: f64) -> Option<Sampler> {
-        Some(Sampler { precise: self.precise()?.clone(), quantum, seed: self.seed.map(|byte| !byte) })
+    pub fn sampler(&self, quantum: f64, combination: &[f64]) -> Option<Sampler> {
+        let sampling = Sampling { quantum, combination: combination.to_vec() };
+        Some(Sampler { precise: self.precise()?.clone(), sampling, seed: self.seed.map(|byte| !byte) })
     }
 
     /// The matrix was divided by two to this power.

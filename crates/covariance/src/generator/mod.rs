@@ -16,7 +16,7 @@ use geometry::{Blur, PARTS, Sites};
 use kernel::{Column, Columns, Kernel, Rows, Table};
 pub(crate) use octave::Octave;
 use octave::{OCTAVE_SHIFT, SUM_ROUNDINGS};
-pub use precise::{Draw, Draws, Precise, Sample, Sampler, Urn};
+pub use precise::{Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
 pub(crate) use precise::{Expand, Expansions};
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
 use tile::{Dense, PANEL, Twofold};

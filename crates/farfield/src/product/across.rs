@@ -164,8 +164,10 @@ impl<'a> Across<'a> {
             },
         );
         grid.norms = norms;
-        let first_vector = grid.weights().iter().step_by(self.operator.width).copied();
-        grid.sampled = self.operator.sampler.as_ref().map(|_| SampledSide::new(side, first_vector));
+        grid.sampled = self.operator.sampler.as_ref().map(|sampler| {
+            let rows = grid.weights().chunks(self.operator.width);
+            SampledSide::new(side, rows.map(|row| tile::dot(&sampler.sampling.combination, row)))
+        });
     }
 
     fn block(

@@ -1,6 +1,6 @@
 //! What the pairs' errors add up to on one region.
 
-use covariance::Sample;
+use covariance::{Sample, Sampling};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +26,8 @@ pub struct Errors {
     pub gain: f64,
     /// For each vector, the most by which the rounding of generated entries moves its product at one site.
     pub moved: Vec<f64>,
-    /// If entries were [sampled](super::Operator::sampled): the quantum, and what their rounding did to the quadratic form
-    /// of the first vector.
-    pub sample: Option<(f64, Sample)>,
+    /// If entries were [sampled](super::Operator::sampled): how, and what their rounding did to the quadratic form.
+    pub sample: Option<(Sampling, Sample)>,
 }
 
 /// What the sides of one region's pairs say of the rounding of their entries.
@@ -89,10 +88,10 @@ impl Errors {
         pairs: impl Iterator<Item = &'a Pair>,
         entry_error: f64,
         rounding: Rounding,
-        quantum: Option<f64>,
+        sampling: Option<Sampling>,
     ) -> Option<Self> {
         let (moved, Rounding { weights, sample, .. }) = (rounding.most_moved(tree), rounding);
-        let sample = quantum.map(|quantum| (quantum, sample));
+        let sample = sampling.map(|sampling| (sampling, sample));
         let (mut errors, mut entries) = (Self { weights, moved, sample, ..Self::default() }, 0);
         let size = |(cluster, _): Side| tree[cluster].sites.len();
         let run = tree.run(region);
@@ -129,6 +128,12 @@ impl Errors {
 
     /// Takes in those of another region. The `squares`, the `weights` and the sample add up, and of the rest the larger is kept.
     pub fn add(&mut self, other: &Self) {
+        match (&mut self.sample, &other.sample) {
+            (sample, more) if self.weights.is_empty() => sample.clone_from(more),
+            (Some((sampling, sample)), Some((its, more))) if sampling == its => sample.add(more),
+            // A sample that lacks a region shows nothing.
+            (sample, _) => *sample = None,
+        }
         self.norms = self.norms.max(other.norms);
         self.gain = self.gain.max(other.gain);
         self.squares += other.squares;
@@ -136,8 +141,5 @@ impl Errors {
         self.weights.resize(self.weights.len().max(other.weights.len()), 0.0);
         add(&mut self.weights, &other.weights);
         keep_larger(&mut self.moved, &other.moved);
-        if let Some((quantum, more)) = &other.sample {
-            self.sample.get_or_insert((*quantum, Sample::default())).1.add(more);
-        }
     }
 }

@@ -260,8 +260,8 @@ impl Operator {
         });
         polynomials.hand_down(whole, None, &mut y);
         let all = self.pairs(region).chain(tree.above(region).flat_map(|union| self.pairs(union)));
-        let quantum = self.sampler.as_ref().map(|sampler| sampler.quantum);
-        let mut errors = Errors::of(tree, region, all, self.entry_error, rounding, quantum)?;
+        let sampling = self.sampler.as_ref().map(|sampler| sampler.sampling.clone());
+        let mut errors = Errors::of(tree, region, all, self.entry_error, rounding, sampling)?;
         if !self.has_weights {
             (errors.weights, errors.moved) = Default::default();
         }

@@ -90,7 +90,7 @@ impl FarFieldSums {
     /// What the rounding of the fine operator's entries does to the quadratic forms.
     pub(super) fn entry_rounding(&self, setting: &Setting) -> EntryRounding {
         let [_, fine] = &self.errors;
-        EntryRounding::new(&fine.weights, fine.sample, setting)
+        EntryRounding::new(&fine.weights, fine.sample.as_ref(), setting)
     }
 
     /// Lemma 14. `seen` bounds the spectral norm of the `F` that the probes saw.

@@ -21,7 +21,7 @@ mod sampled;
 
 use std::ops::AddAssign;
 
-use covariance::{Precise, Sample};
+use covariance::{Precise, Sample, Sampling};
 use serde::{Deserialize, Serialize};
 use tile::{Fingerprint, Twofold};
 
@@ -86,8 +86,8 @@ pub struct Sums {
     pub(crate) sensitivity: Sensitivity,
     /// `None` if the product with `Sigma` took every entry.
     pub(crate) far_field: Option<FarFieldSums>,
-    /// The quantum and the sums of a sample of entries, if that product had one. The far field keeps its own.
-    pub(crate) sample: Option<(f64, Sample)>,
+    /// A sample of entries, if that product had one. The far field keeps its own.
+    pub(crate) sample: Option<(Sampling, Sample)>,
     pub(crate) remeasured: Remeasured,
     /// How many other sums have been added into these. Each addition rounds.
     pub(crate) additions: u32,
@@ -113,7 +113,7 @@ impl Sums {
         self.defect += other.defect;
         self.sensitivity.add(&other.sensitivity);
         other.far_field.iter().for_each(|more| self.far_field.get_or_insert_default().add(more));
-        self.sample = self.sample.or(other.sample);
+        self.sample = self.sample.take().or_else(|| other.sample.clone());
         self.remeasured.add(&other.remeasured);
         self.additions += 1 + other.additions;
         self.checksum = self.checksum.wrapping_add(other.checksum);
@@ -260,7 +260,7 @@ impl Defects {
         };
         let by_every_entry = || {
             let worst: Vec<_> = grams.absolute.iter().map(|norm| setting.entry_error * norm * norm).collect();
-            EntryRounding::new(&worst, sums.sample, setting)
+            EntryRounding::new(&worst, sums.sample.as_ref(), setting)
         };
         let entry_rounding =
             sums.far_field.as_ref().map_or_else(by_every_entry, |far| far.entry_rounding(setting));

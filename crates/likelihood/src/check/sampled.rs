@@ -1,7 +1,7 @@
-//! What the rounding of generated entries does to the quadratic forms: measured on a sample for the values, and at its
-//! worst for the terms of the mean (Lemma 24).
+//! What the rounding of generated entries does to the quadratic forms: measured on a sample for one combination of the
+//! data's vectors, and at its worst for what differs from that (Lemma 24).
 
-use covariance::Sample;
+use covariance::{Sample, Sampling};
 
 use super::{Direction, Setting};
 
@@ -9,31 +9,37 @@ use super::{Direction, Setting};
 #[derive(Clone, Debug)]
 pub(super) struct EntryRounding {
     /// For each of the data's vectors. The worst case for two of them is the product of theirs.
-    weights: Vec<f64>,
-    /// For the first vector with itself.
-    of_values: f64,
+    roots: Vec<f64>,
+    /// The combination that was sampled, and the bound for it with itself.
+    sampled: Option<(Vec<f64>, f64)>,
 }
 
 impl EntryRounding {
-    /// From the worst case of each vector with itself, and perhaps a sample with its quantum.
-    pub fn new(worst: &[f64], sample: Option<(f64, Sample)>, setting: &Setting) -> Self {
-        let of_values = worst.first().copied().unwrap_or(0.0);
-        let unseen = (Sample::ROUNDING + setting.precise_error() / setting.entry_error) * of_values;
-        Self {
-            weights: worst.iter().map(|square| square.sqrt()).collect(),
-            of_values: sample
-                .map_or(of_values, |(quantum, sample)| of_values.min(sample.bound(quantum) + unseen)),
-        }
+    /// From the worst case of each vector with itself.
+    pub fn new(worst: &[f64], sample: Option<&(Sampling, Sample)>, setting: &Setting) -> Self {
+        let plain = Self { roots: worst.iter().map(|square| square.sqrt()).collect(), sampled: None };
+        let unseen = Sample::ROUNDING + setting.precise_error() / setting.entry_error;
+        let sampled = sample.map(|(Sampling { quantum, combination }, sample)| {
+            let worst = plain.root(combination.iter().copied()).powi(2);
+            (combination.clone(), sample.bound(*quantum) + unseen * worst)
+        });
+        Self { sampled, ..plain }
     }
 
-    /// The bound for two directions.
+    /// The bound for two directions. Each is a multiple of the sampled combination, plus a rest.
     pub fn form(&self, a: &Direction, b: &Direction) -> f64 {
-        let [first_a, first_b] = [a, b].map(|direction| direction.weights[0].abs());
-        let [rest_a, rest_b] = [a, b].map(|direction| -> f64 {
-            let terms = direction.weights.iter().zip(&self.weights).skip(1);
-            terms.map(|(weight, norm)| weight.abs() * norm).sum()
+        let worst = self.root(a.weights.iter().copied()) * self.root(b.weights.iter().copied());
+        let Some((combination, bound)) = &self.sampled else { return worst };
+        let [(times_a, rest_a), (times_b, rest_b)] = [&a.weights, &b.weights].map(|weights| {
+            let rest = weights.iter().zip(combination).map(|(weight, sampled)| weight - weights[0] * sampled);
+            (weights[0].abs(), self.root(rest))
         });
-        let across = (first_a * rest_b + first_b * rest_a) * self.weights[0];
-        first_a * first_b * self.of_values + across + rest_a * rest_b
+        let across = (times_a * rest_b + times_b * rest_a) * self.root(combination.iter().copied());
+        worst.min(times_a * times_b * bound + across + rest_a * rest_b)
+    }
+
+    /// The root of the worst case for a combination with itself, by the triangle inequality.
+    fn root(&self, weights: impl Iterator<Item = f64>) -> f64 {
+        weights.zip(&self.roots).map(|(weight, root)| weight.abs() * root).sum()
     }
 }

@@ -64,7 +64,9 @@ classes! {
     Defect [t] "check" "block {t} of the defect sweep";
     Audit [patch] "check" "the audit of patch {patch}";
 
-    Solved [span] "product" "the values' solution on span {span}";
+    MeanSums [span] "product" "the sums for the mean on span {span}";
+    MeanFit [] "product" "the first fit of the mean";
+    Solved [span] "product" "the residual's solution on span {span}";
     EntrySample [] "product" "the sample of entries";
     Product [row, column] "product" "product ({row}, {column})";
     Share [span, node] "check" "share {node} of the products of span {span}";

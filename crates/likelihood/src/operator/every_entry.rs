@@ -12,11 +12,11 @@ use itertools::iproduct;
 use ptg::{Form, Grid, Home};
 use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision};
 
-use super::Operator;
 use super::entries::Entries;
 use super::forms::Forms;
 use super::sampling::{EntrySample, Solved};
 use super::spans::{Spans, add_squares};
+use super::{Operator, mean_fit};
 use crate::check::Sums;
 use crate::faults::{self, Place};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs};
@@ -115,7 +115,8 @@ impl Operator for EveryEntry {
         graph.add(self.clone());
         graph.add(Share { products: self.products, setup: self.setup.clone() });
         let (spans, Self { setup, entries, rounding: aim, .. }) = (self.products.spans, self.clone());
-        graph.add(Solved(spans));
+        mean_fit::add_to(graph, &setup, &entries.order, spans);
+        graph.add(Solved { spans, mean: mean_fit::tile(&setup) });
         graph.add(EntrySample { spans, setup, entries, aim });
         self.products.all().map(|at| Class::Product.at(at)).chain([Class::EntrySample.at([])]).collect()
     }

@@ -8,18 +8,20 @@ mod every_entry;
 mod far_field;
 mod forecast;
 mod forms;
+mod mean_fit;
 mod partition;
 mod sampling;
 mod spans;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 pub(crate) use self::entries::Entries;
 pub(crate) use self::every_entry::{EveryEntry, Products};
 pub(crate) use self::far_field::{Aim, FarField};
 pub(crate) use self::forecast::ProductCost;
 pub(crate) use self::spans::{Spans, add};
-use crate::graph::{LikelihoodGraph, Tile};
+use crate::graph::{LikelihoodGraph, Summary, Tile};
 
 /// One way to multiply by the covariance matrix.
 pub(crate) trait Operator: Send + Sync {
@@ -40,4 +42,10 @@ pub(crate) struct Solution {
     pub sites: Range<usize>,
     /// Whether it is a term of `Sigma X`, and not `X`.
     pub is_image: bool,
+}
+
+/// The numbers of a summary that has some.
+fn numbers(summary: &Summary) -> &Arc<[f64]> {
+    let Summary::Numbers(numbers) = summary else { unreachable!("this class announces numbers") };
+    numbers
 }

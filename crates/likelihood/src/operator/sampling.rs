@@ -5,19 +5,19 @@
 //!
 //! | class         | a step for each | reads            | announces                             |
 //! |---------------|-----------------|------------------|---------------------------------------|
-//! | `Solved`      |                 | its `Probes`     | the values' solution `x` on a span    |
+//! | `Solved`      |                 | its `Probes`     | the residual's solution `x` on a span |
 //! | `EntrySample` | span            | its `Solved`     | the sample's sums                     |
 
 use std::sync::Arc;
 
-use covariance::{Sample, Urn};
+use covariance::{Sample, Sampling, Urn};
 use ptg::{Form, Home};
 use tile::{PANEL, Precision, Twofold};
 
-use super::{Entries, Spans};
+use super::{Entries, Spans, numbers};
 use crate::check::Sums;
-use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
-use crate::graph::{Class, Failure, Seal, Stage, Summary};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs, whole};
+use crate::graph::{Class, Failure, Seal, Stage, Summary, Tile};
 use crate::setup::Setup;
 
 /// A sample of `k` entries has a bound of about the worst case over the root of `k`. This many times as many are drawn
@@ -35,25 +35,29 @@ pub(super) fn draws(worst: f64, aim: f64) -> Option<f64> {
     (worst > NEGLIGIBLE * aim).then(|| (OVERSAMPLING * (worst / aim).powi(2)).clamp(DRAWS[0], DRAWS[1]))
 }
 
-/// Takes one vector out of `X`, so that the sample is sent 8 bytes a site.
-pub(super) struct Solved(pub Spans);
+/// Combines the data's vectors in `X`, so that the sample is sent 8 bytes a site. It announces the combination, and then `x`.
+pub(super) struct Solved {
+    pub spans: Spans,
+    /// The tile that has the combination, unless the mean is zero.
+    pub mean: Option<Tile>,
+}
 
 impl TaskClass<1> for Solved {
-    type Task = Seal;
+    type Task = (Arc<[f64]>, Seal);
     type State = ();
 
     const CLASS: Class = Class::Solved;
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        (0..self.0.count()).map(|span| [span])
+        (0..self.spans.count()).map(|span| [span])
     }
 
     fn home(&self, [span]: [usize; 1]) -> Home {
-        self.0.home(span)
+        self.spans.home(span)
     }
 
     fn rank(&self, [span]: [usize; 1]) -> u64 {
-        Stage::Packages.rank(0, span, 0)
+        Stage::Packages.rank(1, span, 0)
     }
 
     fn steps(&self, _: [usize; 1]) -> usize {
@@ -61,22 +65,26 @@ impl TaskClass<1> for Solved {
     }
 
     fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        inputs([Class::Probes.at(at)])
+        inputs(self.mean.into_iter().chain([Class::Probes.at(at)]))
     }
 
-    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Seal> {
-        Plan::Run(Seal::of_last(inputs))
+    fn plan(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let combination = self.mean.map_or([1.0].into(), |_| numbers(inputs[0]).clone());
+        Plan::RunOn((combination, Seal::of_last(inputs)), whole([Class::Probes.at(at)]))
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, _: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Seal>]) -> Ran {
-        let all = steps[0].operand(0);
-        let x = (0..all.cols()).map(|site| all.get(0, site)).collect();
-        steps[0].task.check(all)?;
-        announce(Summary::Numbers(x))
+    fn run(&self, _: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let ((combination, seal), all) = (steps[0].task, steps[0].operand(0));
+        let x = |site| {
+            combination.iter().enumerate().map(|(vector, weight)| weight * all.get(vector, site)).sum()
+        };
+        let announced = combination.iter().copied().chain((0..all.cols()).map(x)).collect();
+        seal.check(all)?;
+        announce(Summary::Numbers(announced))
     }
 }
 
@@ -91,13 +99,13 @@ pub(super) struct EntrySample {
 
 impl EntrySample {
     /// Nothing if no sample is needed, if the precise forms would take less time, or if the family has no precise entries.
-    fn measure(&self, x: &[f64]) -> Option<(f64, Sample)> {
+    fn measure(&self, combination: &[f64], x: &[f64]) -> Option<(Sampling, Sample)> {
         let Entries { order, covariance } = &self.entries;
         let (sites, x) = (&order.sites, &x[..order.rows.len()]);
         let (columns, error): (Urn, _) = (x.iter().copied().collect(), covariance.entry_error(sites));
         let (worst, all_entries) = (error * columns.total().powi(2), (x.len() as f64).powi(2));
         let count = draws(worst, self.aim).filter(|count| COST_OF_A_DRAW * count <= all_entries)?;
-        let sampler = self.setup.sampler(worst / count)?;
+        let sampler = self.setup.sampler(worst / count, combination)?;
         let mut sample = Sample::default();
         for (span, rows) in x.chunks(self.spans.size).enumerate() {
             let mut draws = sampler.draw(span as u64, [&rows.iter().copied().collect(), &columns], error);
@@ -113,14 +121,14 @@ impl EntrySample {
             };
             sample.add(&sampler.measure(&draws, |at| at.map(|site| sites.placed(site)), noise));
         }
-        Some((sampler.quantum, sample))
+        Some((sampler.sampling, sample))
     }
 }
 
 impl TaskClass<0> for EntrySample {
     type Task = Arc<[f64]>;
-    /// `x` on the spans so far.
-    type State = Vec<f64>;
+    /// The combination, and `x` on the spans so far.
+    type State = [Vec<f64>; 2];
 
     const CLASS: Class = Class::EntrySample;
 
@@ -133,7 +141,7 @@ impl TaskClass<0> for EntrySample {
     }
 
     fn rank(&self, []: [usize; 0]) -> u64 {
-        Stage::Packages.rank(1, 0, 0)
+        Stage::Packages.rank(2, 0, 0)
     }
 
     fn steps(&self, []: [usize; 0]) -> usize {
@@ -145,24 +153,33 @@ impl TaskClass<0> for EntrySample {
     }
 
     fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        let Summary::Numbers(x) = inputs[0] else { unreachable!("that class announces numbers") };
-        Plan::RunOn(x.clone(), Reads::new())
+        Plan::RunOn(numbers(inputs[0]).clone(), Reads::new())
     }
 
     fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, _: &Node, []: [usize; 0], x: &mut Vec<f64>, steps: &[Step<Self::Task>]) -> Ran {
+    fn run(
+        &self,
+        _: &Node,
+        []: [usize; 0],
+        [combination, x]: &mut Self::State,
+        steps: &[Step<Self::Task>],
+    ) -> Ran {
         for step in steps {
-            if x.len() != self.spans.range(step.index).start {
+            let (its, more) = step.task.split_at(self.setup.data_vectors());
+            if step.index == 0 {
+                *combination = its.to_vec();
+            }
+            if x.len() != self.spans.range(step.index).start || its != combination {
                 return Err(Failure::Damaged);
             }
-            x.extend_from_slice(step.task);
+            x.extend_from_slice(more);
         }
         if x.len() < self.spans.sites {
             return Ok(None);
         }
-        announce(Summary::of_sums(Sums { sample: self.measure(x), ..Sums::default() }))
+        announce(Summary::of_sums(Sums { sample: self.measure(combination, x), ..Sums::default() }))
     }
 }

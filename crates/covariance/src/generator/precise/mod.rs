@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 
 use geometry::Sites;
 use piece::Piece;
-pub use sample::{Draw, Draws, Sample, Sampler, Urn};
+pub use sample::{Draw, Draws, Sample, Sampler, Sampling, Urn};
 use tile::{PANEL, Twofold, TwofoldColumn, vectorized};
 
 use super::octave::{OCTAVE_SHIFT, PIECE_SHIFT, PIECES};

@@ -48,13 +48,22 @@ impl Urn {
     }
 }
 
+/// What a sample is of, and how large it is. All its blocks must have the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sampling {
+    /// A block whose worst case is `k` times this gets `k` draws.
+    pub quantum: f64,
+    /// The weights with which some vectors are added up to make the one that is sampled.
+    pub combination: Vec<f64>,
+}
+
 /// Draws entries of one matrix. Nothing that the matrix or the vectors depend on may use the same seed.
 #[derive(Clone)]
 pub struct Sampler {
     /// The matrix in double-double.
     pub precise: Arc<Precise>,
-    /// A block whose worst case is `k` times this gets `k` draws.
-    pub quantum: f64,
+    /// What it draws for.
+    pub sampling: Sampling,
     /// Of the random numbers.
     pub seed: [u8; 32],
 }
@@ -85,7 +94,7 @@ impl Sampler {
     /// a `stream` of its own. A block that is due more draws than it has entries gives every entry once.
     pub fn draw(&self, stream: u64, [x, y]: [&Urn; 2], error: f64) -> Draws {
         let (rows, columns) = (x.weights.len(), y.weights.len());
-        let due = error * x.total() * y.total() / self.quantum;
+        let due = error * x.total() * y.total() / self.sampling.quantum;
         let product = |[row, column]: [usize; 2]| x.weights[row] * y.weights[column];
         let entry = |at, weight| Draw { at, generated: f64::NAN, weight };
         if due >= (rows * columns) as f64 {
@@ -102,7 +111,7 @@ impl Sampler {
         let count = due as usize + usize::from(rng.random::<f64>() < due.fract());
         let random = |_| {
             let at = [x.draw(&mut rng), y.draw(&mut rng)];
-            entry(at, (self.quantum / error).copysign(product(at)))
+            entry(at, (self.sampling.quantum / error).copysign(product(at)))
         };
         Draws { entries: (0..count).map(random).collect(), error, is_random: true }
     }
@@ -154,7 +163,7 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// A share of the worst case that covers the rounding of the chances and of the sums, for fewer than 2^30 draws, and
+    /// A share of the worst case that covers the rounding of the combination, the chances and the sums, for fewer than 2^30 draws, and
     /// blocks of fewer than 2^26 rows and columns.
     pub const ROUNDING: f64 = 1.0 / (1 << 20) as f64;
 
@@ -201,7 +210,8 @@ mod tests {
         // Forty equal blocks, each of which is due a fraction of a draw, or many, or every entry.
         let worst = 40.0 * ERROR * urn.total().powi(2);
         for (pattern, count) in itertools::iproduct!(patterns, [30.0, 1e5, 1e6]) {
-            let sampler = Sampler { precise: precise.clone(), quantum: worst / count, seed: [7; 32] };
+            let sampling = Sampling { quantum: worst / count, combination: vec![1.0] };
+            let sampler = Sampler { precise: precise.clone(), sampling, seed: [7; 32] };
             let mut sample = Sample::default();
             for block in 0..40 {
                 let mut draws = sampler.draw(block, [&urn; 2], ERROR);
@@ -210,7 +220,7 @@ mod tests {
             }
             let terms =
                 itertools::iproduct!(0..100, 0..100).map(|(i, j)| weight(i) * weight(j) * pattern([i, j]));
-            let (truth, bound) = (40.0 * ERROR * terms.sum::<f64>(), sample.bound(sampler.quantum));
+            let (truth, bound) = (40.0 * ERROR * terms.sum::<f64>(), sample.bound(sampler.sampling.quantum));
             assert!((sample.sum - truth).abs() <= bound - sample.sum.abs(), "{truth} against {sample:?}");
             assert!(bound <= truth.abs() + worst * 20.0 / count.sqrt());
         }

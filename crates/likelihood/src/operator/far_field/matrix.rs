@@ -76,7 +76,7 @@ impl Matrix {
     pub fn operators(&self, tolerances: &[f64]) -> &[Operator; 2] {
         self.operators.get_or_init(|| {
             let of_sigma = [tolerances[0], tolerances[1]];
-            let quantum = tolerances.get(2).filter(|_| self.derivative.is_none());
+            let sampling = tolerances[2..].split_first().filter(|_| self.derivative.is_none());
             let tolerances = if self.derivative.is_some() { for_a_derivative(of_sigma) } else { of_sigma };
             let tree = &self.field.regions.tree;
             let operator = |nth: usize| {
@@ -86,10 +86,9 @@ impl Matrix {
             };
             let [rough, fine] = [0, 1]
                 .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
-            [
-                rough.without_weights(),
-                fine.sampled(quantum.and_then(|&quantum| self.field.setup.sampler(quantum))),
-            ]
+            let sampler =
+                sampling.and_then(|(&quantum, combination)| self.field.setup.sampler(quantum, combination));
+            [rough.without_weights(), fine.sampled(sampler)]
         })
     }
 }

@@ -35,7 +35,7 @@ use self::matrix::Matrix;
 pub(super) use self::regions::FEWEST_SITES;
 use self::regions::Regions;
 pub(crate) use self::tolerances::Aim;
-use super::{Operator, Spans};
+use super::{Operator, Spans, mean_fit, numbers};
 use crate::graph::class::{Node, Ran, doubles, finish};
 use crate::graph::{Class, LikelihoodGraph, Summary, Tile};
 use crate::problem::{Ordered, Problem};
@@ -99,6 +99,7 @@ impl FarField {
 impl Operator for FarField {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
         let matrices = Matrix::all(self);
+        mean_fit::add_to(graph, &self.setup, &self.regions.order, self.spans);
         graph.add(tolerances::SolutionSizes(self.clone()));
         graph.add(tolerances::Tolerances(self.clone()));
         graph.add(packages::Packages(matrices.clone()));
@@ -119,12 +120,6 @@ impl Operator for FarField {
         let has_sites = span < self.tree().regions();
         vec![if has_sites { Class::SpanProduct.at([0, span]) } else { Class::Probes.at([span]) }]
     }
-}
-
-/// The numbers of a summary that has some.
-fn numbers(summary: &Summary) -> &Arc<[f64]> {
-    let Summary::Numbers(numbers) = summary else { unreachable!("this class announces numbers") };
-    numbers
 }
 
 /// Finishes a tile that carries some lists of numbers.

@@ -12,8 +12,8 @@ use super::{FarField, numbers};
 use crate::check::INVERSE_MARGIN;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use crate::graph::{Class, Stage, Summary};
-use crate::operator::add;
 use crate::operator::sampling::draws;
+use crate::operator::{add, mean_fit};
 
 /// The norms of the blocks of the error that a site is in add up to about this many tolerances.
 const BLOCKS_A_SITE: f64 = 40.0;
@@ -95,7 +95,8 @@ impl TaskClass<1> for SolutionSizes {
     }
 }
 
-/// A step for each span. It announces the rough tolerance, the fine one, and perhaps a quantum.
+/// A step for each span, and one for any [mean](mean_fit). It announces the rough tolerance and the fine one; and then, if
+/// entries are to be sampled, the quantum and the combination.
 pub(super) struct Tolerances(pub FarField);
 
 impl Tolerances {
@@ -138,11 +139,12 @@ impl TaskClass<0> for Tolerances {
     }
 
     fn steps(&self, []: [usize; 0]) -> usize {
-        self.0.tree().regions()
+        self.0.tree().regions() + mean_fit::tile(&self.0.setup).iter().len()
     }
 
     fn inputs(&self, []: [usize; 0], region: usize) -> Inputs {
-        inputs([Class::SolutionSize.at([region])])
+        let size = (region < self.0.tree().regions()).then(|| Class::SolutionSize.at([region]));
+        inputs(size.or(mean_fit::tile(&self.0.setup)))
     }
 
     fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
@@ -155,11 +157,16 @@ impl TaskClass<0> for Tolerances {
 
     fn run(&self, _: &Node, []: [usize; 0], sizes: &mut Sizes, steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
-            add(&mut sizes.0, step.task);
-            if step.index + 1 == self.0.tree().regions() {
-                return announce(Summary::Numbers(
-                    self.choose(sizes).into_iter().chain(self.quantum(sizes)).collect(),
-                ));
+            let is_size = step.index < self.0.tree().regions();
+            if is_size {
+                add(&mut sizes.0, step.task);
+            }
+            if step.index + 1 == self.steps([]) {
+                let mut chosen = self.choose(sizes).to_vec();
+                if let Some(quantum) = self.quantum(sizes) {
+                    chosen.extend([quantum].iter().chain(if is_size { &[1.0] } else { &step.task[..] }));
+                }
+                return announce(Summary::Numbers(chosen.into()));
             }
         }
         Ok(None)
