@@ -24,7 +24,9 @@ pub struct Tree {
     margins: [f64; 3],
     /// The regions, and then their unions. Each comes after its halves.
     parts: Vec<Cluster>,
-    regions: Vec<OnceLock<Region>>,
+    regions: Arc<[OnceLock<Region>]>,
+    /// If the tree has been [loosened](Self::loosened), these take the place of the parts.
+    loose: Option<Vec<Cluster>>,
 }
 
 /// The inside of a region.
@@ -34,6 +36,8 @@ struct Region {
     sites: Sites,
     /// The whole region comes first.
     clusters: Vec<Cluster>,
+    /// The same, for a loosened tree.
+    loose: OnceLock<Vec<Cluster>>,
 }
 
 /// The name of a cluster.
@@ -74,7 +78,8 @@ impl Tree {
         let all: &Sites = (*sites).borrow();
         assert!(count > 0 && !all.has_fourth(), "a tree needs some sites, and a frame has three axes");
         let regions = (0..count.div_ceil(size)).map(|_| OnceLock::new()).collect();
-        let mut tree = Self { margins: margins(all, 0..count), sites, parts: Vec::new(), regions };
+        let mut tree =
+            Self { margins: margins(all, 0..count), sites, parts: Vec::new(), regions, loose: None };
         let mut corners = Vec::new();
         for first in (0..count).step_by(size) {
             let run = first..count.min(first + size);
@@ -86,10 +91,24 @@ impl Tree {
         tree
     }
 
+    /// The same clusters, with frames that are wider in their last few bits. A site's place in its frame is rounded, and
+    /// two operators on one tree would share that error, so that comparing them could not show it.
+    pub fn loosened(&self) -> Self {
+        let Self { sites, margins, parts, regions, .. } = self;
+        let loose = Some(loosened(parts));
+        Self {
+            sites: sites.clone(),
+            margins: *margins,
+            parts: parts.clone(),
+            regions: regions.clone(),
+            loose,
+        }
+    }
+
     /// About how much memory it takes now, without the caller's sites.
     pub fn heap_bytes(&self) -> usize {
         let inside =
-            |it: &Region| size_of_val(&*it.rows) + it.sites.heap_bytes() + size_of_val(&*it.clusters);
+            |it: &Region| size_of_val(&*it.rows) + it.sites.heap_bytes() + 2 * size_of_val(&*it.clusters);
         size_of_val(&*self.parts) + self.regions.iter().filter_map(OnceLock::get).map(inside).sum::<usize>()
     }
 
@@ -236,7 +255,7 @@ impl Tree {
         let rows: Vec<_> = order.iter().map(|site| site.1).collect();
         let sites =
             self.all_sites().select(&rows.iter().map(|row| row + run.start as u32).collect::<Vec<_>>());
-        Region { rows, sites, clusters }
+        Region { rows, sites, clusters, loose: OnceLock::new() }
     }
 }
 
@@ -245,11 +264,16 @@ impl Index<Id> for Tree {
 
     fn index(&self, id: Id) -> &Cluster {
         if id.inner == 0 {
-            &self.parts[id.part()]
-        } else {
-            &self.region(id.part()).clusters[id.inner as usize]
+            return &self.loose.as_ref().unwrap_or(&self.parts)[id.part()];
         }
+        let Region { clusters, loose, .. } = self.region(id.part());
+        let clusters = if self.loose.is_some() { loose.get_or_init(|| loosened(clusters)) } else { clusters };
+        &clusters[id.inner as usize]
     }
+}
+
+fn loosened(clusters: &[Cluster]) -> Vec<Cluster> {
+    clusters.iter().map(|cluster| Cluster { frame: cluster.frame.loosened(), ..cluster.clone() }).collect()
 }
 
 fn union(a: Corners, b: Corners) -> Corners {

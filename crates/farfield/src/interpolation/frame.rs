@@ -10,6 +10,9 @@ use super::{Orders, Points, rank};
 
 /// Covers the rounding of a side's length, or of a gap.
 const SLACK: f64 = 8.0 * f64::EPSILON;
+/// A frame is loosened by this factor. It moves a place in the frame by a hundred or more units in its last bit, and by a
+/// fraction of one that varies from place to place.
+const LOOSENING: f64 = 1.0 + 101.0 * f64::EPSILON;
 
 /// A box round some sites. Any side may have no length.
 ///
@@ -93,6 +96,11 @@ impl Frame {
         Self { half: [0, 1, 2].map(|axis| self.half[axis] + margins[axis]), ..self }
     }
 
+    /// Hardly wider, but every place in it is rounded differently.
+    pub(crate) fn loosened(self) -> Self {
+        Self { half: self.half.map(|half| half * LOOSENING), ..self }
+    }
+
     /// Half the length of each side, as a distance.
     pub fn half_sides(&self) -> [f64; 3] {
         self.circles.map_or(self.half, |_| self.sides(self).map(|side| side.half))
@@ -168,7 +176,7 @@ impl Frame {
     /// A site, in coordinates that run from -1 to 1 across the frame.
     pub(crate) fn unit(&self, sites: &Sites, index: usize) -> [f64; 3] {
         let (point, lost) = (coordinates(sites, index), remainders(sites, index));
-        [0, 1, 2].map(|axis| self.in_units(axis, self.offset(axis, point[axis]) + lost[axis]))
+        [0, 1, 2].map(|axis| self.in_units(axis, self.precise_offset(axis, point[axis]) + lost[axis]))
     }
 
     pub(crate) fn is_before_centre(&self, point: [f64; 3], axis: usize) -> bool {
@@ -177,7 +185,10 @@ impl Frame {
 
     /// The centre of an inner frame and half its side, in those coordinates.
     pub(crate) fn place(&self, inner: &Self, axis: usize) -> (f64, f64) {
-        (self.in_units(axis, self.offset(axis, inner.centre[axis])), self.in_units(axis, inner.half[axis]))
+        (
+            self.in_units(axis, self.precise_offset(axis, inner.centre[axis])),
+            self.in_units(axis, inner.half[axis].into()),
+        )
     }
 
     /// How often a point is rounded as it is moved to another centre, and a node as it is made.
@@ -251,8 +262,23 @@ impl Frame {
         }
     }
 
-    fn in_units(&self, axis: usize, length: f64) -> f64 {
-        if self.half[axis] == 0.0 { 0.0 } else { length / self.half[axis] }
+    /// The same without rounding.
+    fn precise_offset(&self, axis: usize, coordinate: f64) -> Twofold {
+        let offset = Twofold::sum_of(coordinate, -self.centre[axis]);
+        match self.circles {
+            Some(_) if axis == 0 && offset.hi.abs() > 180.0 => offset - 360.0 * (offset.hi / 360.0).round(),
+            _ => offset,
+        }
+    }
+
+    /// It rounds once, so that [loosening](Self::loosened) changes all of its error.
+    fn in_units(&self, axis: usize, length: Twofold) -> f64 {
+        let half = self.half[axis];
+        if half == 0.0 {
+            return 0.0;
+        }
+        let most = length.hi / half;
+        most + ((-most).mul_add(half, length.hi) + length.lo) / half
     }
 }
 
@@ -302,4 +328,25 @@ fn turn(lon: f64, from: f64) -> f64 {
 /// Of a latitude, with its relative accuracy near a pole.
 fn cosine(lat: f64) -> f64 {
     libm::sin((90.0 - lat.abs()).to_radians())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loosened_frame_does_not_share_the_rounding_of_places() {
+        let scattered = |nth: usize| (nth as f64 * 0.618_033_988_7).fract().powi(3);
+        for place in [&scattered as &dyn Fn(usize) -> f64, &|nth| 5e6 + 30.0 * nth as f64] {
+            let sites = Sites::from_points((0..2_000).map(|nth| [place(nth), 0.0, 0.0]));
+            let frame = Frame::around(&sites, 0..sites.len());
+            let [tight, loose] = [frame, frame.loosened()].map(|frame| {
+                let exact = |site| frame.precise_offset(0, sites.point(site)[0]) / frame.half[0];
+                (0..sites.len())
+                    .map(|site| (exact(site) - frame.unit(&sites, site)[0]).hi)
+                    .collect::<Vec<_>>()
+            });
+            assert!(tile::dot(&tight, &loose).abs() < 0.2 * tile::dot(&tight, &tight));
+        }
+    }
 }

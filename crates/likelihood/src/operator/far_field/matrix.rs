@@ -79,9 +79,14 @@ impl Matrix {
             let sampling = tolerances[2..].split_first().filter(|_| self.derivative.is_none());
             let tolerances = if self.derivative.is_some() { for_a_derivative(of_sigma) } else { of_sigma };
             let tree = &self.field.regions.tree;
+            let trees = [Arc::new(tree.loosened()), tree.clone()];
             let operator = |nth: usize| {
-                let whole =
-                    Operator::new(tree.clone(), self.covariance.clone(), tolerances[nth], self.vectors[nth])?;
+                let whole = Operator::new(
+                    trees[nth].clone(),
+                    self.covariance.clone(),
+                    tolerances[nth],
+                    self.vectors[nth],
+                )?;
                 Some(if self.derivative.is_some() { whole.lower_half() } else { whole })
             };
             let [rough, fine] = [0, 1]
