@@ -19,9 +19,10 @@ impl EntryRounding {
     pub fn new(worst: &[f64], sample: Option<&(Sampling, Sample)>, setting: &Setting) -> Self {
         let plain = Self { roots: worst.iter().map(|square| square.sqrt()).collect(), sampled: None };
         let unseen = Sample::ROUNDING + setting.precise_error() / setting.entry_error;
-        let sampled = sample.map(|(Sampling { quantum, combination }, sample)| {
+        let sampled = sample.and_then(|(Sampling { quantum, combination }, sample)| {
             let worst = plain.root(combination.iter().copied()).powi(2);
-            (combination.clone(), sample.bound(*quantum) + unseen * worst)
+            (worst < Sample::MOST_DRAWS * quantum)
+                .then(|| (combination.clone(), sample.bound(*quantum) + unseen * worst))
         });
         Self { sampled, ..plain }
     }

@@ -25,6 +25,8 @@ use crate::setup::Setup;
 const OVERSAMPLING: f64 = 16.0;
 /// The fewest and the most entries that are drawn, if any are.
 const DRAWS: [f64; 2] = [1e4, 4e6];
+/// So many take 2 MB.
+const DRAWS_AT_ONCE: f64 = 65_536.0;
 /// Nothing is drawn if the worst case is below this share of the error that the sample aims at.
 const NEGLIGIBLE: f64 = 0.25;
 /// A draw takes about as long as this many entries of the [precise forms](crate::remeasure::Forms).
@@ -107,8 +109,14 @@ impl EntrySample {
         let count = draws(worst, self.aim).filter(|count| COST_OF_A_DRAW * count <= all_entries)?;
         let sampler = self.setup.sampler(worst / count, combination)?;
         let mut sample = Sample::default();
-        for (span, rows) in x.chunks(self.spans.size).enumerate() {
-            let mut draws = sampler.draw(span as u64, [&rows.iter().copied().collect(), &columns], error);
+        // A span that is due many draws is taken as several equal blocks, which add up to it.
+        let blocks = x.chunks(self.spans.size).enumerate().flat_map(|(span, rows)| {
+            let due = count * rows.iter().map(|x| x.abs()).sum::<f64>() / columns.total();
+            let copies = (due / DRAWS_AT_ONCE) as usize + 1;
+            (0..copies).map(move |_| (span, rows.iter().map(|x| x / copies as f64).collect::<Urn>()))
+        });
+        for (stream, (span, rows)) in (0..).zip(blocks) {
+            let mut draws = sampler.draw(stream, [&rows, &columns], error);
             for draw in &mut draws.entries {
                 draw.at[0] += span * self.spans.size;
                 let ([row, column], mut panel) = (draw.at, [[0.0; PANEL]]);

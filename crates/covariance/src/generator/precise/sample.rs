@@ -163,9 +163,11 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// A share of the worst case that covers the rounding of the combination, the chances and the sums, for fewer than 2^30 draws, and
-    /// blocks of fewer than 2^26 rows and columns.
+    /// A share of the worst case that covers the rounding of the combination, the chances and the sums, in blocks of fewer
+    /// than 2^26 rows and columns.
     pub const ROUNDING: f64 = 1.0 / (1 << 20) as f64;
+    /// That holds if the worst case is less than this many quanta.
+    pub const MOST_DRAWS: f64 = (1 << 29) as f64;
 
     /// Takes in the draws from other blocks.
     pub fn add(&mut self, other: &Self) {
