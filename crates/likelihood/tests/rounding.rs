@@ -92,16 +92,16 @@ fn roundings_that_line_up_with_the_data_are_measured_in_the_same_attempt() {
 /// The covariate is rough, so that least squares fits it badly and the values' own solution is far from the residual's.
 #[test]
 fn a_sample_of_entries_spares_the_precise_forms() {
-    let (nugget, mut rng) = (2.2e-5, ChaCha8Rng::seed_from_u64(1));
+    let (nugget, mut rng) = (3e-5, ChaCha8Rng::seed_from_u64(1));
     let row = |_| {
         let [x, y, rough, noise]: [f64; 4] = rng.random();
         let value = (3.0 * x).sin() + y * y + rough + (noise - 0.5) * (12.0_f64 * nugget).sqrt();
         format!("{x},{y},{value},{rough}\n")
     };
-    let csv = format!("x,y,value,rough\n{}", (0..3_000).map(row).collect::<String>());
+    let csv = format!("x,y,value,rough\n{}", (0..4_000).map(row).collect::<String>());
     let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
     let mean = Mean { intercept: true, covariates: vec!["rough".into()] };
-    let request = Request { mean, ..Request::at(Model::matern(1.0, 0.5, 2.5, nugget)) };
+    let request = Request { mean, ..Request::at(Model::matern(1.0, 0.1, 2.5, nugget)) };
     let (whole, reporters) =
         at_once(&problem, Attempt::first(Request { precision: Mode::Double, ..request.clone() }, 0), 1);
     assert!(reporters.contains(&Class::Form), "the worst case would do, so this shows nothing");
@@ -109,7 +109,10 @@ fn a_sample_of_entries_spares_the_precise_forms() {
         let attempt = multiscale(Request { product: Some(product), ..request.clone() }, 1, 128);
         let (answer, reporters) =
             at_once(&problem, Trial::on(1).last_multiscale_attempt(&problem, attempt), 3);
-        assert!(answer.report.product == product && !reporters.contains(&Class::Form), "{answer:?}");
+        assert!(
+            answer.report.product == product && !reporters.contains(&Class::Form),
+            "{product:?}: {reporters:?}"
+        );
         assert_agree(&answer, &whole);
     }
 }
