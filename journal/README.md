@@ -13,6 +13,7 @@ first from 6,000 sites.
 |---|---|
 | [check](check.md) | the two bounds, their proofs, the holes that review found, and the second witness to every entry |
 | [rounding](rounding.md) | its worst case, measuring it where that will not do, and a last attempt in double-double |
+| [sampling](sampling.md) | the rounding of the quadratic form, from a random sample of entries |
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
 | [wavelet-basis](wavelet-basis.md) | a second rotation where noise dominates, and thin layers |
 | [regressions](regressions.md) | single precision, two faults in choosing predictors, and fewer covariances |

@@ -12,6 +12,8 @@ off, under bounds of 4e-9: two groups of `m` sites share one rounded entry `m^2`
 | Measuring again | recomputes only the terms whose worst case is too large, in the same attempt | see below |
 | Double-double | factors, checks and kriges with 31 digits, up to 10,000 sites | a last attempt |
 
+Since this was written, [a sample of entries](sampling.md) has replaced most uses of the precise forms, and some worst cases have been tightened.
+
 Below, `u = 2^-53`, `Q = inv(Sigma)`, `x` is the computed `Qv`, and `U` the inverse factor. [The check's entry](check.md#rounding) has the bounds.
 
 | Other ways | Why not |
@@ -114,7 +116,7 @@ where the mean diagonal of `Q` is some 2,000 times the log-likelihood a site. Th
 800,000 sites, which the forecast does not know of. Measuring the far field's own pairs would be linear, but needs its nodes in double-double.
 
 Without a nugget the far field has a second trouble. Its rounding reaches `z` through the largest eigenvalue of `Q`, which the closest pair sets. At smoothness 1 that was
-4 times the tolerance, however fine the interpolation. So such models start with the product by every entry, up to 200,000 sites.
+4 times the tolerance, however fine the interpolation. So such models started with the product by every entry, up to 200,000 sites, until [a better bound](sampling.md#the-terms-that-bound-next).
 
 ## The last attempt
 
