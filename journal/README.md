@@ -17,6 +17,7 @@ first from 6,000 sites.
 | [multiscale](multiscale.md) | a sparse inverse factor in a wavelet basis, checked to second order |
 | [wavelet-basis](wavelet-basis.md) | a second rotation where noise dominates, and thin layers |
 | [regressions](regressions.md) | single precision, two faults in choosing predictors, and fewer covariances |
+| [arithmetic](arithmetic.md) | where one node's time goes outside the far field: the trace, the basis, and what did not pay |
 | [far-field](far-field.md) | the product in linear time: two bounds on interpolation, two operators, and the argument against faults |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
