@@ -94,6 +94,10 @@ without an attack fails it. Each node is in a cgroup of exactly its `--memory`. 
 **What it found first** was not memory. With connections scaled to a small node, a flood pushed the other analyst's new connection out before its token had
 been checked. Connections that are known to be beyond their owner's share now go first, and a new one has half a second to show its token.
 
-**Left.** A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is bounded for each analyst, but is not reserved:
+**What the independent attack found besides.** The first call for an old page made the leader read it, only to answer that it was long, so 600 requests that had
+no room yet queued ahead of everyone; the leader now asks for room first. A pipelined request hid a hang-up from the HTTP library, so the socket is watched too.
+An analyst's search and their own small runs could fill the small lane between them. And the oldest slow body was never made to give way, however large.
+
+**Left.** Tiles of one or two sites take about 40% more than they reserve, and are stopped at the ceiling and tried again. A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is bounded for each analyst, but is not reserved:
 many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good. Of the workers' tasks only a map's
 have checkpoints, so a cancellation can wait for one tile of the largest size.

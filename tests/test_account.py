@@ -44,6 +44,14 @@ def test_preparing_holds_up_nobody_and_stops_when_cancelled(cluster, ann):
     wait_until(lambda: not any(gauge(cluster, "reserved_bytes", node) for node in range(3)) and is_at_rest(cluster), "it to stop", 10)
 
 
+def test_a_hang_up_is_noticed_behind_a_pipelined_request(cluster, ann):
+    body = json.dumps({"dataset": ann.upload(inputs.many_rows(155_000, 100)), "optimize": {"mean": {"covariates": COVARIATES}}})
+    with ann.begin("POST /v1/fits", f"Content-Length: {len(body)}\r\n") as connection:
+        connection.sendall(body.encode() + b"GET /v1/ready HTTP/1.1\r\n\r\n")
+        wait_until(lambda: gauge(cluster, "reserved_bytes", 0), "its check to start")
+    wait_until(lambda: not gauge(cluster, "reserved_bytes", 0), "it to stop", 10)
+
+
 def test_an_upload_counts_as_it_arrives_and_goes_when_it_fails(cluster, ann):
     cluster.request("POST", "/v1/quotas", {"name": ann("GET", "/v1/quotas")["accounts"][0]["name"], "storage": 30 * MIB})
     on_disks = lambda: sum(map(bytes_of_datasets, cluster.nodes))

@@ -135,7 +135,7 @@ pub enum Error {
     /// The caller's fits would take too much of each voter's memory.
     #[error(
         "the options and results of your fits may take {} MiB in all, and those with many covariates are large; save \
-         some fits and delete them",
+         some fits and delete them, or ask an operator to raise your `fits` quota, which raises this too",
         most_bytes >> 20
     )]
     FitsTooLarge {

@@ -37,7 +37,7 @@ pub use admission::{MOST_RUNS_PER_NODE, rehearse};
 pub use arrival::Arrival;
 pub use config::Config;
 pub use error::{Error, Kind};
-pub use handle::{Ledger, Room};
+pub use handle::{LONGEST_PAGE, Ledger, Room};
 pub use quota::{Account, Amounts, Quotas, Resource};
 pub use record::*;
 pub use seat::{

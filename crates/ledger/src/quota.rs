@@ -23,11 +23,14 @@ pub enum Resource {
 /// An amount of each resource, or of some of them.
 pub type Amounts = BTreeMap<Resource, u64>;
 
+/// The default quota of fits.
+pub(crate) const USUAL_FITS: u64 = 2_000;
+
 /// What a new cluster allows each analyst, until an operator says otherwise.
 pub(crate) const DEFAULT_QUOTAS: [(Resource, u64); 4] = [
     (Resource::Storage, 10 << 30),
     (Resource::Datasets, 1_000),
-    (Resource::Fits, 2_000),
+    (Resource::Fits, USUAL_FITS),
     (Resource::Optimizers, 256),
 ];
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::http::Extensions;
 use futures_util::future::BoxFuture;
-use ledger::{Caller, Digest};
+use ledger::{Caller, Digest, LONGEST_PAGE};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -19,8 +19,6 @@ use crate::node::shares::{Claim, Shares};
 
 /// An answer of the ledger's is held this many times over: as it came, decoded, and as JSON that is growing.
 const COPIES_OF_AN_ANSWER: u64 = 6;
-/// The longest page of a listing: a mebibyte, and the answer that fills it.
-const PAGE: u64 = 3 << 19;
 /// How long a request that holds memory waits for more. If it waited for long, requests could wait for each other.
 const GROWTH_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -105,7 +103,8 @@ impl Holding {
 impl ledger::Room for Holding {
     fn make(&self, bytes: u64) -> BoxFuture<'_, bool> {
         // It may be a page of a listing, and the next may be a little longer.
-        let bytes = if bytes > PAGE / 2 { bytes.max(PAGE) } else { bytes };
+        let bytes =
+            if bytes > LONGEST_PAGE / 2 { bytes.max(LONGEST_PAGE + LONGEST_PAGE / 64) } else { bytes };
         Box::pin(async move { self.reserve((COPIES_OF_AN_ANSWER * bytes).min(self.largest)).await.is_ok() })
     }
 }

@@ -21,6 +21,7 @@ mod quotas;
 mod room;
 mod runs;
 mod server;
+mod socket;
 mod tokens;
 
 use std::sync::Arc;

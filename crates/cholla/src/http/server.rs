@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::room::{Pass, Room};
+use super::socket::Socket;
 
 /// Also the size of a connection's buffers.
 const LONGEST_HEAD: usize = 64 << 10;
@@ -47,6 +48,14 @@ async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pas
     drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(HEAD_TIMEOUT)));
     #[cfg(target_os = "linux")]
     drop(socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MOST_UNSENT));
+    let socket = Socket(stream.into());
+    tokio::select! {
+        () = socket.hung_up() => {}
+        () = greet(socket.clone(), tls, router, pass) => {}
+    }
+}
+
+async fn greet(stream: Socket, tls: Option<TlsAcceptor>, router: Router, pass: Pass) {
     let Some(tls) = tls else { return converse(stream, router, pass).await };
     match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(stream) => converse(stream, router, pass).await,

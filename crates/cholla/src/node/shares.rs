@@ -156,11 +156,12 @@ impl Claim {
         while book.grant_next().is_some() {}
     }
 
-    /// Whether an analyst who holds nothing is waiting. The oldest claim is never in the way: if it gave way too,
-    /// slow analysts could displace each other for ever.
+    /// Whether an analyst who holds nothing is waiting. The oldest claim is not in the way, unless it is over a third of
+    /// the whole: if all gave way, slow analysts could displace each other for ever.
     pub fn is_in_the_way(&self) -> bool {
         let book = self.shares.0.lock();
-        book.granted.first() != Some(&self.ticket) && book.accounts.values().any(|account| account.held == 0)
+        let is_spared = book.granted.first() == Some(&self.ticket) && self.amount <= book.capacity / 3;
+        !is_spared && book.accounts.values().any(|account| account.held == 0)
     }
 }
 

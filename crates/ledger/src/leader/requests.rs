@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
 use super::Office;
-use crate::Error;
 use crate::record::MemberId;
 use crate::state::{Command, Outcome, Query, Reply, Topic};
 use crate::wire::{self, Beat, Request};
+use crate::{Error, LONGEST_PAGE};
 
 impl Office {
     /// Settles a request, or returns `None` if this node turns out not to lead.
@@ -22,6 +22,10 @@ impl Office {
                 Request::Beat(beat) => return self.beat(beat).await.map(Ok),
             };
             let outcome = match outcome {
+                // Reading a page is dear, so it is done only for a caller who has waited its turn to have room for one.
+                Ok(Reply::Shelved(_)) if most_bytes < LONGEST_PAGE => {
+                    return Some(Err(Error::Bulky { bytes: LONGEST_PAGE }));
+                }
                 Ok(Reply::Shelved(reference)) => {
                     let _turn = self.page_readers.acquire().await;
                     let pages = self.voter.pages(&reference.pages).await.ok();

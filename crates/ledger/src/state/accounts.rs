@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::keys::Subject;
 use super::{State, require_operator};
 use crate::Error;
-use crate::quota::{Amounts, Quotas, Resource};
+use crate::quota::{Amounts, Quotas, Resource, USUAL_FITS};
 use crate::record::*;
 
 impl Quotas {
@@ -71,6 +71,12 @@ impl State {
             let refusal = Error::OverQuota { resource, quota, used, asked };
             if used.saturating_add(asked) <= quota { Ok(()) } else { Err(refusal) }
         })
+    }
+
+    /// A limit on an owner's fits, raised as much as an operator has raised the quota on their number.
+    pub(super) fn scaled_by_quota_of_fits(&self, owner: &str, limit: u64) -> u64 {
+        let quota = self.quotas.as_ref().map_or(0, |quotas| quotas.quota(owner, Resource::Fits));
+        limit.max((limit / USUAL_FITS).saturating_mul(quota))
     }
 
     pub(super) fn most_seconds(&self, caller: &Caller) -> Option<u64> {

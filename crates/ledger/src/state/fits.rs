@@ -41,7 +41,7 @@ pub struct Series {
     /// The storage that its owner has been charged for it.
     #[serde(default)]
     charged: u64,
-    /// What its options and its result were expected to take in memory.
+    /// What its options and its result take in memory, or are expected to.
     #[serde(default)]
     record_bytes: u64,
 }
@@ -173,6 +173,7 @@ impl State {
     ) -> Result<Subject, Error> {
         let own = self.fits.values().filter(|series| series.owner == caller.owner);
         let total = own.map(|series| series.record_bytes).fold(bytes, u64::saturating_add);
+        let most_bytes = self.scaled_by_quota_of_fits(&caller.owner, most_bytes);
         if total > most_bytes && caller.role == Role::Analyst {
             return Err(Error::FitsTooLarge { most_bytes });
         }
@@ -336,6 +337,9 @@ impl State {
     fn close(&mut self, fit: FitId, state: FitState) {
         let now = self.now;
         let series = self.advance(fit);
+        let result = if let FitState::Finished(result) = &state { result.len() } else { 0 };
+        series.record_bytes =
+            series.record_bytes.min((result + series.spec.as_ref().map_or(0, Bytes::len)) as u64);
         (series.state, series.ended) = (state, Some(now));
         let (driver, unsettled) = (series.driver.take(), series.settled..series.submitted());
         unsettled.for_each(|seq| self.end((fit, seq), Err(Failure::Cancelled)));

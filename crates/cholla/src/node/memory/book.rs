@@ -88,6 +88,8 @@ impl Book {
             let (all, of_runs) = (self.reserved(), self.held(|other| other.kind == Kind::Run));
             let own = self.held(|other| other.kind == Kind::Chore && other.owner == entry.owner);
             let (fits, is_small) = match entry.kind {
+                // The ledger does not count chores, so it may have admitted more of this owner than fits beside theirs.
+                Kind::Run if own > 0 => (all + entry.bytes <= self.capacity, true),
                 Kind::Run => (all + entry.bytes <= self.capacity + self.small_lane, true),
                 Kind::Chore => {
                     let most = match own {
@@ -107,7 +109,7 @@ impl Book {
             } else {
                 // Holding later chores back is of no use to one that waits for runs, or for its owner's other chores.
                 is_gathering |=
-                    entry.kind == Kind::Run || (own == 0 && of_runs + entry.bytes <= self.capacity);
+                    own == 0 && (entry.kind == Kind::Run || of_runs + entry.bytes <= self.capacity);
             }
         }
     }
@@ -139,6 +141,14 @@ mod tests {
         assert!(book.request("ann", Run, 10).1.try_recv().is_ok() && large.try_recv().is_err());
         book.release(slow);
         assert!(large.try_recv().is_ok());
+    }
+
+    #[test]
+    fn an_analyst_with_a_chore_cannot_fill_the_small_lane_with_runs() {
+        let mut book = Book::new(160, 10);
+        book.request("mallory", Chore, 150);
+        assert_eq!((0..8).filter(|_| book.request("mallory", Run, 5).1.try_recv().is_ok()).count(), 2);
+        assert!(book.request("ann", Run, 10).1.try_recv().is_ok());
     }
 
     #[test]
