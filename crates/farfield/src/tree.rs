@@ -17,6 +17,10 @@ use crate::interpolation::{coordinates, margins};
 
 /// A cluster of at most this many sites is not cut.
 const LEAF: usize = 64;
+/// A frame that crosses the date line spans fewer degrees than this. The frames within it are then all narrow too.
+const WIDEST_TURNED: f64 = 179.0;
+/// Adding 360 to a longitude rounds it by less than this.
+const TURNING_ERROR: f64 = 256.0 * f64::EPSILON;
 
 /// A tree of clusters. It depends on the sites alone.
 pub struct Tree {
@@ -64,13 +68,19 @@ impl Id {
 pub(crate) struct Cluster {
     pub sites: Range<usize>,
     pub frame: Frame,
+    /// Whether the frame crosses the date line.
+    is_turned: bool,
+    /// Whether the frame holds those of all the clusters within. A union that goes round the globe may not.
+    pub nests: bool,
     parent: Option<Id>,
     children: Option<[Id; 2]>,
 }
 
-type Site = ([f64; 3], u32);
+/// Three coordinates. On the sphere the longitude is between -180 and 180, and is given again between 0 and 360.
+type Point = [f64; 4];
+type Site = (Point, u32);
 /// The least and the greatest of each coordinate.
-type Corners = [[f64; 3]; 2];
+type Corners = [Point; 2];
 
 impl Tree {
     /// Of the first `count` of these sites, in regions of `size`. The last region may be smaller.
@@ -84,8 +94,7 @@ impl Tree {
         for first in (0..count).step_by(size) {
             let run = first..count.min(first + size);
             corners.push(run.clone().map(|site| [tree.point(site); 2]).reduce(union).expect("it has a site"));
-            let frame = tree.frame(corners[first / size]);
-            tree.parts.push(Cluster { sites: run, frame, parent: None, children: None });
+            tree.parts.push(tree.cluster(run, corners[first / size], true));
         }
         tree.join(0, &corners);
         tree
@@ -189,14 +198,23 @@ impl Tree {
         (&self.region(id.part()).sites, self.within_region(id))
     }
 
-    /// Frames must nest, so every longitude is brought into one turn. The subtraction is exact.
-    fn point(&self, site: usize) -> [f64; 3] {
+    fn point(&self, site: usize) -> Point {
         let [x, y, z] = coordinates(self.all_sites(), site);
-        [if self.all_sites().degrees().is_some() && x > 180.0 { x - 360.0 } else { x }, y, z]
+        match x {
+            _ if self.all_sites().degrees().is_none() => [x, y, z, x],
+            ..0.0 => [x, y, z, x + 360.0],
+            // This subtraction is exact.
+            _ => [if x > 180.0 { x - 360.0 } else { x }, y, z, x],
+        }
     }
 
-    fn frame(&self, points: impl IntoIterator<Item = [f64; 3]>) -> Frame {
-        Frame::of(points.into_iter(), self.all_sites().degrees().is_some()).widened(self.margins)
+    /// One with no parent and no children yet. If it `may_turn`, its frame crosses the date line where that makes it narrow.
+    fn cluster(&self, sites: Range<usize>, corners @ [low, high]: Corners, may_turn: bool) -> Cluster {
+        let is_turned = may_turn && high[0] - low[0] > 180.0 && high[3] - low[3] < WIDEST_TURNED;
+        let corners = corners.map(|[x, y, z, turned]| [if is_turned { turned } else { x }, y, z]);
+        let frame = Frame::of(corners.into_iter(), self.all_sites().degrees().is_some())
+            .widened(if is_turned { [TURNING_ERROR, 0.0, 0.0] } else { self.margins });
+        Cluster { sites, frame, is_turned, nests: true, parent: None, children: None }
     }
 
     /// Makes the union of the regions from `first` on, which have these corners. It is cut near its middle, where that
@@ -213,7 +231,7 @@ impl Tree {
         let before: Vec<_> = corners.iter().scan(corners[0], grow).collect();
         let after: Vec<_> = corners.iter().rev().scan(corners[count - 1], grow).collect();
         let spread = |growing: &[Corners], regions: usize| {
-            let sides = self.frame(growing[regions - 1]).half_sides();
+            let sides = self.cluster(0..0, growing[regions - 1], true).frame.half_sides();
             regions as f64 * sides.iter().map(|side| side * side).sum::<f64>()
         };
         let cuts = (count.div_ceil(4)..=count - count.div_ceil(4))
@@ -222,8 +240,9 @@ impl Tree {
         let halves = [self.join(first, &corners[..cut]), self.join(first + cut, &corners[cut..])];
         let (id, sites) = (Id::of_part(self.parts()), self[halves[0]].sites.start..self[halves[1]].sites.end);
         halves.iter().for_each(|half| self.parts[half.part()].parent = Some(id));
-        let frame = self.frame(before[count - 1]);
-        self.parts.push(Cluster { sites, frame, parent: None, children: Some(halves) });
+        let whole = self.cluster(sites, before[count - 1], true);
+        let nests = halves.iter().all(|&half| self[half].nests && (whole.is_turned || !self[half].is_turned));
+        self.parts.push(Cluster { nests, children: Some(halves), ..whole });
         id
     }
 
@@ -236,20 +255,22 @@ impl Tree {
         let mut order: Vec<Site> = run.clone().map(|site| self.point(site)).zip(0..).collect();
         let id = |inner: usize| Id { part: region as u32, inner: inner as u32 };
         for index in 0.. {
-            let Some(Cluster { sites, frame, .. }) = clusters.get(index).cloned() else { break };
+            let Some(Cluster { sites, frame, is_turned, .. }) = clusters.get(index).cloned() else { break };
             let own = &mut order[sites.start - run.start..sites.end - run.start];
-            let cut = cut_at_middle(own, &frame);
+            let cut = cut_at_middle(own, &frame, is_turned);
             if !(1..own.len()).contains(&cut) {
                 // The vectors are then copied from the caller's order in long runs.
                 own.sort_unstable_by_key(|site| site.1);
                 continue;
             }
             clusters[index].children = Some([id(clusters.len()), id(clusters.len() + 1)]);
-            clusters.extend([0..cut, cut..own.len()].map(|half| Cluster {
-                sites: sites.start + half.start..sites.start + half.end,
-                frame: self.frame(own[half].iter().map(|site| site.0)),
-                parent: Some(id(index)),
-                children: None,
+            clusters.extend([0..cut, cut..own.len()].map(|half| {
+                let corners = own[half.clone()].iter().map(|site| [site.0; 2]).reduce(union);
+                let sites = sites.start + half.start..sites.start + half.end;
+                Cluster {
+                    parent: Some(id(index)),
+                    ..self.cluster(sites, corners.expect("it has a site"), is_turned)
+                }
             }));
         }
         let rows: Vec<_> = order.iter().map(|site| site.1).collect();
@@ -277,16 +298,18 @@ fn loosened(clusters: &[Cluster]) -> Vec<Cluster> {
 }
 
 fn union(a: Corners, b: Corners) -> Corners {
-    [[0, 1, 2].map(|axis| a[0][axis].min(b[0][axis])), [0, 1, 2].map(|axis| a[1][axis].max(b[1][axis]))]
+    [[0, 1, 2, 3].map(|axis| a[0][axis].min(b[0][axis])), [0, 1, 2, 3].map(|axis| a[1][axis].max(b[1][axis]))]
 }
 
 /// Returns the size of the first half, which is none or all for a leaf.
-fn cut_at_middle(sites: &mut [Site], frame: &Frame) -> usize {
+fn cut_at_middle(sites: &mut [Site], frame: &Frame, is_turned: bool) -> usize {
     let sides = frame.half_sides();
     let axis = (0..3).fold(0, |longest, axis| if sides[axis] > sides[longest] { axis } else { longest });
     if sites.len() <= LEAF {
         0
     } else {
-        itertools::partition(sites, |site| frame.is_before_centre(site.0, axis))
+        itertools::partition(sites, |&([x, y, z, turned], _)| {
+            frame.is_before_centre([if is_turned { turned } else { x }, y, z], axis)
+        })
     }
 }

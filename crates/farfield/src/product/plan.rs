@@ -61,7 +61,9 @@ impl Planner<'_> {
             let block = [part.max(other), part.min(other)].map(Id::of_part);
             let will_do =
                 |pair: &Pair| pair.sides.iter().all(|side| side.1.is_some() || !tree.is_union(side.0));
-            let may_interpolate = tree.is_union(block[0]) && self.are_well_apart(block);
+            let may_interpolate = tree.is_union(block[0])
+                && block.iter().all(|&id| tree[id].nests)
+                && self.are_well_apart(block);
             let whole = if may_interpolate { Some(self.cheapest(block)) } else { self.dropped(block) };
             // Of two unions the larger is cut.
             let size = |part: usize| (part >= tree.regions(), self.longest(Id::of_part(part)), part);

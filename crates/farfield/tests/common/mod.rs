@@ -11,8 +11,9 @@ use rand::Rng;
 use tile::{CompensatedSum, Doubles, PANEL};
 
 /// What [`layout`] can draw.
-pub const LAYOUTS: [&str; 10] =
-    ["uniform", "cities", "roads", "raster", "stations", "offset", "globe", "pole", "slab", "cube"];
+pub const LAYOUTS: [&str; 11] = [
+    "uniform", "cities", "roads", "raster", "stations", "offset", "globe", "pole", "slab", "cube", "pacific",
+];
 
 /// About one unit across. On the sphere the unit is 10,000 km.
 pub fn layout(name: &str, n: usize, rng: &mut impl Rng) -> Sites {
@@ -30,13 +31,14 @@ pub fn layout(name: &str, n: usize, rng: &mut impl Rng) -> Sites {
             "offset" => [x + 1e7, y - 1e5, 3.0],
             "globe" => [360.0 * x, (2.0 * y - 1.0).asin().to_degrees(), 0.0],
             "pole" => [360.0 * x - 180.0, 90.0 - 30.0 * y.sqrt(), 0.0],
+            "pacific" => [(140.0 + 80.0 * x + 180.0) % 360.0 - 180.0, 50.0 * y - 20.0, 0.0],
             "slab" => [x, y, 0.003 * z],
             "cube" => [x, y, z],
             _ => [x, y, 0.0],
         }
     });
     match name {
-        "globe" | "pole" => Sites::from_lon_lat(points.map(|[lon, lat, _]| [lon, lat])),
+        "globe" | "pole" | "pacific" => Sites::from_lon_lat(points.map(|[lon, lat, _]| [lon, lat])),
         _ => Sites::from_points(points),
     }
 }
