@@ -19,6 +19,7 @@ first from 6,000 sites.
 | [regressions](regressions.md) | single precision, two faults in choosing predictors, and fewer covariances |
 | [arithmetic](arithmetic.md) | where one node's time goes outside the far field: the trace, the basis, and what did not pay |
 | [far-field](far-field.md) | the product in linear time: two bounds on interpolation, two operators, and the argument against faults |
+| [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |

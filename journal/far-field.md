@@ -35,8 +35,8 @@ A pair whose covariance is below the tolerance is dropped, and the mixture bound
 
 ## The operator
 
-The tree is the far field's own. It is cut at medians down to *regions* of 3,000 to 16,000 sites, and at midpoints within them, so that a box
-hugs a town. The multiscale method's tree would not do: it cuts at multiples of its cells, in space rather than in longitude, and depends on the model.
+The tree is cut down to *regions*, and at midpoints within them, so that a box hugs a town. At first it was the far field's own, with regions of 3,000 to
+16,000 sites, and the figures on this page are for that tree. Now [the regions are the multiscale method's spans](far-field-in-a-gang.md).
 
 A cluster keeps its moments against Chebyshev polynomials. Truncating those gives the weights at *any* lower orders exactly, so every pair has orders of
 its own. A block is accepted if its error has a Frobenius norm below one tolerance. Of the ways to take it (each side at sites or at nodes, or cut in two)
@@ -93,7 +93,7 @@ only if it touches most of them. This is an argument and not a theorem, like the
 **What is measured and not proved.** The rounding of the sums in the passes up and down, and in the blocks' products, has no term of its own. The two operators round
 differently, so the witness measures it, and so does the asymmetry. It is about 2e-14 of `|x|` at 100,000 sites.
 
-**What is trusted.** The tree, with its copy of the sites, is kept with the dataset and serves both operators. A damaged box would show in the witness, as it
+**What is trusted.** The tree, with its copies of the regions' sites, is kept with the dataset and serves both operators. A damaged box would show in the witness, as it
 would spoil the two unequally. A damaged coordinate would not. The gradient's forms have a proved error but no witness.
 
 **Review found a hole that needed no fault.** Sites that met nodes were measured from one of their own number. A leaf that holds a dense town and a far outlier
@@ -123,7 +123,7 @@ then rounded the town to the size of the leaf, alike in both operators: an error
 | a slab 0.003 thick | 86 (12,400) | 60 (34,600) |
 
 With 32 vectors the first figure is 13. At 800,000 sites in cities the one-vector product took 7.6 µs and 5,000 entries a site, so it is linear. On 16 nodes
-the regions send each other 4.6 copies of the vectors. With a gradient by four parameters, at 100,000 sites and side by side, all the products took
+the regions sent each other 4.6 copies of the vectors. With a gradient by four parameters, at 100,000 sites and side by side, all the products took
 a quarter of what they did by every entry.
 
 The aim was 10 to 15 for both together, with 30 probes. That takes 22, and with today's 62 probes 30. It is missed by more for small nuggets, where the rough tolerance falls to 1e-9 and

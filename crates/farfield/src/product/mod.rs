@@ -42,7 +42,7 @@ use crate::tree::Id;
 use crate::{ErrorBound, Orders, Tree};
 
 /// In a region of at most this many sites, even a small cluster is read by so many others that its moments are kept.
-/// Elsewhere each reader makes them, which takes a twentieth longer and saves more than a copy of the vectors.
+/// Elsewhere each reader makes them, which saves the memory of about one more copy of the vectors.
 pub const MUCH_READ: usize = 2_048;
 
 /// A symmetric approximation of one covariance matrix, or of one of its derivatives, for a number of vectors.

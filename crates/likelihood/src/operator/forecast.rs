@@ -11,7 +11,7 @@ const GENERATING: f64 = 63.0;
 /// For each site, the far field generates about this many entries, and multiplies each vector by this many.
 const FAR_FIELD_ENTRIES: [f64; 2] = [11_000.0, 3_500.0];
 /// A node among many is sent this many rows of the vectors for each site along the side of its square of sites. That was
-/// right to a tenth on 2 to 256 nodes (`journal/far-field-in-a-gang.md`).
+/// at most a quarter too many on 2 to 256 nodes, but the whole globe takes nearly twice as many (`journal/far-field-in-a-gang.md`).
 const ROWS_ROUND_A_NODE: f64 = 380.0;
 /// The packages and the product come to this many copies of the vectors, with large spans and with small ones.
 const FAR_FIELD_COPIES: [f64; 2] = [2.0, 3.3];

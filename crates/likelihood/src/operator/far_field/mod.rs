@@ -8,14 +8,14 @@
 //!
 //! The regions of the tree are the spans, and live with them. A *part* is a region, or a union of regions.
 //!
-//! | class          | a step for each | reads                                | holds                                     |
-//! |----------------|-----------------|--------------------------------------|-------------------------------------------|
-//! | `SolutionSize` |                 | its `Probes`                         | the size of the data's solution on a span |
-//! | `Tolerances`   | span            | that size                            | what each operator may be off by          |
-//! | `Package`      | source          | its `Probes`, or its halves' packages | the moments of a part's larger clusters  |
-//! | `Export`       | source          | its `Package` and its `Probes`       | what one other node reads of a part       |
-//! | `Distant`      | source          | `Export`s, or `Package`s and `Probes` | what its pairs give to a union           |
-//! | `SpanProduct`  | source          | likewise, and each `Distant` above   | `Sigma X` on a span, and the witness      |
+//! | class          | a step for each | reads                                 | holds                                     |
+//! |----------------|-----------------|---------------------------------------|-------------------------------------------|
+//! | `SolutionSize` |                 | its `Probes`                          | the size of the data's solution on a span |
+//! | `Tolerances`   | span            | that size                             | what each operator may be off by          |
+//! | `Package`      | source          | its `Probes`, or its halves' packages | the moments of a part's larger clusters   |
+//! | `Export`       | source          | its `Package` and its `Probes`        | what one other node reads of a part       |
+//! | `Distant`      | source          | `Export`s, or `Package`s and `Probes` | what its pairs give to a union            |
+//! | `SpanProduct`  | source          | likewise, and each `Distant` above    | `Sigma X` on a span, and the witness      |
 
 mod matrix;
 mod packages;
