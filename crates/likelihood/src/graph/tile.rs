@@ -58,6 +58,7 @@ classes! {
     Coarse [i, j] "coarse" "tile ({i}, {j}) of the coarse matrix";
     Probes [span] "back" "the probes of span {span}";
     Residual [span] "check" "the residuals of span {span}";
+    SpanSums [span] "check" "the sums over span {span}";
     CoarseResidual [t] "check" "block {t} of the coarse residuals";
     PatchCheck [patch] "check" "the check of patch {patch}";
     DefectPart [t, part] "check" "part {part} of block {t} of the defect sweep";

@@ -11,6 +11,7 @@
 //! | `Coarse`         |                     |                               | a tile of the coarse matrix                |
 //! | `Probes`         | patch, coarse block | `PatchProbes`, the Back sweep | `X = U [w G]` on a span                    |
 //! | `Residual`       | term of the product | that term                     | `Sigma X - [v 0]` on a span, in wavelets   |
+//! | `SpanSums`       |                     |                               | the sums that its `Residual` has taken     |
 //! | `CoarseResidual` | span                | its `Residual`                | the coarse variables, for the Defect sweep |
 //! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
 //! | `Audit`          |                     | its `Patch`                   | its sources' fingerprint, and their error  |
@@ -63,7 +64,7 @@ pub(super) fn add_to(
     let below = |span| shape.spans_under(span).map(|below| Class::Residual.at([below])).collect();
     let terms = (0..shape.spans.count()).map(|span| operator.terms(span));
     let terms = terms.chain((shape.spans.count()..shape.all_spans()).map(below)).collect();
-    graph.add(residual::Residuals { context: context.clone(), terms });
+    residual::add_to(graph, context, terms);
     graph.add(coarse_check::CoarseResiduals(context.clone()));
     sweep::add_to(graph, tiling, coarse_check::Defect(context.clone()));
     graph.add(patch_check::PatchChecks(context.clone()));
@@ -86,7 +87,7 @@ pub(super) fn add_to(
     (probing::measured(&tiling).chain(coarse::all(&tiling).map(|at| Class::Coarse.at(at))))
         .chain(each(Class::Defect, tiling.tiles()))
         .chain(products)
-        .chain(each(Class::Residual, shape.spans.count()))
+        .chain(each(Class::SpanSums, shape.spans.count()))
         .chain(patches.iter().map(|&patch| Class::PatchCheck.at([patch])))
         .chain(patches.iter().map(|&patch| Class::Audit.at([patch])))
         .collect()

@@ -1,27 +1,38 @@
 //! `Sigma X - [v 0]` on a span, in the wavelet basis, with the check's sums over its sites.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ptg::{Form, Home, Slice};
 use tile::{Dense, Original, PANEL, Precision};
 
 use crate::check::Sums;
 use crate::graph::class::{
-    Inputs, Node, Plan, Ran, Step, TaskClass, columns_in, doubles, finish, inputs, sliced,
+    Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, columns_in, doubles, finish, inputs, sliced,
 };
-use crate::graph::{Class, Seal, Stage, Summary, Tile};
+use crate::graph::{Class, Failure, LikelihoodGraph, Seal, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::wavelets;
 
-/// A step for each term of the product, and one to finish, which reads `X`. Above the first tier the terms are the
-/// spans below, and the last step reads nothing.
-pub(super) struct Residuals {
-    pub context: Arc<Context>,
-    /// For each span of any tier.
-    pub terms: Vec<Vec<Tile>>,
+/// For each span of the first tier, the sums that its residuals' task has taken on this node.
+type Taken = Arc<[OnceLock<Arc<Sums>>]>;
+
+/// Adds both classes, given the `terms` of each span of any tier.
+pub(super) fn add_to(graph: &mut LikelihoodGraph, context: &Arc<Context>, terms: Vec<Vec<Tile>>) {
+    let taken: Taken = (0..context.shape.spans.count()).map(|_| OnceLock::new()).collect();
+    graph.add(Residuals { context: context.clone(), terms, taken: taken.clone() });
+    graph.add(SpanSums { context: context.clone(), taken });
 }
 
-pub(super) enum Task {
+/// A step for each term of the product, and one to finish, which reads `X`. Above the first tier the terms are the
+/// spans below, and the last step reads nothing.
+struct Residuals {
+    context: Arc<Context>,
+    /// For each span of any tier.
+    terms: Vec<Vec<Tile>>,
+    taken: Taken,
+}
+
+enum Task {
     Add,
     /// Copy the smooth variables, which are this slice, out of a span of the tier below.
     Copy(usize, Slice),
@@ -102,13 +113,59 @@ impl TaskClass<1> for Residuals {
                             setup.measure_drawn(&basis.order, first, step.operand(0), y.whole());
                     }
                     seal.check(step.operand(0))?;
-                    let sums = Summary::of_sums(sums);
+                    self.taken[span].get_or_init(|| Arc::new(sums));
                     self.subtract_data(span, product);
-                    return finish(sums, node.keep(self.analyse(span, product))?);
+                    return finish(Summary::Something, node.keep(self.analyse(span, product))?);
                 }
             }
         }
         Ok(None)
+    }
+}
+
+/// Announces the sums over a span. The residuals do not, as every node hears their summaries, and with a gradient the sums
+/// are 300 KB. It lives with the residuals, so after a loss one heir makes both again.
+struct SpanSums {
+    context: Arc<Context>,
+    taken: Taken,
+}
+
+impl TaskClass<1> for SpanSums {
+    type Task = ();
+    type State = ();
+
+    const CLASS: Class = Class::SpanSums;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        self.context.shape.spans.of_node(node).map(|span| [span])
+    }
+
+    fn home(&self, [span]: [usize; 1]) -> Home {
+        self.context.shape.home_of_span(span)
+    }
+
+    fn rank(&self, [span]: [usize; 1]) -> u64 {
+        Stage::Residual.rank(span, 0, 1)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Residual.at(at)])
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::RunOn((), Reads::new())
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, [span]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
+        announce(Summary::Sums(self.taken[span].get().ok_or(Failure::Damaged)?.clone()))
     }
 }
 
