@@ -31,6 +31,8 @@ only those of the larger clusters. Packages and products are freed after their l
 **Frames cross the date line.** The hierarchy cuts in space, so on the globe a few spans lie on both sides of it. Their frames went all the way round, and were
 near to every region. Such a frame is now turned. A union that goes round the globe and has a turned half is never interpolated, as it does not hold that half's frame.
 
+On 1,000 drawn cases in eleven layouts, one of them across the date line, the worst error was 0.037 of its bound (`farfield/tests/product.rs`).
+
 ## What it moves
 
 | Medium | Before | After |
@@ -48,6 +50,9 @@ The aim was 1.5 GB, and it is missed. What is left grows as the surface of a nod
 
 The forecast uses that formula. At 800,000 sites on 39 nodes, cities send 2.3 rows and roads 0.9. **The whole globe sends 4.1** (4.6 before its frames could turn), which the
 forecast does not know. Of the 2.2 for uniform sites, 0.8 are sites, 0.4 are the moments of unions, and the rest are the moments of regions and of clusters in them.
+
+**With a gradient**, the far field moves 2.3 GB. That run also showed 2.3 GB of *notes*. A span's residuals announced the check's sums, which
+are then about 300 KB, and every node hears of every span's residuals. The sums now have a tile of their own, and the notes are 0.34 GB.
 
 ## What it computes
 
