@@ -40,7 +40,7 @@ From 200,000 to 1.6 million sites the medium case went from 154 to 208 core-micr
 ## The terms that bound next
 
 - **A mean.** At first only the values' own solution was sampled, and the mean's terms were taken at their worst. With three rough covariates that left 3.7 tolerances of 6.7, because least squares fits
-  such covariates badly. A first fit from `v'x` now gives the combination to sample. In a test with one rough covariate the term went from 168 to 0.007.
+  such covariates badly. A first fit from `v'x` now gives the combination to sample. In a test with one rough covariate, the worst case taken term by term was 168, and the sample gave 0.007.
 - **The fine operator's tolerance** had a floor of 5e-15, set where the worst case of rounding took over. It is now 2e-17, which took its term from 0.18 to 0.02.
 - **The residual.** The entries' effect on `z` was bounded through the 1-norm of all of `x`. It is now bounded site by site, which was 13 and 33 times less in two cases without a nugget, and much the same with one.
   So smooth fields without noise no longer start with the product by every entry. On scattered sites they may still end there, one attempt later.
