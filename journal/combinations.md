@@ -53,6 +53,9 @@ It also showed seven mistakes beyond those six. All are mended, each with a test
 - The reference rounded a centre of exactly half a degree as NumPy does. It now follows the documented rule.
 - A test of a range far below the sites' spacing is refused, as documented, so the search no longer asks for one.
 - We required the fit to beat the hypothesis to within 0.02. The program warns of a lesser peak from 0.1, and the search now uses that.
+- Our first hour was stopped after 2,088 cases with one finding: a variance of zero, at a site without noise, came out as 3e-9 of the field's.
+  That was on the route of the whole factor, and within its bound. We had asked for 1e-9, which only the other route promises. Where
+  the whole factor may be used, we now ask for 1% or 1e-6 of the field's variance, whichever is more. The bound is checked as before.
 
 ## What it cannot see
 
@@ -61,4 +64,5 @@ It also showed seven mistakes beyond those six. All are mended, each with a test
   distribution. [hypothesis-tests](hypothesis-tests.md) measures sizes.
 - Anything that a warning excuses: a variance more than 1% too large, draws that the program itself rejects, and the peak and p-value
   of a fit that warns. Every warning is printed and counted.
+- R's small maps by the multiscale method, since R's `predict` takes no `method`.
 - More than 6,500 rows, ill-conditioned matrices, profile intervals, the coefficients' standard errors, rasters and coordinate systems.

@@ -25,7 +25,7 @@
 #' @param max_evaluations Give up after this many.
 #' @param precision Both keep the log-likelihood to 1e-8, but `"double"` suits finite differences better.
 #' @param method What to try first, `"cholesky"` or `"multiscale"`; by default the latter for a large dataset. Both keep
-#'   the log-likelihood to 1e-8. Prediction and `precision = "double"` always use the whole Cholesky factor.
+#'   the log-likelihood to 1e-8. `precision = "double"` always uses the whole Cholesky factor. Prediction takes the default.
 #' @param product How the multiscale method's check multiplies by the covariance matrix, `"far_field"` or
 #'   `"every_entry"`; by default the cheaper. The latter interpolates nothing, and takes time quadratic in the sites.
 #' @param covariance The field's covariance, by a name that `cholla covariances` lists at the shell, or several

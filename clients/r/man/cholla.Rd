@@ -57,7 +57,7 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 \item{progress}{Show how the work advances.}
 
 \item{method}{What to try first, \code{"cholesky"} or \code{"multiscale"}; by default the latter for a large dataset. Both keep
-the log-likelihood to 1e-8. Prediction and \code{precision = "double"} always use the whole Cholesky factor.}
+the log-likelihood to 1e-8. \code{precision = "double"} always uses the whole Cholesky factor. Prediction takes the default.}
 
 \item{covariance}{The field's covariance, by a name that \verb{cholla covariances} lists at the shell, or several
 as in \code{c("nested", "anisotropic")}.}

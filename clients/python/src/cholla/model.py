@@ -74,7 +74,7 @@ class Model:
         reml: Use the restricted likelihood.
         precision: Both keep the log-likelihood to 1e-8, but "double" suits finite differences better.
         method: What to try first; by default "multiscale" for a large dataset. Both keep the log-likelihood to 1e-8.
-            Prediction and `precision="double"` always use "cholesky", the whole factor, which is much slower there.
+            `precision="double"` always uses "cholesky", the whole factor, which is much slower there.
         product: How the multiscale method's check multiplies by the covariance matrix; by default the cheaper.
             "every_entry" interpolates nothing, and takes time quadratic in the sites.
         cluster: By default the one in $CHOLLA_SERVER, or else one started on this machine.
