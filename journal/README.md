@@ -22,6 +22,7 @@ first from 6,000 sites.
 | [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
+| [deflation](deflation.md) | a margin that narrows with more probes, and a second pass in place of a second attempt |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [exact](exact.md) | references to 30 digits and by Fourier transform, and a search for the largest error over bound |
 | [review](review.md) | a second reading of the bound: four holes, the term that is tight, and what is still open |

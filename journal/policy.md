@@ -4,6 +4,8 @@
 sites, 8 were answered at the first attempt by my first try at a new policy. I printed the terms of each attempt's bound, and found
 three causes that belong to the policy. Two more belong to the regressions and to the allowance for rounding.
 
+The margins and the retries below have since [changed](deflation.md).
+
 ## The pilot could not see a small log-likelihood
 
 The tolerance is relative, so the budget needs the size of the log-likelihood in advance. The old pilot factored 48 blocks of 64 sites

@@ -79,11 +79,11 @@ impl Evaluation {
             }
             Layout::Multiscale(shape) => {
                 let shape = shape.weighed(gang.shares);
-                Box::new(Multiscale::new(problem, setup.clone(), shape, budget).with_product(
-                    problem,
-                    &attempt,
-                    budget::for_far_field(problem, &setup, budget),
-                ))
+                Box::new(
+                    Multiscale::new(problem, setup.clone(), shape, budget)
+                        .deflating(attempt.deflates)
+                        .with_product(problem, &attempt, budget::for_far_field(problem, &setup, budget)),
+                )
             }
             Layout::Extended(tiling) => {
                 let new_sites = targets.as_ref().map(|targets| targets.sites.clone());
@@ -147,6 +147,13 @@ impl Evaluation {
             .least_receive_bytes()
             .max(swept)
             .max(self.mapping.as_deref().map_or(0, Mapping::batch_bytes))
+    }
+
+    /// The verdict on a node whose receive `budget` is below that.
+    pub fn short_of_room(&self, budget: u64) -> Verdict {
+        let refusal =
+            Refusal::ReceiveBudget { tile: self.tiling().tile, needed: self.least_receive_bytes(), budget };
+        self.failed(self.attempt.spent.clone()).short_of_room(refusal)
     }
 
     /// Judges what the graph's last tile says.
@@ -219,6 +226,10 @@ impl Evaluation {
 impl Judge for Setting {
     fn worth_remeasuring(&self, sums: &Sums) -> Parts {
         Checked::worth_remeasuring(sums, self)
+    }
+
+    fn deflated(&self, second: &Sums) -> Sums {
+        second.deflated(self)
     }
 
     fn passes(&self, sums: &Sums) -> bool {

@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::methods::multiscale::{self, Difficulty, Multiscale};
 use crate::methods::{extended, whole};
-use crate::policy::{Attempt, Layout, Refusal, budget};
+use crate::policy::{Attempt, Budget, Layout, Refusal, budget};
 use crate::problem::Problem;
 use crate::queries::map::with_map;
+use crate::report::Reason;
 use crate::request::Method;
 use crate::tiled::forecast::Cost;
 use crate::tiled::{Machine, grid};
@@ -89,6 +90,25 @@ impl<'a> Forecast<'a> {
     /// From start to verdict, on a gang of `nodes`.
     pub fn seconds(&self, nodes: usize) -> f64 {
         self.cost(nodes).seconds
+    }
+
+    /// What an analyst should be told if the attempt is by a far dearer method than the one before, on a gang of `nodes`.
+    pub fn notice(&self, nodes: usize) -> Option<String> {
+        let Attempt { method, budget, retries, .. } = &self.attempt;
+        let path = match (method, budget) {
+            (Method::Multiscale, _) => return None,
+            (_, Budget::Extended) => "in double-double",
+            (_, Budget::AllDouble) => "in double precision",
+            _ => "in mixed precision",
+        };
+        let reason =
+            retries.iter().rfind(|retry| !matches!(retry.reason, Reason::Memory | Reason::Squeezed))?.reason;
+        let time = match self.seconds(nodes) {
+            seconds if seconds < 90.0 => format!("{} s", seconds.ceil()),
+            seconds if seconds < 5_400.0 => format!("{:.0} minutes", seconds / 60.0),
+            seconds => format!("{:.0} hours", seconds / 3_600.0),
+        };
+        Some(format!("the whole matrix is being factored {path}, since {reason}; expect about {time}"))
     }
 
     fn cost(&self, nodes: usize) -> Cost {

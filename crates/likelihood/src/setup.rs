@@ -40,6 +40,8 @@ pub(crate) struct Setup {
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
     pub probes: Probes,
+    /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
+    pub deflated: usize,
     seed: [u8; 32],
     method: Method,
 }
@@ -68,8 +70,27 @@ impl Setup {
             precise: OnceLock::new(),
             exponent,
             probes: Probes::FEWEST,
+            deflated: 0,
             seed,
             method,
+        }
+    }
+
+    /// For the check's second pass, which has fresh probes and takes no gradient.
+    pub fn second_pass(&self) -> Self {
+        let (gradient, by_parameter, generated, landmarks) = Default::default();
+        Self {
+            covariance: self.covariance.clone(),
+            design: self.design.clone(),
+            precise: self.precise.clone(),
+            gradient,
+            by_parameter,
+            generated,
+            landmarks,
+            probes: self.probes.at_least_many(),
+            deflated: self.vectors(),
+            seed: self.seed.map(|byte| byte ^ 0x55),
+            ..*self
         }
     }
 
@@ -145,9 +166,9 @@ impl Setup {
         self.design.vectors().len()
     }
 
-    /// The data's vectors and the probes.
+    /// The data's vectors and the probes, and any that are deflated.
     pub fn vectors(&self) -> usize {
-        self.data_vectors() + self.probes.count
+        self.data_vectors() + self.probes.count + self.deflated
     }
 
     /// How many panels all the vectors take.

@@ -90,7 +90,7 @@ impl Spy for Tamper {
 
 type Chain = Vec<(u32, Task)>;
 
-/// Notes the steps of each tile, and the tiles that end with data.
+/// Notes the steps of each tile, and the tiles that end with data. The second pass, which no victim takes, has its own tests.
 #[derive(Clone, Default)]
 struct Census {
     steps: Rc<RefCell<BTreeMap<Tile, Chain>>>,
@@ -99,6 +99,9 @@ struct Census {
 
 impl Spy for Census {
     fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        if stint.tile.is_second() {
+            return;
+        }
         let steps = stint.steps.iter().map(|step| (step.index, step.task.clone()));
         self.steps.borrow_mut().entry(stint.tile).or_default().extend(steps);
     }

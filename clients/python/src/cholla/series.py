@@ -42,7 +42,7 @@ class Series:
                         evaluations[index] = evaluation
                         if "error" in evaluation and evaluation["error"]["retryable"] and tries < SUBMISSIONS:
                             waiting.appendleft((index, tries + 1))
-                    bar.set_postfix_str(evaluation.get("waiting_for", ""), refresh=False)
+                    bar.set_postfix_str(evaluation.get("waiting_for") or evaluation.get("notice", ""), refresh=False)
                     bar.update(len(requests) - len(waiting) - len(flying) + evaluation.get("progress", 0) - bar.n)
             finally:
                 # Work that nobody waits for would hold up this fit's later evaluations.

@@ -229,6 +229,9 @@ pub struct Evaluation {
     /// Until it is final: what holds it up, if anything.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
+    /// While it runs by a far dearer method than it began with: the reason, and the expected time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notice: Option<String>,
     /// While it runs: the URLs of its nodes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gang: Vec<String>,

@@ -121,7 +121,9 @@ pub async fn follow_evaluation(
             shown.waiting_for = Some("earlier evaluations, or its next gang".into())
         }
         (api::State::Running, Some(run)) => {
-            (shown.progress, shown.waiting_for) = app.node.progress(run, &evaluation.gang).await;
+            let progress = app.node.progress(run, &evaluation.gang).await;
+            (shown.progress, shown.waiting_for, shown.notice) =
+                (progress.done, progress.waiting_for, progress.notice);
             shown.gang = evaluation.gang.into_iter().map(|member| member.profile.url).collect();
         }
         (api::State::Saved | api::State::Failed, _) => {}
@@ -186,6 +188,7 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
         error: None,
         progress: None,
         waiting_for: None,
+        notice: None,
         gang: Vec::new(),
     };
     Ok(match &evaluation.state {

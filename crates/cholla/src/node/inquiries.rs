@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use ledger::{Member, RunId};
+use likelihood::Forecast;
 use serde::{Deserialize, Serialize};
 use transport::Counters;
 
 use super::calls::{self, Question, Service};
-use super::{Node, host};
+use super::{Node, host, records};
 
 const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const USAGES_AT_ONCE: usize = 128;
@@ -28,8 +29,11 @@ pub struct Usage {
 
 #[derive(Serialize, Deserialize)]
 pub struct Progress {
-    pub done: f64,
+    /// Nothing if no member has answered.
+    pub done: Option<f64>,
     pub waiting_for: Option<String>,
+    /// Why it takes a dear path, and for how long.
+    pub notice: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,19 +99,21 @@ impl Node {
     }
 
     /// How far a run has come, by the mean of a few members, and what the first of them that waits is waiting for.
-    pub async fn progress(&self, run: RunId, gang: &[Member]) -> (Option<f64>, Option<String>) {
+    pub async fn progress(&self, run: RunId, gang: &[Member]) -> Progress {
         let (few, question) = (&gang[..gang.len().min(MOST_ASKED)], HowFar(run));
         let asked = few
             .iter()
             .map(|member| calls::ask(&self.endpoint, member.peer.address, &question, PROGRESS_TIMEOUT));
         let answers = futures_util::future::join_all(asked).await;
         let heard = answers.iter().flatten().count();
-        let done = answers.iter().flatten().map(|progress| progress.done / heard as f64).reduce(|a, b| a + b);
+        let shares = answers.iter().flatten().filter_map(|progress| progress.done);
+        let done = shares.map(|done| done / heard as f64).reduce(|a, b| a + b);
+        let notice = answers.iter().flatten().find_map(|progress| progress.notice.clone());
         let waiting_for = few.iter().zip(answers).find_map(|(member, answer)| match answer {
             Some(progress) => Some(format!("{} (on node {})", progress.waiting_for?, member.peer.address)),
             None => Some(format!("node {}, which is slow to answer", member.peer.address)),
         });
-        (done, waiting_for)
+        Progress { done, waiting_for, notice }
     }
 
     /// Whether the member has agreed to finish its runs, hand over its copies and exit.
@@ -117,23 +123,21 @@ impl Node {
     }
 
     fn own_progress(&self, run: RunId) -> Progress {
+        let mine = self.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).cloned();
+        let notice = mine.as_ref().and_then(|run| {
+            let attempt = records::attempt(&run.attempt).filter(|attempt| !attempt.retries().is_empty())?;
+            Forecast::new(run.dataset.n, &attempt, self.machine).notice(run.gang.len())
+        });
         if let Some(status) = self.executor.status().runs.into_iter().find(|status| status.run == run) {
-            return Progress { done: status.progress, waiting_for: status.waiting_for };
+            return Progress { done: Some(status.progress), waiting_for: status.waiting_for, notice };
         }
-        let hash = self
-            .ledger
-            .assignments()
-            .borrow()
-            .runs
-            .iter()
-            .find(|mine| mine.run == run)
-            .map(|run| run.dataset.hash);
+        let hash = mine.map(|run| run.dataset.hash);
         let fetching = hash.is_some_and(|hash| !self.datasets.is_cached(&hash));
         let waiting_for = hash.map(|_| match fetching {
             _ if self.account.has_waiting_run(None) => "memory that other work holds",
             true => "the dataset",
             false => "the preparation of its data",
         });
-        Progress { done: 0.0, waiting_for: waiting_for.map(Into::into) }
+        Progress { done: Some(0.0), waiting_for: waiting_for.map(Into::into), notice }
     }
 }

@@ -6,6 +6,7 @@
 //!
 //! Every "Lemma" here is one of `docs/method.md`, which has the proofs. `|F|` is the Frobenius norm.
 
+mod deflation;
 mod derivatives;
 mod far_field;
 mod grams;
@@ -25,6 +26,7 @@ use covariance::{Precise, Sample, Sampling};
 use serde::{Deserialize, Serialize};
 use tile::{Fingerprint, Twofold};
 
+use self::deflation::Deflation;
 pub(crate) use self::derivatives::{DerivativeSums, Term, form};
 use self::far_field::FarFieldBounds;
 pub(crate) use self::far_field::{FarFieldSums, INVERSE_MARGIN};
@@ -120,6 +122,18 @@ impl Sums {
         self.derivatives.add(&other.derivatives);
         self.kriged.extend_from_slice(&other.kriged);
     }
+
+    /// What these sums of a second pass add to those of the first.
+    pub(crate) fn deflated(&self, setting: &Setting) -> Self {
+        let (data, sum_error) = (self.grams.absolute.len(), setting.error_of_double_sum(self.additions));
+        let deflation =
+            Deflation::new(&self.moments, data, sum_error, self.far_field.clone()).map(Into::into);
+        Self {
+            unmatched: self.unmatched,
+            remeasured: Remeasured { deflation, ..Remeasured::default() },
+            ..Self::default()
+        }
+    }
 }
 
 /// Adds entry by entry. Either list may be empty, for sums that a tile does not take.
@@ -189,6 +203,8 @@ struct ImageBound {
     margin: f64,
     /// The factor on the length of `z`, for the errors of the images and of the matrix that the probes saw.
     unseen: f64,
+    /// If a second pass has given `Fz`, its error is at most this times the reach of `z`.
+    form_error: Option<f64>,
 }
 
 /// Bounds on the errors of the factor and of the generated matrix. The bound on each quadratic form is built from them.
@@ -213,6 +229,12 @@ struct Defects {
     sites: f64,
     /// `None` if the product with `Sigma` took every entry.
     far_field: Option<FarFieldBounds>,
+    /// That of the second pass. It is a witness to faults in that pass's product.
+    second_far_field: Option<FarFieldBounds>,
+    /// By how many times a second pass might yet lower the factor's error. No bound relies on it.
+    hoped_gain: f64,
+    /// An estimate of `|F|^2`, if the check is of second order.
+    squared_norm: f64,
 }
 
 impl Defects {
@@ -231,11 +253,11 @@ impl Defects {
         let interpolated = far_field.as_ref().map_or(0.0, |far| far.norm);
         let seen = seen + interpolated;
         let unseen = Unseen::new(sums, setting, seen);
-        let (second_term, error, size) = match &second_order {
+        let (mut second_term, mut error, size) = match &second_order {
             None => (0.0, TRACE_MARGIN * defect + seen * seen / 2.0 / (1.0 - seen), seen),
             Some(f) => {
                 let size = (f.squared_norm + 2.0 * f.error).sqrt();
-                (-f.squared_norm / 2.0, COARSE_MARGIN * defect + f.error, size)
+                (-f.squared_norm / 2.0, f.error, size)
             }
         };
         let norm = seen + unseen.norm;
@@ -250,9 +272,35 @@ impl Defects {
             sums.expanded + if is_measured { 0.0 } else { unseen.inverse_norm * sums.expanded_coarse.sqrt() };
         // The probes saw the interpolated matrix, not the true one (Lemma 14). A retry reduces that error too.
         let (moved, size) = (interpolated * (size + interpolated) / (1.0 - norm), size + interpolated);
+        let (mut form_error, mut second_far_field) = (None, None);
+        let mut surplus = second_order.as_ref().map_or(0.0, |f| f.surplus);
+        error += moved;
+        match (&second_order, &sums.remeasured.deflation) {
+            // Lemma 8a. The matrix that the second pass saw is within `apart` of the generated one.
+            (Some(_), Some(found)) => {
+                let far = found.far_field.as_ref().map(|far| far.bounds(&sums.sensitivity, setting, 0.5));
+                let apart = found.perturbation + far.as_ref().map_or(0.0, |far| far.norm);
+                let deflated_error = found.error + apart * (size + apart) / (1.0 - norm - apart);
+                if norm + apart < 0.5 && deflated_error < error {
+                    surplus += sums.moments.surplus(found.trace[0], found.trace[1]);
+                    (second_term, error) = (found.beyond_trace, deflated_error);
+                    grams.quadratic.iter_mut().zip(&found.forms).for_each(|(sum, &form)| *sum += -form);
+                    (form_error, second_far_field) = (Some(found.form_error + apart + unseen.norm), far);
+                }
+            }
+            (Some(f), None) if sums.remeasured.is_hope && sums.remeasured.parts.has(Parts::DEFLATED) => {
+                (error, form_error) = ((f.error + moved) / f.hoped_gain(), Some(0.0));
+            }
+            _ => {}
+        }
+        let of_coarse = if second_order.is_some() { COARSE_MARGIN * defect } else { 0.0 };
         let logdet = LogDeterminant {
             value: log_pivots + (sums.trace / probes + second_term) + setting.log_scale() * sites,
-            factor_error: error + expanded + moved + (sums.by_weights - sums.by_checksums).abs(),
+            factor_error: error
+                + surplus
+                + of_coarse
+                + expanded
+                + (sums.by_weights - sums.by_checksums).abs(),
             rounding_error: unseen.trace
                 + unseen.norm * (size + unseen.norm) / (1.0 - norm)
                 + sum_error * terms
@@ -265,9 +313,13 @@ impl Defects {
         let entry_rounding =
             sums.far_field.as_ref().map_or_else(by_every_entry, |far| far.entry_rounding(setting));
         let precise_error = sums.remeasured.parts.has(Parts::FORMS).then(|| setting.precise_error());
+        let hoped_gain =
+            second_order.as_ref().filter(|_| form_error.is_none()).map_or(1.0, |f| f.hoped_gain());
+        let squared_norm = second_order.as_ref().map_or(0.0, |f| f.squared_norm);
         let image = second_order.map(|f| ImageBound {
-            margin: f.margin,
-            unseen: f.margin * f.damage + interpolated + unseen.norm,
+            margin: f.probes.vector_margin(),
+            unseen: f.probes.vector_margin() * f.damage + interpolated + unseen.norm,
+            form_error,
         });
         (
             Self {
@@ -282,6 +334,9 @@ impl Defects {
                 gram_error,
                 sites,
                 far_field,
+                second_far_field,
+                hoped_gain,
+                squared_norm,
             },
             logdet,
         )
@@ -301,15 +356,21 @@ impl Defects {
         along.z_error + of_product + of_data
     }
 
-    /// The computed quadratic form leaves out the product of `z` with a vector of at most this length: `inv(I + F) z` at
-    /// first order, and `inv(I + F) Fz` at second.
-    fn left_out(&self, along: &Direction) -> f64 {
-        let length = self.image.map_or(along.residual, |ImageBound { margin, unseen }| {
+    /// Bounds what the computed quadratic form leaves out of `z' inv(I + F) z`, between two directions (Lemmas 16 and 8a).
+    fn left_out(&self, a: &Direction, b: &Direction) -> f64 {
+        let Some(ImageBound { margin, unseen, form_error }) = self.image else {
+            return a.residual * b.residual / (1.0 - self.norm);
+        };
+        let [image_a, image_b] = [a, b].map(|along| {
             let rounding = self.gram_error + 2.0 * along.weights.len() as f64 * ROUNDOFF;
             let probed = along.probed + rounding * along.reach.residual * self.size;
             (margin * probed + unseen * along.residual).min(self.norm * along.residual)
         });
-        length / (1.0 - self.norm)
+        let Some(form_error) = form_error else {
+            return (image_a * b.residual).min(image_b * a.residual) / (1.0 - self.norm);
+        };
+        self.norm * image_a * image_b / (1.0 - self.norm)
+            + form_error * (2.0 + form_error) * a.reach.residual * b.reach.residual
     }
 
     /// Bounds the error in `a' inv(Sigma) b` (Lemma 16). Returns the part that a better factor would remove, and the part
@@ -337,11 +398,9 @@ impl Defects {
             (slack_a * b.residual + slack_b * a.residual + slack_a * slack_b) / (1.0 - self.norm);
         // Subtracting the mean rounded the data's vectors.
         let vectors = 2.0 * ROUNDOFF * both_ways(|a, b| a.solution * b.reach.data);
+        let witnessed = self.second_far_field.as_ref().map_or(0.0, |far| far.form(a, b));
         let squares = self.gram_error * a.reach.residual * b.reach.residual;
-        (
-            (self.left_out(a) * b.residual).min(self.left_out(b) * a.residual) + interpolated,
-            first_order + second_order + vectors + squares,
-        )
+        (self.left_out(a, b) + interpolated.max(witnessed), first_order + second_order + vectors + squares)
     }
 
     /// Bounds the Frobenius norm of the error in the Gram matrix between `some` directions and `others`: `h` and `k` of Lemma 18.
@@ -432,10 +491,21 @@ impl Checked {
         self.factor_error + self.rounding_error
     }
 
+    /// An estimate of `|F|^2`, if the check is of second order.
+    pub fn squared_norm(&self) -> f64 {
+        self.defects.squared_norm
+    }
+
+    /// Guesses what a second pass would leave of `factor_error`. If there has been one, that is all of it.
+    pub fn deflated_error(&self) -> f64 {
+        self.factor_error / self.defects.hoped_gain
+    }
+
     /// Estimates what the far field adds to the bound, so that a retry can choose to do without it: the part that tighter
     /// tolerances would remove, and the part that is rounding.
     pub fn far_field_errors(&self) -> [f64; 2] {
-        let (Some(far), along) = (&self.defects.far_field, &self.residual) else { return [0.0; 2] };
+        let far = self.defects.second_far_field.as_ref().or(self.defects.far_field.as_ref());
+        let (Some(far), along) = (far, &self.residual) else { return [0.0; 2] };
         let [interpolated, rounded] =
             [far.norm - far.rounded, far.rounded].map(|norm| norm * self.defects.size / 2.0);
         [interpolated + far.form(along, along) / 2.0, rounded + far.slack(along) * along.residual]

@@ -16,9 +16,13 @@ const DAMAGE_MARGIN: f64 = 1.05;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Moments {
     /// `[w G]' D`, row by row.
-    across: Vec<f64>,
+    pub(super) across: Vec<f64>,
     /// `D'D`.
-    squares: Vec<f64>,
+    pub(super) squares: Vec<f64>,
+    /// `[w G]' [w G]`, in a second pass.
+    pub(super) inner: Vec<f64>,
+    /// How many of the last rows of `G` are then no probes, but the first pass's images.
+    pub(super) deflated: usize,
     /// `tr F`, as the regressions computed it.
     known_trace: f64,
 }
@@ -33,13 +37,51 @@ pub(super) struct SecondOrder {
     pub largest: f64,
     /// A bound on the root mean square error of the computed images.
     pub damage: f64,
-    /// For any fixed `z`, `|Fz|` is at most this many times the root mean square of `z'Fg` (Lemma 16).
-    pub margin: f64,
+    /// What a [test for faults](Moments::surplus) adds to the error. No second pass takes it away.
+    pub surplus: f64,
+    pub probes: Probes,
+    /// An estimate of the effective rank of `F^2`. No bound relies on it.
+    pub rank: f64,
+}
+
+impl SecondOrder {
+    /// Lemma 8, from the `product` of each two images. Their root mean square error is at most `damage`, and that of the
+    /// products' own sums at most `rounding`.
+    pub fn new(probes: Probes, product: impl Fn(usize, usize) -> f64, damage: f64, rounding: f64) -> Self {
+        let (count, own) = (probes.count as f64, || (0..probes.count).map(|probe| product(probe, probe)));
+        let squared_norm = own().sum::<f64>() / count;
+        let moved = damage * (2.0 * (squared_norm + rounding).sqrt() + damage) + rounding;
+        let (overlap, overlap_moved) = (over_pairs(probes, &product), moved * (count / (count - 1.0)).sqrt());
+        let of_square = probes.overlap_margin * (overlap + overlap_moved);
+        let scatter: f64 = own().map(|square| (square - squared_norm).powi(2)).sum();
+        let spread = (overlap * overlap + scatter / (count * (count - 1.0))).sqrt();
+        let second = moved + probes.spread_margin * (spread + overlap_moved);
+        // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
+        let largest = of_square.sqrt();
+        let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
+        let rank = (squared_norm / spread).powi(2);
+        Self { squared_norm, error: second / 2.0 + third, largest, damage, surplus: 0.0, probes, rank }
+    }
+
+    /// Guesses by how many times a second pass would lower the error. It errs on the hopeful side, since the other choice is
+    /// to start again.
+    pub fn hoped_gain(&self) -> f64 {
+        let by_deflating = (1.5 + 2.0 * self.probes.count as f64 / self.rank).powi(2);
+        by_deflating * self.probes.spread_margin / self.probes.at_least_many().spread_margin
+    }
+}
+
+/// The root mean square over pairs of different probes.
+fn over_pairs(probes: Probes, entry: impl Fn(usize, usize) -> f64) -> f64 {
+    let pairs = (0..probes.count).flat_map(|a| (0..a).map(move |b| (a, b)));
+    (pairs.map(|(a, b)| entry(a, b).powi(2)).sum::<f64>() / (probes.count * (probes.count - 1) / 2) as f64)
+        .sqrt()
 }
 
 impl Moments {
-    /// The sums over some variables, from `g = [w G]` and `z = U' (Sigma X - [v 0])`, whose first rows are the `data`.
-    pub fn of(g: &Dense, mut z: Dense, data: usize) -> Self {
+    /// The sums over some variables, from `g = [w G]` and `z = U' (Sigma X - [v 0])`, whose first rows are the `data`
+    /// and whose last are `deflated`.
+    pub fn of(g: &Dense, mut z: Dense, data: usize, deflated: usize) -> Self {
         let vectors = g.rows();
         for (panel, (z, g)) in z.panels_mut().zip(g.panels()).enumerate() {
             let probes = data.saturating_sub(panel * PANEL).min(PANEL);
@@ -47,16 +89,17 @@ impl Moments {
                 z[probes..].iter_mut().zip(&g[probes..]).for_each(|(z, g)| *z -= g);
             }
         }
-        let product = |left: &Dense| {
+        let product = |left: &Dense, right: &Dense| {
             let mut product = Dense::zeros(vectors, vectors);
             for p in 0..vectors.div_ceil(PANEL) {
                 for (q, square) in product.squares_mut(p).iter_mut().enumerate() {
-                    tile::add_products_transposed(square, left.squares(p), z.squares(q));
+                    tile::add_products_transposed(square, left.squares(p), right.squares(q));
                 }
             }
             itertools::iproduct!(0..vectors, 0..vectors).map(|(a, b)| product.get(a, b)).collect()
         };
-        Self { across: product(g), squares: product(&z), known_trace: 0.0 }
+        let inner = if deflated > 0 { product(g, g) } else { Vec::new() };
+        Self { across: product(g, &z), squares: product(&z, &z), inner, deflated, known_trace: 0.0 }
     }
 
     pub fn add_known_trace(&mut self, trace: f64) {
@@ -65,17 +108,28 @@ impl Moments {
 
     pub fn add(&mut self, other: &Self) {
         self.add_known_trace(other.known_trace);
-        for (sums, more) in [(&mut self.across, &other.across), (&mut self.squares, &other.squares)] {
-            accumulate(sums, more);
-        }
+        self.deflated = self.deflated.max(other.deflated);
+        accumulate(&mut self.across, &other.across);
+        accumulate(&mut self.squares, &other.squares);
+        accumulate(&mut self.inner, &other.inner);
+    }
+
+    pub(super) fn vectors(&self) -> usize {
+        self.squares.len().isqrt()
+    }
+
+    /// A bound on the root mean square error of the probes' images, which follow the `data` (Lemma 5).
+    pub(super) fn damage(&self, probes: Probes, data: usize) -> f64 {
+        let vectors = self.vectors();
+        let across = |a: usize, b: usize| self.across[(data + a) * vectors + data + b];
+        DAMAGE_MARGIN * probes.overlap_margin * over_pairs(probes, |a, b| across(a, b) - across(b, a))
     }
 
     /// Applies Lemma 8, and adds the terms in `z` to `grams`. Returns `None` if the check is of first order.
     pub(super) fn judge(&self, grams: &mut Grams) -> Option<SecondOrder> {
-        let vectors = Some(self.squares.len().isqrt()).filter(|&vectors| vectors > 0)?;
+        let vectors = Some(self.vectors()).filter(|&vectors| vectors > 0)?;
         let data = grams.residual.len().isqrt();
-        let probes = Probes::ALL.into_iter().find(|probes| data + probes.count == vectors);
-        let probes = probes.expect("the margins are known for every count of probes");
+        let probes = Probes::with_count(vectors - data);
         let count = probes.count as f64;
         let (across, squares) = (|a, b| self.across[a * vectors + b], |a, b| self.squares[a * vectors + b]);
         for (a, b) in itertools::iproduct!(0..data, 0..data) {
@@ -87,28 +141,16 @@ impl Moments {
             grams.asymmetry[a * PROBES + probe] = across(data + probe, a) - across(a, data + probe);
         }
         grams.probed = itertools::iproduct!(0..data, data..vectors).map(|(a, b)| squares(a, b)).collect();
-        let over_pairs = |entry: &dyn Fn(usize, usize) -> f64| {
-            let pairs = (data..vectors).flat_map(|a| (data..a).map(move |b| entry(a, b).powi(2)));
-            (pairs.sum::<f64>() / (count * (count - 1.0) / 2.0)).sqrt()
-        };
-        let squared_norm = (data..vectors).map(|probe| squares(probe, probe)).sum::<f64>() / count;
-        // The images `Fg` are themselves computed, with errors. Those move each of the three statistics below.
-        let damage = DAMAGE_MARGIN * probes.overlap_margin * over_pairs(&|a, b| across(a, b) - across(b, a));
-        let moved = damage * (2.0 * squared_norm.sqrt() + damage);
-        let (overlap, overlap_moved) = (over_pairs(&squares), moved * (count / (count - 1.0)).sqrt());
-        let of_square = probes.overlap_margin * (overlap + overlap_moved);
-        let scatter: f64 = (data..vectors).map(|probe| (squares(probe, probe) - squared_norm).powi(2)).sum();
-        let spread = (overlap * overlap + scatter / (count * (count - 1.0))).sqrt();
-        let second = moved + probes.spread_margin * (spread + overlap_moved);
-        // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
-        let largest = of_square.sqrt();
-        let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
-        // A test for faults. If the probes' estimate of `tr F` contradicts the computed trace (Lemma 2), the regressions
-        // were given a wrong matrix, and the whole difference counts as error.
-        let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / count - self.known_trace;
-        let surplus = if trace.abs() <= TRACE_MARGIN * squared_norm.sqrt() { 0.0 } else { trace.abs() };
-        let (error, margin) = (second / 2.0 + third + surplus, probes.overlap_margin.sqrt());
-        Some(SecondOrder { squared_norm, error, largest, damage, margin })
+        let f = SecondOrder::new(probes, |a, b| squares(data + a, data + b), self.damage(probes, data), 0.0);
+        let trace = (data..vectors).map(|probe| across(probe, probe)).sum::<f64>() / count;
+        Some(SecondOrder { surplus: self.surplus(trace, f.squared_norm), ..f })
+    }
+
+    /// A test for faults. If the probes' estimate of `tr F` contradicts the computed trace (Lemma 2), the regressions were
+    /// given a wrong matrix, and the whole difference counts as error. Their images had this mean square.
+    pub(super) fn surplus(&self, estimate: f64, mean_square: f64) -> f64 {
+        let difference = (estimate - self.known_trace).abs();
+        if difference <= TRACE_MARGIN * mean_square.sqrt() { 0.0 } else { difference }
     }
 }
 
@@ -128,7 +170,7 @@ mod tests {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let g = Dense::from_fn(1 + probes.count, eigenvalues.len(), |_, _| rng.sample(StandardNormal));
         let z = Dense::from_fn(g.rows(), g.cols(), |r, c| (f64::from(r > 0) + eigenvalues[c]) * g.get(r, c));
-        Moments::of(&g, z, 1)
+        Moments::of(&g, z, 1, 0)
     }
 
     fn judged(moments: &Moments) -> SecondOrder {
@@ -158,13 +200,15 @@ mod tests {
                 (moments.squares[other * vectors + 1], moments.squares[vectors + other]) = (0.0, 0.0);
             }
             let f = judged(&moments);
-            assert!((f64::ln_1p(-1e-4) + f.squared_norm / 2.0).abs() <= f.error && f.largest >= 0.01);
+            assert!(
+                (f64::ln_1p(-1e-4) + f.squared_norm / 2.0).abs() <= f.error + f.surplus && f.largest >= 0.01
+            );
         }
     }
 
     #[test]
     fn a_trace_that_the_probes_prove_counts_as_an_error() {
-        assert!(judged(&measured(&[1e-5; 1_000], 1)).error > 0.9e-2);
+        assert!(judged(&measured(&[1e-5; 1_000], 1)).surplus > 0.9e-2);
     }
 
     #[test]
@@ -173,7 +217,7 @@ mod tests {
             let (mut across, mut squares) = (measured(&[1e-6, -1e-6], 1), measured(&[1e-6, -1e-6], 1));
             across.across[row * (1 + PROBES) + column] = bad;
             squares.squares[row * (1 + PROBES) + column] = bad;
-            assert!(!judged(&across).error.is_finite() && !judged(&squares).error.is_finite());
+            assert!([across, squares].iter().map(judged).all(|f| !(f.error + f.surplus).is_finite()));
         }
     }
 }

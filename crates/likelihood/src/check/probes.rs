@@ -3,11 +3,13 @@
 //! By chance, all the probes may be nearly orthogonal to a direction in which `F` is large. A margin is the factor by
 //! which a measured number is multiplied to allow for that. More probes need smaller margins.
 
+use serde::{Deserialize, Serialize};
+
 use super::PROBES;
 
 /// A count of probes, with its margins. Each count is two less than a multiple of 32, to leave room for the values and an
 /// intercept in the kernels' blocks.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Probes {
     pub count: usize,
     /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes (Lemma 3).
@@ -24,12 +26,27 @@ impl Probes {
     pub const MOST: Self = Self { count: 254, overlap_margin: 2.13, spread_margin: 1.2 };
     pub(super) const ALL: [Self; 4] = [Self::FEWEST, Self::USUAL, Self::MANY, Self::MOST];
 
+    pub(super) fn with_count(count: usize) -> Self {
+        Self::ALL.into_iter().find(|probes| probes.count == count).expect("every count has its margins")
+    }
+
+    /// The probes of a retry, and the fresh ones of a second pass, if these have missed.
+    pub fn at_least_many(self) -> Self {
+        if self == Self::MOST { self } else { Self::MANY }
+    }
+
+    /// The norm of a fixed vector or matrix is at most this many times the root mean square of its products with the probes
+    /// (Lemmas 1 and 16).
+    pub(super) fn vector_margin(self) -> f64 {
+        self.overlap_margin.sqrt()
+    }
+
     /// Forecasts the largest `|F|^2` for which the terms of second and of third order in Lemma 8 each stay below `allowed`.
     /// It assumes that `F^2` has this effective `rank`, and the whitened data a mean square of `misfit`. No bound relies on it.
     pub fn tolerated(self, allowed: f64, rank: f64, misfit: f64) -> f64 {
         let second = 2.0 * allowed * rank.sqrt() / self.spread_margin;
         // The quadratic form's term is of third order too (Lemma 16).
-        let margins = misfit * self.overlap_margin.sqrt() + self.overlap_margin / 3.0;
+        let margins = misfit * self.vector_margin() + self.overlap_margin / 3.0;
         let third = (allowed * rank.sqrt() / margins).powi(2).cbrt();
         second.min(third)
     }
@@ -63,6 +80,7 @@ pub(super) mod tests {
         for Probes { count, overlap_margin, .. } in Probes::ALL {
             let (k, c) = (count as f64 / 2.0, overlap_margin.recip());
             let chernoff = (-k * (c - 1.0 - c.ln())).exp();
+            assert!(chernoff <= f64::exp(-28.3));
             assert!(chernoff / ((std::f64::consts::TAU * k).sqrt() * (1.0 - c)) < 5e-14);
         }
     }

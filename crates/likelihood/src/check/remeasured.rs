@@ -1,10 +1,12 @@
 //! When the worst-case bound on rounding is too wide, parts of the log-likelihood are computed again from entries in
 //! [double-double](covariance::Precise). This module chooses those parts, and bounds what is then left (Lemma 19).
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
-use super::{Checked, PROBES, Probes, Setting, Sums, TOLERANCE, VARIANCE_TOLERANCE, accumulate};
+use super::{Checked, Deflation, PROBES, Probes, Setting, Sums, TOLERANCE, VARIANCE_TOLERANCE, accumulate};
 
 /// The mean of `g'Ag` is within this many times `|A|` of the trace of any symmetric `A`, but for `exp(-t)` each way.
 /// It is `2 sqrt(t / 30) + 2 t / 30` at `t = 28.3` (Lemma 4).
@@ -20,6 +22,9 @@ impl Parts {
     pub const FORMS: Self = Self(1 << 15);
     /// The trace that goes with the Cholesky factor, whole or coarse.
     pub const FACTOR: Self = Self(1 << 13);
+
+    /// The terms of second order, by a [second pass](super::deflation).
+    pub const DEFLATED: Self = Self(1);
 
     /// The trace that goes with the regressions of one level.
     pub fn level(level: usize) -> Self {
@@ -53,6 +58,10 @@ pub(crate) struct Remeasured {
     pub probed: Vec<f64>,
     /// The sum over the patches of the absolute difference between their new and old shares of the log-determinant.
     pub retraced: f64,
+    /// What the second pass showed, if it has run and shown anything.
+    pub deflation: Option<Arc<Deflation>>,
+    /// Whether nothing has been measured yet, and the check is wanted only as a forecast.
+    pub is_hope: bool,
 }
 
 /// What the probes say of `U'EU`.
@@ -69,6 +78,7 @@ impl Remeasured {
         accumulate(&mut self.forms, &other.forms);
         accumulate(&mut self.probed, &other.probed);
         self.retraced += other.retraced;
+        self.deflation = self.deflation.take().or_else(|| other.deflation.clone());
     }
 
     /// Lemmas 3 and 4, applied to `U'EU`. `None` unless that part was measured.
@@ -89,7 +99,10 @@ impl Checked {
     /// The check as it would be if measuring these parts again were to change nothing.
     fn hoping(sums: &Sums, setting: &Setting, parts: Parts) -> Self {
         Self::new(
-            &Sums { remeasured: Remeasured { parts, ..Remeasured::default() }, ..sums.clone() },
+            &Sums {
+                remeasured: Remeasured { parts, is_hope: true, ..Remeasured::default() },
+                ..sums.clone()
+            },
             setting,
         )
     }
@@ -126,12 +139,9 @@ impl Checked {
         if sums.remeasured.parts != Parts::NONE || self.leaves_room() {
             return self;
         }
-        let without_forms = Self::hoping(sums, setting, setting.measurable.without(Parts::FORMS));
-        if without_forms.leaves_room() {
-            without_forms
-        } else {
-            Self::hoping(sums, setting, setting.measurable)
-        }
+        let offered = setting.measurable.without(Parts::DEFLATED);
+        let without_forms = Self::hoping(sums, setting, offered.without(Parts::FORMS));
+        if without_forms.leaves_room() { without_forms } else { Self::hoping(sums, setting, offered) }
     }
 
     /// Whether the log-likelihood is within the bound that it had before anything was measured again.

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use itertools::Itertools;
-use ptg::{Form, Graph, Home, Kernel, Outcome, ROUTINE, Read, Stint};
+use ptg::{Form, Graph, Home, Kernel, Outcome, Read, Stint};
 use tile::Precision;
 
 use super::class::{Finished, Inputs, Node, Plan, Reads, Step, TaskClass, whole};
 use super::held::Held;
 use super::memory::Allowance;
 use super::order::Stage;
+use super::second_pass::Second;
 use super::summary::Summary;
 use super::tally::Tally;
 use super::tile::{Class, Tile};
@@ -32,6 +33,10 @@ pub type Work = Box<dyn Any + Send>;
 pub struct LikelihoodGraph {
     nodes: usize,
     classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
+    /// Those of the second pass.
+    second_classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
+    /// The second pass as a graph of its own, with its measured tiles, until the totals are added.
+    pub(super) second_pass: Option<(Box<Self>, Vec<Tile>)>,
     /// About how long each stage takes, beside the others.
     durations: Vec<(Stage, f64)>,
     /// The tiles that may add to the check's sums after their total.
@@ -49,6 +54,8 @@ impl LikelihoodGraph {
         Self {
             nodes,
             classes: std::array::from_fn(|_| None),
+            second_classes: std::array::from_fn(|_| None),
+            second_pass: None,
             durations,
             after_total,
             reads_total: [false; _],
@@ -70,6 +77,19 @@ impl LikelihoodGraph {
         self.reads_total[C::CLASS as usize] = true;
         self.after_total.extend(class.range(0).map(|at| C::CLASS.at(at)));
         self.add(class);
+    }
+
+    /// Adds a [second pass](super::second_pass). `add_classes` returns its tiles that have a part of its sums.
+    pub(crate) fn add_second_pass(&mut self, add_classes: impl FnOnce(&mut Self) -> Vec<Tile>) {
+        let mut pass = Self::new(self.nodes);
+        let measured = add_classes(&mut pass);
+        self.second_pass = Some((Box::new(pass), measured));
+    }
+
+    /// Takes over the classes of the second pass.
+    pub(super) fn join(&mut self, pass: Self) {
+        let has = pass.classes.each_ref().map(Option::is_some);
+        self.second_classes = pass.classes.map(|class| Some(Arc::new(Second { class: class?, has }) as _));
     }
 
     /// Lists tiles whose sums only the gradient needs. An attempt that fails its check does not wait for them.
@@ -94,7 +114,8 @@ impl LikelihoodGraph {
     }
 
     fn class(&self, tile: Tile) -> &dyn AnyClass {
-        self.classes[tile.class as usize].as_deref().unwrap_or_else(|| panic!("this graph has no {tile}"))
+        let classes = if tile.is_second() { &self.second_classes } else { &self.classes };
+        classes[tile.class as usize].as_deref().unwrap_or_else(|| panic!("this graph has no {tile}"))
     }
 }
 
@@ -113,7 +134,8 @@ impl Graph for LikelihoodGraph {
     }
 
     fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = Tile> + Send> {
-        let ranges = self.classes.iter().flatten().map(|class| class.clone().ranked(node));
+        let ranges =
+            self.classes.iter().chain(&self.second_classes).flatten().map(|class| class.clone().ranked(node));
         Box::new(ranges.kmerge().map(|(_, tile)| tile))
     }
 
@@ -131,8 +153,8 @@ impl Graph for LikelihoodGraph {
 
     fn priority(&self, tile: Tile, step: u32) -> u64 {
         match step == 0 && self.reads_total[tile.class as usize] {
-            // That step only looks at the total, and most such tiles end with it.
-            true => ROUTINE,
+            // That step only looks at the total, and most such tiles end with it, before the node's counters are read.
+            true => Stage::Remeasure.start(),
             false => self.class(tile).priority(tile, step as usize),
         }
     }
@@ -196,7 +218,7 @@ impl Kernel for Kernels {
 }
 
 /// A [`TaskClass`] with its types erased.
-trait AnyClass: Send + Sync {
+pub(super) trait AnyClass: Send + Sync {
     fn ranked(self: Arc<Self>, node: usize) -> Box<dyn Iterator<Item = (u64, Tile)> + Send>;
     fn home(&self, tile: Tile) -> Home;
     fn rank(&self, tile: Tile) -> u64;

@@ -58,7 +58,8 @@ impl TaskClass<1> for Counters {
     }
 
     fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
-        inputs([self.last])
+        // The tiles that end as soon as they have seen the total then come first.
+        inputs([self.last, Class::Total.at([])])
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {

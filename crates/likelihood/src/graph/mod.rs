@@ -12,6 +12,7 @@ mod memory;
 mod order;
 mod records;
 mod seal;
+mod second_pass;
 mod summary;
 mod tally;
 mod tile;

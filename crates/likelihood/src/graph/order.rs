@@ -29,7 +29,9 @@ pub(crate) enum Stage {
     InverseTrace,
     DerivativeForm,
     End,
-    Remeasure,
+    /// The tiles of a [second pass](super::second_pass) have the stages above once more, from here on.
+    SecondPass = 64,
+    Remeasure = 128,
     Remeasured,
     WithGradient,
     Solutions,

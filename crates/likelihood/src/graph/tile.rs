@@ -25,6 +25,7 @@ macro_rules! classes {
 
         impl fmt::Display for Tile {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(if self.is_second { "the second pass of " } else { "" })?;
                 match self.class {
                     $(Class::$class => {
                         let [$($index),*] = self.indices();
@@ -63,6 +64,8 @@ classes! {
     PatchCheck [patch] "check" "the check of patch {patch}";
     DefectPart [t, part] "check" "part {part} of block {t} of the defect sweep";
     Defect [t] "check" "block {t} of the defect sweep";
+    PatchImages [patch] "check" "the images of patch {patch}";
+    CoarseImages [t] "check" "block {t} of the coarse images";
     Audit [patch] "check" "the audit of patch {patch}";
 
     MeanSums [span] "product" "the sums for the mean on span {span}";
@@ -99,6 +102,7 @@ classes! {
     Form [i] "check" "the precise quadratic forms of block {i}";
     EntryErrors [i] "check" "the errors of the entries in tile row {i}";
     Retrace [patch] "check" "the second trace of patch {patch}";
+    Deflated [] "ending" "the deflated sums";
     Remeasured [] "ending" "the check's sums, with what was measured again";
     WithGradient [] "ending" "the check's sums, with the gradient's";
     Solutions [node] "krige" "the solutions on all sites, for node {node}";
@@ -114,6 +118,7 @@ pub struct Tile {
     /// Its task class.
     pub class: Class,
     indices: [Index; 3],
+    is_second: bool,
 }
 
 impl Class {
@@ -121,7 +126,7 @@ impl Class {
     pub fn at(self, indices: impl AsRef<[usize]>) -> Tile {
         let index = |nth| indices.as_ref().get(nth).map_or(0, |&index: &usize| index as Index);
         debug_assert!(indices.as_ref().iter().all(|&index| index <= Index::MAX.into()));
-        Tile { class: self, indices: std::array::from_fn(index) }
+        Tile { class: self, indices: std::array::from_fn(index), is_second: false }
     }
 }
 
@@ -129,6 +134,16 @@ impl Tile {
     /// Its first `N` indices.
     pub fn indices<const N: usize>(self) -> [usize; N] {
         std::array::from_fn(|nth| self.indices[nth].into())
+    }
+
+    /// Whether it belongs to the check's second pass.
+    pub fn is_second(self) -> bool {
+        self.is_second
+    }
+
+    /// The tile with the same class and indices in the other pass.
+    pub(crate) fn of_other_pass(self) -> Self {
+        Self { is_second: !self.is_second, ..self }
     }
 
     /// The kind of work that it takes, for a timeline.

@@ -4,6 +4,7 @@
 //! |----------------|----------------------------------------------------------------------------|
 //! | `Subtotal`     | a few measured tiles, or a few subtotals                                   |
 //! | `Total`        | the last subtotals of the check's sums. It says what to measure again      |
+//! | `Deflated`     | the last subtotals of the second pass, and announces what they show        |
 //! | `Remeasured`   | to the total, what was measured again                                      |
 //! | `WithGradient` | to that, the gradient's subtotals, unless the check has failed             |
 //!
@@ -33,11 +34,22 @@ pub(crate) trait Judge: Send + Sync {
     /// Which parts are to be measured again.
     fn worth_remeasuring(&self, sums: &Sums) -> Parts;
 
+    /// What the sums of the second pass add to them.
+    fn deflated(&self, second: &Sums) -> Sums;
+
     /// Whether they vouch for the answer.
     fn passes(&self, sums: &Sums) -> bool;
 }
 
 pub(super) fn add_to(graph: &mut LikelihoodGraph, measured: Vec<Tile>, judge: Arc<dyn Judge>) {
+    if let Some((mut pass, measured)) = graph.second_pass.take() {
+        let mut subtotals = Subtotals::default();
+        let terms = subtotals.add_tree(&pass, measured);
+        pass.add(subtotals);
+        pass.add(Total::<DEFLATED> { terms, judge: judge.clone() });
+        graph.join(*pass);
+        graph.after_total.push(Class::Deflated.at([]).of_other_pass());
+    }
     let (mut subtotals, for_gradient) = (Subtotals::default(), std::mem::take(&mut graph.for_gradient));
     let [measured, for_gradient] = [measured, for_gradient].map(|tiles| subtotals.add_tree(graph, tiles));
     let after = |first: Class, more: Vec<Tile>| [first.at([])].into_iter().chain(more).collect();
@@ -149,6 +161,7 @@ impl TaskClass<1> for Subtotals {
 const CHECK: u8 = 0;
 const REMEASURED: u8 = 1;
 const WITH_GRADIENT: u8 = 2;
+const DEFLATED: u8 = 3;
 
 /// Step `k` adds the `k`th term. The first term of a later total is the total before it, and is often all.
 struct Total<const WHICH: u8> {
@@ -160,7 +173,8 @@ impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
     type Task = Option<Arc<Sums>>;
     type State = (Sums, Steps);
 
-    const CLASS: Class = [Class::Total, Class::Remeasured, Class::WithGradient][WHICH as usize];
+    const CLASS: Class =
+        [Class::Total, Class::Remeasured, Class::WithGradient, Class::Deflated][WHICH as usize];
     const CAN_FAIL: bool = false;
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
@@ -172,7 +186,7 @@ impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
     }
 
     fn rank(&self, []: [usize; 0]) -> u64 {
-        [Stage::End, Stage::Remeasured, Stage::WithGradient][WHICH as usize].rank(1, 0, 0)
+        [Stage::End, Stage::Remeasured, Stage::WithGradient, Stage::End][WHICH as usize].rank(1, 0, 0)
     }
 
     fn priority(&self, []: [usize; 0], _: usize) -> u64 {
@@ -222,6 +236,8 @@ impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
             if has_failed || step.index + 1 == self.terms.len() {
                 if WHICH == CHECK {
                     total.remeasured.parts = self.judge.worth_remeasuring(total);
+                } else if WHICH == DEFLATED {
+                    *total = self.judge.deflated(total);
                 }
                 return announce(Summary::of_sums(std::mem::take(total)));
             }

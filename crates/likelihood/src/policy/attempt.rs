@@ -43,6 +43,10 @@ pub struct Attempt {
     /// Why each earlier try gave no answer.
     pub(crate) retries: Vec<Retry>,
     pub(crate) budget: Budget,
+    /// Those of the multiscale method, unless its pilot asks for more.
+    pub(super) probes: Probes,
+    /// Whether that method's check may take a second pass. No memory is set aside for one, since few attempts need it.
+    pub(crate) deflates: bool,
     /// How many times the memory that such a factor usually takes to ask for.
     pub(crate) memory_factor: f64,
     /// What the earlier attempts cost.
@@ -83,6 +87,8 @@ impl Attempt {
             method,
             retries: Vec::new(),
             budget,
+            probes: Probes::USUAL,
+            deflates: true,
             memory_factor: 1.0,
             spent: Tally::default(),
             overrides: Overrides::default(),
@@ -109,6 +115,12 @@ impl Attempt {
     #[cfg(feature = "testing")]
     pub fn with_levels(self, levels: usize) -> Self {
         Self { overrides: Overrides { levels: Some(levels), ..self.overrides }, ..self }
+    }
+
+    /// With this budget for `|F|^2`, so that the multiscale method's check can be made to miss.
+    #[cfg(feature = "testing")]
+    pub fn with_budget(self, budget: f64) -> Self {
+        Self { budget: Budget::Given(budget), ..self }
     }
 
     /// The last attempt, in double-double, without those that come before it.
@@ -143,14 +155,9 @@ impl Attempt {
         .with_gradient(problem, &self.request))
     }
 
-    /// The probes that it takes, unless its pilot asks for more. A second try takes the most: they cost less than
-    /// the more accurate regressions that they save.
+    /// The probes that it takes, unless its pilot asks for more.
     pub(crate) fn probes(&self) -> Probes {
-        match (self.method, self.budget) {
-            (Method::Multiscale, Budget::Given(_)) => Probes::MANY,
-            (Method::Multiscale, _) => Probes::USUAL,
-            _ => Probes::FEWEST,
-        }
+        if self.method == Method::Multiscale { self.probes } else { Probes::FEWEST }
     }
 
     /// For `n` sites on a gang of `nodes`.

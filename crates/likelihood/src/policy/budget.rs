@@ -1,6 +1,9 @@
 //! The error budget of an attempt: for the whole factor what each tile may be off by, and for the multiscale
 //! method `|F|^2` itself.
 
+use geometry::Sites;
+use itertools::Itertools;
+
 use super::attempt::{Attempt, Budget, Layout};
 use super::pilot::{Guess, Pilot, Singular};
 use super::repeats;
@@ -24,8 +27,10 @@ const SHARE: f64 = 0.7;
 /// The far field may add this share of what the terms of second order are expected to. A tenth as much costs a
 /// quarter more of its time.
 const FAR_FIELD_SHARE: f64 = 0.15;
-/// With a smaller log-likelihood for each site, the regressions are so dear that the most probes are worth having.
+/// With a smaller log-likelihood for each site, the regressions are so dear that more probes are worth having.
 const SMALL: f64 = 0.1;
+/// A layer's box has a side that is at most this share of the next.
+const THIN: f64 = 0.1;
 /// Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
 const MOST_SIZE: f64 = 30.0;
 /// A gradient is off by about an eigenvalue of `F` times the misfit, in standard errors. That is to stay below this.
@@ -60,7 +65,10 @@ pub(crate) fn choose(
         Layout::Multiscale(_) => {
             let Guess { size, misfit } =
                 guess.map_err(|Singular { row }| Refusal::NotPositiveDefinite { row: row + 1 })?;
-            if size < SMALL {
+            // In a layer the factor's error gathers in few directions, and a second pass deflates one for each probe.
+            if setup.probes == Probes::USUAL
+                && (size < SMALL || Extent::of(problem.dataset().sites()) == Extent::Layer)
+            {
                 setup.probes = Probes::MANY;
             }
             let allowed = SHARE * 2.0 * TOLERANCE * n * size.min(MOST_SIZE);
@@ -82,6 +90,30 @@ pub(crate) fn choose(
             };
             Ok(guess.and_then(budget).unwrap_or(0.0))
         }
+    }
+}
+
+/// How far the sites fill space.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Extent {
+    /// They lie in the plane or on the sphere.
+    Surface,
+    /// They lie in space, and one side of their box is thin.
+    Layer,
+    Cloud,
+}
+
+impl Extent {
+    pub fn of(sites: &Sites) -> Self {
+        if sites.parts_used() <= 2 || sites.degrees().is_some() {
+            return Self::Surface;
+        }
+        let mut sides = [0, 1, 2].map(|axis| {
+            let ends = sites.points().map(|point| point[axis]).minmax().into_option();
+            ends.map_or(0.0, |(low, high)| high - low)
+        });
+        sides.sort_by(f64::total_cmp);
+        if sides[0] <= THIN * sides[1] && !sites.has_fourth() { Self::Layer } else { Self::Cloud }
     }
 }
 

@@ -11,5 +11,5 @@ pub(crate) mod retry;
 mod verdict;
 
 pub use self::attempt::Attempt;
-pub(crate) use self::attempt::Layout;
+pub(crate) use self::attempt::{Budget, Layout};
 pub use self::verdict::{Answer, Refusal, Verdict};

@@ -22,6 +22,14 @@ const AIM: f64 = 0.4;
 const SITES_A_TIGHTENING: f64 = 1_000.0;
 /// And at any size by this.
 const LEAST_TIGHTENING: f64 = 30.0;
+/// Regressions that leave more than this many budgets have met their limit, and a smaller budget would not help them.
+const BEYOND_REACH: f64 = 4.0;
+/// What the most probes are then hoped to gain on a second pass, for each doubling: both its margin and its rank fall.
+const GAIN_OF_DOUBLING: f64 = 3.0;
+/// With fewer sites than these, the whole factor is quicker than one attempt with the most probes, and than two.
+const FOR_MOST_PROBES: [usize; 2] = [60_000, 100_000];
+/// An attempt that needs more than this many times the usual memory does without a second pass.
+const MOST_MEMORY_TO_DEFLATE: f64 = 4.0;
 /// Asking for more than this many times the usual memory would not be asking for more.
 const MOST_MEMORY_FACTOR: f64 = 30.0;
 /// An attempt that others squeezed out asks for only a little more: enough that its retries come to an end.
@@ -76,6 +84,17 @@ impl Failed<'_> {
             return Verdict::Again(next);
         }
         let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
+        if self.attempt.method == Method::Multiscale && checked.squared_norm() > BEYOND_REACH * self.budget {
+            let gain = GAIN_OF_DOUBLING.powf((Probes::MOST.count as f64 / self.probes.count as f64).log2());
+            let is_worth_it = self.attempt.deflates && self.order.rows.len() >= FOR_MOST_PROBES[0];
+            if self.probes == Probes::MOST && self.order.rows.len() <= FOR_MOST_PROBES[1] {
+                return self.give_way(reason, Some(checked));
+            } else if is_worth_it && self.probes != Probes::MOST && checked.deflated_error() < gain * allowed
+            {
+                let budget = Budget::Given(self.budget);
+                return Verdict::Again(Attempt { budget, probes: Probes::MOST, ..self.next(reason) });
+            }
+        }
         self.tightened(AIM * allowed / checked.factor_error, reason, checked)
     }
 
@@ -85,6 +104,14 @@ impl Failed<'_> {
             return self.last_resort(Reason::Unpredictable, Refusal::Unpredictable);
         }
         self.tightened(AIM / excess, Reason::Unpredictable, checked)
+    }
+
+    /// A node's receive budget is too small for its tiles. Those of a second pass are the widest, and can be done without.
+    pub fn short_of_room(self, otherwise: Refusal) -> Verdict {
+        match self.attempt.method == Method::Multiscale && self.attempt.deflates {
+            true => Verdict::Again(Attempt { deflates: false, ..self.next(Reason::Memory) }),
+            false => Verdict::Refused(otherwise),
+        }
     }
 
     fn is_double(&self) -> bool {
@@ -100,10 +127,12 @@ impl Failed<'_> {
     /// The next attempt has its budget multiplied by `factor`, unless that is hopeless.
     fn tightened(self, factor: f64, reason: Reason, checked: &Checked) -> Verdict {
         let misses = self.count(|reason| matches!(reason, Reason::Inaccurate { .. } | Reason::Unpredictable));
+        // More probes cost less than the more accurate regressions that they save. The terms of third order gain only about
+        // the square root of what the margin does.
+        let probes = self.probes.at_least_many();
         let factor = match self.attempt.method {
-            // The terms of third order gain only the square root of what the margin does.
             Method::Multiscale => {
-                (factor * (self.probes.spread_margin / Probes::MANY.spread_margin).sqrt()).min(1.0)
+                (factor * (self.probes.spread_margin / probes.spread_margin).sqrt()).min(1.0)
             }
             _ => factor,
         };
@@ -115,7 +144,7 @@ impl Failed<'_> {
         };
         if misses < INACCURATE_ATTEMPTS && factor * most > 1.0 {
             let budget = Budget::Given(self.budget * factor);
-            return Verdict::Again(Attempt { budget, ..self.next(reason) });
+            return Verdict::Again(Attempt { budget, probes, ..self.next(reason) });
         }
         self.give_way(reason, Some(checked))
     }
@@ -161,7 +190,9 @@ impl Failed<'_> {
         if memory_factor > MOST_MEMORY_FACTOR {
             return Verdict::Refused(Refusal::OutOfMemory);
         }
-        Verdict::Again(Attempt { memory_factor: growth * memory_factor, ..self.next(reason) })
+        let memory_factor = growth * memory_factor;
+        let deflates = self.attempt.deflates && memory_factor <= MOST_MEMORY_TO_DEFLATE;
+        Verdict::Again(Attempt { memory_factor, deflates, ..self.next(reason) })
     }
 
     /// The same again, with new probes.

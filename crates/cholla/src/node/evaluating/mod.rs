@@ -34,14 +34,8 @@ impl Evaluating {
     pub fn new(prepared: Prepared, place: Place) -> Result<Self, Box<Verdict>> {
         let Prepared { evaluation, graph, is_traced, allowance, stopwatch, stop, holdings } = prepared;
         let meter = Arc::new(Meter::new(place.busy, place.me, is_traced));
-        let (needed, budget) = (evaluation.least_receive_bytes(), place.receive_budget);
-        if place.nodes > 1 && budget < needed {
-            return Err(Verdict::Refused(Refusal::ReceiveBudget {
-                tile: evaluation.tiling().tile,
-                needed,
-                budget,
-            })
-            .into());
+        if place.nodes > 1 && place.receive_budget < evaluation.least_receive_bytes() {
+            return Err(evaluation.short_of_room(place.receive_budget).into());
         }
         let counters = meter.clone();
         let kernels = Kernels::new(graph.clone(), allowance, move || counters.take()).stopped_by(stop);

@@ -5,6 +5,7 @@ use std::sync::{Arc, Once, OnceLock};
 
 use super::basis::Basis;
 use super::data::BlockData;
+use super::difficulty::hopeless;
 use super::lazy::Lazy;
 use super::matrix::Matrix;
 use super::reach::{Chosen, Reach};
@@ -21,6 +22,8 @@ pub(super) struct Context {
     pub shape: Shape,
     /// What the regressions aim to keep `|F|^2` below.
     pub budget: f64,
+    /// How many such budgets they may leave before the method gives up.
+    pub hopeless: f64,
     /// The error that this stands for. All matrices of one covariance must be given the same, to expand alike.
     allowed: f64,
     pub matrix: Matrix,
@@ -53,6 +56,7 @@ impl Context {
             .collect();
         let (identity, exact_matrix, unexpanded, has_given_up) = Default::default();
         Self {
+            hopeless: hopeless(&basis.order.sites),
             setup,
             basis,
             shape,

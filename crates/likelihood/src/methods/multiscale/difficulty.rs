@@ -1,10 +1,12 @@
 //! How hard one point of one dataset is, from a few of its regressions.
 
+use geometry::Sites;
 use tile::QUAD;
 
 use super::context::Context;
-use super::regress::{HOPELESS, Regressor, Workspace};
+use super::regress::{Regressor, Workspace};
 use super::shape::Shape;
+use crate::policy::budget::Extent;
 
 /// Blocks tried at the finest level. Each level above has a quarter as many, and they take far longer.
 const BLOCKS: usize = 48;
@@ -19,6 +21,24 @@ const MIXED: f64 = 1.5;
 /// A regression's time grows with this power of its variables: a cube to factor them, and a square to choose them.
 pub(super) const POWER: f64 = 2.5;
 
+/// The least and the most of [`hopeless`], which between them is the square of the sites over the next constant.
+const HOPELESS: [f64; 2] = [4.0, 64.0];
+const SITES_A_BUDGET: f64 = 12_000.0;
+/// The same in a solid cloud of sites.
+const HOPELESS_IN_A_CLOUD: f64 = 2.9;
+
+/// The method gives up if blocks that are as large as they may be leave this many times their budget.
+///
+/// On a surface or in a layer their errors gather in few directions, and a second pass makes up for tens of budgets. In a
+/// solid cloud they do not. And on few sites the whole factor is quicker than that pass.
+pub(super) fn hopeless(sites: &Sites) -> f64 {
+    match Extent::of(sites) {
+        Extent::Cloud => HOPELESS_IN_A_CLOUD,
+        _ if sites.has_fourth() => HOPELESS[0],
+        _ => (sites.len() as f64 / SITES_A_BUDGET).powi(2).clamp(HOPELESS[0], HOPELESS[1]),
+    }
+}
+
 /// How many times the usual number of predictors a block needs, at each level.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Difficulty(pub(super) [f64; Shape::MOST_LEVELS]);
@@ -27,7 +47,9 @@ impl Difficulty {
     /// That of the benchmark cases, which admission assumes.
     pub const USUAL: Self = Self([1.0; Shape::MOST_LEVELS]);
 
-    pub(super) fn of(Context { shape, matrix, budget: whole_budget, .. }: &Context) -> Option<Self> {
+    pub(super) fn of(
+        Context { shape, matrix, budget: whole_budget, hopeless, .. }: &Context,
+    ) -> Option<Self> {
         let budget = whole_budget / shape.blocks() as f64;
         let (mut workspace, mut difficulty, mut unexplained) = (Workspace::default(), Self::USUAL, 0.0);
         for level in 0..shape.levels.min(LEVELS) {
@@ -41,18 +63,18 @@ impl Difficulty {
             }
             difficulty.0[level..].fill((cost / tried as f64).powf(POWER.recip()));
         }
-        (unexplained < HOPELESS * whole_budget).then_some(difficulty)
+        (unexplained < hopeless * whole_budget).then_some(difficulty)
     }
 }
 
 /// Whether most of a few blocks of the finest level stay far over their budget with all the predictors that they may
 /// have, as in a solid cloud of sites.
-pub(super) fn most_blocks_fail(Context { shape, matrix, budget, .. }: &Context) -> bool {
+pub(super) fn most_blocks_fail(Context { shape, matrix, budget, hopeless, .. }: &Context) -> bool {
     let (budget, mut workspace) = (budget / shape.blocks() as f64, Workspace::default());
     let mut votes = [0; 2];
     for block in (0..VOTERS).map(|nth| (2 * nth + 1) * shape.blocks_in(0) / (2 * VOTERS)) {
         let regression = Regressor::new(matrix, 0, &mut workspace).regress(block, budget);
-        votes[usize::from(regression.is_ok_and(|it| it.unexplained <= HOPELESS * budget))] += 1;
+        votes[usize::from(regression.is_ok_and(|it| it.unexplained <= hopeless * budget))] += 1;
         if votes.contains(&VOTERS.div_ceil(2)) {
             break;
         }

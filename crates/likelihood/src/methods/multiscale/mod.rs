@@ -35,7 +35,7 @@ use crate::graph::class::doubles;
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::operator::{Aim, Entries, EveryEntry, FarField, Operator, Products, Solution};
 use crate::policy::Attempt;
-use crate::policy::budget::for_rounding;
+use crate::policy::budget::{Extent, for_rounding};
 use crate::problem::{Ordered, Problem};
 use crate::setup::Setup;
 use crate::tiled::Tiling;
@@ -55,6 +55,8 @@ pub(crate) struct Multiscale {
     budget: f64,
     /// Unless the product is by every entry.
     far_field: Option<FarField>,
+    /// Whether a check that misses may be followed by a second pass.
+    deflates: bool,
 }
 
 impl Multiscale {
@@ -65,6 +67,7 @@ impl Multiscale {
             shape,
             budget,
             far_field: None,
+            deflates: false,
         }
     }
 
@@ -74,6 +77,18 @@ impl Multiscale {
         let far_field = FarField::if_chosen(problem, self.setup.clone(), on, attempt.request.product, aim)
             .map(|far_field| far_field.keeping_terms(attempt.maps()));
         Self { budget: if far_field.is_some() { aim.squared_norm } else { self.budget }, far_field, ..self }
+    }
+
+    /// With a second pass for a check that misses, or without.
+    pub fn deflating(self, deflates: bool) -> Self {
+        Self { deflates, ..self }
+    }
+
+    /// The same factor with the vectors of the second pass, if there may be one.
+    fn second_pass(&self) -> Option<Self> {
+        let setup = Arc::new(self.deflates.then(|| self.setup.second_pass())?);
+        let far_field = self.far_field.clone().map(|far_field| far_field.for_second_pass(setup.clone()));
+        Some(Self { setup, basis: self.basis.clone(), far_field, deflates: false, ..*self })
     }
 
     /// How hard the regressions are, from a few. Nothing if the method is likely to give way.
@@ -114,6 +129,13 @@ impl Factor for Multiscale {
             (Stage::Product, 0.35),
             (Stage::PatchCheck, 0.05),
         ]);
+        if let Some(second) = self.second_pass() {
+            classes::add_second_pass(
+                graph,
+                [context.clone(), Arc::new(second.context())],
+                &*second.operator(),
+            );
+        }
         classes::add_to(graph, &context, &*self.operator())
     }
 
@@ -130,6 +152,7 @@ impl Factor for Multiscale {
     /// No task has more variables than it reads sites. The traces can be measured again in any family.
     fn complete(&self, setting: Setting) -> Setting {
         let traces = (0..self.shape.levels).map(Parts::level).fold(Parts::FACTOR, Parts::with);
+        let traces = if self.deflates { traces.with(Parts::DEFLATED) } else { traces };
         let longest_sum = self.shape.most_read().min(setting.padded);
         let forms_are_dear = setting.sites > SITES_FOR_DEAR_FORMS;
         let measures_expansions = context::measures_expansions(&self.setup, setting.sites);
@@ -152,8 +175,8 @@ impl Factor for Multiscale {
 
     /// Sites on a plane or on the sphere are not tried, as they never are.
     fn is_hopeless(&self) -> bool {
-        let sites = &self.basis.order.sites;
-        sites.parts_used() > 2 && sites.degrees().is_none() && difficulty::most_blocks_fail(&self.context())
+        Extent::of(&self.basis.order.sites) != Extent::Surface
+            && difficulty::most_blocks_fail(&self.context())
     }
 
     /// A node goes on with its finest patches while its upper levels wait for other nodes, so it must see both.
@@ -162,6 +185,9 @@ impl Factor for Multiscale {
     }
 
     fn least_receive_bytes(&self) -> u64 {
+        if let Some(second) = self.second_pass() {
+            return second.least_receive_bytes();
+        }
         let (vectors, shape) = (self.setup.vectors(), &self.shape);
         let by_every_entry = || doubles(vectors, Products::new(shape.spans).most_read());
         let product = self.far_field.as_ref().map_or_else(by_every_entry, FarField::most_read);

@@ -74,6 +74,13 @@ impl FarField {
         Self { keeps_terms, ..self }
     }
 
+    /// For the vectors of a second pass, whose terms no map reads. It is run when `|F|` is above its aim, and the rough
+    /// operator's error counts in proportion to that.
+    pub fn for_second_pass(self, setup: Arc<Setup>) -> Self {
+        let aim = Aim { squared_norm: 100.0 * self.aim.squared_norm, ..self.aim };
+        Self { setup, aim, keeps_terms: false, ..self }
+    }
+
     /// The most bytes that one step reads from another node. An export never has more rows than its span has sites.
     pub fn most_read(&self) -> u64 {
         let widths = [self.setup.vectors(), self.setup.data_vectors()].map(farfield::Operator::width);

@@ -116,12 +116,13 @@ impl Sweep for Defect {
     }
 
     fn measured_with(&self, t: usize) -> Option<Inputs> {
-        Some(inputs([Class::Whiten.at([t])]))
+        Some(inputs([if self.0.setup.deflated > 0 { Class::CoarseImages } else { Class::Whiten }.at([t])]))
     }
 
     fn measure(&self, t: usize, Block { vectors, .. }: Block, operands: &[Held]) -> Ran {
-        let (setup, whitened) = (&self.0.setup, operands[0].numbers());
-        let moments = Moments::of(&with_probes(setup, t, whitened), vectors.clone(), setup.data_vectors());
+        let (setup, given) = (&self.0.setup, operands[0].numbers());
+        let g = if setup.deflated > 0 { given.to_dense() } else { with_probes(setup, t, given) };
+        let moments = Moments::of(&g, vectors.clone(), setup.data_vectors(), setup.deflated);
         finish(Summary::of_sums(Sums { moments, ..Sums::default() }), Original::new(vectors, Precision::F64))
     }
 }

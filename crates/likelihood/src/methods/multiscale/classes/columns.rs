@@ -5,10 +5,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tile::{BLANK, Cast, Precision, QUADS_IN_PANEL, SingleSquare, Square, TARGET_PANELS};
+use tile::{BLANK, Cast, PANEL, Precision, QUADS_IN_PANEL, SingleSquare, Square, TARGET_PANELS};
 
-use crate::graph::{Failure, Patch, Summary};
+use crate::graph::class::{Inputs, inputs};
+use crate::graph::{Class, Failure, Held, Patch, Summary};
 use crate::methods::multiscale::regress::split;
+use crate::setup::Setup;
 
 /// One block of a patch's tile.
 pub(super) struct Block {
@@ -36,6 +38,27 @@ pub(super) fn blocks(
         let weights = take(places.len() / QUADS_IN_PANEL, if is_single { 1 } else { 2 });
         Block { weights, probes: take(panels, 2), places }
     }))
+}
+
+/// The blocks of the patch that is a step's first operand. In a second pass their vectors are the step's second operand.
+pub(super) fn blocks_of_pass<'a>(
+    setup: &Setup,
+    patch: &'a Patch,
+    operands: &'a [Held],
+) -> Result<impl Iterator<Item = Block> + use<'a>, Failure> {
+    let (panels, images) = (setup.panels(), operands.get(1).map(Held::numbers));
+    let first_panels = if images.is_some() { setup.deflated.div_ceil(PANEL) } else { panels };
+    Ok(blocks(patch, operands[0].numbers(), first_panels)?.enumerate().map(move |(nth, block)| {
+        let Some(images) = images else { return block };
+        let squares =
+            (0..panels).flat_map(|panel| &images.squares(panel)[nth * TARGET_PANELS..][..TARGET_PANELS]);
+        Block { probes: squares.copied().collect(), ..block }
+    }))
+}
+
+/// What that step waits for.
+pub(super) fn inputs_of_pass(setup: &Setup, at: [usize; 1]) -> Inputs {
+    inputs([Class::Patch.at(at)].into_iter().chain((setup.deflated > 0).then(|| Class::PatchImages.at(at))))
 }
 
 /// The leading parts, and then, unless single will do, the rest.

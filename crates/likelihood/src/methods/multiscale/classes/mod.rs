@@ -18,6 +18,8 @@
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
 //!
+//! If the check misses, a [second pass](add_second_pass) may take its images through the same classes again.
+//!
 //! Vectors have a vector to a row, the data first. In the wavelet basis they are cut into [tiers](super::tiers) of spans.
 
 mod audit;
@@ -26,6 +28,7 @@ pub(super) mod branch;
 mod coarse;
 mod coarse_check;
 mod columns;
+mod images;
 mod patch;
 mod patch_check;
 mod probes;
@@ -38,6 +41,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::context::Context;
+use super::shape::Shape;
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::operator::Operator;
 use crate::remeasure::{EntryErrors, Forms};
@@ -54,25 +58,15 @@ pub(super) fn add_to(
     graph.add(branch::Branches(context.clone()));
     graph.add(branch::Halos(context.clone()));
     graph.add(patch::Patches(context.clone()));
-    graph.add(probes::OfPatch(context.clone()));
     graph.add(band::Band(context.clone()));
     graph.add(band::Bands::new(context.clone()));
     graph.add(matrix.clone());
     probing::add_to(graph, tiling, all_double.clone(), &context.setup, matrix.clone());
-    graph.add(probes::OnSpan(context.clone()));
-    let products = operator.add_to(graph);
-    let below = |span| shape.spans_under(span).map(|below| Class::Residual.at([below])).collect();
-    let terms = (0..shape.spans.count()).map(|span| operator.terms(span));
-    let terms = terms.chain((shape.spans.count()..shape.all_spans()).map(below)).collect();
-    residual::add_to(graph, context, terms);
-    graph.add(coarse_check::CoarseResiduals(context.clone()));
-    sweep::add_to(graph, tiling, coarse_check::Defect(context.clone()));
-    graph.add(patch_check::PatchChecks(context.clone()));
+    let of_pass = add_pass(graph, context, operator);
     graph.add(audit::Audits(context.clone()));
     add_remeasuring(graph, context);
 
-    // In the order of their sites, so that most subtotals are taken on one node.
-    let patches = (0..shape.patches()).sorted_by_key(|&patch| shape.start_of_patch(patch)).collect_vec();
+    let patches = patches_in_order(&shape);
     if !context.setup.gradient.is_empty() {
         graph.expect([(Stage::Traces, 0.7)]);
         graph.add(traces::PatchTraces(context.clone()));
@@ -83,14 +77,51 @@ pub(super) fn add_to(
         graph.measure_for_gradient(inverse.into_iter().chain(traces).chain(forms));
     }
 
-    let each = |class: Class, count: usize| (0..count).map(move |nth| class.at([nth]));
     (probing::measured(&tiling).chain(coarse::all(&tiling).map(|at| Class::Coarse.at(at))))
-        .chain(each(Class::Defect, tiling.tiles()))
-        .chain(products)
-        .chain(each(Class::SpanSums, shape.spans.count()))
-        .chain(patches.iter().map(|&patch| Class::PatchCheck.at([patch])))
+        .chain(of_pass)
         .chain(patches.iter().map(|&patch| Class::Audit.at([patch])))
         .collect()
+}
+
+/// In the order of their sites, so that most subtotals are taken on one node.
+fn patches_in_order(shape: &Shape) -> Vec<usize> {
+    (0..shape.patches()).sorted_by_key(|&patch| shape.start_of_patch(patch)).collect()
+}
+
+/// Adds the classes that apply `F` to the vectors, but for the coarse Back sweep. Returns the tiles that have their sums.
+fn add_pass(graph: &mut LikelihoodGraph, context: &Arc<Context>, operator: &dyn Operator) -> Vec<Tile> {
+    let (shape, tiling) = (context.shape, context.shape.tiling);
+    graph.add(probes::OfPatch(context.clone()));
+    graph.add(probes::OnSpan(context.clone()));
+    let products = operator.add_to(graph);
+    let below = |span| shape.spans_under(span).map(|below| Class::Residual.at([below])).collect();
+    let terms = (0..shape.spans.count()).map(|span| operator.terms(span));
+    let terms = terms.chain((shape.spans.count()..shape.all_spans()).map(below)).collect();
+    residual::add_to(graph, context, terms);
+    graph.add(coarse_check::CoarseResiduals(context.clone()));
+    sweep::add_to(graph, tiling, coarse_check::Defect(context.clone()));
+    graph.add(patch_check::PatchChecks::<false>(context.clone(), None));
+
+    let each = |class: Class, count: usize| (0..count).map(move |nth| class.at([nth]));
+    (each(Class::Defect, tiling.tiles()).chain(products))
+        .chain(each(Class::SpanSums, shape.spans.count()))
+        .chain(patches_in_order(&shape).into_iter().map(|patch| Class::PatchCheck.at([patch])))
+        .collect()
+}
+
+/// Adds a pass that keeps the factor, and applies `F` to the first pass's images and to fresh probes (Lemma 8a). The
+/// `operator` is for the second pass's vectors.
+pub(super) fn add_second_pass(
+    graph: &mut LikelihoodGraph,
+    [first, second]: [Arc<Context>; 2],
+    operator: &dyn Operator,
+) {
+    graph.add_second_pass(|pass| {
+        pass.add(patch_check::PatchChecks::<true>(first.clone(), Some(second.setup.clone())));
+        pass.add(images::CoarseImages([first, second.clone()]));
+        sweep::add_to(pass, second.shape.tiling, images::Back(second.clone()));
+        add_pass(pass, &second, operator)
+    });
 }
 
 /// Adds the classes that can measure parts of those sums again.

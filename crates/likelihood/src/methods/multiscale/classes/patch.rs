@@ -12,7 +12,7 @@ use crate::check::Sums;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
-use crate::methods::multiscale::regress::{HOPELESS, Regression, Regressor, Workspace};
+use crate::methods::multiscale::regress::{Regression, Regressor, Workspace};
 use crate::methods::multiscale::shape::Shape;
 
 pub(super) struct Patches(pub Arc<Context>);
@@ -91,7 +91,7 @@ impl TaskClass<1> for Patches {
                 let regression =
                     regressor.regress(block, budget / shape.blocks() as f64).map_err(|_| self.0.give_up())?;
                 unexplained += regression.unexplained;
-                if unexplained > HOPELESS * budget {
+                if unexplained > self.0.hopeless * budget {
                     return Err(self.0.give_up());
                 }
                 self.0.is_worth_going_on()?;

@@ -4,16 +4,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ptg::{Form, Home, Slice};
-use tile::{Cast, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
+use tile::{Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
 
-use super::columns::{Block, announced, blocks, within};
-use crate::check::Moments;
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs, sliced};
-use crate::graph::{Class, Failure, Patch, Stage, Summary};
+use super::columns::{Block, announced, blocks_of_pass, inputs_of_pass, within};
+use super::images;
+use crate::check::{Moments, Sums};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, finish, inputs, sliced};
+use crate::graph::{Class, Failure, Held, Patch, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
+use crate::setup::Setup;
 
 /// A step for each span of the patch's tier, and one to finish.
-pub(super) struct PatchChecks(pub Arc<Context>);
+///
+/// With `IMAGES` it belongs to the second pass, whose setup it then has. It repeats the first pass's work, and keeps the
+/// [vectors](super::images) instead of their sums.
+pub(super) struct PatchChecks<const IMAGES: bool>(pub Arc<Context>, pub Option<Arc<Setup>>);
 
 pub(super) enum Task {
     /// Copy a slice of a span's residuals. It has some of the `quads` that the patch reaches, from the `first` on.
@@ -25,11 +30,11 @@ pub(super) enum Task {
     Measure(Arc<Patch>),
 }
 
-impl TaskClass<1> for PatchChecks {
+impl<const IMAGES: bool> TaskClass<1> for PatchChecks<IMAGES> {
     type Task = Task;
     type State = Option<Dense>;
 
-    const CLASS: Class = Class::PatchCheck;
+    const CLASS: Class = if IMAGES { Class::PatchImages } else { Class::PatchCheck };
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
         (0..self.0.shape.patches()).map(|patch| [patch])
@@ -40,7 +45,7 @@ impl TaskClass<1> for PatchChecks {
     }
 
     fn rank(&self, [patch]: [usize; 1]) -> u64 {
-        Stage::PatchCheck.rank(patch, 0, 0)
+        if IMAGES { Stage::Basis } else { Stage::PatchCheck }.rank(patch, 0, 0)
     }
 
     fn steps(&self, [patch]: [usize; 1]) -> usize {
@@ -48,8 +53,10 @@ impl TaskClass<1> for PatchChecks {
     }
 
     fn inputs(&self, at: [usize; 1], step: usize) -> Inputs {
-        let residual = self.spans(at[0]).nth(step).map(|span| Class::Residual.at([span]));
-        inputs(residual.into_iter().chain([Class::Patch.at(at)]))
+        match self.spans(at[0]).nth(step) {
+            Some(span) => inputs([Self::residual(span), Class::Patch.at(at)]),
+            None => inputs_of_pass(&self.0.setup, at),
+        }
     }
 
     fn plan(&self, [patch]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
@@ -67,7 +74,7 @@ impl TaskClass<1> for PatchChecks {
             .iter()
             .map(|&quad| first + quad as usize * QUAD - cells.start * PANEL);
         let slice = Slice::new(starts.map(|start| start..start + QUAD));
-        let reads = sliced(Class::Residual.at([span]), &slice);
+        let reads = sliced(Self::residual(span), &slice);
         Plan::RunOn(Task::Copy { quads: regressed.reached.len(), first: own.start, slice }, reads)
     }
 
@@ -75,9 +82,9 @@ impl TaskClass<1> for PatchChecks {
         0
     }
 
-    fn run(&self, _: &Node, [patch]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
+    fn run(&self, node: &Node, [nth]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
         let Context { setup, shape, .. } = &*self.0;
-        let level = shape.patch(patch).0;
+        let level = shape.patch(nth).0;
         for step in steps {
             match step.task {
                 Task::Copy { quads, first, slice } => {
@@ -91,12 +98,14 @@ impl TaskClass<1> for PatchChecks {
                     }
                 }
                 Task::Measure(patch) => {
-                    return self.measure(
-                        level,
-                        patch,
-                        step.operand(0),
-                        open.as_ref().ok_or(Failure::Damaged)?,
-                    );
+                    let residuals = open.as_ref().ok_or(Failure::Damaged)?;
+                    let (mut sums, g, z) = self.measure(level, patch, step.operands, residuals)?;
+                    if let Some(second) = &self.1 {
+                        let images = images::of(second, (1 << 32) + nth as u64, &g, &z);
+                        return finish(Summary::Something, node.keep(images)?);
+                    }
+                    sums.moments.add(&Moments::of(&g, z, setup.data_vectors(), setup.deflated));
+                    return announce(Summary::of_sums(sums));
                 }
             }
         }
@@ -104,23 +113,35 @@ impl TaskClass<1> for PatchChecks {
     }
 }
 
-impl PatchChecks {
+impl<const IMAGES: bool> PatchChecks<IMAGES> {
+    fn residual(span: usize) -> Tile {
+        if IMAGES { Class::Residual.at([span]).of_other_pass() } else { Class::Residual.at([span]) }
+    }
+
     fn spans(&self, patch: usize) -> Range<usize> {
         self.0.shape.spans_with(self.0.shape.level_of(patch).0)
     }
 
-    fn measure(&self, level: usize, patch: &Patch, tile: &Cast, residuals: &Dense) -> Ran {
+    /// The patch's own sums, and its part of `[w G]` and of `U'` times the residuals.
+    fn measure(
+        &self,
+        level: usize,
+        patch: &Patch,
+        operands: &[Held],
+        residuals: &Dense,
+    ) -> Result<(Sums, Dense, Dense), Failure> {
         let Context { setup, basis, matrix, .. } = &*self.0;
         // The vectors have been through these rotations.
         patch.cells.iter().for_each(|&cell| matrix.note_use(level, [cell as usize]));
         matrix.check_what_was_used()?;
-        if tile.checksum() != patch.checksum {
+        if operands[0].numbers().checksum() != patch.checksum {
             return Err(Failure::Damaged);
         }
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
-        let (mut sums, cells) = (patch.sums.clone(), patch.quads.len() * TARGET_PANELS);
+        let mut sums = if setup.deflated > 0 { Sums::default() } else { patch.sums.clone() };
+        let cells = patch.quads.len() * TARGET_PANELS;
         let (mut g, mut z, mut gathered) = (setup.zeros(cells), setup.zeros(cells), Vec::new());
-        for (nth, Block { weights, probes, .. }) in blocks(patch, tile, setup.panels())?.enumerate() {
+        for (nth, Block { weights, probes, .. }) in blocks_of_pass(setup, patch, operands)?.enumerate() {
             sums.checksum = sums.checksum.wrapping_add(tile::checksum(&weights));
             sums.sensitivity.add_regressions(&basis.levels[..=level], &patch.quads[nth], &weights);
             let places = patch.places_among_reached(nth);
@@ -136,7 +157,6 @@ impl PatchChecks {
                 g.squares_mut(panel)[nth * TARGET_PANELS..][..TARGET_PANELS].copy_from_slice(probes);
             }
         }
-        sums.moments.add(&Moments::of(&g, z, setup.data_vectors()));
-        announce(Summary::of_sums(sums))
+        Ok((sums, g, z))
     }
 }

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use ptg::{Form, Home, Slice};
 use tile::{BLANK, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
 
-use super::columns::{Block, announced, blocks, within};
+use super::columns::{Block, announced, blocks_of_pass, inputs_of_pass, within};
 use super::patch;
 use crate::graph::class::{
     Inputs, Node, Plan, Ran, Step, TaskClass, columns_in, doubles, finish, inputs, sliced,
@@ -55,7 +55,7 @@ impl TaskClass<1> for OfPatch {
     }
 
     fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        inputs([Class::Patch.at(at)])
+        inputs_of_pass(&self.0.setup, at)
     }
 
     fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Arc<Patch>> {
@@ -71,7 +71,7 @@ impl TaskClass<1> for OfPatch {
         // Of most cells only the smooth quad is reached.
         let reached = patch.reached.clone();
         let mut product = setup.zeros(reached.len().div_ceil(QUADS_IN_PANEL));
-        let blocks = blocks(patch, steps[0].operand(0), setup.panels())?;
+        let blocks = blocks_of_pass(setup, patch, steps[0].operands)?;
         for (nth, Block { weights, probes, .. }) in blocks.enumerate() {
             let places = patch.places_among_reached(nth);
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {

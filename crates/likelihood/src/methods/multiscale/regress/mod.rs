@@ -6,6 +6,6 @@ mod selection;
 mod tracer;
 mod workspace;
 
-pub(super) use self::regression::{HOPELESS, Regression, Regressor, split};
+pub(super) use self::regression::{Regression, Regressor, split};
 pub(super) use self::tracer::Tracer;
 pub(super) use self::workspace::Workspace;

@@ -20,8 +20,6 @@ use crate::pace::Pace;
 
 /// The quads of a block.
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
-/// The method gives up if blocks that are as large as they may be leave this many times the whole matrix's budget.
-pub(crate) const HOPELESS: f64 = 4.0;
 /// The share of a block's budget that rounding to single may take, in the factor and again in the weights.
 const ROUNDING_SHARE: f64 = 0.03;
 

@@ -1,0 +1,108 @@
+//! A check that misses is followed by a second pass on the same factor, whose answer is within its bound whatever befalls it.
+
+mod common;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use common::{Spy, Trial, far_field, multiscale, problem};
+use covariance::Mean;
+use covariance::simulate::Case;
+use itertools::{Itertools, iproduct};
+use likelihood::graph::Tile;
+use likelihood::{Answer, Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
+use ptg::sim::Faults;
+use ptg::{Node, Outcome};
+use tile::{Original, Precision};
+
+/// Notes the tiles of the second pass that have numbers, and may flip a bit in the largest entry of one row of one.
+#[derive(Clone, Default)]
+struct Meddler {
+    held: Rc<RefCell<Vec<Tile>>>,
+    flip: Option<(Tile, usize, u32)>,
+}
+
+impl Spy for Meddler {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        let (Outcome::Finished(_, Some(held)), true) = (outcome, tile.is_second()) else { return };
+        self.held.borrow_mut().push(tile);
+        let Some((_, row, bit)) = self.flip.filter(|flip| flip.0 == tile) else { return };
+        let mut numbers = held.numbers().to_dense();
+        let row = row % numbers.rows();
+        let column = (0..numbers.cols()).max_by_key(|&c| numbers.get(row, c).abs().to_bits()).unwrap();
+        numbers.set(row, column, f64::from_bits(numbers.get(row, column).to_bits() ^ 1 << bit));
+        *held = Held::Whole(Arc::new(Original::new(numbers, Precision::F64)));
+    }
+}
+
+/// An attempt whose budget is so loose that only its second pass can vouch for it.
+struct Missing {
+    problem: Problem,
+    attempt: Attempt,
+    truth: f64,
+    answer: Answer,
+    held: Vec<Tile>,
+}
+
+impl Missing {
+    fn new(sites: usize, request: Request, levels: usize) -> Self {
+        let problem = problem(Case::Medium, sites);
+        let double = Attempt::first(Request { precision: Mode::Double, ..request.clone() }, 0);
+        let truth = Trial::on(1).answer(&problem, double).loglik;
+        let first = |doublings| {
+            let attempt = multiscale(request.clone(), levels, 32).with_budget(1e-5 * 2_f64.powi(doublings));
+            let meddler = Meddler::default();
+            let verdict = Trial::on(2).run(&problem, attempt.clone(), meddler.clone()).unwrap().0;
+            Some((attempt, verdict, meddler.held.take())).filter(|(.., held)| !held.is_empty())
+        };
+        let Some((attempt, Verdict::Answer(answer), held)) = (0..12).find_map(first) else {
+            panic!("the second pass did not mend a narrow miss")
+        };
+        let missing = Self { problem, attempt, truth, answer, held };
+        missing.assert_within_bound(&missing.answer, "left alone");
+        missing
+    }
+
+    fn assert_within_bound(&self, answer: &Answer, what: &str) {
+        let error = (answer.loglik / self.truth - 1.0).abs();
+        assert!(error <= answer.error_bound + 1e-13, "{what}: {error:e}, over {:e}", answer.error_bound);
+    }
+}
+
+#[test]
+fn the_answer_is_right_with_a_mean_and_the_same_after_any_loss() {
+    let model = Case::Medium.model();
+    let mean = Mean { intercept: true, covariates: Vec::new() };
+    for (request, levels) in
+        [(Request::at(model), 1), (Request { mean, restricted: true, ..far_field(model) }, 2)]
+    {
+        let missing = Missing::new(1_500, request, levels);
+        for (seed, nodes) in [3, 4, 5, 7].into_iter().enumerate() {
+            let mut trial = Trial { is_cold: true, ..Trial::on(nodes) };
+            let (calm, measures) = trial.run(&missing.problem, missing.attempt.clone(), ()).unwrap();
+            trial.faults = Faults::draw(seed as u64, nodes, measures.elapsed);
+            let stormy = trial.run(&missing.problem, missing.attempt.clone(), ()).unwrap().0;
+            let (Verdict::Answer(calm), Verdict::Answer(stormy)) = (calm, stormy) else {
+                panic!("no answer")
+            };
+            assert_eq!((stormy.loglik, stormy.checksum), (calm.loglik, missing.answer.checksum));
+            missing.assert_within_bound(&stormy, "after a loss");
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_any_class_is_stopped_or_harmless() {
+    let missing = Missing::new(1_000, far_field(Case::Medium.model()), 1);
+    let tiles = missing.held.iter().unique_by(|tile| tile.class);
+    // A probe, the residual, and an image of the first pass.
+    for (&tile, (row, bit)) in iproduct!(tiles, [(5, 46), (127, 50), (150, 42)]) {
+        let meddler = Meddler { flip: Some((tile, row, bit)), ..Meddler::default() };
+        if let Verdict::Answer(answer) =
+            Trial::on(2).run(&missing.problem, missing.attempt.clone(), meddler).unwrap().0
+        {
+            missing.assert_within_bound(&answer, &format!("{tile}, row {row}, bit {bit}"));
+        }
+    }
+}
