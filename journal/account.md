@@ -96,8 +96,9 @@ been checked. Connections that are known to be beyond their owner's share now go
 
 **What the independent attack found besides.** The first call for an old page made the leader read it, only to answer that it was long, so 600 requests that had
 no room yet queued ahead of everyone; the leader now asks for room first. A pipelined request hid a hang-up from the HTTP library, so the socket is watched too.
-An analyst's search and their own small runs could fill the small lane between them. And the oldest slow body was never made to give way, however large.
+An analyst's search and their own small runs could fill the small lane between them. And the oldest slow body was never made to give way, however large. The most draws that a node of 1 GiB admitted took it to 1,149 MiB: the result was copied
+twice after the last task, where nothing watches the ceiling, and those copies are now reserved. A request that waited for memory kept a deleted file open.
 
-**Left.** Tiles of one or two sites take about 40% more than they reserve, and are stopped at the ceiling and tried again. A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is bounded for each analyst, but is not reserved:
+**Left.** A fit's driver is appointed without regard to memory, so its search can wait on a full node while others are idle. Tiles of one or two sites take about 40% more than they reserve, and are stopped at the ceiling and tried again. A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is bounded for each analyst, but is not reserved:
 many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good. Of the workers' tasks only a map's
 have checkpoints, so a cancellation can wait for one tile of the largest size.

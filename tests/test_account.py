@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import Cluster, cholla, refusal, wait_until
-from samples import SLOW, sites
+from samples import POINT, SLOW, sites
 from siege import inputs
 from siege.inputs import COVARIATES, MIB
-from siege.limits import bytes_of_datasets
+from siege.limits import bytes_of_datasets, kibibytes
 from siege.run import gauge
 from test_sharing import Analyst, is_at_rest
 
@@ -118,6 +118,14 @@ def test_listings_come_in_pages_if_asked(ann):
         page = ann("GET", f"/v1/fits/{fit}/evaluations?limit=5&from={page['next']}")
         paged.append(page["evaluations"])
     assert list(map(len, paged)) == [5, 5, 2] and {"evaluations": sum(paged, [])} == whole
+
+
+def test_the_most_draws_that_a_node_admits_keep_it_within_its_memory(tmp_path):
+    with Cluster(1, tmp_path, flags=["--memory", "256MiB"]) as node:
+        fit, new_sites = node.new_fit(node.upload(sites(300))), node.upload(sites(5000, 1))
+        outcomes = (node.evaluate(fit, POINT, predict_at=new_sites, draws=draws) for draws in range(1000, 0, -40))
+        assert next(it for it in outcomes if it.get("error", {}).get("code") != "too_large")["state"] == "saved"
+        assert 1024 * kibibytes(node.nodes[0]["pid"], "VmHWM") <= 256 * MIB
 
 
 def test_a_backup_is_of_one_moment_while_datasets_come_and_go(tmp_path):

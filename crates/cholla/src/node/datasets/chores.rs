@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Caller, Dataset};
+use ledger::{Caller, Dataset, Role};
 use likelihood::Problem;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -19,6 +19,7 @@ pub const OVERRUN: f64 = 2.0;
 /// A chore that has held its memory for this long gives it up to another analyst's run, and starts again. It then has
 /// twice as long, so that it ends however many runs come, and wastes at most twice its own time.
 const FIRST_GRACE: Duration = Duration::from_secs(4);
+const DELETION_GLANCE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_millis(250);
 
 /// The refusal of `what` has taken far longer than a quota of `most` seconds.
@@ -31,9 +32,33 @@ pub fn overrun(what: &str, most: u64) -> api::Error {
 }
 
 impl Datasets {
-    /// Runs a chore on a parsed dataset. It takes `bytes` at most, the dataset included, and a refusal calls it `what`.
+    /// Runs a chore on a parsed dataset. `need` has the most bytes that it takes, and what a refusal calls it.
     /// It may be interrupted and run again. Any threads that it starts must watch the token that it is given.
     pub async fn examine<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        dataset: &Dataset,
+        need: (u64, &str),
+        chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
+    ) -> Result<T, api::Error> {
+        tokio::select! {
+            outcome = self.examine_to_the_end(caller, dataset, need, chore) => outcome,
+            gone = self.deletion_of(dataset) => Err(gone.into()),
+        }
+    }
+
+    /// An open file keeps its place on the disk after it has left its owner's quota.
+    async fn deletion_of(&self, dataset: &Dataset) -> ledger::Error {
+        let reader = Caller { owner: dataset.owner.clone(), role: Role::Analyst };
+        loop {
+            sleep(DELETION_GLANCE).await;
+            if let Err(gone @ ledger::Error::NotFound(_)) = self.ledger.dataset(&reader, dataset.id).await {
+                return gone;
+            }
+        }
+    }
+
+    async fn examine_to_the_end<T: Send + 'static>(
         &self,
         caller: &Caller,
         dataset: &Dataset,

@@ -48,8 +48,10 @@ pub fn inputs(n: usize, request: &Request) -> u64 {
     let new_sites = (NEW_SITE + 24 * request.mean.terms() as u64) * new_sites(request);
     let regressions =
         REGRESSION.min((16 << 10) * self::new_sites(request) + (4 << 10) * request.draws.count as u64);
+    // Beyond the tiles that the forecast counts, the node with the verdict gathers the draws, and then copies them out.
+    let draws = 2 * 8 * request.draws.count as u64 * self::new_sites(request);
     let timeline = if request.trace { TIMELINE } else { 0 };
-    dataset(n) + design(n, request.mean.terms()) + placed + new_sites + regressions + timeline
+    dataset(n) + design(n, request.mean.terms()) + placed + new_sites + regressions + draws + timeline
 }
 
 /// The milliseconds that each of those nodes spends on the mean's basis, which grow with the square of its terms.
