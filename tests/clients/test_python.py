@@ -114,6 +114,14 @@ def test_covariates_may_have_the_names_that_the_client_gives_to_other_columns(su
     assert awkward.loglik(POINT) == pytest.approx(plain.loglik(POINT), rel=2e-8)
 
 
+def test_folds_do_not_take_a_covariate_for_the_noise(survey, connection):
+    def variances(name):
+        model = cholla.Model(survey.rename(columns={"height": name}), covariates=[name], cluster=connection)
+        return model.validate(POINT, 2).rows["variance"]
+
+    np.testing.assert_allclose(variances("(noise)"), variances("height"), rtol=1e-3)
+
+
 def test_a_third_coordinate_is_told_from_the_residual(survey, connection):
     found = cholla.Model(survey.assign(z=survey["slope"]), cluster=connection).validate(POINT)
     assert found.rows["(z)"].equals(survey["slope"].rename("(z)"))

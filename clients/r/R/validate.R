@@ -73,7 +73,7 @@ hold_out <- function(fit, fold, cluster, progress) {
   }
   # A fold may hold all the rows of a replicate.
   options <- if (MARKS[["replicate"]] %in% names(columns)) list(new_replicates = TRUE)
-  known <- columns[[MARKS[["noise"]]]]
+  known <- if ("noise" %in% names(fit$spatial[["marks"]])) columns[[MARKS[["noise"]]]]
   found <- data.frame(mean = numeric(length(fold)), variance = fit$parameters[["nugget"]] + if (is.null(known)) 0 else known)
   for (held in split(seq_along(fold), fold)) {
     rest <- list(columns = lapply(columns, `[`, -held))

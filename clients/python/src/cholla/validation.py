@@ -10,7 +10,6 @@ from numpy.typing import ArrayLike, NDArray
 
 from .errors import InvalidInput
 from .kriging import krige
-from .marks import SENT
 from .placement import Placement
 from .prediction import exceedance
 
@@ -102,7 +101,8 @@ def hold_out(
         for fold in range(folds.max() + 1):
             rest = Placement(cluster, cluster.upload(table[folds != fold].to_csv(index=False).encode()))
             rows[folds == fold] = krige(rest, request, table[folds == fold], progress).rows
-        rows[:, 1] += request["parameters"]["nugget"] + np.asarray(table.get(SENT["noise"], 0))
+        known = table[request["noise"]].to_numpy() if "noise" in request else 0
+        rows[:, 1] += request["parameters"]["nugget"] + known
     value, mean, variance = table["value"].to_numpy(), np.where(np.isinf(rows[:, 1]), np.nan, rows[:, 0]), rows[:, 1]
     found = pd.DataFrame({"value": value, "mean": mean, "variance": variance, "z": (value - mean) / np.sqrt(variance)})
     return found if folds is None else found.assign(fold=folds + 1)
