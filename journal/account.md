@@ -99,6 +99,10 @@ no room yet queued ahead of everyone; the leader now asks for room first. A pipe
 An analyst's search and their own small runs could fill the small lane between them. And the oldest slow body was never made to give way, however large. The most draws that a node of 1 GiB admitted took it to 1,149 MiB: the result was copied
 twice after the last task, where nothing watches the ceiling, and those copies are now reserved. A request that waited for memory kept a deleted file open.
 
+Later runs of the test failed twice more. On nodes of 256 MiB, the other analyst's small evaluation was blamed at the ceiling; runs that fit the lane no longer are.
+And once a deleted file stayed on a disk. We found two ways in which that could happen, a save that outlived its caller and two saves that linked one file, but did not
+establish which it was.
+
 **Left.** A fit's driver is appointed without regard to memory, so its search can wait on a full node while others are idle. Tiles of one or two sites take about 40% more than they reserve, and are stopped at the ceiling and tried again. A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is bounded for each analyst, but is not reserved:
 many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good. Of the workers' tasks only a map's
 have checkpoints, so a cancellation can wait for one tile of the largest size.

@@ -24,12 +24,13 @@ pub fn usable_memory() -> u64 {
 /// is overstated, before the system stops it.
 pub fn ceiling(budget: &Budget, capacity: u64) -> Ceiling {
     let bytes = budget.ceiling().min(usable_memory());
+    let lane = budget.small_lane.min(bytes / 8);
     Ceiling {
         bytes,
         resident: super::evaluating::resident_bytes,
         release: || release(true),
-        // When the node is full, one of its runs has at least this share.
-        least_blamed: capacity.min(bytes) / ledger::MOST_RUNS_PER_NODE as u64,
+        // When the node is full, one of its runs has at least this share. What fits in the small lane is never to blame.
+        least_blamed: (capacity.min(bytes) / ledger::MOST_RUNS_PER_NODE as u64).max(lane + 1),
     }
 }
 

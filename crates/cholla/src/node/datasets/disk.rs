@@ -106,7 +106,9 @@ impl Disk {
             Err(_) => copy(),
         };
         let written = made.and_then(|out| out.sync_all()).and_then(|()| fs::rename(&draft, &path));
-        written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        // Renaming leaves both names if another save has just linked the same file.
+        drop(fs::remove_file(&draft));
+        written?;
         self.sync_names()
     }
 

@@ -100,7 +100,7 @@ impl Question for Doubt {
 
 pub struct Files {
     /// Rung after each save.
-    pub saved: Notify,
+    pub saved: Arc<Notify>,
     account: Arc<Account>,
     chunks: Semaphore,
     doubts: mpsc::Sender<Digest>,
@@ -121,7 +121,7 @@ impl Files {
         let (doubts, doubted) = mpsc::channel(MOST_DOUBTS);
         let (slots, arrivals) = (Mutex::default(), watch::Sender::new(()));
         let files = Arc::new(Self {
-            saved: Notify::new(),
+            saved: Arc::default(),
             account,
             chunks: Semaphore::new(CHUNKS_AT_ONCE),
             doubts,
@@ -190,9 +190,14 @@ impl Files {
 
     /// Returns once the file is synced to this node's disk.
     pub async fn save(&self, file: File) -> io::Result<()> {
-        let disk = self.disk.clone();
-        let saved = blocking(move || disk.save(&file.verified)).await;
-        self.saved.notify_one();
+        let (disk, bell) = (self.disk.clone(), self.saved.clone());
+        // Rung by the thread that saves, because the caller gives up if the file is condemned meanwhile.
+        let save = move || {
+            let saved = disk.save(&file.verified);
+            bell.notify_one();
+            saved
+        };
+        let saved = blocking(save).await;
         saved.inspect_err(|error| tracing::warn!(%error, "cannot save a dataset"))
     }
 

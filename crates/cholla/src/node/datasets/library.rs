@@ -40,6 +40,8 @@ pub struct Datasets {
     copying: Semaphore,
     /// Turns at going through a whole dataset.
     scans: Shares,
+    /// The same for uploads and downloads. Work that holds memory of the runs' must not queue behind those.
+    pub(super) transfers: Shares,
     pub(super) account: Arc<Account>,
 }
 
@@ -63,6 +65,7 @@ impl Datasets {
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
             copying: Semaphore::new(COPIES_AT_ONCE),
+            transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             account,
         }
@@ -79,7 +82,7 @@ impl Datasets {
 
     /// The same, for a client. Opening a file hashes all of it, so this takes one of the client's turns.
     pub async fn read(&self, reader: &str, dataset: &Dataset) -> Result<Verified, api::Error> {
-        let _turn = self.scans.take(reader, 1).await;
+        let _turn = self.transfers.take(reader, 1).await;
         Ok(self.obtain(dataset, &[]).await?.verified)
     }
 

@@ -108,7 +108,10 @@ impl Datasets {
         let n = match rows {
             Some(rows) => rows,
             None => self
-                .scan(&caller.owner, move || geometry::Dataset::check(&source))
+                .transfers
+                .take(&caller.owner, 1)
+                .await
+                .hold_during(move || geometry::Dataset::check(&source))
                 .await
                 .map_err(api::invalid)?,
         };
