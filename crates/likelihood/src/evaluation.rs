@@ -77,14 +77,12 @@ impl Evaluation {
                 );
                 Box::new(if attempt.overrides.is_unscouted { whole.without_scouts() } else { whole })
             }
-            Layout::Multiscale(shape) => {
-                let shape = shape.weighed(gang.shares);
-                Box::new(
-                    Multiscale::new(problem, setup.clone(), shape, budget)
-                        .deflating(attempt.deflates)
-                        .with_product(problem, &attempt, budget::for_far_field(problem, &setup, budget)),
-                )
-            }
+            Layout::Multiscale(shape) => Box::new(
+                Multiscale::new(problem, setup.clone(), shape, budget)
+                    .shared_out(gang.shares)
+                    .deflating(attempt.deflates)
+                    .with_product(problem, &attempt, budget::for_far_field(problem, &setup, budget)),
+            ),
             Layout::Extended(tiling) => {
                 let new_sites = targets.as_ref().map(|targets| targets.sites.clone());
                 Box::new(Extended::new(problem, setup.clone(), tiling, new_sites))

@@ -451,7 +451,8 @@ fn damage_to_a_tile_of_the_far_field_is_caught_or_bounded() {
     let held = victim.census.held.take().into_iter().sorted().into_group_map_by(|tile| tile.class);
     // The first is a span's, and the last a union's, if the class has both.
     let ends = |class| [held[class][0], held[class][held[class].len() - 1]];
-    damage_tiles(&victim, FAR_FIELD.iter().flat_map(ends).dedup());
+    let middle = |class| held[class][held[class].len() / 2];
+    damage_tiles(&victim, FAR_FIELD.iter().flat_map(ends).chain(FAR_FIELD.iter().map(middle)).unique());
 }
 
 #[test]

@@ -8,7 +8,7 @@
 //! a smooth field, but no longer lie in one cell each. That pays where noise dominates (`journal/wavelet-basis.md`).
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tile::PANEL;
 
@@ -39,6 +39,7 @@ pub struct Cells {
     /// For each block, the spacing of its smooth variables: the side of a square that is as spread out as a typical
     /// sixteenth of the block.
     grains: Vec<f64>,
+    near_counts: OnceLock<Vec<u32>>,
 }
 
 /// The centre and the diagonal of a box.
@@ -93,7 +94,12 @@ impl Cells {
         // Padding is never mixed with sites.
         let mut grains: Vec<_> = points.chunks_exact(block).map(grain_of).collect();
         grains.resize(filled / block, f64::INFINITY);
-        Self { neighbours, discs: [size, block].map(|size| points.chunks(size).map(disc).collect()), grains }
+        Self {
+            neighbours,
+            discs: [size, block].map(|size| points.chunks(size).map(disc).collect()),
+            grains,
+            near_counts: OnceLock::new(),
+        }
     }
 
     /// About how much memory they take.
@@ -118,6 +124,17 @@ impl Level {
     /// The cells that border on each of these, the nearest first.
     pub fn neighbours(&self, cells: Range<usize>) -> impl Iterator<Item = u32> {
         self.cells.neighbours[cells].iter().flatten().copied()
+    }
+
+    /// For each cell that has sites, how many cells up to it are within a few diagonals of it. This takes time in the
+    /// square of the cells, once.
+    pub fn near_counts(&self) -> &[u32] {
+        /// Covariances are expanded from moments beyond about this many mean diagonals.
+        const NEAR: f64 = 3.4;
+        let discs = &self.cells.discs[0];
+        let is_near = |a: &Disc, b: &Disc| 2.0 * squared_distance(a.0, b.0).sqrt() <= NEAR * (a.1 + b.1);
+        let count = |(cell, own)| discs[..=cell].iter().filter(|other| is_near(own, other)).count() as u32;
+        self.cells.near_counts.get_or_init(|| discs.iter().enumerate().map(count).collect())
     }
 
     /// Whether this cell's block is mixed.

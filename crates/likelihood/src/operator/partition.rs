@@ -1,11 +1,11 @@
-//! Cutting a row of equal units of work into a stretch for each node, in proportion to the nodes' speeds.
+//! Cutting a row of units of work into a stretch for each node, in proportion to the nodes' speeds.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::ops::Range;
 
 /// A wider gang gets equal stretches. Each of its nodes has too few units for finer shares to matter.
 const MOST_WEIGHED: usize = 128;
+/// Times are whole numbers, so that all nodes agree on them. This many of their bits are a fraction.
+const TIME_BITS: u32 = 16;
 
 /// Which node has which units. No bit of a result depends on it.
 #[derive(Clone, Copy, Debug)]
@@ -21,25 +21,30 @@ impl Partition {
         Self { units, nodes, ends: None }
     }
 
-    /// The same units, so that the last node to finish does so as early as it can. There is one share for each node, or
-    /// none if all are alike.
-    pub fn weighed(self, shares: &[u16]) -> Self {
-        if shares.len() != self.nodes || self.nodes > MOST_WEIGHED || self.units > u16::MAX.into() {
+    /// The same units, so that the last node to finish does so as early as it can. There is a share for each node, and a
+    /// cost for each unit.
+    pub fn weighed(self, shares: &[u16], costs: &[u16]) -> Self {
+        if self.nodes > MOST_WEIGHED || self.units > u16::MAX.into() {
             return self;
         }
-        // Each unit goes to the node that would then finish first.
-        let end_with = |count: u16, node: usize| {
-            Reverse(((u64::from(count) << 32) / u64::from(shares[node].max(1)), node))
+        // Each node in turn takes all that it can finish in this time.
+        let ends_within = |time: u64| {
+            let (mut ends, mut next) = ([self.units as u16; MOST_WEIGHED], 0);
+            for (end, &share) in ends.iter_mut().zip(shares) {
+                let mut room = (time * u64::from(share.max(1))) >> TIME_BITS;
+                while let Some(left) = costs.get(next).and_then(|&cost| room.checked_sub(cost.into())) {
+                    (room, next) = (left, next + 1);
+                }
+                *end = next as u16;
+            }
+            (next == self.units).then_some(ends)
         };
-        let mut next: BinaryHeap<_> = (0..self.nodes).map(|node| end_with(1, node)).collect();
-        let mut ends = [0_u16; MOST_WEIGHED];
-        for _ in 0..self.units {
-            let Some(Reverse((_, node))) = next.pop() else { break };
-            ends[node] += 1;
-            next.push(end_with(ends[node].saturating_add(1), node));
+        let (mut too_short, mut enough) = (0, u64::from(u32::MAX) << TIME_BITS);
+        while enough - too_short > 1 {
+            let time = too_short.midpoint(enough);
+            *(if ends_within(time).is_some() { &mut enough } else { &mut too_short }) = time;
         }
-        (1..MOST_WEIGHED).for_each(|node| ends[node] += ends[node - 1]);
-        Self { ends: Some(ends), ..self }
+        Self { ends: ends_within(enough), ..self }
     }
 
     /// The node that has a unit.
@@ -66,9 +71,11 @@ mod tests {
 
     #[test]
     fn a_node_gets_units_in_proportion_to_its_share() {
-        let weighed = Partition::even(20, 4).weighed(&[100, 300, 5, 100]);
+        let weighed = Partition::even(20, 4).weighed(&[100, 300, 5, 100], &[7; 20]);
+        let costly = Partition::even(5, 2).weighed(&[1, 1], &[9, 3, 2, 2, 2]);
+        assert_eq!(costly.stretch(1), 1..5);
         assert!((0..4).map(|node| weighed.stretch(node)).eq([0..4, 4..16, 16..16, 16..20]));
-        for partition in [weighed, Partition::even(20, 4), Partition::even(3, 4)] {
+        for partition in [weighed, costly, Partition::even(20, 4), Partition::even(3, 4)] {
             assert!(
                 (0..partition.units).all(|unit| partition.stretch(partition.node_of(unit)).contains(&unit))
             );

@@ -25,9 +25,9 @@ impl Spans {
         Self { sites, size, nodes, partition: Partition::even(sites.div_ceil(size), nodes) }
     }
 
-    /// In stretches that are in proportion to the nodes' shares, if they have any.
-    pub fn weighed(self, shares: &[u16]) -> Self {
-        Self { partition: self.partition.weighed(shares), ..self }
+    /// In stretches whose `costs` are in proportion to the nodes' `shares`.
+    pub fn weighed(self, shares: &[u16], costs: &[u16]) -> Self {
+        Self { partition: self.partition.weighed(shares, costs), ..self }
     }
 
     pub fn count(&self) -> usize {

@@ -63,6 +63,7 @@ pub(crate) struct Overrides {
 }
 
 /// How an attempt's work is cut up and dealt over a gang.
+#[expect(clippy::large_enum_variant, reason = "an attempt has one, briefly")]
 pub(crate) enum Layout {
     Whole(Tiling),
     Multiscale(Shape),

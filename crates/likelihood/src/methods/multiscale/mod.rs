@@ -71,6 +71,11 @@ impl Multiscale {
         }
     }
 
+    /// With work for each node in proportion to its share, or equal work if there are no shares.
+    pub fn shared_out(self, shares: &[u16]) -> Self {
+        Self { shape: self.shape.weighed(shares, &self.basis), ..self }
+    }
+
     /// With the product that was asked for, or else the cheaper. The regressions leave the far field its share.
     pub fn with_product(self, problem: &Problem, attempt: &Attempt, aim: Aim) -> Self {
         let on = (&self.basis.order, self.shape.spans);

@@ -10,6 +10,8 @@ use std::ops::Range;
 use geometry::Hierarchy;
 use ptg::Home;
 
+use super::basis::Basis;
+use super::reach::FIRST_SHARED;
 use super::shape::Shape;
 
 /// The first level that is nearly all within reach of each of its hosts.
@@ -19,6 +21,12 @@ pub(super) const FIRST_TOP: usize = 3;
 const FEWEST_BLOCKS: usize = 16;
 /// The top levels are about a twentieth of the work, which their hosts are spared in spans.
 const SHARE_OF_TOP: f64 = 0.05;
+/// The share of all work that grows with the number of near pairs: the bands, and the regressions of level 1.
+const SHARE_OF_NEAR: f64 = 0.4;
+/// A span takes its memory however little work it is, so none counts for less than this share of the mean.
+const LEAST_COST: f64 = 0.8;
+/// Near pairs are counted at the finest level that has at most this many cells.
+const MOST_COUNTED: usize = 4_096;
 /// In a wider gang the hosts are not chosen by their speed.
 const MOST_CHOSEN: usize = 64;
 /// With this many sites a node has about 100 MB of near pairs at level 1.
@@ -38,7 +46,7 @@ impl Default for Hosts {
 impl Shape {
     /// Gives each node spans in proportion to its share, or equally if there are no shares. The fastest node of each
     /// group becomes its host, and gets fewer.
-    pub fn weighed(mut self, shares: &[u16]) -> Self {
+    pub(super) fn weighed(mut self, shares: &[u16], basis: &Basis) -> Self {
         let mut shares = if shares.len() == self.nodes { shares.to_vec() } else { vec![1_000; self.nodes] };
         let groups = self.hosts_of(FIRST_TOP);
         if self.levels > FIRST_TOP && groups < self.nodes && groups <= MOST_CHOSEN {
@@ -51,7 +59,23 @@ impl Shape {
                 (*share, self.hosts.0[group]) = (share.saturating_sub(spared as u16), place);
             }
         }
-        Self { spans: self.spans.weighed(&shares), ..self }
+        Self { spans: self.spans.weighed(&shares, &self.costs(basis)), ..self }
+    }
+
+    /// About what each span costs, in thousandths of the mean. A wide cell between clusters is near very many others.
+    fn costs(&self, basis: &Basis) -> Vec<u16> {
+        let mut near = vec![0; self.spans.count()];
+        let fits_in_span = |&level: &usize| Hierarchy::sites_in_cell(level) <= self.spans.size;
+        let level = (FIRST_SHARED..self.levels).find(|&level| self.cells_in(level) <= MOST_COUNTED);
+        if let Some(level) = level.filter(fits_in_span).filter(|_| self.nodes > 1) {
+            for (cell, &count) in basis.levels[level].near_counts().iter().enumerate() {
+                near[cell * Hierarchy::sites_in_cell(level) / self.spans.size] += count;
+            }
+        }
+        let mean = (f64::from(near.iter().sum::<u32>()) / near.len() as f64).max(1.0);
+        let cost =
+            |&near: &u32| (1.0 - SHARE_OF_NEAR + SHARE_OF_NEAR * f64::from(near) / mean).max(LEAST_COST);
+        near.iter().map(|near| (1_000.0 * cost(near)) as u16).collect()
     }
 
     /// How many nodes a top level is spread over.
