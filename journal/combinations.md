@@ -35,14 +35,15 @@ We sorted the findings by symptom and features, and a case may have several.
 
 Map variances that were too large need more rows than most cases have. One case in 614 from another seed showed them.
 
-It also showed seven mistakes beyond those six. All are mended, each with a test.
+It also showed eight mistakes beyond those six. All are mended, each with a test.
 
 - R merged replicates whose labels differ only in the 16th digit.
 - A fold that held out a whole replicate was refused.
 - Python's `load` turned a factor with numbered levels into a number.
 - A validation of `x,y,z` data had two columns `z`, on which Python's `scores()` failed.
 - A loaded fit in Python had lost its rows' index, so after a dropped row the groups of a validation were shifted.
-- Python refused a covariate named `(noise)`.
+- Python refused a covariate named `(noise)` in a model with known noise.
+- In a model without, Python's folds added that covariate to the variances. This took several thousand cases to find.
 - A test's search under its hypothesis could stop on the bound for the range without a word. The statistic was 19.5, where a shorter range
   gave 7.6. There is now a warning; the bound itself stays.
 

@@ -35,8 +35,10 @@ def draw_rows(rng, question):
     return int(rng.integers(6100, 6500) if rng.random() < 0.1 else rng.integers(2100, 3200))
 
 
-def is_rightly_refused(problem, refusal):
-    """An anisotropy on the sphere needs a centre, and data that surround it evenly have none."""
+def is_rightly_refused(problem, changes, refusal):
+    """docs/models.md allows two refusals: of joint draws far from replicated data, and of anisotropy on a sphere with no centre."""
+    if "joint draws cannot span" in str(refusal):
+        return "replicate" in problem.features and "far" in changes
     if not problem.surface.geographic or "anisotropic" not in problem.features or "centre" not in str(refusal):
         return False
     return np.linalg.norm(dense_models.unit_vector(problem.data.lon, problem.data.lat).mean(axis=1)) < 1e-5
@@ -67,7 +69,7 @@ def run(seed, index, doors):
             outcome.counts += [f"{name} with a warning"] * bool(answer["warnings"])
             outcome.warnings |= set(answer["warnings"])
         except Refusal as refusal:
-            faults = [] if is_rightly_refused(problem, refusal) else [f"refused: {' '.join(str(refusal).split())[:400]}"]
+            faults = [] if is_rightly_refused(problem, changes, refusal) else [f"refused: {' '.join(str(refusal).split())[:400]}"]
             outcome.counts.append("refusals")
         except Exception:  # A client's crash is a finding too, and must not end the search.
             faults = ["crashed: " + " ".join(traceback.format_exc(-2).split())]
