@@ -22,7 +22,8 @@ pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<
                 let middle = group_middle(group);
                 let [value, fall] = descent.at(middle);
                 let series = taylor(smoothness, start, middle, value.hi, -fall.hi / middle);
-                (value.hi >= NEGLIGIBLE).then(|| expand(smoothness, profile.factor, start, middle, value, &series))
+                (value.hi >= NEGLIGIBLE)
+                    .then(|| expand(smoothness, profile.factor, start, middle, value, &series))
             })
         }
         Curve::Slope => {
