@@ -39,8 +39,8 @@ macro_rules! expect {
 
 /// An answer of up to this many bytes needs no [`Room`].
 const BRIEF: u64 = 8 << 10;
-/// The longest page of a listing: a mebibyte, and the answer that fills it.
-pub const LONGEST_PAGE: u64 = 3 << 19;
+/// The longest page of a listing: two stored pages, each a mebibyte and the answer that fills it.
+pub const LONGEST_PAGE: u64 = 3 << 20;
 
 /// Where the memory for long answers is reserved, before the leader sends them.
 pub trait Room: Send + Sync {

@@ -18,7 +18,7 @@ use crate::node::memory::Account;
 use crate::node::shares::{Claim, Shares};
 
 /// An answer of the ledger's is held this many times over: as it came, decoded, and as JSON that is growing.
-const COPIES_OF_AN_ANSWER: u64 = 6;
+const COPIES_OF_AN_ANSWER: u64 = 4;
 /// How long a request that holds memory waits for more. If it waited for long, requests could wait for each other.
 const GROWTH_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -104,7 +104,7 @@ impl ledger::Room for Holding {
     fn make(&self, bytes: u64) -> BoxFuture<'_, bool> {
         // It may be a page of a listing, and the next may be a little longer.
         let bytes =
-            if bytes > LONGEST_PAGE / 2 { bytes.max(LONGEST_PAGE + LONGEST_PAGE / 64) } else { bytes };
+            if bytes > LONGEST_PAGE / 4 { bytes.max(LONGEST_PAGE + LONGEST_PAGE / 64) } else { bytes };
         Box::pin(async move { self.reserve((COPIES_OF_AN_ANSWER * bytes).min(self.largest)).await.is_ok() })
     }
 }
