@@ -47,6 +47,14 @@ It also showed eight mistakes beyond those six. All are mended, each with a test
 - A test's search under its hypothesis could stop on the bound for the range without a word. The statistic was 19.5, where a shorter range
   gave 7.6. There is now a warning; the bound itself stays.
 
+## One finding is open
+
+Case 306477552:977 has 233 rows at stations in three dimensions, and a nested, anisotropic space-time model. Its likelihood has two peaks,
+at angles of 32 and 42 degrees with ratios below 0.005, and a valley 27 deep on the line between them. Of seven orders of the rows, two led to
+the higher peak, by 2.06. The test of isotropy then gave p = 0.013, and otherwise 0.098, with no warning. Every log-likelihood was right.
+A start that ignores the order would only make the choice repeatable; finding the higher peak needs several starts. Neither is built.
+The documents now say so, and the search still reports such cases.
+
 ## Our own false alarms
 
 - The gradient is judged in standard errors. Where all sites are far apart the range has next to no information, and an error of 3e-13 in its
