@@ -96,6 +96,7 @@ fn the_answer_is_right_with_a_mean_and_the_same_after_any_loss() {
 fn a_flipped_bit_in_any_class_is_stopped_or_harmless() {
     let missing = Missing::new(1_000, far_field(Case::Medium.model()), 1);
     let tiles = missing.held.iter().unique_by(|tile| tile.class);
+    let mut stopped = 0;
     // A probe, the residual, and an image of the first pass.
     for (&tile, (row, bit)) in iproduct!(tiles, [(5, 46), (127, 50), (150, 42)]) {
         let meddler = Meddler { flip: Some((tile, row, bit)), ..Meddler::default() };
@@ -103,6 +104,9 @@ fn a_flipped_bit_in_any_class_is_stopped_or_harmless() {
             Trial::on(2).run(&missing.problem, missing.attempt.clone(), meddler).unwrap().0
         {
             missing.assert_within_bound(&answer, &format!("{tile}, row {row}, bit {bit}"));
+        } else {
+            stopped += 1;
         }
     }
+    assert!(stopped > 0, "no flip was stopped, so none was large enough to test the check");
 }
