@@ -74,6 +74,18 @@ waiting for over 40 s: one search that reserved most of a node, and runs that he
 start again. So a search that has had four seconds yields to another analyst's admitted run, and gets twice as long next time. And heartbeats name the runs that are
 still being prepared; admission recalls all but each analyst's oldest, if another's evaluation then fits. A run that computes still keeps its memory until it ends.
 
+**A run must not wait without end for its owner's own chores.** At first a search gave way only to other analysts, and a run that waited for its owner's chores held
+none back. So an analyst could submit one large evaluation, and keep two checks of a fit overlapping on its node. The run never started, so no quota of seconds
+stopped it, but the ledger kept 670 MiB for it. Another analyst's evaluation of 5,000 sites (0.6 s when idle) was still queued after 60 s. Two rules now bound the wait:
+
+- Once a run has waited beside its owner's chores, that owner gets no further chore on the node until the run has its memory. Other analysts' chores are not affected.
+- Chores give way to their owner's runs too, after the same doubling grace. An analyst's chores are counted together, so that many small ones give way like one large one.
+
+The same evaluation now takes 8.6 s, in one replay. Either rule alone would leave a long wait: for a whole search, or for each of hundreds of queued checks in turn. We did not put
+every waiting run before every chore, because a search would then never get its turn between the runs of a fit that fills the node. Nor did we recall the waiting run, which would only be admitted
+again. There is no deadlock with a fit's own optimizer: its search for a starting point gives its memory back before it submits an evaluation, and a chore that is held back holds none.
+The price is that an analyst who is short of memory can have a search restarted by their own other fits.
+
 ## Disk
 
 An upload is charged in the ledger before its bytes are read, so uploads through several nodes share one quota. When its handle is dropped, by a hang-up or
@@ -103,6 +115,15 @@ Later runs of the test failed twice more. On nodes of 256 MiB, the other analyst
 And once a deleted file stayed on a disk. We found two ways in which that could happen, a save that outlived its caller and two saves that linked one file, but did not
 establish which it was.
 
-**Left.** A fit's driver is appointed without regard to memory, so its search can wait on a full node while others are idle. Tiles of one or two sites take about 40% more than they reserve, and are stopped at the ceiling and tried again. A deleted file leaves the quota at once and the disks a moment later. A voter's copy of the ledger is bounded for each analyst, but is not reserved:
-many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good. Of the workers' tasks only a map's
-have checkpoints, so a cancellation can wait for one tile of the largest size.
+## What is still open
+
+- **A fit's driver is appointed without regard to memory.** Its search can wait on a full node while others are idle, for as long as the run there lasts. One of three fits
+  of 30,000 sites started after 19 s instead of 1.7 s, and then only because the run in its way was restarted.
+- **Tiles of one or two sites take about 40% more than they reserve.** The ceiling holds, but such a run is stopped and tried again with more, and slows other analysts meanwhile:
+  280 sites in tiles of one were restarted five times in 80 s.
+- **Without a quota of seconds,** which is the default, a run keeps its memory for as long as it takes to prepare and compute. The grace of a search also doubles without limit, so a long
+  search that has given way several times can keep a run waiting for about as long as it has taken so far.
+- **Waiting for a thread is not timed.** An analyst's oldest run on a node is never recalled, and it holds its memory while it queues behind that analyst's other parsing.
+- A deleted file leaves the quota at once, and the disks a moment later.
+- A voter's copy of the ledger is bounded for each analyst, but is not reserved. Many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good.
+- Of the workers' tasks only a map's have checkpoints, so a cancellation can wait for one tile of the largest size.

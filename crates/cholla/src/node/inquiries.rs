@@ -134,7 +134,7 @@ impl Node {
         let hash = mine.map(|run| run.dataset.hash);
         let fetching = hash.is_some_and(|hash| !self.datasets.is_cached(&hash));
         let waiting_for = hash.map(|_| match fetching {
-            _ if self.account.has_waiting_run(None) => "memory that other work holds",
+            _ if self.account.has_waiting_run() => "memory that other work holds",
             true => "the dataset",
             false => "the preparation of its data",
         });

@@ -16,7 +16,7 @@ use crate::api::{self, Code};
 /// Work is stopped once it has taken this many times its owner's quota of seconds. Forecasts are rough, and the nodes
 /// of a gang do not get equal parts.
 pub const OVERRUN: f64 = 2.0;
-/// A chore that has held its memory for this long gives it up to another analyst's run, and starts again. It then has
+/// A chore that has held its memory for this long gives it up to a waiting run, and starts again. It then has
 /// twice as long, so that it ends however many runs come, and wastes at most twice its own time.
 const FIRST_GRACE: Duration = Duration::from_secs(4);
 const DELETION_GLANCE: Duration = Duration::from_secs(2);
@@ -86,7 +86,7 @@ impl Datasets {
             };
             let is_in_the_way = async {
                 sleep(grace).await;
-                while !self.account.has_waiting_run(Some(owner)) {
+                while !self.account.is_in_the_way(owner) {
                     sleep(GLANCE).await;
                 }
             };
@@ -97,9 +97,9 @@ impl Datasets {
             tokio::select! {
                 outcome = self.scan_within(owner, &reservation, work) => return outcome,
                 () = is_overdue, if limit.is_some() => return Err(overrun(what, most.unwrap_or_default())),
-                () = is_in_the_way, if reservation.is_large() => grace *= 2,
+                () = is_in_the_way => grace *= 2,
             }
-            tracing::info!(owner, what, "giving way to another analyst's evaluation");
+            tracing::info!(owner, what, "giving way to an evaluation");
         }
     }
 }

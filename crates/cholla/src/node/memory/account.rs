@@ -99,9 +99,14 @@ impl Account {
         Some(reservation)
     }
 
-    /// Whether a run waits for memory, other than those of this `owner`.
-    pub fn has_waiting_run(&self, owner: Option<&str>) -> bool {
-        self.book.lock().has_waiting_run(owner)
+    /// Whether a run waits for memory.
+    pub fn has_waiting_run(&self) -> bool {
+        self.book.lock().has_waiting_run()
+    }
+
+    /// Whether the chores of this `owner` hold memory that a waiting run could use. The run may be theirs too.
+    pub fn is_in_the_way(&self, owner: &str) -> bool {
+        self.book.lock().is_in_the_way(owner)
     }
 
     pub fn reserved_bytes(&self) -> u64 {
@@ -181,11 +186,6 @@ impl Account {
 }
 
 impl Reservation {
-    /// Whether giving it back would be of use to a run. What fits in the small lane is not.
-    pub fn is_large(&self) -> bool {
-        self.bytes > self.account.budget.small_lane / 2
-    }
-
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

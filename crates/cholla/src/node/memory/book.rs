@@ -3,6 +3,9 @@
 //! A *run* is a node's part in an evaluation. The ledger has admitted it, so it fits once the *chores* on the node have
 //! ended: searches, and other readings of a dataset. No chore waits for anything while it holds memory, and no run waits
 //! behind a request that is itself waiting. So the members of gangs cannot wait for each other in a ring.
+//!
+//! While a run waits, the ledger keeps its memory from everyone else. So once a run has had to wait beside its owner's
+//! chores, that owner is granted no further chore until the run has its memory.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +27,8 @@ struct Entry {
     bytes: u64,
     /// Until it is granted.
     waiter: Option<oneshot::Sender<()>>,
+    /// It is a run that has had to wait while chores of its owner held memory.
+    holds_back_owner: bool,
 }
 
 pub struct Book {
@@ -43,8 +48,8 @@ impl Book {
     pub fn request(&mut self, owner: &str, kind: Kind, bytes: u64) -> (u64, oneshot::Receiver<()>) {
         let (waiter, granted) = oneshot::channel();
         self.last_ticket += 1;
-        self.entries
-            .insert(self.last_ticket, Entry { owner: owner.into(), kind, bytes, waiter: Some(waiter) });
+        let entry = Entry { owner: owner.into(), kind, bytes, waiter: Some(waiter), holds_back_owner: false };
+        self.entries.insert(self.last_ticket, entry);
         self.grant();
         (self.last_ticket, granted)
     }
@@ -64,11 +69,17 @@ impl Book {
         self.held(|entry| entry.kind == Kind::Chore).max(chores.map(|entry| entry.bytes).max().unwrap_or(0))
     }
 
-    /// Whether a run waits, other than those of this `owner`.
-    pub fn has_waiting_run(&self, owner: Option<&str>) -> bool {
-        self.entries
-            .values()
-            .any(|it| it.kind == Kind::Run && it.waiter.is_some() && Some(&*it.owner) != owner)
+    pub fn has_waiting_run(&self) -> bool {
+        self.entries.values().any(|it| it.kind == Kind::Run && it.waiter.is_some())
+    }
+
+    /// Whether a run waits that the chores of this `owner` could make room for. What fits in the small lane does not count.
+    pub fn is_in_the_way(&self, owner: &str) -> bool {
+        self.has_waiting_run() && self.held_by_chores_of(owner) > self.small_lane / 2
+    }
+
+    fn held_by_chores_of(&self, owner: &str) -> u64 {
+        self.held(|entry| entry.kind == Kind::Chore && entry.owner == owner)
     }
 
     fn held(&self, counts: impl Fn(&Entry) -> bool) -> u64 {
@@ -82,11 +93,16 @@ impl Book {
     fn grant(&mut self) {
         let waiting =
             self.entries.iter().filter(|(_, entry)| entry.waiter.is_some()).map(|(&ticket, _)| ticket);
-        let mut is_gathering = false;
-        for ticket in Vec::from_iter(waiting) {
+        let mut waiting = Vec::from_iter(waiting);
+        waiting.sort_by_key(|ticket| !self.entries[ticket].holds_back_owner);
+        let (mut is_gathering, mut held_back) = (false, Vec::new());
+        for ticket in waiting {
             let entry = &self.entries[&ticket];
+            if entry.kind == Kind::Chore && held_back.contains(&entry.owner) {
+                continue;
+            }
             let (all, of_runs) = (self.reserved(), self.held(|other| other.kind == Kind::Run));
-            let own = self.held(|other| other.kind == Kind::Chore && other.owner == entry.owner);
+            let own = self.held_by_chores_of(&entry.owner);
             let (fits, is_small) = match entry.kind {
                 // The ledger does not count chores, so it may have admitted more of this owner than fits beside theirs.
                 Kind::Run if own > 0 => (all + entry.bytes <= self.capacity, true),
@@ -102,12 +118,14 @@ impl Book {
                     (entry.bytes <= most, own == 0 && entry.bytes <= self.capacity / SMALL_FRACTION)
                 }
             };
+            let entry = self.entries.get_mut(&ticket).expect("it is waiting");
             if fits && (is_small || !is_gathering) {
                 // If nobody listens, the reservation is about to be dropped.
-                let waiter = self.entries.get_mut(&ticket).and_then(|entry| entry.waiter.take());
-                _ = waiter.map(|waiter| waiter.send(()));
+                _ = entry.waiter.take().map(|waiter| waiter.send(()));
             } else {
-                // Holding later chores back is of no use to one that waits for runs, or for its owner's other chores.
+                entry.holds_back_owner |= entry.kind == Kind::Run && own > 0;
+                held_back.extend(entry.holds_back_owner.then(|| entry.owner.clone()));
+                // Holding everyone's later chores back is of no use to one that waits for runs, or for its owner's other chores.
                 is_gathering |=
                     own == 0 && (entry.kind == Kind::Run || of_runs + entry.bytes <= self.capacity);
             }
@@ -130,6 +148,48 @@ mod tests {
         assert!(run.try_recv().is_err() && second.try_recv().is_err() && small.try_recv().is_ok());
         book.release(first);
         assert!(run.try_recv().is_ok() && second.try_recv().is_err());
+    }
+
+    #[test]
+    fn an_analysts_overlapping_chores_cannot_keep_their_own_run_waiting() {
+        let mut book = Book::new(160, 10);
+        let (first, _) = book.request("mallory", Chore, 50);
+        let (second, _) = book.request("mallory", Chore, 50);
+        let (_, mut earlier) = book.request("mallory", Chore, 50);
+        let (slow, mut run) = book.request("mallory", Run, 150);
+        let (_, mut later) = book.request("mallory", Chore, 5);
+        book.release(first);
+        assert!(earlier.try_recv().is_err() && later.try_recv().is_err());
+        let (of_ann, mut granted) = book.request("ann", Chore, 50);
+        assert!(granted.try_recv().is_ok());
+        book.release(second);
+        assert!(earlier.try_recv().is_err() && later.try_recv().is_err());
+        book.release(of_ann);
+        assert!(run.try_recv().is_ok() && later.try_recv().is_ok());
+        book.release(slow);
+        assert!(earlier.try_recv().is_ok());
+    }
+
+    #[test]
+    fn a_search_gets_its_turn_between_its_owners_runs() {
+        let mut book = Book::new(160, 10);
+        let (first, _) = book.request("ann", Run, 150);
+        let (search, mut granted) = book.request("ann", Chore, 100);
+        let (_, mut second) = book.request("ann", Run, 150);
+        book.release(first);
+        assert!(granted.try_recv().is_ok() && book.is_in_the_way("ann"));
+        book.release(search);
+        assert!(second.try_recv().is_ok());
+    }
+
+    #[test]
+    fn small_chores_are_in_the_way_together() {
+        let mut book = Book::new(160, 10);
+        book.request("bob", Chore, 5);
+        (0..20).for_each(|_| drop(book.request("mallory", Chore, 5)));
+        assert!(!book.is_in_the_way("mallory"));
+        book.request("ann", Run, 150);
+        assert!(book.is_in_the_way("mallory") && !book.is_in_the_way("bob"));
     }
 
     #[test]
