@@ -81,10 +81,14 @@ stopped it, but the ledger kept 670 MiB for it. Another analyst's evaluation of 
 - Once a run has waited beside its owner's chores, that owner gets no further chore on the node until the run has its memory. Other analysts' chores are not affected.
 - Chores give way to their owner's runs too, after the same doubling grace. An analyst's chores are counted together, so that many small ones give way like one large one.
 
-The same evaluation now takes 8.6 s, in one replay. Either rule alone would leave a long wait: for a whole search, or for each of hundreds of queued checks in turn. We did not put
+The same evaluation took 8.6 s and 6.4 s in two replays. Either rule alone would leave a long wait: for a whole search, or for each of hundreds of queued checks in turn. We did not put
 every waiting run before every chore, because a search would then never get its turn between the runs of a fit that fills the node. Nor did we recall the waiting run, which would only be admitted
 again. There is no deadlock with a fit's own optimizer: its search for a starting point gives its memory back before it submits an evaluation, and a chore that is held back holds none.
 The price is that an analyst who is short of memory can have a search restarted by their own other fits.
+
+**The quota of seconds covers preparation while it goes on.** It used to leave out parsing, and to be checked only once a run was prepared. One run on a gzip file that is slow to parse
+kept another analyst's evaluation waiting for 47 s under a quota of 10. Chores and preparations now share one timer (`datasets/allotment.rs`), which stops them at twice the quota, and the wait
+was 19 s. The limit is not divided among a gang, because every member does all of this work. Waiting for a thread or for a transfer does not count, or a busy node or a slow network would fail honest evaluations.
 
 ## Disk
 
@@ -124,6 +128,7 @@ establish which it was.
 - **Without a quota of seconds,** which is the default, a run keeps its memory for as long as it takes to prepare and compute. The grace of a search also doubles without limit, so a long
   search that has given way several times can keep a run waiting for about as long as it has taken so far.
 - **Waiting for a thread is not timed.** An analyst's oldest run on a node is never recalled, and it holds its memory while it queues behind that analyst's other parsing.
+- **A queue of large predictions is short.** On a node of 1 GiB, one analyst's 96th queued prediction at 4,096 sites was refused, with an error that says to try again. The older program took 300.
 - A deleted file leaves the quota at once, and the disks a moment later.
 - A voter's copy of the ledger is bounded for each analyst, but is not reserved. Many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good.
-- Of the workers' tasks only a map's have checkpoints, so a cancellation can wait for one tile of the largest size.
+- Of the workers' tasks only a map's have checkpoints, so a cancellation can wait for one tile of the largest size: 2.5 s with tiles of 4,096.

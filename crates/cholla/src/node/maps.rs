@@ -7,8 +7,7 @@ use geometry::Columns;
 use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
 use likelihood::{Prediction, Problem, Request};
 
-use super::datasets::{Incoming, Received};
-use super::memory::Reservation;
+use super::datasets::{Allotment, Incoming, Received};
 use super::{Node, blocking};
 use crate::api;
 
@@ -18,7 +17,7 @@ const PART_BYTES: usize = 256 << 10;
 /// The coordinates and covariates in the dataset of a run's new sites.
 pub(super) async fn new_sites(
     node: &Node,
-    (run, reservation): (&Run, &Arc<Reservation>),
+    (run, allotment): (&Run, &mut Allotment<'_>),
     (problem, request): (&Problem, &Request),
     id: DatasetId,
 ) -> Result<Arc<Columns>, api::Error> {
@@ -26,7 +25,7 @@ pub(super) async fn new_sites(
     let reader = Caller { owner: run.analyst.clone(), role: Role::Operator };
     let file = node.datasets.obtain(&node.ledger.dataset(&reader, id).await?, &[]).await?.verified;
     let (source, names) = (file.clone(), request.columns_of_new_sites(problem.dataset()));
-    match node.datasets.scan_within(&run.analyst, reservation, move || Columns::read(&source, &names)).await {
+    match node.datasets.scan_within(allotment, move || Columns::read(&source, &names)).await? {
         Ok(columns) => Ok(Arc::new(columns)),
         Err(error) => {
             let field = if request.predict.is_some() { "predict" } else { "predict_at" };

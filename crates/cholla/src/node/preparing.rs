@@ -14,7 +14,7 @@ use likelihood::graph::LikelihoodGraph;
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
 use tokio::sync::watch;
 
-use super::datasets::{Lease, View};
+use super::datasets::{Allotment, Lease, View};
 use super::memory::Reservation;
 use super::{Node, maps};
 use crate::api;
@@ -62,10 +62,18 @@ pub async fn prepare(
     gang.retain(|peer| Some(peer) != run.lost.and_then(|lost| run.gang.get(lost)));
     let file = node.datasets.obtain(&run.dataset, &gang).await?;
     let reservation = Arc::new(node.account.reserve_for_run(&run.analyst, run.memory).await);
-    let lease = node.datasets.lease(&run.analyst, file, View::of(attempt.request()), &reservation).await?;
+    // Every member of the gang does all of this work, so each has the whole quota for it.
+    let mut allotment = Allotment {
+        owner: &run.analyst,
+        reservation: reservation.clone(),
+        what: "the preparation of this evaluation",
+        most_seconds: run.most_seconds,
+        spent: Duration::ZERO,
+    };
+    let lease = node.datasets.lease(&mut allotment, file, View::of(attempt.request())).await?;
     if let Some(id) = run.sites {
         let sites =
-            maps::new_sites(node, (run, &reservation), (&lease.problem, attempt.request()), id).await?;
+            maps::new_sites(node, (run, &mut allotment), (&lease.problem, attempt.request()), id).await?;
         attempt = attempt.with_new_sites(sites);
     }
     let (file, holdings) = (lease.file.verified.clone(), Holdings { lease, _reservation: reservation });
@@ -82,9 +90,9 @@ pub async fn prepare(
         stopwatch.add(started.elapsed());
         Ok(Prepared { evaluation, graph, is_traced, allowance, stopwatch, stop, holdings })
     };
-    let built = AssertUnwindSafe(node.datasets.scan(&run.analyst, build)).catch_unwind().await;
+    let built = AssertUnwindSafe(node.datasets.scan_within(&mut allotment, build)).catch_unwind().await;
     let crashed = || Verdict::Refused(Refusal::Bug("its preparation panicked; see the node's log".into()));
-    let built = built.unwrap_or_else(|_| Err(crashed().into()));
+    let built = built.unwrap_or_else(|_| Ok(Err(crashed().into())))?;
     if let Err(verdict) = &built
         && let Verdict::Refused(Refusal::Input(why)) = &**verdict
     {

@@ -5,31 +5,18 @@ use std::time::Duration;
 
 use ledger::{Caller, Dataset, Role};
 use likelihood::Problem;
-use tokio::sync::oneshot;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::Datasets;
 use super::library::parse;
-use crate::api::{self, Code};
+use super::{Allotment, Datasets};
+use crate::api;
 
-/// Work is stopped once it has taken this many times its owner's quota of seconds. Forecasts are rough, and the nodes
-/// of a gang do not get equal parts.
-pub const OVERRUN: f64 = 2.0;
 /// A chore that has held its memory for this long gives it up to a waiting run, and starts again. It then has
 /// twice as long, so that it ends however many runs come, and wastes at most twice its own time.
 const FIRST_GRACE: Duration = Duration::from_secs(4);
 const DELETION_GLANCE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_millis(250);
-
-/// The refusal of `what` has taken far longer than a quota of `most` seconds.
-pub fn overrun(what: &str, most: u64) -> api::Error {
-    let message = format!(
-        "{what} was stopped, because your `seconds` quota is {most} and it has taken far longer; ask an operator to \
-         raise that with `cholla quota set`"
-    );
-    api::Error::new(Code::OverQuota, message)
-}
 
 impl Datasets {
     /// Runs a chore on a parsed dataset. `need` has the most bytes that it takes, and what a refusal calls it.
@@ -66,17 +53,17 @@ impl Datasets {
         chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
     ) -> Result<T, api::Error> {
         let (owner, chore, mut grace) = (&caller.owner, Arc::new(chore), FIRST_GRACE);
-        let (file, most) = (self.obtain(dataset, &[]).await?, self.ledger.most_seconds(caller).await?);
-        let limit = most.and_then(|most| Duration::try_from_secs_f64(OVERRUN * most as f64).ok());
+        let (file, most_seconds) =
+            (self.obtain(dataset, &[]).await?, self.ledger.most_seconds(caller).await?);
         loop {
             let reservation = Arc::new(self.account.reserve(owner, bytes, what).await?);
             reservation.make_room().await;
-            let (stop, (begin, begun)) = (CancellationToken::new(), oneshot::channel());
+            let mut allotment = Allotment { owner, reservation, what, most_seconds, spent: Duration::ZERO };
+            let stop = CancellationToken::new();
             let _stop_when_dropped = stop.clone().drop_guard();
             let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.clone());
             let (file, chore) = (file.clone(), chore.clone());
             let work = move || {
-                _ = begin.send(());
                 let dataset = parse(&cache, &files, &file)?;
                 let outcome = chore(&dataset, &stop).map_err(|error| files.blame(&file.verified, error));
                 if cache.find(&file.verified.hash).is_none() {
@@ -90,13 +77,8 @@ impl Datasets {
                     sleep(GLANCE).await;
                 }
             };
-            let is_overdue = async {
-                _ = begun.await;
-                sleep(limit.unwrap_or_default()).await;
-            };
             tokio::select! {
-                outcome = self.scan_within(owner, &reservation, work) => return outcome,
-                () = is_overdue, if limit.is_some() => return Err(overrun(what, most.unwrap_or_default())),
+                outcome = self.scan_within(&mut allotment, work) => return outcome?,
                 () = is_in_the_way => grace *= 2,
             }
             tracing::info!(owner, what, "giving way to an evaluation");

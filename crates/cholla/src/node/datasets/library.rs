@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use transport::{Endpoint, Peer};
 
+use super::Allotment;
 use super::cache::{Cache, Lease, View};
 use super::content::Verified;
 use super::disk::Disk;
@@ -18,7 +19,7 @@ use super::files::{File, Files};
 use super::spread::Sources;
 use crate::api::{self, Code};
 use crate::node::blocking;
-use crate::node::memory::{Account, Reservation};
+use crate::node::memory::Account;
 use crate::node::shares::Shares;
 
 /// Where the files are, in a data folder and in a backup.
@@ -89,18 +90,17 @@ impl Datasets {
     /// The parsed dataset for a run, whose reservation covers it.
     pub async fn lease(
         &self,
-        owner: &str,
+        allotment: &mut Allotment<'_>,
         file: File,
         view: View,
-        reservation: &Arc<Reservation>,
     ) -> Result<Lease, api::Error> {
         let hash = file.verified.hash;
         let cached = self.cache.lease(&hash, &view);
-        reservation.make_room().await;
+        allotment.reservation.make_room().await;
         if let Some(lease) = cached {
             return Ok(lease);
         }
-        let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.to_owned());
+        let (cache, files, name) = (self.cache.clone(), self.files.clone(), allotment.owner.to_owned());
         let load = move || match cache.lease(&hash, &view) {
             Some(lease) => Ok(lease),
             None => {
@@ -108,7 +108,7 @@ impl Datasets {
                 Ok(cache.insert(&name, file, Some(view), Problem::new(dataset)))
             }
         };
-        self.scan_within(owner, reservation, load).await
+        self.scan_within(allotment, load).await?
     }
 
     /// Becomes one of the dataset's holders, or makes sure that it still is one.
@@ -132,19 +132,13 @@ impl Datasets {
         self.scans.take(owner, 1).await.hold_during(work).await
     }
 
-    /// The same, for work whose memory is reserved. The reservation lasts until the work has really ended.
+    /// The same, for work whose memory is reserved and whose time is limited.
     pub async fn scan_within<T: Send + 'static>(
         &self,
-        owner: &str,
-        reservation: &Arc<Reservation>,
+        allotment: &mut Allotment<'_>,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let reservation = reservation.clone();
-        self.scan(owner, move || {
-            let _reservation = reservation;
-            work()
-        })
-        .await
+    ) -> Result<T, api::Error> {
+        allotment.spend(&self.scans, work).await
     }
 
     /// What to make of an `error` that came from reading a file. See [`Files::blame`].

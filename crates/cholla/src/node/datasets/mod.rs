@@ -1,5 +1,6 @@
 //! Datasets on a node: uploads, the copies that the ledger asks for, and a cache of parsed ones.
 
+mod allotment;
 mod cache;
 mod chores;
 mod content;
@@ -11,8 +12,8 @@ mod spread;
 mod sweep;
 mod upload;
 
+pub use allotment::{Allotment, OVERRUN, overrun};
 pub use cache::{Lease, View};
-pub use chores::{OVERRUN, overrun};
 pub use content::{Content, Draft, Verified};
 pub use disk::Disk;
 pub use files::LARGEST_FILE;

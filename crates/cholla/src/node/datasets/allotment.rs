@@ -1,0 +1,102 @@
+//! The memory and the time that a chore, or the preparation of a run, may use.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::api::{self, Code};
+use crate::node::memory::Reservation;
+use crate::node::shares::Shares;
+
+/// Work is stopped once it has taken this many times its owner's quota of seconds. Forecasts are rough, and the nodes
+/// of a gang do not get equal parts.
+pub const OVERRUN: f64 = 2.0;
+
+/// The refusal of `what` has taken far longer than a quota of `most` seconds.
+pub fn overrun(what: &str, most: u64) -> api::Error {
+    let message = format!(
+        "{what} was stopped, because your `seconds` quota is {most} and it has taken far longer; ask an operator to \
+         raise that with `cholla quota set`"
+    );
+    api::Error::new(Code::OverQuota, message)
+}
+
+/// What one piece of work has for its scans of datasets.
+pub struct Allotment<'a> {
+    pub owner: &'a str,
+    pub reservation: Arc<Reservation>,
+    /// What a refusal calls the work.
+    pub what: &'a str,
+    /// Its owner's quota of seconds.
+    pub most_seconds: Option<u64>,
+    /// How long its scans have run so far. Waiting for a turn does not count.
+    pub spent: Duration,
+}
+
+impl Allotment<'_> {
+    /// Runs `work` in one of its owner's `turns`, and stops it when the time is up. The reservation lasts until the work
+    /// has really ended.
+    pub(super) async fn spend<T: Send + 'static>(
+        &mut self,
+        turns: &Shares,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, api::Error> {
+        let Self { owner, what, most_seconds, spent, .. } = *self;
+        let reservation = self.reservation.clone();
+        let timed = move || {
+            let (_reservation, started) = (reservation, Instant::now());
+            (work(), started.elapsed())
+        };
+        let limit = most_seconds.and_then(|most| Duration::try_from_secs_f64(OVERRUN * most as f64).ok());
+        let left = limit.unwrap_or_default().saturating_sub(spent);
+        let turn = turns.take(owner, 1).await;
+        tokio::select! {
+            (outcome, took) = turn.hold_during(timed) => {
+                self.spent += took;
+                Ok(outcome)
+            }
+            () = sleep(left), if limit.is_some() => Err(overrun(what, most_seconds.unwrap_or_default())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::node::Budget;
+    use crate::node::memory::Account;
+
+    const MOMENT: Duration = Duration::from_millis(20);
+
+    fn endless() {
+        loop {
+            geometry::checkpoint();
+            std::thread::sleep(MOMENT);
+        }
+    }
+
+    #[tokio::test]
+    async fn scans_share_one_limit_and_waiting_for_a_turn_is_free() {
+        let (account, turns) = (Account::new(Budget::new(1 << 30, None).unwrap(), 1), Shares::new(1));
+        let reservation = Arc::new(account.reserve_for_run("ann", 1 << 20).await);
+        let mut allotment = Allotment {
+            owner: "ann",
+            reservation,
+            what: "it",
+            most_seconds: Some(3600),
+            spent: Duration::ZERO,
+        };
+        allotment.spend(&turns, || std::thread::sleep(MOMENT)).await.unwrap();
+        assert!(allotment.spent >= MOMENT);
+
+        allotment.spent = Duration::from_secs(3600).mul_f64(OVERRUN);
+        let turn = turns.take("ann", 1).await;
+        assert!(timeout(MOMENT, allotment.spend(&turns, endless)).await.is_err());
+        drop(turn);
+        let stopped = timeout(Duration::from_secs(60), allotment.spend(&turns, endless)).await.unwrap();
+        assert_eq!(stopped.unwrap_err().code, Code::OverQuota);
+    }
+}
