@@ -38,6 +38,7 @@ first from 6,000 sites.
 | Runtime | |
 |---|---|
 | [engine](engine.md) | who knows an edge, room without deadlock, and the 512-node simulation |
+| [domains](domains.md) | each node makes only its share of the basis; slices; shares by speed; where the top levels go |
 | [structure](structure.md) | a task class in one place, and two methods as peers |
 | [left-looking](left-looking.md) † | against right-looking; plain against symmetric grids |
 | [tile-size](tile-size.md) † | 192 to 512, by the size of the matrix |
