@@ -8,3 +8,9 @@ def test_no_combination_of_features_gives_a_wrong_answer(run, r_library):
     """`r_library` skips this where R is missing."""
     log = run(sys.executable, "-m", "combinations", "--seed=4", "--cases=24", cwd=Path(__file__).parents[1])
     assert "0 of 24 cases were wrong" in log
+
+
+def test_an_anisotropic_fit_finds_the_same_peak_in_any_order_of_the_rows(run, r_library):
+    """From one start, shuffled rows led to a peak that was lower by 40."""
+    log = run(sys.executable, "-m", "combinations", "--seed=62876981", "--case=437", cwd=Path(__file__).parents[1])
+    assert "0 of 1 cases were wrong" in log

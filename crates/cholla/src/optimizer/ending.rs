@@ -22,6 +22,9 @@ const MOST_FOR_A_TEST: usize = 50;
 /// A maximum under a hypothesis that is this far above the fit's shows that the fit found a lesser peak.
 const HIGHER_PEAK: f64 = 0.1;
 
+/// Below this ratio, a turn of one degree moves a site that is one long range away by about a short range.
+const NARROW: f64 = 0.02;
+
 /// What an evaluation after the climb is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Errand {
@@ -165,6 +168,12 @@ impl Ending {
             ));
         }
         let wants_errors = self.converged && options.standard_errors;
+        if self.space.polar.is_some() && model.metric().anisotropy.is_some_and(|it| it.ratio < NARROW) {
+            warnings.push(format!(
+                "at a ratio below {NARROW} the likelihood can have many narrow peaks in the angle, and this may not be \
+                 the highest; fit again from other starts"
+            ));
+        }
         let uncertainty = wants_errors.then(|| self.uncertainty().map_err(|why| warnings.push(why)));
         let uncertainty = uncertainty.and_then(Result::ok).filter(|some| !some.names.is_empty());
         let freedom = self.space.parameters().len() + Mean::model(options.mean.as_ref()).terms();

@@ -10,7 +10,7 @@ use geometry::Dataset;
 use rayon::ThreadPoolBuilder;
 use tokio_util::sync::CancellationToken;
 
-use self::vecchia::{Blocks, Vecchia};
+use self::vecchia::{BLOCK, Blocks, Vecchia};
 use super::scoring::{Climb, Next};
 use super::{Search, marked};
 use crate::api::Mean;
@@ -30,33 +30,64 @@ const ROUNDS: [Round; 2] = [
     Round { blocks: 8192, most_evaluations: 6, tolerance: 0.5 },
 ];
 
+/// With few sites, the likelihood of an anisotropic model often has several peaks. So further climbs start from these
+/// ratios and angles, the first of them if there is not time for all.
+const FURTHER_STARTS: [(f64, f64); 8] = [
+    (0.2, 0.0),
+    (0.2, 90.0),
+    (0.2, 45.0),
+    (0.2, 135.0),
+    (0.05, 22.5),
+    (0.05, 112.5),
+    (0.05, 67.5),
+    (0.05, 157.5),
+];
+/// Those climbs together have at most this many blocks of sites.
+const FURTHER_BLOCKS: usize = 128;
+
 impl Search {
     /// A model near the peak. This takes about a tenth of the work of the exact evaluations that follow.
     /// Once `stop` is cancelled it returns soon, with a model that is no better than a guess.
     pub fn warm_start(&self, dataset: &Dataset, threads: usize, stop: &CancellationToken) -> Model {
         let (space, mean) = (&self.climb.space, self.options.mean.as_ref());
-        let mut start = space.nearest(&space.guess);
-        let Ok(design) = Design::new(dataset, &Mean::model(mean)).map(Arc::new) else { return start };
-        let Ok(marked) = marked(dataset, &self.options) else { return start };
-        let Ok(mut blocks) = Blocks::new(&marked, &start, &design) else { return start };
+        let guess = space.nearest(&space.guess);
+        let Ok(design) = Design::new(dataset, &Mean::model(mean)).map(Arc::new) else { return guess };
+        let Ok(marked) = marked(dataset, &self.options) else { return guess };
         let pool = ThreadPoolBuilder::new().num_threads(threads).build().expect("a node can start threads");
-        let mut expected = None;
-        for round in &ROUNDS {
-            geometry::checkpoint();
-            let restricted = mean.is_some_and(|mean| mean.reml);
-            let found = pool.install(|| {
-                let likelihood = blocks.vecchia(round.blocks, restricted, space.parameters(), stop);
-                round.climb(Climb::new(space.clone(), start, round.tolerance), &likelihood)
-            });
-            (start, expected) = found.map_or((start, expected), |(model, loglik)| (model, Some(loglik)));
-            if !start.metric().is_euclidean() {
-                // The nearest neighbours are others now.
-                blocks = Blocks::new(&marked, &start, &design).unwrap_or(blocks);
-            } else if blocks.count() <= round.blocks {
-                break;
+        let restricted = mean.is_some_and(|mean| mean.reml);
+        let climb_from = |mut start: Model| {
+            let (mut blocks, mut peak) = (Blocks::new(&marked, &start, &design).ok()?, None);
+            for round in &ROUNDS {
+                geometry::checkpoint();
+                let found = pool.install(|| {
+                    let likelihood = blocks.vecchia(round.blocks, restricted, space.parameters(), stop);
+                    round.climb(Climb::new(space.clone(), start, round.tolerance), &likelihood)
+                });
+                peak = found.or(peak);
+                start = peak.map_or(start, |(model, _)| model);
+                if !start.metric().is_euclidean() {
+                    // The nearest neighbours are others now.
+                    blocks = Blocks::new(&marked, &start, &design).unwrap_or(blocks);
+                } else if blocks.count() <= round.blocks {
+                    break;
+                }
             }
-        }
-        start.scaled(expected.map_or(1.0, |loglik| self.factor_for(loglik)))
+            peak
+        };
+        let peaks = std::iter::once(guess).chain(self.further_starts()).filter_map(climb_from);
+        peaks
+            .reduce(|best, other| if other.1 > best.1 { other } else { best })
+            .map_or(guess, |(model, loglik)| model.scaled(self.factor_for(loglik)))
+    }
+
+    /// None if the user has chosen where to start, and so which peak to climb.
+    fn further_starts(&self) -> impl Iterator<Item = Model> {
+        let space = &self.climb.space;
+        let is_chosen = ["ratio", "angle"].iter().any(|name| self.options.start.get(name).is_some());
+        let count = FURTHER_BLOCKS / self.scales.sites.div_ceil(BLOCK);
+        let starts =
+            FURTHER_STARTS.into_iter().take(if space.polar.is_none() || is_chosen { 0 } else { count });
+        starts.map(|(ratio, angle)| space.nearest(&space.guess.with("ratio", ratio).with("angle", angle)))
     }
 }
 

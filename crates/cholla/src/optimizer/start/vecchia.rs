@@ -18,7 +18,8 @@ use tokio_util::sync::CancellationToken;
 use crate::api::{Code, Error};
 use crate::optimizer::Value;
 
-const BLOCK: usize = 32;
+/// The sites in a block.
+pub const BLOCK: usize = 32;
 /// The sites that a block is conditioned on: the nearest of all earlier ones, then the nearest of ever coarser
 /// ones. Those carry the long scales, which noise hides from close neighbours.
 const GIVEN: [usize; 3] = [64, 32, 16];
