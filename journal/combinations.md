@@ -47,13 +47,20 @@ It also showed eight mistakes beyond those six. All are mended, each with a test
 - A test's search under its hypothesis could stop on the bound for the range without a word. The statistic was 19.5, where a shorter range
   gave 7.6. There is now a warning; the bound itself stays.
 
-## One finding is open
+## Several peaks
 
-Case 306477552:977 has 233 rows at stations in three dimensions, and a nested, anisotropic space-time model. Its likelihood has two peaks,
-at angles of 32 and 42 degrees with ratios below 0.005, and a valley 27 deep on the line between them. Of seven orders of the rows, two led to
-the higher peak, by 2.06. The test of isotropy then gave p = 0.013, and otherwise 0.098, with no warning. Every log-likelihood was right.
-A start that ignores the order would only make the choice repeatable; finding the higher peak needs several starts. Neither is built.
-The documents now say so, and the search still reports such cases.
+In two cases every log-likelihood was right, and yet the order of the rows decided the fit. Both were small and anisotropic, and their likelihoods had several peaks.
+
+- **62876981:437** has 203 rows on tracks. Shuffled rows changed the maximum by 41.
+- **306477552:977** has 233 rows at stations in three dimensions. Its peaks are at angles of 32 and 42 degrees, with ratios below 0.005 and a valley 27 deep
+  between them. They differ by 2.06, so the test of isotropy gave p = 0.013 or 0.098, with no warning.
+
+A start that ignored the order would only make the choice repeatable. So the warm start now climbs from up to eight more ratios and angles, and keeps the highest peak.
+It takes fewer as the sites grow, and none beyond 4,096. That mends the first case, and makes such a small fit several times slower. With it, `bench/size.py isotropy`
+still rejects 4.8% at the 5% level.
+
+**It does not mend the second.** Its peaks are a fraction of a degree wide, and no small set of starts finds them all. A fit now warns if its ratio is below 0.02, and the search
+excuses a fit that warns. Other models still climb one peak. The search has not yet had an hour without a finding.
 
 ## Our own false alarms
 

@@ -86,6 +86,7 @@ Placement 3 moves a sixth more bytes, and is clearly faster only on cities. The 
 
 The aim was 5 s, 4 GB and 30% idle, in 1 GiB a node. We have 10 to 14 s, 5 to 6 GB, 45 to 57% idle and 1.4 to 1.7 GB.
 
+- Strong, whose log-likelihood is near zero, takes 20 s, and took 95 s at a point that needed a second pass and then a second attempt.
 - The tasks take about 220 core-seconds on these machines, which is 5.2 s of 42 cores with no idling and no traffic. A fit does not yet keep its predictors, which should save about a sixth of that.
 - A machine's speed changes within an evaluation, and shares are fixed at its start. Only stealing work would follow that.
 - The far field's unions wait about 1.5 s behind long tasks, which cannot be interrupted.
