@@ -11,13 +11,11 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tokio::time::timeout;
 
-use super::holding::Holding;
+use super::holding::{Holding, LONGEST_WAIT};
 use crate::api::{Code, Error, invalid};
 use crate::node::Node;
 use crate::node::shares::{Claim, Shares};
 
-/// The longest that a request waits, for an answer or for its turn.
-pub const LONGEST_WAIT: Duration = Duration::from_secs(300);
 const CHECKS: u64 = 16;
 /// One analyst may have this many of them.
 const OWN_CHECKS: u64 = 2;

@@ -12,11 +12,12 @@ use ledger::{Caller, Digest, LONGEST_PAGE};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::app::LONGEST_WAIT;
 use crate::api::{Code, Error};
 use crate::node::memory::Account;
 use crate::node::shares::{Claim, Shares};
 
+/// The longest that a request waits, for an answer or for its turn.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(300);
 /// An answer of the ledger's is held this many times over: as it came, decoded, and as JSON that is growing.
 const COPIES_OF_AN_ANSWER: u64 = 4;
 /// How long a request that holds memory waits for more. If it waited for long, requests could wait for each other.
