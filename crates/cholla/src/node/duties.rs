@@ -17,7 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::blocking::StopWhenDropped;
 use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
-use super::preparing::{self, Prepared, Stopwatch};
+use super::prepared::{Prepared, Stopwatch};
+use super::preparing;
 use super::{Node, driver, maps, records};
 use crate::api;
 
@@ -238,6 +239,12 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             likelihood::Reason::Damaged => tracing::warn!(run, ?method, %reason, "trying again"),
             _ => tracing::info!(run, ?method, %reason, "trying again"),
         }
+    }
+    if let Verdict::Again(next) = &mut verdict
+        && assigned.lost.is_some()
+        && let Some(repaired) = records::attempt(&assigned.attempt)
+    {
+        next.follow_repair(&repaired);
     }
     let mut apart = records::Apart::default();
     if let Verdict::Answer(answer) = &mut verdict

@@ -13,6 +13,7 @@ pub(crate) mod maps;
 pub(crate) mod memory;
 mod options;
 mod parts;
+mod prepared;
 mod preparing;
 pub(crate) mod records;
 pub(crate) mod secrets;

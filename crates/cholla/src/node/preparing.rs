@@ -10,46 +10,12 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use ledger::Run;
-use likelihood::graph::LikelihoodGraph;
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
-use tokio::sync::watch;
 
-use super::datasets::{Allotment, Lease, View};
-use super::memory::Reservation;
+use super::datasets::{Allotment, View};
+use super::prepared::{Holdings, Prepared, Stopwatch};
 use super::{Node, maps};
 use crate::api;
-
-/// A run that is ready to start on this node.
-pub struct Prepared {
-    pub evaluation: Evaluation,
-    pub graph: Arc<LikelihoodGraph>,
-    pub is_traced: bool,
-    pub allowance: Allowance,
-    pub stopwatch: Arc<Stopwatch>,
-    /// Set when the run is withdrawn.
-    pub stop: Arc<AtomicBool>,
-    pub holdings: Holdings,
-}
-
-/// What a run has of its node until its tiles are freed.
-pub struct Holdings {
-    lease: Lease,
-    _reservation: Arc<Reservation>,
-}
-
-/// Adds up the time that this node's threads have spent on a run.
-#[derive(Default)]
-pub struct Stopwatch(watch::Sender<Duration>);
-
-impl Stopwatch {
-    pub fn add(&self, time: Duration) {
-        self.0.send_modify(|spent| *spent += time);
-    }
-
-    pub async fn passes(&self, limit: Duration) {
-        _ = self.0.subscribe().wait_for(|&spent| spent > limit).await;
-    }
-}
 
 /// Returns the prepared run, or else the verdict if that is known without running it.
 pub async fn prepare(

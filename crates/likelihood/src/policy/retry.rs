@@ -212,6 +212,17 @@ impl Failed<'_> {
     }
 }
 
+impl Attempt {
+    /// This follows an attempt that had lost a node. If that ran out of memory, the likely cause is the heir's double
+    /// share. A new gang has no heir, so this asks for no more than that did, which the survivors may not have.
+    pub fn follow_repair(&mut self, repaired: &Attempt) {
+        let grew = self.memory_factor > repaired.memory_factor;
+        if grew && self.method == repaired.method {
+            (self.memory_factor, self.deflates) = (repaired.memory_factor, repaired.deflates);
+        }
+    }
+}
+
 /// How to take the whole factor, from what the multiscale method measured before it gave way.
 fn budget_after(checked: &Checked) -> Budget {
     let size = checked.loglik.abs() - checked.error();
@@ -255,6 +266,15 @@ mod tests {
             Verdict::Again(next) => next,
             other => panic!("{other:?}"),
         }
+    }
+
+    #[test]
+    fn a_repair_that_runs_out_of_memory_starts_over_without_asking_for_more() {
+        let repaired = Attempt::first(Request::at(Case::Medium.model()), 1);
+        let mut next = after(&repaired, |failed| failed.stopped(Failure::Memory));
+        assert_eq!(next.memory_factor, 2.0);
+        next.follow_repair(&repaired);
+        assert_eq!((next.memory_factor, next.retries.len()), (1.0, 1));
     }
 
     #[test]

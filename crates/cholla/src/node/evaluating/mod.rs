@@ -17,7 +17,7 @@ use self::meter::Meter;
 pub use self::meter::resident_bytes;
 pub use self::tile_map::{Cell, TileMap};
 pub use self::trace::chrome_trace;
-use super::preparing::{Holdings, Prepared, Stopwatch};
+use super::prepared::{Holdings, Prepared, Stopwatch};
 
 pub struct Evaluating {
     evaluation: Evaluation,

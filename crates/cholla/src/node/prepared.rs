@@ -1,0 +1,44 @@
+//! What `preparing` hands to the executor.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use likelihood::graph::LikelihoodGraph;
+use likelihood::{Allowance, Evaluation};
+use tokio::sync::watch;
+
+use super::datasets::Lease;
+use super::memory::Reservation;
+
+/// A run that is ready to start on this node.
+pub struct Prepared {
+    pub evaluation: Evaluation,
+    pub graph: Arc<LikelihoodGraph>,
+    pub is_traced: bool,
+    pub allowance: Allowance,
+    pub stopwatch: Arc<Stopwatch>,
+    /// Set when the run is withdrawn.
+    pub stop: Arc<AtomicBool>,
+    pub holdings: Holdings,
+}
+
+/// What a run has of its node until its tiles are freed.
+pub struct Holdings {
+    pub lease: Lease,
+    pub _reservation: Arc<Reservation>,
+}
+
+/// Adds up the time that this node's threads have spent on a run.
+#[derive(Default)]
+pub struct Stopwatch(watch::Sender<Duration>);
+
+impl Stopwatch {
+    pub fn add(&self, time: Duration) {
+        self.0.send_modify(|spent| *spent += time);
+    }
+
+    pub async fn passes(&self, limit: Duration) {
+        _ = self.0.subscribe().wait_for(|&spent| spent > limit).await;
+    }
+}
