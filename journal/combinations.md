@@ -47,6 +47,16 @@ It also showed eight mistakes beyond those six. All are mended, each with a test
 - A test's search under its hypothesis could stop on the bound for the range without a word. The statistic was 19.5, where a shorter range
   gave 7.6. There is now a warning; the bound itself stays.
 
+## The long runs
+
+No run has yet found nothing for a whole hour. Each of these had four cores and a fresh seed.
+
+| Commit | Minutes | Cases | Findings |
+|---|---|---|---|
+| f3a3726 | 24 | 2,088 | a check that asked more than is promised; see below |
+| d6aab38 | 27 | 1,896 | the covariate named `(noise)` in Python's folds, since mended |
+| 9fc2209 | 36 | 3,649 | a documented refusal that the search did not know of, and case 977 below |
+
 ## Several peaks
 
 In two cases every log-likelihood was right, and yet the order of the rows decided the fit. Both were small and anisotropic, and their likelihoods had several peaks.
