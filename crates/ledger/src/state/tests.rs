@@ -108,6 +108,11 @@ impl State {
     }
 }
 
+/// Records the dataset `HASH`, whose two copies were made in this era.
+fn upload_in(era: u64) -> Order {
+    Order::RecordDataset(Upload { hash: HASH, n: 5, size: 9, holders: vec![1, 2], era, ..Upload::default() })
+}
+
 #[test]
 fn outcomes_show_in_the_order_submitted() {
     let mut state = State::sample(3);
@@ -149,22 +154,12 @@ fn no_repair_or_late_copy_brings_a_deleted_file_back() {
 #[test]
 fn copies_made_before_a_deletion_are_not_recorded_after_it() {
     let mut state = State::sample(3);
-    let upload = |era| {
-        Order::RecordDataset(Upload {
-            hash: HASH,
-            n: 5,
-            size: 9,
-            holders: vec![1, 2],
-            era,
-            ..Upload::default()
-        })
-    };
     let early = state.expect_upload(HASH);
     state.order(Order::DeleteDataset(1)).unwrap();
     let late = state.expect_upload(HASH);
     assert!(state.condemned(&[HASH]).is_empty());
-    assert_eq!(state.order(upload(early)), Err(Error::TooFewCopies));
-    assert!(matches!(state.order(upload(late)), Ok(Reply::Dataset(Dataset { id: 2, .. }))));
+    assert_eq!(state.order(upload_in(early)), Err(Error::TooFewCopies));
+    assert!(matches!(state.order(upload_in(late)), Ok(Reply::Dataset(Dataset { id: 2, .. }))));
     // A repeat of the first deletion must not touch the new dataset.
     state.order(Order::DeleteDataset(1)).unwrap();
     assert!(state.condemned(&[HASH]).is_empty());
@@ -513,24 +508,14 @@ fn an_upload_is_abandoned_only_if_it_was_neither_recorded_nor_begun_again() {
         state.take(Command::ExpectUpload(HASH)).unwrap();
         Command::AbandonUpload { hash: HASH, since: state.index }
     };
-    let upload = |era| {
-        Order::RecordDataset(Upload {
-            hash: HASH,
-            n: 5,
-            size: 9,
-            holders: vec![1, 2],
-            era,
-            ..Upload::default()
-        })
-    };
     let (first, second) = (announce(&mut state), announce(&mut state));
     state.take(first).unwrap();
     assert!(state.condemned(&[HASH]).is_empty());
     state.take(second).unwrap();
     assert_eq!(state.condemned(&[HASH]), [HASH]);
     let third = announce(&mut state);
-    assert_eq!(state.order(upload(1)), Err(Error::TooFewCopies));
-    state.order(upload(2)).unwrap();
+    assert_eq!(state.order(upload_in(1)), Err(Error::TooFewCopies));
+    state.order(upload_in(2)).unwrap();
     state.take(third).unwrap();
     assert!(state.condemned(&[HASH]).is_empty());
 }
