@@ -66,7 +66,7 @@ In two cases every log-likelihood was right, and yet the order of the rows decid
   between them. They differ by 2.06, so the test of isotropy gave p = 0.013 or 0.098, with no warning.
 
 A start that ignored the order would only make the choice repeatable. So the warm start now climbs from up to eight more ratios and angles, and keeps the highest peak.
-It takes fewer as the sites grow, and none beyond 4,096. That mends the first case, and makes such a small fit several times slower. With it, `bench/size.py isotropy`
+It takes fewer as the sites grow, and none beyond 4,096. That mends the first case, and slows such small fits: in single runs on a busy machine the two cases took 11 and 15 s, where they had taken 3 and 7. With it, `bench/size.py isotropy`
 still rejects 4.8% at the 5% level.
 
 **It does not mend the second.** Its peaks are a fraction of a degree wide, and no small set of starts finds them all. A fit now warns if its ratio is below 0.02, and the search

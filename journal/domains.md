@@ -8,7 +8,7 @@ Fast multipole codes solve this with a *locally essential tree*: a process owns 
 
 All figures are for 800,000 sites on 42 separate one-core machines of 4 GiB, unless they say otherwise. Each is one evaluation. Those machines differ
 up to fivefold, and a new set of them can be a third slower than the last, so compare times only within a table. Bytes do not depend on that.
-[The raw lines](../bench/results/domains.txt).
+[The raw lines](../bench/results/domains.txt) are the reports of evaluations that asked for 42 nodes and a trace, on data from `cholla simulate --sites 800000`. The script that sent them is not kept.
 
 ## The basis
 
@@ -60,7 +60,7 @@ gradient. So a share is at most 2.5 times the mean, and no larger than the node 
 
 A node's part of level 3 is a few cells, and it reads many times as many round them. So the upper levels go to fewer nodes, as in multigrid. We built three placements.
 
-1. **Spare nodes,** which get no spans at all (in d5050d8). The gang loses them for most of the evaluation.
+1. **Spare nodes,** which get no spans at all (in d5050d8). They were taken only where the spans did not divide evenly. We never timed this against the others.
 2. **A few nodes at the end of the gang,** with the top levels counted as spans of theirs (ea390bb). On cities, everybody waited for those few.
 3. **The fastest node of each group of neighbours,** which is spared some spans (f1e30cc). This one stayed.
 
@@ -77,7 +77,7 @@ Placement 3 moves a sixth more bytes, and is clearly faster only on cities. The 
 
 ## Smaller decisions
 
-- **The order turns like a Hilbert curve,** so that a run of spans is compact. At 400,000 sites on 16 local nodes that took the bytes from 1.28 to 1.17 GB, and the processor's time from 93 to 83 s.
+- **The order turns like a Hilbert curve,** so that a run of spans is compact. At 400,000 sites on 16 local nodes that took the bytes from 1.28 to 1.17 GB, and the processor's time from 93 to 83 s. Those are single runs on a busy machine, whose output we did not keep.
 - **The gradient ranks last,** one derivative at a time, so that its vectors are not all alive together. A check that has missed does not wait for it.
 - **A lost node has one heir.** If its spans were dealt out, every heir would have to make the same halo. The price is that the heir needs twice the memory, and on a nearly full
   cluster it has to start over. We overlooked that such a retry doubled its demand, so that [one lost node could refuse an evaluation](../docs/audit.md). It no longer does.

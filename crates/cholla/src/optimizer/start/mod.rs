@@ -46,7 +46,7 @@ const FURTHER_STARTS: [(f64, f64); 8] = [
 const FURTHER_BLOCKS: usize = 128;
 
 impl Search {
-    /// A model near the peak. This takes about a tenth of the work of the exact evaluations that follow.
+    /// A model near the peak. From one start, this takes about a tenth of the work of the exact evaluations that follow.
     /// Once `stop` is cancelled it returns soon, with a model that is no better than a guess.
     pub fn warm_start(&self, dataset: &Dataset, threads: usize, stop: &CancellationToken) -> Model {
         let (space, mean) = (&self.climb.space, self.options.mean.as_ref());
