@@ -3,6 +3,8 @@
 
 Each analyst maximizes a likelihood by Nelder-Mead in log parameters, through the public
 API, and starts another fit when one ends. Exits with 1 if any answer is wrong.
+
+With --own-tokens each has a token and uploads a mirror image of their dataset, so they share nothing but the nodes.
 """
 
 import argparse
@@ -14,10 +16,12 @@ import statistics
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import harness
 import nelder_mead
+import referee
+from datasets import Data
 
 # Dataset i has case CASE_ORDER[i]; analyst a works on dataset POPULARITY[a]; both wrap round.
 CASE_ORDER = ["medium", "cities", "strong"]
@@ -37,8 +41,16 @@ EVALUATIONS_A_FIT = 150
 @dataclasses.dataclass(frozen=True)
 class Dataset:
     id: str
-    case: str
-    sites: int
+    data: Data
+    cluster: harness.Cluster
+
+    @property
+    def case(self):
+        return self.data.case
+
+    @property
+    def sites(self):
+        return self.data.sites
 
 
 @dataclasses.dataclass
@@ -79,8 +91,8 @@ class Search:
 class Analyst:
     """Runs `batch` searches side by side in one fit, so that many evaluations are in flight."""
 
-    def __init__(self, client, dataset, batch, seed):
-        self.client, self.dataset, self.batch = client, dataset, batch
+    def __init__(self, dataset, batch, seed, drain):
+        self.client, self.dataset, self.batch, self.drain = dataset.cluster.client(), dataset, batch, drain
         self.rng = random.Random(seed)
         self.outcomes, self.fit_seconds = [], []
 
@@ -106,7 +118,7 @@ class Analyst:
             submit(search, search.wanted())
         while flying:
             search, point, seq, submitted = flying.popleft()
-            evaluation = self.client.outcome(fit, seq)
+            evaluation = self.client.outcome_or_cancel(fit, seq, lambda: stop.is_set() and time.monotonic() - submitted > self.drain)
             parameters = dict(zip(LIMITS, point))
             ended = time.monotonic()
             self.outcomes.append(Outcome(self.dataset, parameters, submitted, ended, evaluation))
@@ -139,9 +151,7 @@ class Window:
 
     def idle_fraction(self):
         """Of the nodes that lived through the whole window."""
-        nodes = self.before.keys() & self.after.keys()
-        busy = sum(self.after[n]["busy_seconds"] - self.before[n]["busy_seconds"] for n in nodes)
-        return 1 - busy / (self.seconds * sum(self.after[n]["threads"] for n in nodes))
+        return harness.Usage(self.before, self.after, self.seconds).idle_fraction()
 
 
 def run_load(cluster, analysts, options):
@@ -165,15 +175,16 @@ def run_load(cluster, analysts, options):
     return Window(opened, closed, before, after)
 
 
-def compare_with_double(cluster, saved, options):
+def compare_with_double(saved, options):
     """Relative gaps between some answers, from each dataset in turn, and all double."""
     rng = random.Random(options.seed)
     groups = collections.defaultdict(list)
     for outcome in rng.sample(saved, len(saved)):
-        groups[outcome.dataset].append(outcome)
+        groups[outcome.dataset.data].append(outcome)
     turns = [(turn, o.dataset.sites, o) for group in groups.values() for turn, o in enumerate(group)]
-    client, gaps = cluster.client(), []
+    gaps = []
     for _, sites, outcome in sorted(turns, key=lambda entry: entry[:2])[: options.verify]:
+        client = outcome.dataset.cluster.client()
         fit = client.open_fit(outcome.dataset.id)
         double = client.evaluate(fit, outcome.parameters, precision="double")
         if is_saved(double):
@@ -196,7 +207,7 @@ def summarize(analysts, datasets, window):
     moved = collections.Counter()
     for report in reports:
         moved.update(report["bytes_moved"])
-    failed = [o.evaluation["error"]["code"] for o in waited if not is_saved(o.evaluation)]
+    failed = [harness.ending(o.evaluation) for o in waited if not is_saved(o.evaluation)]
     return {
         "seconds": window.seconds,
         "nodes": len(window.before),
@@ -213,6 +224,7 @@ def summarize(analysts, datasets, window):
         "requests_resent": sum(len(analyst.client.resends) for analyst in analysts),
         "resent": [resend for analyst in analysts for resend in analyst.client.resends],
         "second_attempt_share": statistics.fmean(report["attempts"] > 1 for report in reports),
+        "retries": harness.retries(o.evaluation for o in waited),
         "survived_a_loss": sum(
             o.evaluation["report"]["nodes_lost"] > 0 for o in waited if is_saved(o.evaluation)
         ),
@@ -224,7 +236,7 @@ def summarize(analysts, datasets, window):
 
 
 def summarize_dataset(dataset, counted):
-    own = [o for o in counted if o.dataset is dataset]
+    own = [o for o in counted if o.dataset.data == dataset]
     return {
         "case": dataset.case,
         "sites": dataset.sites,
@@ -246,7 +258,7 @@ def show(f):
     rows = {
         "wrong answers": f"{len(f['wrong'])} ({len(gaps)} held against all double, {worst})",
         "refusals": f"{f['refusals'] or 0}; {f['requests_resent']} requests sent again",
-        "second attempts": f"{f['second_attempt_share']:.1%}; {f['survived_a_loss']} survived a loss",
+        "second attempts": f"{f['second_attempt_share']:.1%}, for {f['retries'] or 'nothing'}; {f['survived_a_loss']} survived a loss",
         "bytes moved": f"{sum(f['bytes_moved'].values()) / 1e9:.2f} GB",
         "idle time": f"{f['idle_fraction']:.1%}",
         "peak memory": f"{f['peak_rss_bytes'] / 1e6:.0f} MB on one node",
@@ -261,12 +273,14 @@ def show(f):
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
-    harness.add_cluster_arguments(parser)
+    referee.add_arguments(parser, opinions=0)
     parser.add_argument("--sites", default="8000,16000,24000,40000", help="sizes of the datasets")
     parser.add_argument("--analysts", type=int, default=12)
     parser.add_argument("--batch", type=int, default=1, help="searches side by side in each fit")
     parser.add_argument("--seconds", type=float, default=60, help="length of the timed window")
     parser.add_argument("--warmup", type=float, default=15, help="seconds of load before it")
+    parser.add_argument("--drain", type=float, default=math.inf, metavar="SECONDS", help="after it, cancel an evaluation that has taken so long")
+    parser.add_argument("--own-tokens", action="store_true")
     parser.add_argument("--verify", type=int, default=3, help="answers to hold against all double")
     parser.add_argument("--kill-at", type=float, metavar="SECONDS", help="kill a node in the window")
     options = parser.parse_args()
@@ -275,30 +289,40 @@ def parse_arguments():
     return options
 
 
+def upload(cluster, data, options):
+    """The dataset of each analyst."""
+    chosen = [data[POPULARITY[index % len(POPULARITY)] % len(data)] for index in range(options.analysts)]
+    uploads = [(each, chosen[:index].count(each) % 8 * options.own_tokens) for index, each in enumerate(chosen)]
+    distinct = list(dict.fromkeys(uploads))
+    for each in data:
+        each.path(options)
+    with ProcessPoolExecutor(harness.cores()) as pool:
+        paths = dict(zip(distinct, pool.map(Data.mirrored, *zip(*distinct), [options] * len(distinct))))
+
+    def send(key):
+        owner = cluster.for_new_analyst() if options.own_tokens else cluster
+        return Dataset(owner.client().upload(paths[key].read_bytes()), key[0], owner)
+
+    with ThreadPoolExecutor(len(distinct)) as pool:
+        return list(map(dict(zip(distinct, pool.map(send, distinct))).get, uploads))
+
+
 def main():
     options = parse_arguments()
+    sizes = map(int, options.sites.split(","))
+    data = [Data(CASE_ORDER[index % len(CASE_ORDER)], sites, options.seed + index // len(CASE_ORDER)) for index, sites in enumerate(sizes)]
     with harness.cluster_from(options) as cluster:
-        datasets = []
-        for index, sites in enumerate(map(int, options.sites.split(","))):
-            case = CASE_ORDER[index % len(CASE_ORDER)]
-            csv = harness.simulate(options.binary, case, sites, options.seed + index)
-            datasets.append(Dataset(cluster.client().upload(csv), case, sites))
-        analysts = []
-        for index in range(options.analysts):
-            dataset = datasets[POPULARITY[index % len(POPULARITY)] % len(datasets)]
-            analysts.append(Analyst(cluster.client(), dataset, options.batch, f"{options.seed}/{index}"))
+        datasets = upload(cluster, data, options)
+        analysts = [Analyst(dataset, options.batch, f"{options.seed}/{index}", options.drain) for index, dataset in enumerate(datasets)]
         window = run_load(cluster, analysts, options)
         saved = [o for analyst in analysts for o in analyst.outcomes if is_saved(o.evaluation)]
-        gaps = compare_with_double(cluster, saved, options)
-    wrong = [f for o in saved for f in harness.flaws(o.evaluation, o.parameters, o.dataset.sites)]
-    wrong += [f"{gap:.1e} from all double" for gap in gaps if not gap <= harness.TOLERANCE]
-    for flaw in wrong:
-        print(f"WRONG: {flaw}")
-    figures = summarize(analysts, datasets, window)
-    figures.update(seed=options.seed, gaps_to_double=gaps, wrong=wrong)
-    harness.write_json(options.json, figures)
-    show(figures)
-    return 1 if wrong else 0
+        gaps = compare_with_double(saved, options)
+        wrong = [f for o in saved for f in harness.flaws(o.evaluation, o.parameters, o.dataset.sites)]
+        wrong += [f"{gap:.1e} from all double" for gap in gaps if not gap <= harness.TOLERANCE]
+        answers = [referee.answer(o.dataset.data, o.parameters, o.evaluation) for o in saved]
+        figures = summarize(analysts, data, window) | {"seed": options.seed, "gaps_to_double": gaps, "wrong": wrong, "answers": answers}
+        show(figures)
+        return referee.conclude(cluster, figures, options)
 
 
 if __name__ == "__main__":

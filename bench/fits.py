@@ -25,7 +25,7 @@ HEADER = f"{'case':18}{'sites':>8}{'evals':>6}{'core-s':>8}{'start s':>8}{'wall 
 
 
 def fit(case, binary, options):
-    optimize = {"standard_errors": True, "mean": {}} | dict(options.optimize)
+    optimize = {"standard_errors": True, "mean": {}} | case.request | dict(options.optimize)
     with harness.local_cluster(binary, 1, options.threads, []) as cluster:
         client = cluster.client()
         dataset = client.upload(case.csv())

@@ -3,7 +3,9 @@
 Standard library only, so that it runs on a bare cluster node.
 """
 
+import collections
 import contextlib
+import dataclasses
 import http.client
 import itertools
 import json
@@ -20,10 +22,22 @@ from pathlib import Path
 
 BINARY = os.environ.get("CHOLLA_BIN", str(Path(__file__).resolve().parent.parent / "target/release/cholla"))
 TOLERANCE = 1e-8
+# Rotating the sites rounds their coordinates, which moves the exact log-likelihood by up to this share.
+TURNING_ERROR = 1e-10
 CASES = {
     "medium": {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.05},
     "strong": {"variance": 1.0, "range": 0.3, "smoothness": 0.5, "nugget": 0.05},
     "cities": {"variance": 1.0, "range": 0.05, "smoothness": 0.8, "nugget": 0.1},
+}
+# The variance, range, smoothness and nugget of the real data, once it is centred.
+# Near the maximum of each likelihood. That of `co2_airs` is for its first four days.
+# The likelihood of `no2_europe` grows without limit as the nugget falls, so that is held at 1e-4 of the variance.
+REAL = {
+    "co2_airs": (4.6, 1745, 0.49, 9.0),
+    "argo_temp": (74, 60_000, 0.30, 0.46),
+    "no2_europe": (241, 56.5, 0.62, 0.024),
+    "pm10_germany": (14.6, 245, 0.1, 112.6),
+    "jason3_wind": (8.6, 163, 1.34, 1.64),
 }
 # The limits of Cholla's own clients, so that a silent node costs here what it would cost a user.
 CONNECT_SECONDS = 3
@@ -47,7 +61,7 @@ class Client:
         self.connection = None
         self.resends = []
 
-    def call(self, method, path, body=None):
+    def call(self, method, path, body=None, parse=json.loads):
         headers = {"Authorization": f"Bearer {self.token}"}
         if method == "POST":
             headers["Idempotency-Key"] = uuid.uuid4().hex
@@ -61,8 +75,8 @@ class Client:
             try:
                 status, answer = self._exchange(method, path, body, headers, seconds + sending)
                 if status < 300:
-                    return answer
-                problem = answer["error"]
+                    return parse(answer)
+                problem = json.loads(answer)["error"]
                 if not problem["retryable"]:
                     raise Refused(f"{method} {path}: {problem['message']}")
             except (OSError, http.client.HTTPException, ValueError) as error:
@@ -89,7 +103,11 @@ class Client:
         self.connection.sock.settimeout(seconds)
         self.connection.request(method, path, body, headers)
         response = self.connection.getresponse()
-        return response.status, json.loads(response.read())
+        return response.status, response.read()
+
+    def rotated_urls(self):
+        """All, from the one that it would ask next."""
+        return self.urls[self.index :] + self.urls[: self.index]
 
     def upload(self, csv):
         return self.call("POST", "/v1/datasets", csv)["id"]
@@ -104,15 +122,22 @@ class Client:
     def read(self, fit, seq, wait=0):
         return self.call("GET", f"/v1/fits/{fit}/evaluations/{seq}?wait={wait}")
 
-    def outcome(self, fit, seq, is_late=lambda: False):
+    def outcome(self, fit, seq, is_late=lambda: False, poll=POLL_SECONDS):
         """The evaluation once it has ended, or as it stands when `is_late` says so."""
         while True:
-            evaluation = self.read(fit, seq, wait=POLL_SECONDS)
+            evaluation = self.read(fit, seq, wait=poll)
             if evaluation["state"] in ("saved", "failed") or is_late():
                 return evaluation
 
-    def evaluate(self, fit, parameters, **options):
-        return self.outcome(fit, self.submit(fit, parameters, **options))
+    def outcome_or_cancel(self, fit, seq, is_late):
+        evaluation = self.outcome(fit, seq, is_late)
+        if evaluation["state"] not in ("saved", "failed"):
+            self.call("POST", f"/v1/fits/{fit}/evaluations/{seq}/cancel")
+        return evaluation
+
+    def evaluate(self, fit, parameters, timeout=math.inf, **options):
+        deadline = time.monotonic() + timeout
+        return self.outcome_or_cancel(fit, self.submit(fit, parameters, **options), lambda: time.monotonic() > deadline)
 
 
 class Cluster:
@@ -125,6 +150,18 @@ class Cluster:
 
     def client(self):
         return Client(self.urls, self.token, next(self._clients))
+
+    def for_new_analyst(self):
+        """The same nodes under a token with a name of its own, and so with its own datasets and share."""
+        client = self.client()
+        return Cluster(client.rotated_urls(), client.call("POST", "/v1/tokens", {"name": f"bench-{uuid.uuid4().hex[:8]}"})["token"])
+
+    def await_nodes(self, count):
+        client, deadline = self.client(), time.monotonic() + PATIENCE_SECONDS
+        while (alive := len(client.call("GET", "/v1/status?usage=false")["nodes"])) < count:
+            if time.monotonic() > deadline:
+                raise Refused(f"only {alive} of {count} nodes have joined")
+            time.sleep(0.5)
 
     def kill(self, url):
         if self.pids:
@@ -140,11 +177,35 @@ class Cluster:
     def workers(self):
         """Each live node's threads, busy seconds and peak memory, by its id."""
         nodes = self.client().call("GET", "/v1/status")["nodes"]
-        return {node["id"]: node for node in nodes if node.get("busy_seconds") is not None}
+        return {node["id"]: node for node in nodes if node.get("busy_seconds") is not None and not node.get("silent")}
+
+
+@dataclasses.dataclass
+class Usage:
+    """What the nodes did between two calls of `Cluster.workers` that were `seconds` apart, of those that answered both."""
+
+    before: dict
+    after: dict
+    seconds: float
+
+    def growth(self, counter):
+        return sum(self.after[node][counter] - self.before[node][counter] for node in self.before.keys() & self.after.keys())
+
+    def idle_fraction(self):
+        return 1 - self.growth("busy_seconds") / (self.seconds * sum(self.after[node]["threads"] for node in self.before.keys() & self.after.keys()))
+
+    def __str__(self):
+        peak = max(node["peak_rss_bytes"] for node in self.after.values())
+        return f"idle {self.idle_fraction():.0%}; moved {self.growth('bytes_sent') / 1e9:.1f} GB; peak {peak / 1e6:.0f} MB on a node since it started"
+
+
+def cores():
+    return len(os.sched_getaffinity(0))
 
 
 def add_cluster_arguments(parser):
     parser.add_argument("--server", help="URL[,URL...] of a running cluster; token in CHOLLA_TOKEN")
+    parser.add_argument("--wait-for", type=int, default=0, metavar="NODES", help="with --server: first wait until so many have joined")
     parser.add_argument("--nodes", type=int, default=16, help="nodes to start without --server")
     parser.add_argument("--threads", type=int, default=1, help="workers on each started node")
     parser.add_argument("--binary", default=BINARY)
@@ -155,8 +216,9 @@ def add_cluster_arguments(parser):
 
 def cluster_from(options):
     if options.server:
-        urls = options.server.split(",")
-        return contextlib.nullcontext(Cluster(urls, os.environ["CHOLLA_TOKEN"], kill_command=options.kill_command))
+        cluster = Cluster(options.server.split(","), os.environ["CHOLLA_TOKEN"], kill_command=options.kill_command)
+        cluster.await_nodes(options.wait_for)
+        return contextlib.nullcontext(cluster)
     return local_cluster(options.binary, options.nodes, options.threads)
 
 
@@ -226,6 +288,30 @@ def flaws(evaluation, parameters, sites):
     if evaluation["parameters"] != parameters:
         found.append(f"it answers {evaluation['parameters']}, not {parameters}")
     return found
+
+
+def gap(a, b, one_is_turned):
+    """The distance between two answers, divided by the sum of their bounds. Above 1, one of them is wrong."""
+    return abs(a["loglik"] / b["loglik"] - 1) / (a["error_bound"] + b["error_bound"] + one_is_turned * TURNING_ERROR)
+
+
+def retries(evaluations):
+    """How many attempts gave no answer, by the reason."""
+    reports = (evaluation.get("report") or {} for evaluation in evaluations)
+    return dict(collections.Counter(retry["reason"] for report in reports for retry in report.get("retries", [])))
+
+
+def ending(evaluation):
+    """The method that answered, or why none did."""
+    if evaluation["state"] == "saved":
+        return evaluation["report"]["method"]
+    return evaluation["error"]["code"] if evaluation["state"] == "failed" else "skipped" if evaluation["state"] == "skipped" else "timed out"
+
+
+def setbacks(evaluation):
+    """Why it took further attempts or has no answer, in the cluster's words."""
+    retries = [retry["message"] for retry in (evaluation.get("report") or {}).get("retries", [])]
+    return "; ".join(filter(None, [*retries, evaluation.get("notice"), (evaluation.get("error") or {}).get("message")]))
 
 
 def write_json(path, figures):

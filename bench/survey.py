@@ -10,6 +10,7 @@ the two bounds; in brackets is how many there were. Core-seconds are the process
 
 import argparse
 import collections
+import dataclasses
 import json
 import math
 import statistics
@@ -36,14 +37,27 @@ def expand(text, sites):
     return [(name, int(size) if size else sites) for name in names]
 
 
-def evaluate(case, binary, request, options):
+def evaluate(case, points, binary, request, options, most_core_seconds=math.inf, in_one_fit=True):
+    """A run for each point, on one fresh cluster. Once a point has run out of time, the rest are skipped."""
+    runs, fit = [], None
     with harness.local_cluster(binary, options.nodes, options.threads, options.up) as cluster:
         client = cluster.client()
-        fit = client.open_fit(client.upload(case.csv()))
-        used, began = cluster.core_seconds(), time.monotonic()
-        seq = client.submit(fit, case.parameters, **request)
-        evaluation = client.outcome(fit, seq, lambda: time.monotonic() - began > options.timeout)
-        return {"evaluation": evaluation, "seconds": time.monotonic() - began, "core_seconds": cluster.core_seconds() - used}
+        dataset = client.upload(case.csv())
+
+        def spent():
+            return {"seconds": time.monotonic() - began, "core_seconds": cluster.core_seconds() - used}
+
+        def is_late():
+            return spent()["seconds"] > options.timeout or spent()["core_seconds"] > most_core_seconds
+
+        for point in points:
+            fit = fit if fit and in_one_fit else client.open_fit(dataset)
+            used, began, evaluation = cluster.core_seconds(), time.monotonic(), {"state": "skipped"}
+            if not runs or runs[-1]["evaluation"]["state"] in ("saved", "failed"):
+                evaluation = client.outcome(fit, client.submit(fit, point, **case.request, **request), is_late, poll=1)
+            about = {"case": case.name, "sites": case.sites, "parameters": point, "about": str(dataclasses.replace(case, parameters=point))}
+            runs.append(about | spent() | {"evaluation": evaluation, "gaps": {}, "wrong": []})
+    return runs
 
 
 def survey(name, sites, options):
@@ -54,10 +68,9 @@ def survey(name, sites, options):
         return {"line": f"{options.write}/{name}@{case.sites}.csv " + " ".join(f"--{k}={v}" for k, v in case.parameters.items())}
     answers, request = Answers(options.cache, case), dict(options.request)
     if options.against and (source := fingerprint(options.against)) not in answers.at(case.parameters):
-        if (other := evaluate(case, options.against, {}, options)["evaluation"])["state"] == "saved":
+        if (other := evaluate(case, [case.parameters], options.against, {}, options)[0]["evaluation"])["state"] == "saved":
             answers.add(source, other)
-    run = evaluate(case.turned() if options.turn else case, options.binary, request, options)
-    run |= {"case": name, "sites": case.sites, "about": str(case), "gaps": {}, "wrong": []}
+    [run] = evaluate(case.turned() if options.turn else case, [case.parameters], options.binary, request, options)
     if (evaluation := run["evaluation"])["state"] == "saved":
         source = " ".join([fingerprint(options.binary), *(f"{k}={v}" for k, v in request.items())]) + TURNED * options.turn
         run["gaps"] = answers.gaps(source, evaluation)
@@ -67,18 +80,12 @@ def survey(name, sites, options):
     return run | {"line": describe(run)}
 
 
-def ending(evaluation):
-    if evaluation["state"] == "saved":
-        return evaluation["report"]["method"]
-    return evaluation["error"]["code"] if evaluation["state"] == "failed" else "timed out"
-
-
 def describe(run):
     evaluation, gaps = run["evaluation"], run["gaps"].values()
     report = evaluation.get("report") or {}
     agreement = f"{max(gaps):.1g} ({len(gaps)})" if gaps else "-"
     return (
-        f"{run['case']:18}{run['sites']:8} {ending(evaluation):11}{report.get('attempts', '-'):>5}{run['core_seconds']:8.1f}"
+        f"{run['case']:18}{run['sites']:8} {harness.ending(evaluation):11}{report.get('attempts', '-'):>5}{run['core_seconds']:8.1f}"
         f"{1e6 * run['core_seconds'] / run['sites']:8.0f}{run['seconds']:7.1f}{report.get('peak_rss_bytes', math.nan) / 1e9:5.1f}"
         f"{evaluation.get('loglik', math.nan) / run['sites']:10.4f}{evaluation.get('error_bound', math.nan):8.0e}  {agreement:11} {run['about']}"
         + "".join(f"  WRONG: {flaw}" for flaw in run["wrong"])
@@ -89,7 +96,7 @@ def summarize(runs):
     saved = [run["evaluation"] for run in runs if run["evaluation"]["state"] == "saved"]
     costs = [1e6 * run["core_seconds"] / run["sites"] for run in runs]
     return (
-        f"{len(runs)} cases: {dict(collections.Counter(ending(run['evaluation']) for run in runs))};"
+        f"{len(runs)} cases: {dict(collections.Counter(harness.ending(run['evaluation']) for run in runs))};"
         f" {sum(evaluation['report']['attempts'] == 1 for evaluation in saved)} at the first attempt;"
         f" {sum(bool(run['gaps']) for run in runs)} compared, {sum(bool(run['wrong']) for run in runs)} wrong;"
         f" us a site: median {statistics.median(costs):.0f}, mean {statistics.fmean(costs):.0f}, most {max(costs):.0f}"
@@ -104,6 +111,16 @@ def field_of_request(text):
         return name, value
 
 
+def add_arguments(parser, threads):
+    parser.add_argument("--binary", default=harness.BINARY)
+    parser.add_argument("--nodes", type=int, default=1)
+    parser.add_argument("--threads", type=int, default=threads)
+    parser.add_argument("--up", action="append", default=[], metavar="FLAG", help="for `cholla up`, such as --up=--memory=16GiB")
+    parser.add_argument("--jobs", type=int, default=1, help="cases at a time")
+    parser.add_argument("--timeout", type=float, default=math.inf, metavar="SECONDS", help="give up on an evaluation after so long")
+    parser.add_argument("--json", metavar="FILE", help="also write the evaluations here")
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="+")
@@ -112,16 +129,10 @@ def parse_arguments():
     parser.add_argument("--standardize", action="store_true", help="give the values mean 0 and variance 1")
     parser.add_argument("--scale", type=float, default=1, help="multiply the values by this")
     parser.add_argument("--turn", action="store_true", help="rotate the sites, for a second opinion from the same program")
-    parser.add_argument("--binary", default=harness.BINARY)
     parser.add_argument("--against", metavar="BINARY", help="a program to compare with; it is run unless its answer is in the cache")
     parser.add_argument("--request", type=field_of_request, action="append", default=[], metavar="FIELD=VALUE", help="such as method=cholesky")
-    parser.add_argument("--nodes", type=int, default=1)
-    parser.add_argument("--threads", type=int, default=4)
-    parser.add_argument("--up", action="append", default=[], metavar="FLAG", help="for `cholla up`, such as --up=--memory=16GiB")
-    parser.add_argument("--jobs", type=int, default=1, help="cases at a time")
-    parser.add_argument("--timeout", type=float, default=math.inf, metavar="SECONDS", help="give up on a case after so long")
     parser.add_argument("--write", metavar="FOLDER", help="only write each case's CSV there, and print its parameters as flags")
-    parser.add_argument("--json", metavar="FILE", help="also write the evaluations here")
+    add_arguments(parser, threads=4)
     return parser.parse_args()
 
 

@@ -22,12 +22,18 @@ first from 6,000 sites.
 | [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
+| [experience](experience.md) | what one evaluation of a fit hands on to the next |
+| [kept predictors](kept-predictors.md) | a fit chooses its predictors once, and prunes them to each budget |
+| [layers](layers.md) | smooth variables from local kriging weights, for layers, boreholes and rough fields; why cubes stay hard |
+| [centring](centring.md) | taking the sill out before rounding, for smooth fields, small nuggets and long ranges |
 | [deflation](deflation.md) | a margin that narrows with more probes, and a second pass in place of a second attempt |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [exact](exact.md) | references to 30 digits and by Fourier transform, and a search for the largest error over bound |
-| [review](review.md) | a second reading of the bound: four holes, the term that is tight, and what is still open |
+| [review](review.md) | two independent readings of the bound: the holes that they found, the term that is tight, and what is still open |
 | [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |
-| [scouting](scouting.md) † | not computing the tiles that will vanish |
+| [low-rank](low-rank.md) † | tiles as `U V'` in three precisions, against sending only the strips that are read |
+| [sparse-factor](sparse-factor.md) † | the scattered order, shields, regions, and a model of a gang |
+| [scouting](scouting.md) † | the former way not to compute the tiles that will vanish; shields have replaced it |
 | [ordering](ordering.md) † | coarse to fine |
 | [families](families.md) | a covariance in one file, with named parameters |
 | [matern](matern.md) | a Bessel function in a nanosecond |
@@ -39,6 +45,8 @@ first from 6,000 sites.
 |---|---|
 | [engine](engine.md) | who knows an edge, room without deadlock, and the 512-node simulation |
 | [domains](domains.md) | each node makes only its share of the basis; slices; shares by speed; where the top levels go |
+| [stored-form](stored-form.md) | one node orders a large dataset, and the others fetch the chunks that they read; maps likewise |
+| [balance](balance.md) | shares from the last evaluation, work stealing, and the long tail of a gradient |
 | [structure](structure.md) | a task class in one place, and two methods as peers |
 | [left-looking](left-looking.md) † | against right-looking; plain against symmetric grids |
 | [tile-size](tile-size.md) † | 192 to 512, by the size of the matrix |
@@ -46,6 +54,7 @@ first from 6,000 sites.
 | [transport](transport.md), [silent-links](silent-links.md), [tls](tls.md) | the wire |
 | [baseline](baseline.md) | what speed is measured against |
 | [benchmark](benchmark.md) | drawn cases, a path known in advance, and counting evaluations that outlast the window |
+| [surveys](surveys.md) | how often an evaluation is slow, what units cost, and why the default method changes at 6,000 sites |
 | [scale](scale.md) | up to 1,000 machines, and the forecast |
 
 | Service | |
@@ -58,6 +67,7 @@ first from 6,000 sites.
 | [upgrades](upgrades.md) | a stored format that later releases can read, and backups |
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
 | [scrub](scrub.md) | finding and replacing damaged copies |
+| [progress](progress.md) | a progress bar that keeps moving, and notices that give the time left as a range |
 | [checker](checker.md) | checking the promises from outside |
 | [combinations](combinations.md) | a search for wrong answers among combinations of features, through the shell, Python and R |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
@@ -66,10 +76,12 @@ first from 6,000 sites.
 |---|---|
 | [gradient](gradient.md) | the gradient and the information, from the factor that was checked |
 | [scoring](scoring.md) | a fit in two or three evaluations; intervals and tests |
+| [whole-fits](whole-fits.md) | fewer and cheaper evaluations in a fit, and where its time still goes |
 | [hypothesis-tests](hypothesis-tests.md) | null distributions at isotropy, on edges and without a field, with their measured sizes |
 | [optimizer](optimizer.md) | the former search, without gradients |
 | [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |
 | [models](models.md) | richer models, by placing the sites and leaving the numerics alone |
+| [unequal-noise](unequal-noise.md) | repeated sites are merged, and the basis is scaled by the noise |
 | [schema](schema.md) | the centre, the step and the labels are resolved once: three wrong answers and their siblings |
 | [maps](maps.md) | millions of predictions, leave-one-out and draws from one factor |
 | [noisy maps](noisy-maps.md) | variances within 1% at every site, on noisy stations and tracks |

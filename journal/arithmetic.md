@@ -81,5 +81,5 @@ By my estimates from the counts above:
 
 - *Two derivatives in one pass* would share the index work and the product `U U'`: 15% of their traces, but the workspace would hold half as much of each.
 - *Evicting the least recently used cells,* in place of emptying the workspace, would save 2%. The larger workspace suggests even less.
-- *Keeping the predictors through a fit* would save the candidates, about a quarter of the regressions. It is the largest piece left, but the
+- *Keeping the predictors through a fit* ([since built](kept-predictors.md)) would save the candidates, about a quarter of the regressions. It is the largest piece left, but the
   predictors must then be in the ledger, or an answer's bits would depend on what a node remembers.

@@ -49,13 +49,27 @@ It also showed eight mistakes beyond those six. All are mended, each with a test
 
 ## The long runs
 
-No run has yet found nothing for a whole hour. Each of these had four cores and a fresh seed.
+Each of these had three or four cores and a fresh seed.
 
 | Commit | Minutes | Cases | Findings |
 |---|---|---|---|
 | f3a3726 | 24 | 2,088 | a check that asked more than is promised; see below |
 | d6aab38 | 27 | 1,896 | the covariate named `(noise)` in Python's folds, since mended |
 | 9fc2209 | 36 | 3,649 | a documented refusal that the search did not know of, and case 977 below |
+| 04f2766 | 61 | 4,767 | none, by the checks as they were before [the review](#a-review-of-those-changes) |
+| 92482e3 | 15 | 324, on one core | none, by the stricter checks |
+
+## A site that was listed twice
+
+Case 766297801:2392 failed on 62a2222, and with the same numbers on 04f2766. Two of its new sites were one place, so their draws should be equal.
+Their difference had a variance of 2.7e-6, where each had 6.5. The simulation was right: it draws a place once. But targets are halved into groups by count,
+and each group has its own regression. The two copies' variances were too large by 6.8e-8 and 2.7e-6, and a draw carries that excess.
+
+With draws, every copy of a new site now takes the row of the first. The search is unchanged.
+
+**That mends exact copies only.** Two sites that are very close, or at one place with different covariates, can still fall into two groups. With excesses `a` and `b`,
+the variance of their difference is then too large by up to `(sqrt(a) + sqrt(b))^2`. No warning says so, and [the guide](../docs/maps.md#draws-and-regions) now does.
+A cure would blend the regressions across the groups' borders, and is not built.
 
 ## Several peaks
 
@@ -70,7 +84,28 @@ It takes fewer as the sites grow, and none beyond 4,096. That mends the first ca
 still rejects 4.8% at the 5% level.
 
 **It does not mend the second.** Its peaks are a fraction of a degree wide, and no small set of starts finds them all. A fit now warns if its ratio is below 0.02, and the search
-excuses a fit that warns. Other models still climb one peak. The search has not yet had an hour without a finding.
+does not compare the maxima of fits that give that warning. Other models still climb one peak.
+
+## Two findings on 62a2222
+
+Both were the program's, and 04f2766 has them too. No check was changed.
+
+- **766297801:1514** asked for a map of 300 sites by the multiscale method. That gave way to the whole factor, which predicted by its own sweeps, whose variances err either way.
+  Of the 300, 135 were too small, by up to 7e-12 where the least variance was 4e-6. That is within their bound, but the multiscale method promises that none is too small.
+  Such an evaluation now keeps the map's regressions. It sweeps only in all double, so that double-double, which has no maps, stays within reach.
+- **766297801:2051** has sites on lines. The least range that a fit tries is a tenth of the median spacing, and that median came from 101 rows, chosen by their place in the file.
+  In one order the search under the hypothesis stopped on that bound, with a warning and a statistic of 0.69. In another the bound was lower, and the statistic was 0.33.
+  The sample is now 127 sites at evenly spaced ranks of their coordinates. A hash of the coordinates would be quicker, but would depend on the units.
+  The bound itself stays, and so does its warning.
+
+## An open finding on c188dbd
+
+The search on 62a2222 ran for 53 minutes, and found five wrong cases in 4,320. Three are described above. The other two, 766297801:2843 and 3053, pass since the spacing no longer depends on the order of the rows.
+
+A new search on c188dbd then found **331188277:95, which is not mended.** It tests isotropy in a nested, anisotropic model of 202 rows at stations. With shuffled rows and other units,
+the statistic changes by 109, and there is no warning. f32db99 does the same. We suspect another case of [several peaks](#several-peaks), but have not shown it.
+
+    cd tests && python -m combinations --seed 331188277 --case 95
 
 ## Our own false alarms
 
@@ -83,12 +118,31 @@ excuses a fit that warns. Other models still climb one peak. The search has not 
   That was on the route of the whole factor, and within its bound. We had asked for 1e-9, which only the other route promises. Where
   the whole factor may be used, we now ask for 1% or 1e-6 of the field's variance, whichever is more. The bound is checked as before.
 
+## A review of those changes
+
+Someone who wrote neither the search nor the fixes went through every check that had been loosened. The question for each was whether a wrong answer could now pass.
+
+| Loosening | Verdict | The check now |
+|---|---|---|
+| Any warning excused a fit's peak, its p-value and the comparison with other wordings | **Too wide.** That was 38% of the tests' answers, mostly for a nugget at zero, which casts no doubt on any of those. | A warning excuses only its subject. A bound excuses the step across that bound. The two warnings of other peaks excuse the comparison of maxima. The p-value is always checked. |
+| The whole factor's variances are held to 1e-6 of the field's | True of that route, but **it was also applied to the multiscale method**, which promises more. | When the multiscale method is asked for, small maps and folds must never be too small, and have the floor of 1e-9. So must leave-one-out. |
+| A warning of large variances excused every site | **Too wide.** The warning states a count and two sizes. | The errors are held to all three. |
+| A range below the sites' spacing was never tested | **It dropped questions that have answers.** The program refuses only some of them. | They are asked, and only that refusal is allowed, for such a range. |
+| A conservative p-value could have a degree of freedom for every free parameter | **Wider than the documents.** | One more for a free angle, and for each parameter that ends on a bound. |
+| A standard error is capped at 10,000 times its parameter | Sound. An error that this hides changes the log-likelihood by under 1e-6 when the parameter doubles. | unchanged |
+| The hypothesis may beat the fit by 0.1 | Sound. The statistic is then 0, and beyond 0.1 the program must give that very warning. | unchanged |
+| Joint draws far from replicated data may be refused | Sound: a documented refusal with a remedy, allowed for those features only. | unchanged |
+
+The review found one more gap. The peak was checked by steps of 3% in each parameter, which test nothing at a nugget of zero. The nugget is now also raised by 1e-4 of the variance.
+On 04f2766 the stricter checks found nothing in 250 tests and 167 maps and validations. None of those maps warned of large variances, so that check has not met a real warning here.
+
 ## What it cannot see
 
 - A standard error of the draws that is less than about 13% off at a site. The promise is tighter, and `test_draws.py` has to hold it.
 - Whether a p-value has the right size. It checks the statistic against the dense likelihood, and the p-value against the documented
   distribution. [hypothesis-tests](hypothesis-tests.md) measures sizes.
-- Anything that a warning excuses: a variance more than 1% too large, draws that the program itself rejects, and the peak and p-value
-  of a fit that warns. Every warning is printed and counted.
+- What a warning excuses: draws that the program itself rejects, the peak of a fit that has not converged, and a test that it could not
+  carry out. Every warning is printed and counted.
+- A lesser peak that every wording of the question finds.
 - R's small maps by the multiscale method, since R's `predict` takes no `method`.
 - More than 6,500 rows, ill-conditioned matrices, profile intervals, the coefficients' standard errors, rasters and coordinate systems.

@@ -23,7 +23,7 @@ eigenvalue from the probes would give about 1.5, but only where the error is spr
 products `z'Fg`, and they measure `|Fz|`, which is about a fifth of `m |z|`. That costs nothing (Lemma 16). After both changes, three rough fields on swaths of 120,000 to 140,000 sites passed at once with 126 probes.
 
 **62 probes stay the default.** On eleven drawn cases of 80,000 sites, the geometric mean was 9.7 s with 62 probes and 10.9 s with 126. Where nothing had missed, the new margins saved nothing that could be
-measured: the regressions' time grows only with about the fourth root of their accuracy. Sites in a layer start with 126, for the sake of the second pass.
+measured: the regressions' time grows only with about the fourth root of their accuracy. Sites in a layer started with 126, for the sake of the second pass, until they got [their own basis](layers.md).
 
 ## The second pass
 
@@ -57,9 +57,12 @@ would then have passed. The test now stays, and the second pass repeats it more 
 - If `|F|^2` is over four budgets, a smaller budget will not help. The retry then keeps the budget and takes 254 probes, if that is likely to pass.
 - An evaluation that falls back on the whole matrix says why, and how long that should take, in its `notice`.
 
+**Memory.** None is set aside for a second pass, which about doubles what an attempt holds. An attempt that ran out in it used to be repeated with twice the demand, and at 800,000 sites that was refused on a node of 24 GiB.
+Setting it aside for every attempt would halve what a cluster admits, for the sake of the few that miss. Instead the verdict now reads the first pass's sums. If regressions at most thirty times more accurate will do, the next attempt takes those, with the
+same demand and no second pass. This is tested in the simulator, and was not run at that size.
+
 **Not solved.**
 
-- A rough field in a layer still takes ten times the usual time. If its log-likelihood is near zero too, it goes to the whole factor: one of 60,000 sites left 110 budgets.
-- No memory is set aside for a second pass, which about doubles what an attempt holds. If a node has none to spare, the attempt is repeated with more.
+- Until it got [another basis](layers.md), a rough field in a layer still took ten times the usual time. If its log-likelihood is near zero too, it goes to the whole factor: one of 60,000 sites left 110 budgets.
 - Progress stays at 100% during a second pass.
-- A fit's later evaluations learn nothing from an earlier miss.
+- A fit's later evaluations learnt nothing from an earlier miss. They [now do](experience.md).

@@ -91,5 +91,5 @@ The aim was 5 s, 4 GB and 30% idle, in 1 GiB a node. We have 10 to 14 s, 5 to 6 
 - The tasks take about 220 core-seconds on these machines, which is 5.2 s of 42 cores with no idling and no traffic. A fit does not yet keep its predictors, which should save about a sixth of that.
 - A machine's speed changes within an evaluation, and shares are fixed at its start. Only stealing work would follow that.
 - The far field's unions wait about 1.5 s behind long tasks, which cannot be interrupted.
-- Every node still parses the whole dataset and orders all the sites, which is about 130 bytes a site besides the dataset. That rules out ten million sites on these machines.
+- Every node still parses the whole dataset and orders all the sites, which is about 130 bytes a site besides the dataset. That rules out ten million sites on these machines. ([Since mended](stored-form.md).)
 - All vectors still travel in double.

@@ -52,8 +52,18 @@ From its own start it does: `tests/test_hypotheses.py` compares the statistic wi
 The angle's derivative vanishes there, so the search stayed, said that it had converged, and gave a statistic of 0 where 6.7 was right. A search now
 starts from a ratio of at most 0.99.
 
-**Still open.** On a cone the maximum can be the tip itself, where the likelihood has no gradient. The search then ends at a ratio of nearly 1, says
-that it has not converged, and gives no test. The statistic would be about zero, so no rejection is lost.
+**On a cone the maximum can be the tip itself,** where the likelihood has no gradient. Scoring then crossed the tip again and again, and 25 of 800 fits in a cube
+and on the globe did not converge. Once a short step has crossed it, the climb now uses a bundle method (`optimizer/tip.rs`): each point nearby gives a quadratic
+model, and a step maximizes the least of them. The differences behind the Jacobian also stay on one side of the tip.
+
+| Version | Of the 25, converged | Worst shortfall against the isotropic fit |
+|---|---|---|
+| the bundle, after a step across the tip has lost | 25 | 0.030 |
+| after any step across it, and no secant across it | 25 | 0.21 |
+| and a model is doubted in proportion to its squared distance (kept) | 25 | 0.0017 |
+
+The first two stopped early. We think that a jump of the gradient passed for curvature in the first, and that a far model had the right value by chance in the second.
+Such fits take 5 to 14 evaluations. All 800 now have a test, which rejects 4.0% in the cube and 5.0% on the globe at the 5% level.
 
 ## Measured sizes
 
@@ -98,7 +108,20 @@ but SciPy on the dense likelihood gave the same statistics to 0.003, on 30 datas
 So a test of a zero variance is labelled conservative.
 
 **R's `anova`,** on 400 datasets of 300 sites, at the 5% level: isotropy 4.8%; a covariate of white noise 6.0%, and 7.2% by Wald's test; a linear trend in
-`x` and `y` **11.0%**. The last is not mended. The square spans only ten ranges, and we take the cause to be the known bias of maximum likelihood in small
-samples, where a fitted trend shortens the estimated range. The documents say so.
+`x` and `y` **11.0%**. The square spans only ten ranges, and we take the cause to be the known bias of maximum likelihood in small
+samples, where a fitted trend shortens the estimated range.
+
+R now withholds the p-value of such a term. The measure is how many independent observations would estimate the term as well as the fit does, which needs only
+the design and the coefficients' covariance. Below 200 there is no p-value, unless the field inflates the term's variance by less than two, or the covariance is fixed.
+Of 400 fresh datasets at each range, at the 5% level:
+
+| Range | Median observations | Chi-squared rejects | Given a p-value | Rejected now, of all |
+|---|---|---|---|---|
+| 0.1 | 40 | 11.3% | 0% | 0% |
+| 0.04 | 108 | 7.8% | 3% | 1.0% |
+| 0.02 | | 4.5% | 94% | 4.5% |
+
+The 200 comes from the first two rows, where the excess falls about as one over the observations; no case near 200 was simulated. Kenward and Roger's correction
+would give a p-value in place of none, but needs the derivatives of the coefficients' covariance, and was not built.
 
 Nothing here was simulated with the multiscale method, known noise or replicates.

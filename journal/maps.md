@@ -55,7 +55,7 @@ as it is: on `argo_temp`, with new sites all over the globe, it was 1.5% of the 
 
 The far field's operator is symmetric and lives on the data's sites. Running it on old and new sites together would have needed a second copy of its task classes.
 A treecode over the same frames and the same proved bound is one file, and lets batches of targets run independently. On Heaton the command took 22 core-seconds with it,
-and 35 by every entry. Its price is memory: **every node holds `X` and `Sigma X` on all sites**, at 1 KB a site with 62 probes, and makes the moments of far boxes itself.
+and 35 by every entry. Its price is memory: **every node holds `X` and `Sigma X` on all sites**, at 1 KB a site with 62 probes, and makes the moments of far boxes itself. (For large datasets that is [no longer so](stored-form.md#maps).)
 That will not do for ten million sites on small nodes. There a node should hold only its neighbourhood and the far boxes' moments.
 
 The stage runs after the check's total, so an attempt that fails wastes nothing on its map.

@@ -14,7 +14,7 @@ else sees them. The second fact is given up: sites carry their known noise, and 
 | nested | the two fields' tables are added, piece by piece | Two look-ups for each entry, which doubles the cost of generating |
 | known noise | added where the nugget is | Scaling rows to a constant diagonal, after which entries are no function of distance |
 
-These were decided by argument. None of the alternatives was built.
+These were decided by argument. None of the alternatives was built. [Unequal noise](unequal-noise.md) later needed a scaled basis, and no longer charges the largest diagonal entry.
 
 A placement has its own order, basis and tree. A fit with anisotropy or time therefore makes them anew for each evaluation, and a node keeps the last two.
 

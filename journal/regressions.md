@@ -103,7 +103,7 @@ decays only as a power of the distance. I did not find out whether landmarks wou
 
 ## Not built
 
-- *Remembering the predictors of a fit.* It [lost before](multiscale.md#remembering-the-predictors-lost), and a fit now takes only a few evaluations.
+- *Remembering the predictors of a fit.* It [lost before](multiscale.md#remembering-the-predictors-lost), and a fit now takes only a few evaluations. It was [built later](kept-predictors.md).
 - *Sharing a factor between blocks.* By counting, the predictors that four blocks share are 3% of a factor's flops, and a common set for all would double them.
 - *More budget for the dearer upper levels.* The check depends on `|F^2|`, which punishes uneven errors. By my estimate the best split saves 4%.
 - *Up to 652 quads.* Boreholes of 50,000 sites then passed at once (0.89 of the tolerance against 1.1), but a slab took many times longer to give way.

@@ -82,3 +82,42 @@ None of these has given a wrong answer. Since then item 4 has been [closed, and 
 6. **The probes are pseudo-random, from the parameters.** The chance holds for data that were not made with knowledge of them.
 7. **Rough fields are still refused needlessly** if the model places the sites and two of them all but coincide. Below a smoothness of 1/2 the slope has no bound at
    zero, though the change in the covariance has. Of 76 drawn cases that were refused before 740cebe, 6 still are.
+
+## The second review
+
+**Problem.** The bound has since gained merged rows and scales (Lemmas 25 and 26), the centred matrix (27 to 29, 14(e), and new counts in 15, 19(c) and 24), bases that depend on the model, tiles of low rank,
+and budgets that a fit learns. A reader who wrote none of them derived the lemmas again, compared them with the code, and searched for an error above its bound.
+
+No answer was wrong or above its bound. Reading found three small holes, which are mended. None of them was seen to change an answer.
+
+| The hole | The mend |
+|---|---|
+| In a layer, a new basis took over a cell's moments if the blocks under the cell were mixed as before. But the cell's rotation also depends on its siblings. With one model and two mixings, old moments met a new rotation, and the bits depended on what a node had done before. In the test they were 1e-15 apart. | A basis that depends on the model inherits nothing. |
+| A retry after a tuned attempt dropped the tuning, and with it the change of seed. Its budget could still follow from the tuning, and so from the very probes of an earlier visit to that point. | Such a retry keeps the changed seed. |
+| The far field multiplied `1'x` by the sill rounded to double. For a sum of two fields that is a linear, symmetric error, which no term charged and no measurement sees. | The product takes the sill in double-double. |
+
+Two sentences of the method were wrong, though the code was right. The sum `1'x` is shared by both operators, so H3 cannot measure it; H2 does. And the variation in Lemma 15 includes what is left of the constant term.
+Lemma 27 had no test of its own. It has one now, in which the worst entry uses 0.37 of its bound.
+
+These were not derived again: the 80 roundings for going to powers, the rows of Lemma 9 that Lemma 27 reuses, the gradient's terms for stations, and the digests by which a large map reads distant spans.
+
+**The search** knew nothing of known noise or of layers, and on small data it never met the far field. It now draws all three. The exact references take a noise for each row, or for each ring.
+
+| Search | Answers | Over their bound | Largest error over bound |
+|---|---|---|---|
+| `tests/search.py`, any method, up to 3,000 sites | 1,612 | 0 | 0.99975, by the whole factor: the term in `z'z` above |
+| the same, by the whole factor in tiles of 32, on rings | 282 | 0 | 0.99988 |
+| the same, asking for the multiscale method and the far field, up to 7,000 sites | 2,372 | 0 | 0.40; 0.998 for a kriged variance |
+| drawn stations, layers and unequal noise, with long ranges, against double-double at up to 2,600 sites | 482 | 0 | 0.10 |
+| the same on rings of 12,000 to 26,000 rows, against long double | 40 | 0 | 0.05 |
+| 17 fits of six points, three of them repeats, on rings of 20,000 to 32,000 sites | 102 | 0 | 0.06 |
+| merged rows, flagged rows, two fields, anisotropy, time and replicates, against a dense solution in double | 24 | 0 | 0.02; 0.07 for the gradient; 0.50 for leaving one out |
+
+Each search ran for about five minutes, some before the three mends and some after. Four more cases on rings gave way to the whole factor, and were cancelled. Nothing above 32,000 sites was tried, so stored datasets were not.
+Only the last row has two fields or a gradient, and its reference is no more precise than the program.
+
+**The test of a harmed tile of low rank** does not demand a retry after every flipped bit, and it is right not to. Its three flips among the entries move the tile by 2e-9 to 5e-7, and those answers pass with errors of at most a tenth of their bounds.
+But it asked only that any three of its six harms be stopped. It now names the three that move the tile by its whole norm, and first shows that an unharmed attempt passes.
+
+**Small faults in a rotation** still pass, since the checksum's allowance goes by the sill and not by the centred entries. We added about that allowance to one variance, on 2,048 sites, for seven models with nuggets from 0.05 to 1e-12.
+Every such fault passed unseen, and the worst moved the answer by 0.085 of its bound. An allowance in proportion to the square's own norm would close the gap, for one more pass over each square. It has not been tried.

@@ -12,7 +12,8 @@ off, under bounds of 4e-9: two groups of `m` sites share one rounded entry `m^2`
 | Measuring again | recomputes only the terms whose worst case is too large, in the same attempt | see below |
 | Double-double | factors, checks and kriges with 31 digits, up to 10,000 sites | a last attempt |
 
-Since this was written, [a sample of entries](sampling.md) has replaced most uses of the precise forms, and some worst cases have been tightened.
+Since this was written, [a sample of entries](sampling.md) has replaced most uses of the precise forms, and [centring](centring.md) has tightened the worst cases of the multiscale method.
+Its coarse trace is no longer measured again.
 
 Below, `u = 2^-53`, `Q = inv(Sigma)`, `x` is the computed `Qv`, and `U` the inverse factor. [The check's entry](check.md#rounding) has the bounds.
 

@@ -57,6 +57,8 @@ A new tile changed which subtotal a fault test picks. It showed that a subtotal 
 
 ## What is still slow
 
+[Centring](centring.md) has since lowered all three of these, most of all at long ranges.
+
 - **The precise forms are still quadratic.** They are taken where the error is real, and where the measured terms, `delta` and the far field's witness, are too large. `delta` is about 1% of the old worst case, and 5% at long
   ranges. Taking `x'(Sigma x - v)` directly would remove it, but would also remove the only first-order test of a fault in a copy of `x`. The cure is a far field in double-double.
 - **Smooth fields with little noise** are next bound by the worst case of the rotations, in the traces. Taking three levels again costs about two attempts.

@@ -162,3 +162,17 @@ now with small gangs too (`separate-machines.csv`, and seed 7 of the calibration
 - What admission sets aside was half of a node's peak, so the plan now gives that peak too: 1,400 bytes a site more, or for a whole factor its copies and a quarter.
 
 [On new runs](../docs/scale.md#how-good-cholla-plan-is) eight of ten times were within 30%. The strong case at 120,000 sites was 55% under, so the long range is still not modelled.
+
+### The forecast, a fourth time
+
+[`bench/forecasts.py`](../bench/forecasts.py) holds the plan against a cluster. These changes were fitted to 24 runs on one busy machine, by their processor time.
+
+- Every real dataset on the sphere took 1.3 to 1.9 times as long, against its plan, as a simulated one in the plane. The plan now charges 1.5 for sites with three coordinates.
+- It takes the number of probes from the point's pilot. The strong case has twice the usual.
+- A derivative adds 45% to the time, and not a third.
+
+Ten new runs followed at 92482e3, on one to four nodes. In eight the planned time was within 30% of a node's processor time at a later point of a fit, and in nine the memory was.
+`argo_temp` was planned at half its time and 62% of its memory, and `jason3_wind` at 66% of its time. The three real datasets were also among the 24, in smaller or other parts. A fit's first evaluation took 1.1 to 1.8 times as long as later ones.
+
+*What did not help:* counting the flops of the sampled regressions. The flops of all regressions follow their time closely. But later evaluations move the budget by what the check measured,
+and a sample cannot know that: they did 0.6 to 1.4 times its flops, and most at long ranges.

@@ -35,6 +35,8 @@ Going down, no error grows. **The price:** within about a tenth of `n` of zero, 
 
 ## The warm start
 
+It has [since been changed](whole-fits.md), and the table against GPBoost below has been measured again.
+
 The same climb runs first on the block Vecchia likelihood, which now has its own gradient and information: on 192 blocks, and then for at
 most six steps on up to 8,192. It runs on all threads of one node. It is not spread over nodes, since it is now a small part of a fit.
 

@@ -1,5 +1,7 @@
 # Scouts: not computing the tiles that will vanish
 
+*[Shields](sparse-factor.md#shields) have since replaced the scouts.*
+
 **Problem.** At 51,200 sites (medium), 11,303 of 20,100 tiles ended as nothing, after taking 35% of the factorization's
 time. They vanish by cancellation, so the norms of their inputs do not give them away.
 

@@ -51,6 +51,8 @@ entry would do, since the cells' weights are orthonormal. It is the sum of these
   magnify that. Going to powers adds `80 u V`, and the two sums of `T` terms `2 T u V`. A child's box lies within its parent's, so moving
   a moment magnifies no error. Each level adds at most `160 u` of the most that a moment could be, which meets `V` once for each cell.
 
+These counts have since been [tightened](centring.md#the-expansions-own-floor).
+
 The errors of a near pair's children add in squares. A block's trace is off by at most `sum |E_ab| |W_a| |W_b|` over pairs of cells, with its
 weights `W` as they came out. The coarse trace is off by at most `|inv C| |E|`. Both go into the part of the bound that a retry tightens.
 Nothing else needs these squares to be right: the check multiplies by the true matrix.

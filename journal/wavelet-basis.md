@@ -57,6 +57,6 @@ A cell's four smooth variables were those with the largest moments. In a thin sl
 is a dipole: its covariance falls as one over the distance, so a detail that holds it depends on the whole layer. Low degrees now always come first, down to a thickness of about
 1% of the cell. Two drawn slabs of 40,000 sites went from 165 and 308 quads at the finest level to 119 and 203, and both now pass at the first attempt.
 
-**Not solved:** a rough field in a slab about as thick as the spacing of its sites (smoothness 0.5, 0.003 thick, 50,000 sites). The dipoles' precision decays only as the cube
+**Not solved then** (but see [layers](layers.md)): a rough field in a slab about as thick as the spacing of its sites (smoothness 0.5, 0.003 thick, 50,000 sites). The dipoles' precision decays only as the cube
 of the distance. Before the change above no basis tried came within the budget with 312 quads, nor did the regressions with 652; after it they still guess 13 budgets at 332. Such data goes to the whole factor. Predictors from
 higher levels would cover the distance cheaply, but the trace, the audit and the patches all assume one level.

@@ -183,5 +183,10 @@ def members(cluster, node=0):
     return {}
 
 
+def metric(cluster, name, node=0):
+    page = cluster.request("GET", "/metrics/cluster" if name.startswith("cluster") else "/metrics", node=node)
+    return next(float(line.split()[1]) for line in page.splitlines() if line.startswith(f"cholla_{name} "))
+
+
 def copies(cluster):
     return [list(Path(node["data"], "datasets").glob("?" * 64)) for node in cluster.nodes]

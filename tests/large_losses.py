@@ -12,6 +12,7 @@ import http.client
 import itertools
 import json
 import random
+import re
 import shutil
 import sys
 import threading
@@ -133,11 +134,12 @@ class Scene:
         self.hold("fit", path, kept, seconds, steps=[essence(step) for step in saved])
 
     def victim(self, role, name, progress):
-        """Waits until the evaluation has come so far. A check's second pass begins when the progress is full."""
+        """Waits until the evaluation has come so far. What the check does after a miss counts as a progress of 1."""
 
         def reached():
             answer = self.call("GET", self.paths[name]) if name in self.paths else {"state": "queued"}
-            return (answer["state"] in ("saved", "failed") or answer.get("progress", -1) >= progress) and answer
+            so_far = 1 if re.search("second pass|being measured", answer.get("notice", "")) else answer.get("progress", -1)
+            return (answer["state"] in ("saved", "failed") or so_far >= progress) and answer
 
         gang = wait_until(reached, f"{name} to make progress", HANG_SECONDS).get("gang", self.cluster.urls)
         time.sleep(self.rng.uniform(0, 1))

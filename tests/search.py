@@ -40,11 +40,12 @@ NEW_SITES = 12
 LARGE = 10_000
 # A request's options for each way of answering.
 METHODS = {"multiscale": {"method": "multiscale"}, "cholesky": {"method": "cholesky"}, "double": {"precision": "double"}}
+FLAT = ("plane", "solid", "layer")
 CHOICES = {
     "layout": ["stations", "blobs", "lattice", "line", "uniform", "rings"],
     "method": list(METHODS),
     "question": ["loglik", "mean", "reml", "kriging", "universal kriging"],
-    "space": ["plane", "plane", "solid", "sphere", "pole"],
+    "space": ["plane", "plane", "solid", "layer", "sphere", "pole"],
     "pattern": ["by group", "alternating", "halves", "stripes", "one group", "constant", "spike"],
     "jittered": [False, True],
     "regular": [False, True],  # stations and blobs in a row, with equal numbers of rows
@@ -57,6 +58,9 @@ CHOICES = {
     "nodes": [1, 1, 2, 3],
     "drawn": [False, True],  # on rings, a draw from the model is added to the values
     "repeats": [1, 1, 1, 2, 5],  # of each ring
+    "known_noise": [None] * 6 + ["spread", "by group", "few precise", "few exact", "few flagged", "mostly flagged"],
+    "wild": [False, True],  # whether the values are as noisy as the known noise says
+    "product": [None, "far_field"],
 }
 # These are drawn and mutated on a logarithmic scale. Lengths are relative to the layout's size, and values to the nugget's root.
 RANGES = {
@@ -75,6 +79,8 @@ RANGES = {
     "noise": (1e-4, 1e2),
     "wave": (1e-4, 1e6),
     "level": (1e-4, 1e8),
+    "contrast": (1.5, 1e16),  # between known noises
+    "thickness": (1e-4, 1e-1),  # of a layer
     "target": (1e-2, 1e3),  # the log-likelihood, if near zero
 }
 
@@ -109,7 +115,7 @@ def mutated(parent, mate, rng):
 
 def lay_out(genes, limits, rng):
     """Sites in about the unit cube, and the group of each: its station, blob or column of the lattice."""
-    layout, dimensions = genes["layout"], 3 if genes["space"] == "solid" else 2
+    layout, dimensions = genes["layout"], 3 if genes["space"] in ("solid", "layer") else 2
     n = max(8, int(genes["rows"] * (limits.rows if layout == "stations" and not genes["jittered"] else limits.sites)))
     groups = min(round(genes["groups"]), n // 2)
     group = np.arange(n) * groups // n
@@ -143,10 +149,25 @@ def pattern(genes, group, rng):
     }[genes["pattern"]]
 
 
+def known_noise(genes, group, rng):
+    """For each row, as a multiple of the nugget."""
+    contrast, few = genes["contrast"], rng.random(len(group)) < 0.03
+    return {
+        None: np.zeros(len(group)),
+        "spread": contrast ** rng.random(len(group)),
+        "by group": contrast ** rng.random(group.max() + 1)[group],
+        "few precise": np.where(few, 1, contrast),
+        "few exact": np.where(few, 0, np.sqrt(contrast)),
+        "few flagged": np.where(few, contrast**2, 1),
+        "mostly flagged": np.where(rng.random(len(group)) < 0.7, contrast**2, 1),
+    }[genes["known_noise"]]
+
+
 def place(genes, points):
     """The coordinates' names, the coordinates, and the length that one unit of `points` has become."""
-    if genes["space"] in ("plane", "solid"):
+    if genes["space"] in FLAT:
         offset = genes["offset"] if genes["offset"] > 1 else 0
+        points = points * [1, 1, genes["thickness"]] if genes["space"] == "layer" else points
         return ["x", "y", "z"][: points.shape[1]], (points + offset) * genes["size"], genes["size"]
     degrees = min(genes["size"], 90)
     lon = points[:, 0] * (360 if genes["space"] == "pole" else degrees) + 180 - degrees / 3
@@ -161,8 +182,9 @@ def lay_out_rings(genes, limits, rng):
     counts = np.outer([1, 3, 5, 9, 15, 45], 2 ** np.arange(1, 20)).ravel()
     count = counts[counts * distinct * repeats <= n].max()
     unit = np.repeat((np.arange(distinct) + 1) / distinct if genes["regular"] else 1 - rng.random(distinct), repeats)
-    if genes["space"] in ("plane", "solid") and "kriging" not in genes["question"]:
-        heights = genes["size"] * genes["blob"] * rng.random(len(unit)) if genes["space"] == "solid" else None
+    if genes["space"] in FLAT and "kriging" not in genes["question"]:
+        thickness = {"solid": genes["blob"], "layer": genes["thickness"]}.get(genes["space"])
+        heights = thickness and genes["size"] * thickness * rng.random(len(unit))
         return Rings.concentric(genes["size"] * unit, count, heights), genes["size"]
     unit *= 1 - genes["jittered"] * genes["jitter"] * rng.random(len(unit))
     if genes["space"] == "sphere":
@@ -188,7 +210,9 @@ class Problem:
         rng, question, self.rings = np.random.default_rng(genes["seed"]), genes["question"], None
         points, signal, size = (self.on_rings if genes["layout"] == "rings" else self.scattered)(genes, limits, rng)
         n = len(signal)
-        signal += genes["noise"] * rng.standard_normal(n) + (question not in ("loglik", "kriging")) * genes["level"]
+        self.noise = self.multiples * genes["nugget"] * genes["variance"]
+        signal += genes["noise"] * np.sqrt(1 + genes["wild"] * self.multiples) * rng.standard_normal(n)
+        signal += (question not in ("loglik", "kriging")) * genes["level"]
         self.order = rng.permutation(n) if genes["shuffled"] else np.arange(n)
         self.covariate = np.sign(points[:, 0] - np.median(points[:, 0])) + genes["blob"] * rng.standard_normal(len(points)) + genes["offset"]
         self.parameters = {
@@ -199,8 +223,12 @@ class Problem:
         }
         self.values = signal * np.sqrt(genes["nugget"] * genes["variance"])
         if self.rings and genes["drawn"]:
-            self.values += np.nan_to_num(Factor(self.rings, self.parameters).draw(rng))
+            self.values += np.nan_to_num(self.ring_factor().draw(rng))
         self.options = METHODS[genes["method"]] | {"tile": genes["tile"], "nodes": genes["nodes"]}
+        if genes["known_noise"]:
+            self.options["noise"] = "noise"
+        if genes["method"] == "multiscale":
+            self.options["product"] = genes["product"]
         if question not in ("loglik", "kriging"):
             self.options["mean"] = {"covariates": ["covariate"] if genes["seed"] % 2 else [], "reml": question == "reml"}
         if "kriging" in question:
@@ -209,6 +237,7 @@ class Problem:
         self.exact = self.solve()
         if genes["near_zero"] and abs(shift := float(self.exact.loglik - genes["target"]) / n) < 30:
             self.values *= np.exp(shift)
+            self.noise *= np.exp(2 * shift)
             for name in "variance", "nugget":
                 self.parameters[name] *= float(np.exp(2 * shift))
             self.exact = self.solve()
@@ -216,12 +245,12 @@ class Problem:
     def scattered(self, genes, limits, rng):
         """Places the sites. Returns them in about the unit cube, the signal at the old ones, and the length of that unit."""
         points, group = lay_out(genes, limits, rng)
-        signal = signal_at(genes, points, group, rng)
+        signal, self.multiples = signal_at(genes, points, group, rng), known_noise(genes, group, rng)
         if genes["with_background"]:  # sites that are too far apart to matter, but that pilots and samples will see
             count = max(1, int(genes["background"] * (limits.sites - len(np.unique(points, axis=0)))))
-            reach = max(1, 1e3 * genes["range"]) if genes["space"] in ("plane", "solid") else 1
+            reach = max(1, 1e3 * genes["range"]) if genes["space"] in FLAT else 1
             points = np.vstack([points, reach * rng.random((count, points.shape[1]))])
-            signal = np.concatenate([signal, np.zeros(count)])
+            signal, self.multiples = np.concatenate([signal, np.zeros(count)]), np.concatenate([self.multiples, np.ones(count) * bool(genes["known_noise"])])
         points = np.vstack([points, near(points, 1, rng)])
         self.axes, self.coordinates, size = place(genes, points)
         return points, signal, size
@@ -234,8 +263,12 @@ class Problem:
         self.coordinates = np.vstack([sites, np.clip(near(sites, size / 111, rng), [-180, -90], [180, 90])]) if geographic else sites
         ring, step = np.divmod(np.arange(len(sites)), self.rings.count)
         group = ring if genes["with_background"] else step * round(genes["groups"]) // self.rings.count
+        self.multiples = known_noise(genes, np.arange(self.rings.rings), rng)[ring]
         points = self.coordinates / (180 if geographic else size)
         return points, signal_at(genes, points[: len(sites)], group, rng), size
+
+    def ring_factor(self):
+        return Factor(self.rings, self.parameters, self.noise[:: self.rings.count])
 
     def solve(self):
         n, mean = len(self.values), self.options.get("mean")
@@ -243,8 +276,8 @@ class Problem:
         terms = np.column_stack([np.ones_like(self.covariate), self.covariate])[:, : 1 + len(mean["covariates"]) if mean else 0]
         question = terms[:n], bool(mean and mean["reml"]), self.coordinates[n:end], terms[n:end]
         if self.rings:
-            return RingSolution(Factor(self.rings, self.parameters), self.values, *question)
-        return exact.Solution(self.coordinates[:n], self.axes[0] == "lon", self.values, self.parameters, *question)
+            return RingSolution(self.ring_factor(), self.values, *question)
+        return exact.Solution(self.coordinates[:n], self.axes[0] == "lon", self.values, self.parameters, *question, self.noise)
 
     def shares(self, evaluation):
         """If the Fourier transform disputes an answer, the dense solution decides where it can, since it has 11 more digits."""
@@ -256,8 +289,8 @@ class Problem:
 
     def csv(self):
         n = len(self.values)
-        rows = np.column_stack([self.coordinates[:n], self.covariate[:n], self.values])[self.order].tolist()
-        return "\n".join([",".join([*self.axes, "covariate", "value"]), *(",".join(map(repr, row)) for row in rows)]) + "\n"
+        rows = np.column_stack([self.coordinates[:n], self.covariate[:n], self.noise, self.values])[self.order].tolist()
+        return "\n".join([",".join([*self.axes, "covariate", "noise", "value"]), *(",".join(map(repr, row)) for row in rows)]) + "\n"
 
 
 @dataclasses.dataclass

@@ -10,8 +10,8 @@ from cluster import BINARY
 BENCH = Path(__file__).parents[1] / "bench"
 
 
-def run(script, folder, arguments):
-    command = [sys.executable, BENCH / script, "--binary", BINARY, "--cache", folder, "--json", folder / "out.json", *arguments.split()]
+def run(script, folder, arguments, store="--cache"):
+    command = [sys.executable, BENCH / script, "--binary", BINARY, store, folder, "--json", folder / "out.json", *arguments.split()]
     done = subprocess.run(command, capture_output=True, text=True)
     assert (folder / "out.json").exists(), done.stderr
     return done.returncode, json.loads((folder / "out.json").read_text())
@@ -32,6 +32,32 @@ def test_an_answer_that_differs_from_another_source_is_wrong(tmp_path):
     answer = json.loads(answers.read_text().splitlines()[0])
     answers.write_text(json.dumps(answer | {"loglik": answer["loglik"] * (1 + 3e-8)}) + "\n")
     assert run("survey.py", tmp_path, "medium@1500 --turn")[0] == 1
+
+
+def test_every_point_of_a_path_gets_a_second_opinion_with_known_noise_too(tmp_path):
+    status, [runs] = run("tail.py", tmp_path, "paths --cases noisy-1-5 --sites 1500 --limit 1e6")
+    assert status == 0 and [len(found["gaps"]) for found in runs] == [1, 1, 1]
+
+
+def test_the_referee_notices_a_wrong_answer_in_saved_figures(tmp_path):
+    status, figures = run("scale.py", tmp_path, "medium:1000:2 --nodes 2 --move 0.2 --opinions 1", "--datasets")
+    assert status == 0 and [answer["gap"] is None for answer in figures["answers"]] == [True, False]
+    figures["answers"][0]["loglik"] *= 1 + 3e-8
+    (tmp_path / "out.json").write_text(json.dumps(figures))
+    status, figures = run("referee.py", tmp_path, f"{tmp_path / 'out.json'} --nodes 1", "--datasets")
+    assert status == 1 and len(figures["wrong"]) == 1
+
+
+def test_mixed_and_double_are_timed_on_each_gang_that_there_are_nodes_for(tmp_path):
+    script, arguments = [sys.executable, BENCH / "gangs.py"], "--sites 1000 --gangs 1 2 3 --nodes 2 --seed 1".split()
+    runs = subprocess.run([*script, "run", "--binary", BINARY, "--datasets", tmp_path, *arguments], check=True, capture_output=True).stdout
+    table = subprocess.run([*script, "report", "-"], input=runs, check=True, capture_output=True).stdout.decode()
+    assert runs.count(b",saved,") == 4 and table.count("too few nodes") == 2 and len(table.splitlines()) == 8
+
+
+def test_whole_fits_and_maps_pass_their_own_checks(tmp_path):
+    assert run("crowd.py", tmp_path, "medium:1000 --analysts 2 --nodes 2 --seed 1", "--datasets")[0] == 0
+    assert run("maps.py", tmp_path, "medium:1000:2 --points 400 --nodes 2 --seed 1", "--datasets")[0] == 0
 
 
 def test_every_answer_of_the_twelve_analysts_gets_a_second_opinion(tmp_path):

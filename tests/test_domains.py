@@ -1,9 +1,27 @@
 """A node holds, and is sent, little more than its share. Neither figure depends on how fast the machine is."""
 
-from cluster import Cluster, cholla, members, printed
+import numpy as np
+from cluster import Cluster, cholla, members, metric, printed, wait_until
 
 MIB = 1 << 20
 SITES, NODES = 200_000, 16
+MODEL = {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 1.0}
+
+
+def strip(sites):
+    """Noise on a long and narrow domain. No node's halo reaches both ends of it."""
+    rng = np.random.default_rng(1)
+    rows = np.column_stack([32 * rng.random(sites), rng.random(sites), rng.standard_normal(sites)])
+    return "x,y,value\n" + "".join(f"{x},{y},{value}\n" for x, y, value in rows.tolist())
+
+
+def sites_held(cluster):
+    return sorted(metric(cluster, "peak_sites", node) for node in range(len(cluster.nodes)))
+
+
+def nodes_that_ordered(cluster):
+    logs = [cluster.directory / f"node-{node}.log" for node in range(len(cluster.nodes))]
+    return [node for node, log in enumerate(logs) if "ordered a dataset" in log.read_text()]
 
 
 def test_a_whole_fit_on_sixteen_nodes_stays_within_a_small_memory_and_moves_few_bytes(tmp_path):
@@ -12,6 +30,11 @@ def test_a_whole_fit_on_sixteen_nodes_stays_within_a_small_memory_and_moves_few_
     assert cholla("simulate", "--case=medium", f"--sites={SITES}", "--seed=1", f"--output={data}").returncode == 0
     # With few cores for so many nodes, a node can be kept from its heartbeat for a long time.
     with Cluster(NODES, tmp_path / "cluster", flags=["--memory", "1GiB", "--", "--failure-timeout", "60"]) as cluster:
+        # A square of so few sites is nearly all halo for the nodes that host its top levels.
+        narrow = cluster.new_fit(cluster.upload(strip(SITES)))
+        assert cluster.evaluate(narrow, MODEL, nodes=NODES, gradient=["range"])["report"]["nodes"] == NODES
+        assert 0 < sites_held(cluster)[-1] < SITES / 2, sites_held(cluster)
+
         where = dict(env={"CHOLLA_TOKEN": cluster.token}, timeout=1800)
         fit = printed("fit", data, "--fix", "smoothness=0.5", "--server", cluster.urls[0], **where)
         assert fit["converged"]
@@ -19,5 +42,20 @@ def test_a_whole_fit_on_sixteen_nodes_stays_within_a_small_memory_and_moves_few_
             report = evaluation["report"]
             assert (report["nodes"], report["attempts"], report["method"]) == (NODES, 1, "multiscale")
             assert sum(report["bytes_moved"].values()) < 8_000 * SITES
+        assert sites_held(cluster)[NODES // 2] < 0.8 * SITES, sites_held(cluster)
         peaks = sorted(member["peak_rss_bytes"] for member in members(cluster).values())
         assert peaks[-1] < 1024 * MIB and peaks[NODES // 2] < 600 * MIB, peaks
+
+
+def test_the_node_that_has_just_ordered_the_dataset_may_be_lost(tmp_path):
+    """The others then have some of their chunks or none, and the second keeper may lack its copy."""
+    with Cluster(4, tmp_path) as cluster:
+        dataset = cluster.upload(strip(90_000))
+        fit = cluster.new_fit(dataset)
+        seq = cluster.submit(fit, MODEL, nodes=4)
+        victim = wait_until(lambda: nodes_that_ordered(cluster), "a keeper", 300)[0]
+        cluster.kill(victim)
+        other = (victim + 1) % 4
+        harmed = cluster.result(fit, seq, other)
+        calm = cluster.evaluate(cluster.new_fit(dataset, other), MODEL, other)
+        assert (harmed["loglik"], harmed["report"]["retries"]) == (calm["loglik"], [])

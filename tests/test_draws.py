@@ -104,3 +104,19 @@ def test_every_site_pair_and_region_has_its_variance(tmp_path, case):
     for (name, ours), right in zip(variances(drawn).items(), variances(exact).values()):
         assert low < (ours / right).min() and (ours / right).max() < high, name
     assert "warnings" not in found
+
+
+def test_copies_of_a_site_have_the_same_draws(tmp_path):
+    """Halving the new sites parts some copies. A site with another covariate is no copy."""
+    rng = np.random.default_rng(0)
+    data = pd.DataFrame(rng.random((ROWS, 4)), columns=["x", "y", "height", "value"])
+    places = pd.DataFrame(rng.random((200, 3)), columns=["x", "y", "height"])
+    places = pd.concat([places, places[:1].assign(height=5)])
+    data.to_csv(tmp_path / "data.csv", index=False)
+    pd.concat([places] * 3).to_csv(tmp_path / "new.csv", index=False)
+
+    command = ["predict", tmp_path / "data.csv", "--at", tmp_path / "new.csv", "--covariates", "height", *as_flags(SMOOTH)]
+    printed(*command, "--draws", 10, "--seed", 1, "--threads", 2, "--out", tmp_path / "out.csv")
+    draws = pd.read_csv(tmp_path / "out.csv").filter(like="draw").to_numpy().reshape(3, len(places), 10)
+    assert (draws == draws[0]).all()
+    assert len(np.unique(draws[0], axis=0)) == len(places)

@@ -108,3 +108,10 @@ def test_a_field_without_variance_has_no_p_value_unless_its_other_parameters_are
     fit = printed("fit", data, *"--covariance nested --fix smoothness=0.5,range2=0.5,smoothness2=1.5 --test variance2=0".split())
     assert fit["test"]["mixture"] and fit["test"]["conservative"]
     assert fit["test"]["loglik"] == pytest.approx(printed("fit", data, "--fix", "smoothness=0.5")["loglik"], abs=0.01)
+
+
+def test_a_maximum_at_isotropy_itself_is_found(tmp_path):
+    """The range is fixed too short, and any ratio below 1 shortens it further. So the likelihood has a sharp tip at 1."""
+    fit = printed("fit", draw(tmp_path)[0], *ANISOTROPIC, "--fix", "variance=1,range=0.1", "--test", "ratio=1")
+    assert fit["converged"] and fit["parameters"]["ratio"] > 0.99
+    assert fit["loglik"] == pytest.approx(fit["test"]["loglik"], abs=0.005)

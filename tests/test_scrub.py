@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, copies, refusal, wait_until
+from cluster import Cluster, copies, metric, refusal, wait_until
 from samples import sites
 
 CSV = sites(2000)
@@ -23,11 +23,6 @@ def stored(tmp_path):
 
 def counted(cluster):
     return cluster.request("GET", "/v1/datasets")["datasets"][0]["copies"]
-
-
-def metric(cluster, name, node=0):
-    page = cluster.request("GET", "/metrics/cluster" if name.startswith("cluster") else "/metrics", node=node)
-    return next(float(line.split()[1]) for line in page.splitlines() if line.startswith(f"cholla_{name} "))
 
 
 def damage(path, at=100):

@@ -3,8 +3,9 @@
 A case depends only on its name and its size:
 
     drawn-SEED-INDEX   the layout goes round with INDEX; the model and the units are drawn
-    medium, slab, ...  the cases in NAMED
-    co2_airs, ...      the real data in REAL, centred; a size takes the first rows
+    noisy-SEED-INDEX   the same with a further error in each row, whose variance is known
+    medium, slab, ...  the cases in NAMED; medium-SEED draws one afresh
+    co2_airs, ...      the real data in `harness.REAL`, centred; a size takes the first rows
 """
 
 import dataclasses
@@ -17,6 +18,7 @@ import zlib
 from pathlib import Path
 
 import numpy as np
+from harness import REAL
 
 from . import field, layouts
 from .layouts import log_uniform
@@ -43,15 +45,6 @@ NAMED = {
     "cities": (layouts.cities, (1, 0.05, 0.8, 0.1)),
     **CLIFFS,
 }
-# Near the maximum of each likelihood. That of `co2_airs` is for its first four days.
-# The likelihood of `no2_europe` grows without limit as the nugget falls, so that is held at 1e-4 of the variance.
-REAL = {
-    "co2_airs": (4.6, 1745, 0.49, 9.0),
-    "argo_temp": (74, 60_000, 0.30, 0.46),
-    "no2_europe": (241, 56.5, 0.62, 0.024),
-    "pm10_germany": (14.6, 245, 0.1, 112.6),
-    "jason3_wind": (8.6, 163, 1.34, 1.64),
-}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -61,6 +54,7 @@ class Case:
     axes: list
     table: np.ndarray  # a row holds the coordinates and then the value
     parameters: dict
+    noise: np.ndarray | None = None  # the known error variance of each row
 
     @property
     def sites(self):
@@ -70,15 +64,33 @@ class Case:
     def geographic(self):
         return self.axes[0] == "lon"
 
+    @property
+    def request(self):
+        """What an evaluation must say beside the parameters."""
+        return {} if self.noise is None else {"noise": "noise"}
+
     def csv(self):
-        rows = (",".join(map(repr, row)) for row in self.table.tolist())
-        return "\n".join([",".join([*self.axes, "value"]), *rows, ""]).encode()
+        table = self.table if self.noise is None else np.column_stack([self.table, self.noise])
+        rows = (",".join(map(repr, row)) for row in table.tolist())
+        return "\n".join([",".join([*self.axes, "value", *self.request.values()]), *rows, ""]).encode()
 
     def scaled(self, factor):
         """The values in other units, which lowers the log-likelihood by `sites * log(factor)`."""
         table = self.table * [*(1 for _ in self.axes), factor]
         variances = {name: self.parameters[name] * factor**2 for name in ("variance", "nugget")}
-        return dataclasses.replace(self, table=table, parameters=self.parameters | variances)
+        noise = None if self.noise is None else self.noise * factor**2
+        return dataclasses.replace(self, table=table, parameters=self.parameters | variances, noise=noise)
+
+    def noisy(self, name):
+        """The variances span one to four orders of magnitude. In a third of the cases a few rows are flagged by a huge one."""
+        rng, table = np.random.default_rng(zlib.crc32(name.encode())), self.table.copy()
+        spread, is_flagged = log_uniform(rng, 10, 1e4) ** 0.5, rng.random() < 1 / 3
+        noise = log_uniform(rng, 1e-3, 1) * log_uniform(rng, 1 / spread, spread, self.sites)
+        if is_flagged:
+            noise[rng.integers(self.sites, size=rng.integers(1, 50))] = log_uniform(rng, 1e4, 1e8)
+        noise *= self.parameters["variance"]
+        table[:, -1] += np.sqrt(noise) * rng.standard_normal(self.sites)
+        return dataclasses.replace(self, name=name, traits=f"{self.traits}, known noise{', flagged rows' * is_flagged}", table=table, noise=noise)
 
     def centred(self):
         return dataclasses.replace(self, table=self.table - [*(0 for _ in self.axes), self.table[:, -1].mean()])
@@ -94,7 +106,7 @@ class Case:
         else:
             x, y = (table[:, :2] - table[0, :2]).T
             table[:, 0], table[:, 1] = x * math.cos(angle) - y * math.sin(angle), x * math.sin(angle) + y * math.cos(angle)
-        return dataclasses.replace(self, table=table)
+        return dataclasses.replace(self, table=table, noise=None if self.noise is None else self.noise[::-1])
 
     def __str__(self):
         variance, reach, smoothness, nugget = (self.parameters[name] for name in PARAMETERS)
@@ -143,13 +155,13 @@ def real(name, sites, data):
 
 
 def make(name, sites):
-    if name in NAMED:
-        (layout, model), rng = NAMED[name], np.random.default_rng(zlib.crc32(name.encode()))
-        return simulated(name, name, layout(sites, rng), False, model, rng)
     match name.split("-"):
+        case [stem] | [stem, _] if stem in NAMED:
+            (layout, model), rng = NAMED[stem], np.random.default_rng(zlib.crc32(name.encode()))
+            return simulated(name, stem, layout(sites, rng), False, model, rng)
         case ["drawn", seed, index]:
             return drawn(int(seed), int(index), sites)
-    raise SystemExit(f"no case is called {name}; there are drawn-SEED-INDEX, {', '.join([*NAMED, *REAL])}")
+    raise SystemExit(f"no case is called {name}; there are drawn-SEED-INDEX, noisy-SEED-INDEX, {', '.join([*NAMED, *REAL])}")
 
 
 def load(name, sites, cache, data=None):
@@ -158,6 +170,8 @@ def load(name, sites, cache, data=None):
         if data is None:
             raise SystemExit(f"{name} is real data: name its folder with --data")
         return real(name, sites, data)
+    if name.startswith("noisy-"):
+        return load(name.replace("noisy", "drawn"), sites, cache).noisy(name)
     path = Path(cache, f"{name}@{sites or DEFAULT_SITES}.npz")
     if not path.exists():
         case, draft = make(name, sites or DEFAULT_SITES), path.with_name(f"{uuid.uuid4().hex}.npz")

@@ -6,8 +6,10 @@ import json
 import shutil
 from pathlib import Path
 
-# Ends the source of an answer to `Case.turned`. Rotation rounds the coordinates, which moves the exact value a little.
-TURNED, TURNING_ERROR = " turned", 1e-10
+from harness import gap
+
+# Ends the source of an answer to `Case.turned`.
+TURNED = " turned"
 
 
 @functools.cache
@@ -37,7 +39,3 @@ class Answers:
         """The distance to each other source's answer, divided by the sum of the two bounds. Above 1, one of them is wrong."""
         others = self.at(evaluation["parameters"])
         return {name: gap(evaluation, other, name.endswith(TURNED) != source.endswith(TURNED)) for name, other in others.items() if name != source}
-
-
-def gap(a, b, one_is_turned):
-    return abs(a["loglik"] / b["loglik"] - 1) / (a["error_bound"] + b["error_bound"] + one_is_turned * TURNING_ERROR)

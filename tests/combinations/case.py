@@ -35,11 +35,11 @@ def draw_rows(rng, question):
     return int(rng.integers(6100, 6500) if rng.random() < 0.1 else rng.integers(2100, 3200))
 
 
-def is_rightly_refused(problem, changes, refusal):
-    """docs/models.md allows two refusals: of joint draws far from replicated data, and of anisotropy on a sphere with no centre."""
-    if "joint draws cannot span" in str(refusal):
+def is_rightly_refused(problem, changes, words):
+    """docs/models.md allows two refusals whatever the question: of joint draws far from replicated data, and of anisotropy on a sphere with no centre."""
+    if "joint draws cannot span" in words:
         return "replicate" in problem.features and "far" in changes
-    if not problem.surface.geographic or "anisotropic" not in problem.features or "centre" not in str(refusal):
+    if not problem.surface.geographic or "anisotropic" not in problem.features or "centre" not in words:
         return False
     return np.linalg.norm(dense_models.unit_vector(problem.data.lon, problem.data.lat).mean(axis=1)) < 1e-5
 
@@ -47,7 +47,7 @@ def is_rightly_refused(problem, changes, refusal):
 def run(seed, index, doors):
     """All that is drawn follows from `seed` and `index`. `doors` has an open door for each name."""
     start, rng, name = time.monotonic(), np.random.default_rng([seed, index]), list(QUESTIONS)[index % len(QUESTIONS)]
-    problem = problems.draw(rng, draw_rows(rng, QUESTIONS[name]))
+    problem = problems.draw(rng, draw_rows(rng, QUESTIONS[name]), is_rough=index // len(QUESTIONS) % 2 == 1)
     question, outcome, plain = QUESTIONS[name](rng, problem), Outcome(f"{seed}:{index} {name}: {problem}"), None
     for nth in range(1 + CHANGED_WORDINGS):
         changes = [change for change in CHANGES if nth and rng.random() < 0.5 and (question.new is not None or change not in ("near", "far"))]
@@ -62,6 +62,7 @@ def run(seed, index, doors):
         call = wording.call(how | question.options)
         try:
             answer = wording.restore(doors[door].ask(call), question.solution.basis.shape[1])
+            answer["asked_for_multiscale"] = how["method"] == "multiscale" and how["precision"] == "mixed" and door != "r"
             faults = [*question.check(answer), *(question.compare(plain, answer) if plain else ())]
             plain = answer if nth == 0 else plain
             outcome.counts += ["answers", name, door, how["method"] or "default method", problem.pattern, problem.surface.name]
@@ -69,7 +70,8 @@ def run(seed, index, doors):
             outcome.counts += [f"{name} with a warning"] * bool(answer["warnings"])
             outcome.warnings |= set(answer["warnings"])
         except Refusal as refusal:
-            faults = [] if is_rightly_refused(problem, changes, refusal) else [f"refused: {' '.join(str(refusal).split())[:400]}"]
+            words = " ".join(str(refusal).split())
+            faults = [] if is_rightly_refused(problem, changes, words) or question.may_refuse(words) else [f"refused: {words[:400]}"]
             outcome.counts.append("refusals")
         except Exception:  # A client's crash is a finding too, and must not end the search.
             faults = ["crashed: " + " ".join(traceback.format_exc(-2).split())]

@@ -13,6 +13,8 @@ from scipy.interpolate import CubicSpline
 # The logarithms of distance over range, between which the correlation is tabulated.
 KNOTS = np.linspace(-40, 7, 100_000)
 ROWS_AT_ONCE = 128
+# A row counts as flagged if its variance is this many times the sill.
+FLAGGED = 1e3
 
 
 @functools.lru_cache(8)
@@ -58,7 +60,9 @@ class Solution(maps.Kriging):
         self.problem, self.model = problem, parameters or problem.parameters
         self.sigma = (matrix(problem, self.model) if sigma is None else sigma)[kept][:, kept]
         sill = self.model["variance"] + self.model.get("variance2", 0)
-        super().__init__(problem.data[kept], {"variance": sill, "nugget": self.sigma.max() - sill})
+        # Cholesky's errors are relative to each row's own variance, so a flagged row does not add to those of the others.
+        largest = self.sigma.diagonal().max(initial=sill, where=self.sigma.diagonal() < FLAGGED * sill)
+        super().__init__(problem.data[kept], {"variance": sill, "nugget": largest - sill})
 
     def locate(self, table):
         return table
@@ -71,6 +75,11 @@ class Solution(maps.Kriging):
 
     def terms(self, table):
         return design(self.problem, table)
+
+    def leave_one_out(self):
+        """A flagged row's own variance is rounded too."""
+        mean, variance, of_mean, of_variance = super().leave_one_out()
+        return mean, variance, of_mean, of_variance + 1e-14 * variance
 
     def loglik(self):
         """And what rounding may have done to it."""

@@ -62,7 +62,7 @@ class Problem:
         return pd.concat([self.sites_at(rng, rng.random((count - len(repeated), 3))), repeated], ignore_index=True)
 
 
-def draw(rng, rows):
+def draw(rng, rows, is_rough=False):
     pattern, surface = pick(rng, *layouts.PATTERNS), layouts.Surface(rng, pick(rng, *layouts.SURFACES))
     data = shortened(surface.lay(pattern(rng, rows)))
     n, size = len(data), within(rng, 1e-3, 1e3)
@@ -80,6 +80,9 @@ def draw(rng, rows):
     if ("noise" in features or is_regular) and rng.random() < 0.3:
         parameters["nugget"] = 0.0
 
+    if is_rough:
+        features += roughen(rng, data, surface.axes, parameters)
+
     intercept = bool(rng.random() < 0.75)
     candidates = ["height", surface.axes[1]] + ["soil"] * intercept + ["time"] * ("time" in data)
     covariates = [name for name in candidates if rng.random() < 0.25]
@@ -89,6 +92,26 @@ def draw(rng, rows):
     trend = design / abs(design).max(axis=0) @ rng.normal(0, pick(rng, 1, 30) * np.sqrt(size), design.shape[1])
     data["value"] = shortened(trend + np.linalg.cholesky(dense.matrix(problem, parameters)) @ rng.standard_normal(n))
     return problem
+
+
+def roughen(rng, data, axes, parameters):
+    """May repeat rows at one site, time and replicate, and make the noise wildly unequal. Returns the names of what it did."""
+    n, done = len(data), []
+    if rng.random() < 0.7 and ("noise" in data or parameters["nugget"] > 0):
+        # Some stations keep one row, and a few get many.
+        count = max(12, round(n / within(rng, 1.3, 20)))
+        weights, place = rng.exponential(size=count) ** 2, [*axes, "station", *(name for name in ("time", "day") if name in data)]
+        rows = rng.permutation(n)[np.r_[:count, rng.choice(count, n - count, p=weights / weights.sum())]]
+        for name in place:
+            data[name] = data[name].to_numpy()[rows]
+        done.append("repeats")
+    if "noise" in data and rng.random() < 0.7:
+        factors = 4.0 ** rng.integers(pick(rng, 1, 4), size=n)
+        factors[rng.integers(n, size=pick(rng, 1, n // 20))] = 4.0 ** rng.integers(12, 25)
+        factors[rng.integers(n)] *= rng.integers(2)
+        data["noise"] *= factors
+        done.append("flagged")
+    return done
 
 
 def draw_parameters(rng, features, size, width):

@@ -134,7 +134,7 @@ class Wording:
 
     def restore(self, answer, terms):
         """A door's answer in the problem's units and order, without the added sites. The mean has so many `terms`."""
-        answer, counted = dict(answer), len(self.problem.data) - self.problem.reml * terms
+        answer, counted = answer | {"unit": float(self.value)}, len(self.problem.data) - self.problem.reml * terms
         if "loglik" in answer:
             answer["loglik"] += counted * np.log(self.value)
         for key, power in ("parameters", -1), ("null_parameters", -1), ("gradient", 1):

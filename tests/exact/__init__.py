@@ -23,7 +23,7 @@ class Problem(ctypes.Structure):
     _fields_ = [
         *((name, ctypes.c_long) for name in ("rows", "stations", "terms", "new_sites", "geographic")),
         *((name, ctypes.c_double) for name in ("variance", "range", "smoothness", "nugget")),
-        *((name, ctypes.c_void_p) for name in ("coordinates", "station_of", "columns", "new_terms")),
+        *((name, ctypes.c_void_p) for name in ("coordinates", "station_of", "columns", "new_terms", "noise")),
     ]
 
 
@@ -58,13 +58,13 @@ def canonical(points, geographic):
 class Solution:
     """Everything is NaN if the matrix is singular, or so nearly that 28 digits cannot tell.
 
-    `terms` is the design matrix of the mean, and `new_terms` is the same at `new_points`. The time is cubic in the
-    number of distinct sites, since rows at one site have a closed form.
+    `terms` is the design matrix of the mean, and `new_terms` is the same at `new_points`. Each row may have known
+    `noise` beside the nugget. The time is cubic in the number of distinct sites, since rows at one site have a closed form.
     """
 
     own_error = 0
 
-    def __init__(self, points, geographic, values, parameters, terms=None, reml=False, new_points=None, new_terms=None):
+    def __init__(self, points, geographic, values, parameters, terms=None, reml=False, new_points=None, new_terms=None, noise=0.0):
         terms = np.zeros((len(points), 0)) if terms is None else terms
         new_points = points[:0] if new_points is None else new_points
         new_terms = np.zeros((len(new_points), 0)) if new_terms is None else new_terms
@@ -74,6 +74,7 @@ class Solution:
             np.ascontiguousarray(station_of, ctypes.c_long),
             np.ascontiguousarray(np.column_stack([terms, values]).T, float),
             np.ascontiguousarray(new_terms, float),
+            np.zeros(len(points)) + noise,
         ]
         p, m = terms.shape[1], len(new_points)
         model = (parameters[name] for name in ("variance", "range", "smoothness", "nugget"))

@@ -191,6 +191,7 @@ typedef struct {
     const long *station_of;    /* for each row */
     const double *columns;     /* the terms of the mean and then the values, each over all rows */
     const double *new_terms;   /* the terms of the mean at each new site */
+    const double *noise;       /* the known variance of each row, beside the nugget */
 } problem;
 
 typedef struct {
@@ -215,22 +216,32 @@ static void orthogonalize(quad *columns, long length, long count, quad *r) {
     }
 }
 
-/* Rows at one station are reduced to their average, whose nugget is smaller by their number, and to their
+/* The variance of a row's error. One that is zero is taken as far too small to matter. */
+static quad noise_of(const problem *p, long i) { return fmaxf128((quad)p->nugget + p->noise[i], 1e-1000f128); }
+
+/* Rows at one station are reduced to their average, weighted by precision, and to their
  * departures from it, which are independent of everything else. Returns 0 if Sigma is not positive definite. */
 int solve(const problem *p, const answer *out) {
     long n = p->stations, width = p->terms + 1, sides = width + p->new_sites, length = n + p->rows;
-    int definite = p->rows == n || p->nugget > 0;
+    int definite = 1;
     matern m = new_matern(p->variance, p->smoothness);
     pair inverse_range = split(1 / (quad)p->range), *inverse_pivots = calloc(n, sizeof(pair));
     point *points = calloc(n + p->new_sites, sizeof(point));
-    long *counts = calloc(n, sizeof(long));
+    long *best = calloc(n, sizeof(long)), *noiseless = calloc(n, sizeof(long)); /* each station's most precise row */
+    quad *precisions = calloc(n, sizeof(quad));
     row *lower = calloc(n + sides, sizeof(row)), *right = lower + n;
     quad *white = calloc(width * length, sizeof(quad)), *plain = calloc(width * p->rows, sizeof(quad));
     quad r[width * width], plain_r[width * width], estimates[width];
-    quad logdet = p->rows > n ? (p->rows - n) * logf128(p->nugget) : 0;
+    quad logdet = 0;
 
     for (long i = 0; i < n + p->new_sites; i++) points[i] = place(p->coordinates + 3 * i, p->geographic);
-    for (long i = 0; i < p->rows; i++) counts[p->station_of[i]]++;
+    for (long i = 0; i < p->rows; i++) {
+        long j = p->station_of[i];
+        if (!precisions[j] || noise_of(p, i) < noise_of(p, best[j])) best[j] = i;
+        if (p->nugget + p->noise[i] == 0 && noiseless[j]++) definite = 0;
+        precisions[j] += 1 / noise_of(p, i);
+        logdet += logf128(noise_of(p, i));
+    }
     for (long first = 0, end; first < n && definite; first = end) {
         end = first + 16 * GROUP < n ? first + 16 * GROUP : n;
         for (long i = first; i < end; i++) {
@@ -240,10 +251,10 @@ int solve(const problem *p, const answer *out) {
         solve_columns(lower + first, end - first, lower, inverse_pivots, 0, first);
         for (long i = first; i < end && definite; i++) {
             solve_columns(lower + i, 1, lower, inverse_pivots, first, i);
-            quad pivot = p->variance + (quad)p->nugget / counts[i] - join(dot(lower[i].solved, lower[i].solved, i));
+            quad pivot = p->variance + 1 / precisions[i] - join(dot(lower[i].solved, lower[i].solved, i));
             definite = pivot > 1e-28 * p->variance;
             inverse_pivots[i] = split(1 / sqrtf128(pivot));
-            logdet += logf128(pivot * counts[i]);
+            logdet += logf128(pivot * precisions[i]);
             free(lower[i].given.hi), lower[i].given.hi = NULL;
         }
     }
@@ -252,9 +263,15 @@ int solve(const problem *p, const answer *out) {
     for (long k = 0; k < sides; k++) right[k] = (row){zeros(n), zeros(n)};
     for (long k = 0; k < width; k++) {
         quad *averages = white + k * length, *departures = averages + n, *column = plain + k * p->rows;
-        for (long i = 0; i < p->rows; i++) averages[p->station_of[i]] += column[i] = p->columns[k * p->rows + i];
-        for (long j = 0; j < n; j++) put(right[k].given, j, split(averages[j] /= counts[j]));
-        for (long i = 0; i < p->rows && p->rows > n; i++) departures[i] = (column[i] - averages[p->station_of[i]]) / sqrtf128(p->nugget);
+        for (long i = 0; i < p->rows; i++) column[i] = p->columns[k * p->rows + i];
+        /* Both are measured from the most precise row, whose own departure may be tiny. */
+        for (long i = 0; i < p->rows; i++) {
+            long j = p->station_of[i];
+            departures[i] = column[i] - column[best[j]];
+            averages[j] += departures[i] / noise_of(p, i) / precisions[j];
+        }
+        for (long i = 0; i < p->rows; i++) departures[i] = (departures[i] - averages[p->station_of[i]]) / sqrtf128(noise_of(p, i));
+        for (long j = 0; j < n; j++) put(right[k].given, j, split(column[best[j]] + averages[j]));
     }
     for (long k = 0; k < p->new_sites; k++)
         for (long j = 0; j < n; j++) put(right[width + k].given, j, covariance(&m, p->variance, inverse_range, points + n + k, points + j));
@@ -295,6 +312,6 @@ int solve(const problem *p, const answer *out) {
 
 done:
     for (long i = 0; i < n + sides; i++) free(lower[i].given.hi), free(lower[i].solved.hi);
-    free(lower), free(white), free(plain), free(counts), free(points), free(inverse_pivots), free(m.panels);
+    free(lower), free(white), free(plain), free(best), free(noiseless), free(precisions), free(points), free(inverse_pivots), free(m.panels);
     return definite;
 }

@@ -81,18 +81,19 @@ class Rings:
 
 
 class Factor:
-    """The Cholesky factor of each frequency's matrix. It holds NaN if one is singular."""
+    """The Cholesky factor of each frequency's matrix. It holds NaN if one is singular. Each ring may have known `noise`."""
 
-    def __init__(self, rings, parameters):
+    def __init__(self, rings, parameters, noise=0.0):
         self.rings, self.parameters = rings, parameters
         count, half = rings.count, rings.count // 2 + 1
+        noise = np.zeros(rings.rings, np.longdouble) + noise
         self.frequency = np.minimum(np.arange(count), count - np.arange(count))
         self.lower = np.zeros((half, rings.rings, rings.rings), np.longdouble)
 
         def fill(a):
             apart = distances([rings.angles[0], *(axis[a] for axis in rings.places)], [rings.angles[:half, None], *(axis[: a + 1] for axis in rings.places)])
             self.lower[:, a, : a + 1] = fft.dct(self.covariance(apart), type=1, axis=0)
-            self.lower[:, a, a] += parameters["nugget"]
+            self.lower[:, a, a] += parameters["nugget"] + noise[a]
 
         def factor(first):
             lower = self.lower[first : first + FREQUENCIES_A_TASK]

@@ -4,8 +4,8 @@
 #' mean gets a Wald test, given all the others.
 #'
 #' The null distributions are those of `test` in [cholla()]. Two fits get no p-value unless one is a special case of the
-#' other, nor if the smaller lacks a whole field. The table's heading then says why.
-#' Tests of a smooth trend reject too often unless the data spans many ranges.
+#' other, nor if the smaller lacks a whole field. Nor does a term of the mean that varies so slowly that the data are worth
+#' fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
 #'
 #' @param object,... Fits from [cholla()], of the same data.
 #' @param test Only `"Chisq"`, which may also be called `"LRT"`.
@@ -26,7 +26,31 @@ wald_tests <- function(fit) {
   chisq <- vapply(seq_along(labels), function(index) statistic(term == index), 0)
   df <- tabulate(term, length(labels))[seq_along(labels)]
   table <- data.frame(Df = df, Chisq = chisq, row.names = labels)
-  as_anova(table, stats::pchisq(chisq, df, lower.tail = FALSE), "Wald tests of the mean's terms, each given the others\n")
+  is_smooth <- vapply(seq_along(labels), function(index) is_too_smooth(fit, term == index), NA)
+  heading <- c("Wald tests of the mean's terms, each given the others\n", smooth_terms_note(labels[is_smooth]))
+  as_anova(table, replace(stats::pchisq(chisq, df, lower.tail = FALSE), is_smooth, NA), heading)
+}
+
+# A test of the mean takes the covariance as known. That needs about this many independent observations.
+FEWEST_OBSERVATIONS <- 200
+TOO_SMOOTH <- "the data span too few ranges for so smooth a term, and no simple distribution is right"
+
+# How many independent observations would estimate a contrast as well as the fit does, for the worst contrast of the
+# mean that is orthogonal to the columns of `others`. Rows that are simply few do not count against it.
+effective_observations <- function(fit, others) {
+  beyond <- qr.resid(qr(cbind(0, others)), stats::model.matrix(fit))
+  error <- max(Re(eigen(fit$vcov$mean %*% crossprod(beyond), only.values = TRUE)$values))
+  inflation <- error / sum(fit$parameters[c("variance", "variance2", "nugget")], na.rm = TRUE)
+  if (inflation > 2) nrow(beyond) / inflation else Inf
+}
+
+# Whether a test of the coefficients `at` has too few of those. With the covariance fixed, the test is exact.
+is_too_smooth <- function(fit, at, others = stats::model.matrix(fit)[, !at, drop = FALSE]) {
+  fit$df > length(fit$coefficients) && effective_observations(fit, others) < FEWEST_OBSERVATIONS
+}
+
+smooth_terms_note <- function(labels) {
+  if (length(labels)) sprintf("No p-value for %s, as %s.", toString(labels), TOO_SMOOTH)
 }
 
 ratio_tests <- function(fits) {
@@ -59,6 +83,8 @@ ratio_test <- function(small, large) {
   # The values that turn the larger model into the smaller.
   held <- c(small$fixed, c(ratio = 1, variance2 = 0)[setdiff(c("ratio", "variance2"), names(small$parameters))])
   if (!df || !is_special_case(small, large, held)) return(replace(none("neither is a special case of the other"), "statistic", NA_real_))
+  is_mean_tested <- length(large$coefficients) > length(small$coefficients)
+  if (is_mean_tested && is_too_smooth(large, others = stats::model.matrix(small))) return(none(TOO_SMOOTH))
   free <- setdiff(names(large$parameters), names(large$fixed))
   tested <- held[intersect(names(held), free)]
   is_zero <- function(name) isTRUE(tested[name] <= 1e-8 * sum(large$parameters[c("variance", "nugget")]))

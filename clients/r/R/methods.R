@@ -21,13 +21,15 @@ summary.cholla <- function(object, ...) {
   chkDots(...)
   errors <- function(which) unname(sqrt(diag(stats::vcov(object, which)))[names(stats::coef(object, which))])
   z <- object$coefficients / errors("mean")
+  is_smooth <- vapply(seq_along(z), function(nth) is_too_smooth(object, seq_along(z) == nth), NA)
   structure(class = "summary.cholla", list(
     fit = object,
     parameters = cbind(Estimate = object$parameters, "Std. Error" = errors("covariance")),
     coefficients = cbind(
       Estimate = object$coefficients, "Std. Error" = errors("mean"),
-      "z value" = z, "Pr(>|z|)" = 2 * stats::pnorm(-abs(z))
-    )
+      "z value" = z, "Pr(>|z|)" = replace(2 * stats::pnorm(-abs(z)), is_smooth, NA)
+    ),
+    note = smooth_terms_note(names(z)[is_smooth])
   ))
 }
 
@@ -36,7 +38,11 @@ summary.cholla <- function(object, ...) {
 print.summary.cholla <- function(x, digits = max(3, getOption("digits") - 3), ...) {
   chkDots(...)
   parameters <- ifelse(is.na(x$parameters), "-", formatC(x$parameters, digits = digits, format = "g"))
-  report(x$fit, noquote(parameters, right = TRUE), function() stats::printCoefmat(x$coefficients, digits), digits)
+  print_mean <- function() {
+    stats::printCoefmat(x$coefficients, digits)
+    writeLines(strwrap(x$note))
+  }
+  report(x$fit, noquote(parameters, right = TRUE), print_mean, digits)
   invisible(x)
 }
 

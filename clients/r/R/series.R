@@ -13,8 +13,10 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
   flying <- integer()
   # Work that nobody waits for would hold up this series' later evaluations.
   on.exit(for (path in rev(paths[flying])) cancel(cluster, path))
+  told <- NULL
   if (progress) {
-    bar <- utils::txtProgressBar(max = length(requests), style = 3, file = stderr())
+    # It is not drawn until the work has begun.
+    bar <- utils::txtProgressBar(max = length(requests), initial = NA, style = 3, file = stderr())
     on.exit(close(bar), add = TRUE)
   }
   while (length(waiting) || length(flying)) {
@@ -32,7 +34,15 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
       if (isTRUE(evaluation[["error"]]$retryable) && tries[index] < SUBMISSIONS) waiting <- c(index, waiting)
     }
     done <- length(requests) - length(waiting) - length(flying) + sum(evaluation$progress)
-    if (progress) utils::setTxtProgressBar(bar, done)
+    if (progress) told <- tell_notice(evaluation$notice, told)
+    if (progress && done > 0) utils::setTxtProgressBar(bar, done)
   }
   evaluations
+}
+
+# Shows a notice unless only its time differs from that of the one `told` last, and returns what has been told.
+tell_notice <- function(notice, told) {
+  path <- sub("; expect .*", "", notice)
+  if (length(path) && !identical(path, told)) message("\n", notice)
+  path
 }

@@ -14,8 +14,10 @@ mod small_factor;
 
 pub use extension::Extension;
 pub use family::{BranchCut, FAMILIES, Family};
-pub use generator::{Covariance, Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
-pub use mean::{Design, MAX_COVARIATES, Mean, MeanError};
+pub use generator::{
+    Accuracy, Covariance, Draw, Draws, NoiseLevels, Precise, Sample, Sampler, Sampling, StationNoise, Urn,
+};
+pub use mean::{Design, MAX_COVARIATES, Mean, MeanError, trust};
 pub use model::{Model, ModelError};
 pub use parameter::{Domain, Parameter, Role, Search, Transform};
 pub use small_factor::SmallFactor;

@@ -4,14 +4,21 @@
 //! depends only on the span of the covariates and on the values modulo that span, so both are replaced:
 //! by an orthonormal basis, and by the residual of ordinary least squares. See `journal/mean-model.md`.
 
-use geometry::{Columns, DataError, Dataset};
+use geometry::stored::{Reader, Writer};
+use geometry::{Columns, DataError, Dataset, Paged};
 use serde::{Deserialize, Serialize};
 use tile::CompensatedSum;
+
+use crate::SmallFactor;
 
 /// The most covariates that a mean may have.
 pub const MAX_COVARIATES: usize = 100;
 /// A column is collinear if isolating it from the earlier ones magnifies their roundings this much.
 const MOST_MAGNIFICATION: f64 = 1e8;
+/// A row is *flagged* if its known noise is this many times the variance of the least noisy rows.
+const FLAGGED: f64 = 100.0;
+/// Those are one in this many.
+const LEAST_NOISY: usize = 20;
 const INTERCEPT: &str = "intercept";
 
 /// A mean that is linear in some columns of the data. The default is the zero mean.
@@ -75,9 +82,10 @@ pub enum MeanError {
 #[derive(Clone, Debug)]
 pub struct Design {
     mean: Mean,
-    vectors: Vec<Vec<f64>>,
+    vectors: Vec<Paged<f64>>,
     /// Each vector as a combination of the mean's terms, to which the residual adds the values.
     weights: Vec<Vec<f64>>,
+    log_volume: f64,
 }
 
 impl Design {
@@ -86,7 +94,8 @@ impl Design {
         mean.validate(dataset.len())?;
         let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
         let lengths: Vec<f64> = terms.iter().map(|term| precise_dot(term, term).sqrt()).collect();
-        let mut design = Self { mean: mean.clone(), vectors: Vec::new(), weights: Vec::new() };
+        let mut design =
+            Self { mean: mean.clone(), vectors: Vec::new(), weights: Vec::new(), log_volume: 0.0 };
         for (index, name) in mean.names().into_iter().enumerate() {
             let unit = (0..terms.len()).map(|other| f64::from(other == index)).collect();
             let (mut weights, vector) = design.orthogonalize(&terms, unit, None);
@@ -96,14 +105,56 @@ impl Design {
                 return Err(MeanError::Collinear(name));
             }
             weights.iter_mut().for_each(|weight| *weight /= length);
-            design.vectors.push(combine(&terms, &weights, None, dataset.len()));
+            design.vectors.push(combine(&terms, &weights, None, dataset.len()).into());
             design.weights.push(weights);
         }
         let (weights, residual) =
             design.orthogonalize(&terms, vec![0.0; terms.len()], Some(dataset.values()));
-        design.vectors.insert(0, residual);
+        design.log_volume = design.vectors.iter().map(|vector| libm::log(precise_dot(vector, vector))).sum();
+        design.vectors.insert(0, residual.into());
         design.weights.insert(0, weights);
         Ok(design)
+    }
+
+    /// The same, with the residual of a fit that gives flagged rows little [weight](trust). Their values may be wild, and
+    /// would leave an ordinary residual far from the final one. `noise` names the column with the known noise.
+    pub fn with_noise(dataset: &Dataset, mean: &Mean, noise: Option<&String>) -> Result<Self, MeanError> {
+        let (mut design, count) = (Self::new(dataset, mean)?, mean.terms());
+        let Some(noise) = noise.filter(|_| count > 0) else { return Ok(design) };
+        let known = dataset.columns(std::slice::from_ref(noise))?.remove(0);
+        let Some(trust) = trust(dataset.values(), &known) else { return Ok(design) };
+        let trusted =
+            |vector: &[f64]| Vec::from_iter(vector.iter().zip(&trust).map(|(entry, trust)| entry * trust));
+        let overlaps = |vector: &[f64]| {
+            let trusted = trusted(vector);
+            Vec::from_iter(design.vectors[1..].iter().map(|term| precise_dot(term, &trusted)))
+        };
+        let gram = Vec::from_iter(design.vectors[1..].iter().map(|term| overlaps(term)));
+        let Some(factor) = SmallFactor::new(count, count, |r, c| gram[r][c]) else { return Ok(design) };
+        let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
+        let (mut weights, mut residual) = (vec![0.0; count], dataset.values().to_vec());
+        for _ in 0..2 {
+            let step = combine(&design.weights[1..], &factor.solve(overlaps(&residual)), None, count);
+            weights.iter_mut().zip(step).for_each(|(weight, step)| *weight -= step);
+            residual = combine(&terms, &weights, Some(dataset.values()), dataset.len());
+        }
+        (design.weights[0], design.vectors[0]) = (weights, residual.into());
+        Ok(design)
+    }
+
+    /// Writes it to the stored form of its dataset, which has these `rows` in turn.
+    pub fn store<'a>(&'a self, rows: &'a [u32], to: &mut Writer<'a>) {
+        to.value(&(&self.mean, &self.weights, self.log_volume));
+        for vector in &self.vectors {
+            to.along_sites(rows.len(), 1, |site| vector[rows[site] as usize]);
+        }
+    }
+
+    /// Reads it back, with its rows in that order.
+    pub fn load(from: &mut Reader) -> Option<Self> {
+        let (mean, weights, log_volume): (_, Vec<_>, _) = from.value()?;
+        let vectors = weights.iter().map(|_| from.list()).collect::<Option<_>>()?;
+        Some(Self { mean, vectors, weights, log_volume })
     }
 
     /// Gram-Schmidt, twice, on the weights. The vector is always made afresh from the columns as given,
@@ -132,7 +183,7 @@ impl Design {
     }
 
     /// The residual, then the basis; in the order of the file, and each entry good to one rounding.
-    pub fn vectors(&self) -> &[Vec<f64>] {
+    pub fn vectors(&self) -> &[Paged<f64>] {
         &self.vectors
     }
 
@@ -143,7 +194,7 @@ impl Design {
 
     /// The log-determinant of the basis's Gram matrix: zero, but for rounding.
     pub fn log_volume(&self) -> f64 {
-        self.vectors[1..].iter().map(|vector| libm::log(precise_dot(vector, vector))).sum()
+        self.log_volume
     }
 
     /// The vectors as they would be at new sites whose values were zero.
@@ -152,6 +203,18 @@ impl Design {
         let terms = self.mean.columns(sites.rows(), covariates.collect::<Result<_, _>>()?);
         Ok(self.weights.iter().map(|weights| combine(&terms, weights, None, sites.rows())).collect())
     }
+}
+
+/// A weight for each row in a first look at the `values`: 1, or less if its `known` noise flags it. Nothing if no row is flagged.
+pub fn trust(values: &[f64], known: &[f64]) -> Option<Vec<f64>> {
+    let rank = (known.len() / LEAST_NOISY).max(LEAST_NOISY).min(known.len() / 4);
+    let low = *known.to_vec().select_nth_unstable_by(rank, f64::total_cmp).1;
+    let best = Vec::from_iter(values.iter().zip(known).filter(|row| *row.1 <= low).map(|row| *row.0));
+    let mean = best.iter().sum::<f64>() / best.len() as f64;
+    let most =
+        FLAGGED * (low + best.iter().map(|value| (value - mean).powi(2)).sum::<f64>() / best.len() as f64);
+    (most > 0.0 && known.iter().any(|&noise| noise > most))
+        .then(|| known.iter().map(|noise| most / noise.max(most)).collect())
 }
 
 fn combine(columns: &[Vec<f64>], weights: &[f64], plus: Option<&[f64]>, rows: usize) -> Vec<f64> {

@@ -69,6 +69,36 @@ fn each_grade_is_within_its_bound_of_the_next() {
     }
 }
 
+/// Lemma 27, from where an entry is all but zero to where the correlation is.
+#[test]
+fn centred_entries_are_within_their_bound() {
+    const COUNT: usize = 4_000;
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    for (smoothness, axes) in itertools::iproduct!([0.01, 0.3, 0.5, 1.0, 1.7, 4.0, 10.0], 2..=4) {
+        let points = (0..PANEL + COUNT).map(|index| {
+            let size = if index < PANEL { 1e-12 } else { rng.random_range(-40.0..10.0_f64).exp2() };
+            [0, 1, 2].map(|axis| if axis < axes { size * rng.random_range(-1.0..1.0) } else { 0.0 })
+        });
+        let sites = match axes {
+            4 => Sites::from_lon_lat(points.map(|[lon, lat, _]| [lon / 100.0 + 17.0, lat / 100.0 - 40.0])),
+            _ => Sites::from_points(points),
+        };
+        let model = Model::matern(rng.random_range(1.0..1.1), rng.random_range(0.5..1.0), smoothness, 0.0);
+        let centred = Covariance::new(&model).centred().unwrap();
+        let (rows, cols) = ((&sites, 0..PANEL), (&sites, 0..PANEL + COUNT));
+        let mut full = vec![TwofoldColumn::default(); PANEL + COUNT];
+        Precise::new(&model).unwrap().full_panel(rows.clone(), cols.clone(), &mut full);
+        let (entries, accuracy) = (centred.between(rows, cols), centred.accuracy(&sites));
+        let share = |(r, c): (usize, usize)| {
+            let error = (full[c].get(r) - centred.subtracted() - entries.get(r, c)).hi.abs();
+            error / (accuracy.relative * entries.get(r, c).abs() + accuracy.absolute)
+        };
+        let worst = itertools::iproduct!(0..PANEL, 0..full.len()).map(share).max_by(f64::total_cmp).unwrap();
+        println!("smoothness {smoothness}, {} parts: {worst:.2} of the bound", sites.parts_used());
+        assert!(worst <= 1.0);
+    }
+}
+
 /// The reference is a difference of fourth order in double-double, with a step of its own, at each distance.
 #[test]
 fn derivatives_are_within_their_bound() {

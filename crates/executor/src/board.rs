@@ -68,7 +68,6 @@ struct Early<P: Program> {
 
 pub(crate) struct Board<P: Program> {
     entries: BTreeMap<u64, Entry<P>>,
-    #[expect(clippy::vec_box, reason = "runs are boxed already")]
     discarded: Vec<Box<Run<P>>>,
     early: VecDeque<Early<P>>,
     receive_budget: u64,
@@ -189,7 +188,7 @@ impl<P: Program> Board<P> {
     pub fn statuses(&mut self) -> Vec<RunStatus> {
         let status = |(&id, entry): (&u64, &mut Entry<P>)| match entry.run() {
             Some(run) => run.status(id),
-            None => RunStatus { run: id, progress: 0.0, waiting_for: None },
+            None => RunStatus { run: id, waiting_for: None },
         };
         self.entries.iter_mut().map(status).collect()
     }

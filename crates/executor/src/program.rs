@@ -56,9 +56,9 @@ pub trait Program: Send + Sync + Sized + 'static {
         4 * workers
     }
 
-    /// About what share of the run is done when this is the node's oldest unfinished tile.
-    fn progress(&self, _frontier: Tile<Self>) -> f64 {
-        0.0
+    /// See [`Limits::borrowing_reach`](ptg::Limits::borrowing_reach).
+    fn borrowing_reach(&self) -> usize {
+        0
     }
 
     /// Is told what the run costs, in case it keeps count.

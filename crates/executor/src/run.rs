@@ -20,8 +20,6 @@ const FAN_OUT: usize = 4;
 pub struct RunStatus {
     /// Which.
     pub run: u64,
-    /// From 0 to 1.
-    pub progress: f64,
     /// What it waits for, if it is stalled.
     pub waiting_for: Option<String>,
 }
@@ -44,6 +42,7 @@ impl<P: Program> Run<P> {
             open_tiles: program.open_tiles(workers),
             stint_length: STINT_LENGTH,
             fan_out: FAN_OUT,
+            borrowing_reach: program.borrowing_reach(),
         };
         Self {
             engine: Engine::new(program.graph(), me, limits),
@@ -72,7 +71,7 @@ impl<P: Program> Run<P> {
     pub fn complete(&mut self, tile: Tile<P>, outcome: Outcome<P::Kernel>) -> Option<P::Output> {
         let output = match &outcome {
             Outcome::Finished(summary, _) => self.program.output(tile, summary),
-            Outcome::Open(_) => None,
+            Outcome::Open(_) | Outcome::Jump(..) => None,
         };
         self.engine.complete(tile, outcome);
         output
@@ -96,11 +95,10 @@ impl<P: Program> Run<P> {
     }
 
     pub fn status(&self, run: u64) -> RunStatus {
-        let progress = self.engine.frontier().map_or(1.0, |tile| self.program.progress(tile));
         let waiting_for = self.engine.stall().map(|stall| match stall {
             Stall::Unfinished(tile, node) => format!("{} to finish {tile}", self.gang[node].address),
             Stall::InTransit(tile, node) => format!("a copy of {tile} from {}", self.gang[node].address),
         });
-        RunStatus { run, progress, waiting_for }
+        RunStatus { run, waiting_for }
     }
 }

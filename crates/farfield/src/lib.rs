@@ -15,10 +15,10 @@ mod product;
 mod tree;
 mod treecode;
 
-pub use difference::{Cuboid, Expander, Expansion, Multipole, Plan};
+pub use difference::{Aim, Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
 pub use product::{
     Contents, Errors, MUCH_READ, Operator, Package, Packing, Product, Vectors, Watch, Watched,
 };
-pub use tree::Tree;
-pub use treecode::{Sources, Treecode};
+pub use tree::{Outline, Tree};
+pub use treecode::{Accuracy, Rows, Sources, Treecode};

@@ -82,19 +82,40 @@ type Site = (Point, u32);
 /// The least and the greatest of each coordinate.
 type Corners = [Point; 2];
 
-impl Tree {
+/// The box round each region, which is all that it takes to make a tree's parts.
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    margins: [f64; 3],
+    regions: Vec<(Range<usize>, Corners)>,
+}
+
+impl Outline {
     /// Of the first `count` of these sites, in regions of `size`. The last region may be smaller.
-    pub fn new(sites: Arc<dyn Borrow<Sites> + Send + Sync>, count: usize, size: usize) -> Self {
-        let all: &Sites = (*sites).borrow();
-        assert!(count > 0 && !all.has_fourth(), "a tree needs some sites, and a frame has three axes");
-        let regions = (0..count.div_ceil(size)).map(|_| OnceLock::new()).collect();
-        let mut tree =
-            Self { margins: margins(all, 0..count), sites, parts: Vec::new(), regions, loose: None };
-        let mut corners = Vec::new();
-        for first in (0..count).step_by(size) {
+    pub fn new(sites: &Sites, count: usize, size: usize) -> Self {
+        assert!(count > 0 && !sites.has_fourth(), "a tree needs some sites, and a frame has three axes");
+        let region = |first: usize| {
             let run = first..count.min(first + size);
-            corners.push(run.clone().map(|site| [tree.point(site); 2]).reduce(union).expect("it has a site"));
-            tree.parts.push(tree.cluster(run, corners[first / size], true));
+            (run.clone(), run.map(|site| [point(sites, site); 2]).reduce(union).expect("it has a site"))
+        };
+        Self { margins: margins(sites, 0..count), regions: (0..count).step_by(size).map(region).collect() }
+    }
+}
+
+impl Tree {
+    /// No two of its sites are further apart.
+    pub fn diameter(&self) -> f64 {
+        let frame = &self[self.root()].frame;
+        frame.farthest(frame)
+    }
+
+    /// Of the sites that the outline was made from. It reads none of them yet.
+    pub fn new(sites: Arc<dyn Borrow<Sites> + Send + Sync>, outline: Outline) -> Self {
+        let regions = outline.regions.iter().map(|_| OnceLock::new()).collect();
+        let mut tree = Self { margins: outline.margins, sites, parts: Vec::new(), regions, loose: None };
+        let mut corners = Vec::new();
+        for (run, own) in outline.regions {
+            corners.push(own);
+            tree.parts.push(tree.cluster(run, own, true));
         }
         tree.join(0, &corners);
         tree
@@ -144,6 +165,11 @@ impl Tree {
     /// The sites of a part.
     pub fn run(&self, part: usize) -> Range<usize> {
         self.parts[part].sites.clone()
+    }
+
+    /// The frame round them.
+    pub fn frame(&self, part: usize) -> Frame {
+        self.parts[part].frame
     }
 
     /// For each row of a region's vectors, the place of its site in the region's [run](Self::run).
@@ -198,16 +224,6 @@ impl Tree {
         (&self.region(id.part()).sites, self.within_region(id))
     }
 
-    fn point(&self, site: usize) -> Point {
-        let [x, y, z] = coordinates(self.all_sites(), site);
-        match x {
-            _ if self.all_sites().degrees().is_none() => [x, y, z, x],
-            ..0.0 => [x, y, z, x + 360.0],
-            // This subtraction is exact.
-            _ => [if x > 180.0 { x - 360.0 } else { x }, y, z, x],
-        }
-    }
-
     /// One with no parent and no children yet. If it `may_turn`, its frame crosses the date line where that makes it narrow.
     fn cluster(&self, sites: Range<usize>, corners @ [low, high]: Corners, may_turn: bool) -> Cluster {
         let is_turned = may_turn && high[0] - low[0] > 180.0 && high[3] - low[3] < WIDEST_TURNED;
@@ -252,7 +268,7 @@ impl Tree {
 
     fn cut(&self, region: usize) -> Region {
         let (run, mut clusters) = (self.run(region), vec![self.parts[region].clone()]);
-        let mut order: Vec<Site> = run.clone().map(|site| self.point(site)).zip(0..).collect();
+        let mut order: Vec<Site> = run.clone().map(|site| point(self.all_sites(), site)).zip(0..).collect();
         let id = |inner: usize| Id { part: region as u32, inner: inner as u32 };
         for index in 0.. {
             let Some(Cluster { sites, frame, is_turned, .. }) = clusters.get(index).cloned() else { break };
@@ -290,6 +306,16 @@ impl Index<Id> for Tree {
         let Region { clusters, loose, .. } = self.region(id.part());
         let clusters = if self.loose.is_some() { loose.get_or_init(|| loosened(clusters)) } else { clusters };
         &clusters[id.inner as usize]
+    }
+}
+
+fn point(sites: &Sites, site: usize) -> Point {
+    let [x, y, z] = coordinates(sites, site);
+    match x {
+        _ if sites.degrees().is_none() => [x, y, z, x],
+        ..0.0 => [x, y, z, x + 360.0],
+        // This subtraction is exact.
+        _ => [if x > 180.0 { x - 360.0 } else { x }, y, z, x],
     }
 }
 

@@ -2,7 +2,10 @@
 //!
 //! Both sets of sites are in [halving order](geometry::halving_order), so a range of sites is a box and its halves are
 //! smaller boxes. A pair of boxes is interpolated if the proved error is small enough, and is cut in two otherwise.
+//!
+//! The data may come as several *roots*, each in halving order. A root that is never cut is read only through its moments.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -24,18 +27,49 @@ pub struct Treecode {
     sites: Arc<Sites>,
     covariance: Arc<Covariance>,
     bound: Option<ErrorBound>,
+    roots: Vec<Half>,
     /// By [`Half::index`].
     boxes: Vec<OnceLock<Grid>>,
     moments: Vec<OnceLock<Vec<f64>>>,
 }
 
-/// The vectors on the data's sites, and the accuracy that is wanted of their product.
-#[derive(Clone, Copy)]
-pub struct Sources<'a> {
-    /// A row for each site. A treecode must always be given the same numbers.
-    pub x: &'a [f64],
+/// The vectors on the data's sites. A treecode must always be given the same numbers.
+pub trait Sources {
+    /// The length of a row.
+    fn width(&self) -> usize;
+
+    /// A row for each of some sites of one root that is [opened](Treecode::opened).
+    fn rows(&self, sites: Range<usize>) -> &[f64];
+
+    /// [Those of a root](Treecode::moments_of), if they are at hand.
+    fn moments(&self, _root: usize) -> Option<&[f64]> {
+        None
+    }
+}
+
+/// The rows of the sites from the `first` on.
+pub struct Rows<'a> {
+    /// One after another.
+    pub numbers: &'a [f64],
+    /// The site of the first row.
+    pub first: usize,
     /// The length of a row.
     pub width: usize,
+}
+
+impl Sources for Rows<'_> {
+    fn width(&self) -> usize {
+        self.width
+    }
+
+    fn rows(&self, sites: Range<usize>) -> &[f64] {
+        &self.numbers[(sites.start - self.first) * self.width..][..sites.len() * self.width]
+    }
+}
+
+/// What is wanted of a product.
+#[derive(Clone, Copy)]
+pub struct Accuracy {
     /// On the Euclidean norm of the errors of one new site's covariances with one box.
     pub tolerance: f64,
     /// The most by which a generated entry is off.
@@ -52,14 +86,18 @@ struct Grid {
 impl Grid {
     /// Nothing is interpolated if these sites, or the `others` that they meet, have a fourth coordinate.
     fn new(sites: &Sites, range: Range<usize>, others: &Sites) -> Self {
-        let frame = Frame::around(sites, range.clone());
+        let may_interpolate = !sites.has_fourth() && !others.has_fourth();
+        Self::framed(Frame::around(sites, range.clone()), if may_interpolate { range.len() } else { 0 })
+    }
+
+    /// For this many sites in a frame.
+    fn framed(frame: Frame, count: usize) -> Self {
         let longest = frame.half_sides().into_iter().fold(0.0, f64::max);
         // The error falls by about this factor for each order, at a distance of one long side.
         let rate = |half: f64| libm::log(1.0 + 4.8 * longest / half);
         let order = |half| if half > 0.0 { (ORDER * rate(longest) / rate(half)).ceil() as usize } else { 1 };
         let orders = frame.half_sides().map(|half| order(half).max(1));
-        let has_nodes = range.len() > LEAF.max(rank(orders)) && !sites.has_fourth() && !others.has_fourth();
-        Self { frame, orders: has_nodes.then_some(orders) }
+        Self { frame, orders: (count > LEAF.max(rank(orders))).then_some(orders) }
     }
 
     fn longest(&self) -> f64 {
@@ -67,12 +105,18 @@ impl Grid {
     }
 }
 
-/// One product under way.
+/// The choice of pairs of boxes for one product.
 struct Walk<'a> {
     treecode: &'a Treecode,
     bound: Option<&'a ErrorBound>,
-    sources: Sources<'a>,
+    accuracy: Accuracy,
     targets: &'a Sites,
+}
+
+/// The same, with its vectors.
+struct Product<'a> {
+    walk: Walk<'a>,
+    sources: &'a dyn Sources,
     /// Callers with different turns make the moments in different orders, and so seldom wait for each other.
     turn: usize,
 }
@@ -91,8 +135,30 @@ struct Taken {
 impl Treecode {
     /// The `sites` must be in halving order. A family without an [`ErrorBound`] is multiplied by every entry.
     pub fn new(sites: Arc<Sites>, covariance: Arc<Covariance>) -> Self {
-        let count = 4 * sites.len().div_ceil(LEAF).next_power_of_two();
+        Self::of(vec![Half::whole(sites.len())], sites, covariance)
+    }
+
+    /// For sites with at most three coordinates, whose roots lie in these frames. It reads none of the sites yet.
+    pub fn with_roots(
+        sites: Arc<Sites>,
+        covariance: Arc<Covariance>,
+        roots: &[(Range<usize>, Frame)],
+    ) -> Self {
+        let root = |(nth, (own, _)): (_, &(Range<_>, _))| {
+            Half::root(own.clone(), nth, roots.len().next_power_of_two())
+        };
+        let treecode = Self::of(roots.iter().enumerate().map(root).collect(), sites, covariance);
+        for (root, (_, frame)) in treecode.roots.iter().zip(roots) {
+            _ = treecode.boxes[root.index].set(Grid::framed(*frame, root.count()));
+        }
+        treecode
+    }
+
+    fn of(roots: Vec<Half>, sites: Arc<Sites>, covariance: Arc<Covariance>) -> Self {
+        let leaves = roots.iter().map(|root| root.count().div_ceil(LEAF)).max().unwrap_or(0);
+        let count = 4 * leaves.next_power_of_two() * roots.len().next_power_of_two();
         Self {
+            roots,
             bound: ErrorBound::new(&covariance),
             boxes: (0..count).map(|_| OnceLock::new()).collect(),
             moments: (0..count).map(|_| OnceLock::new()).collect(),
@@ -104,13 +170,83 @@ impl Treecode {
     /// A row of products for each of some new sites, and a bound on the Euclidean norm of the errors in any one site's
     /// covariances. That bound includes rounding. The `turn` changes no bit of the result. The
     /// `targets` must be the same in every call.
-    pub fn multiply(&self, sources: Sources, targets: &Sites, part: Half, turn: usize) -> (Vec<f64>, f64) {
-        let mut y = vec![0.0; part.count() * sources.width];
+    pub fn multiply(
+        &self,
+        (sources, accuracy): (&dyn Sources, Accuracy),
+        targets: &Sites,
+        part: Half,
+        turn: usize,
+    ) -> (Vec<f64>, f64) {
+        let mut y = vec![0.0; part.count() * sources.width()];
+        let product = Product { walk: self.walk(accuracy, targets), sources, turn };
+        let squares = product.descend(part, self.roots.clone(), &mut y);
+        (y, squares.sqrt())
+    }
+
+    /// The roots whose rows that product reads, in order. Of the others it reads the moments, or nothing.
+    pub fn opened(&self, accuracy: Accuracy, targets: &Sites, part: Half) -> Vec<usize> {
+        let (walk, mut opened) = (self.walk(accuracy, targets), BTreeSet::new());
+        let mut left = vec![(part, self.roots.clone())];
+        while let Some((part, candidates)) = left.pop() {
+            let Taken { boxes, deferred, .. } = walk.choose(part, candidates).1;
+            let read = boxes
+                .into_iter()
+                .filter(|&(source, orders)| orders.is_none() || self.as_root(source).is_none());
+            opened.extend(
+                read.map(|(source, _)| {
+                    self.roots.partition_point(|it| it.range().end <= source.range().start)
+                }),
+            );
+            left.extend(
+                part.halves()
+                    .into_iter()
+                    .filter(|_| !deferred.is_empty())
+                    .map(|half| (half, deferred.clone())),
+            );
+        }
+        opened.into_iter().collect()
+    }
+
+    /// How many rows of moments one of the [given roots](Self::with_roots) has.
+    pub fn nodes_of(&self, root: usize) -> usize {
+        self.boxes[self.roots[root].index].get().and_then(|grid| grid.orders).map_or(0, rank)
+    }
+
+    /// Those rows.
+    pub fn moments_of(&self, root: usize, sources: &dyn Sources) -> Vec<f64> {
+        let grid = self.boxes[self.roots[root].index].get().expect("the root was given with its frame");
+        grid.orders
+            .map_or(Vec::new(), |orders| self.make_moments(self.roots[root], (&grid.frame, orders), sources))
+    }
+
+    /// The vectors of a box, brought to its nodes.
+    fn make_moments(
+        &self,
+        source: Half,
+        (frame, orders): (&Frame, Orders),
+        sources: &dyn Sources,
+    ) -> Vec<f64> {
+        let mut moments = vec![0.0; rank(orders) * sources.width()];
+        let mut of_run = moments.clone();
+        for first in source.range().step_by(RUN) {
+            let run = first..source.range().end.min(first + RUN);
+            let lagrange = frame.lagrange(&self.sites, run.clone(), orders);
+            let weights = Strided::by_rows(&lagrange, rank(orders)).transposed();
+            add_matrix_product(&mut of_run, weights, sources.rows(run), sources.width());
+            moments.iter_mut().zip(&mut of_run).for_each(|(sum, more)| *sum += std::mem::take(more));
+        }
+        moments
+    }
+
+    /// Which root a box is, if any.
+    fn as_root(&self, source: Half) -> Option<usize> {
+        Some(source.index - self.roots[0].index).filter(|&nth| nth < self.roots.len())
+    }
+
+    fn walk<'a>(&'a self, accuracy: Accuracy, targets: &'a Sites) -> Walk<'a> {
         // A frame has only three axes.
         let bound = self.bound.as_ref().filter(|_| !self.sites.has_fourth() && !targets.has_fourth());
-        let walk = Walk { treecode: self, bound, sources, targets, turn };
-        let squares = walk.descend(part, vec![Half::whole(self.sites.len())], &mut y);
-        (y, squares.sqrt())
+        Walk { treecode: self, bound, accuracy, targets }
     }
 }
 
@@ -120,46 +256,21 @@ impl Walk<'_> {
         boxes[source.index].get_or_init(|| Grid::new(sites, source.range(), self.targets))
     }
 
-    /// Adds to `y` the product with these boxes of the data. Returns the squared error.
-    fn descend(&self, part: Half, candidates: Vec<Half>, y: &mut [f64]) -> f64 {
-        let (grid, width) = (Grid::new(self.targets, part.range(), &self.treecode.sites), self.sources.width);
-        let is_leaf = part.count() <= LEAF;
-        let mut taken = Taken::default();
+    /// The grid of some new sites, and how it takes these boxes of the data.
+    fn choose(&self, part: Half, candidates: Vec<Half>) -> (Grid, Taken) {
+        let (grid, mut taken) =
+            (Grid::new(self.targets, part.range(), &self.treecode.sites), Taken::default());
         match grid.orders {
-            None if !is_leaf => taken.deferred = candidates,
+            None if part.count() > LEAF => taken.deferred = candidates,
             _ => candidates.into_iter().for_each(|source| self.take(&grid, source, &mut taken)),
         }
-        let first = self.turn.wrapping_mul(7_919) % taken.boxes.len().max(1);
-        for &(source, orders) in taken.boxes[first..].iter().chain(&taken.boxes[..first]) {
-            orders.inspect(|&orders| _ = self.moments(source, orders));
-        }
-        if let Some(orders) = grid.orders {
-            let (nodes, mut values) = (grid.frame.nodes(orders), vec![0.0; rank(orders) * width]);
-            taken.boxes.iter().for_each(|&source| self.add_at_points(&nodes, source, &mut values));
-            let lagrange = grid.frame.lagrange(self.targets, part.range(), orders);
-            add_matrix_product(y, Strided::by_rows(&lagrange, rank(orders)), &values, width);
-        } else {
-            let points = Points::of_sites(self.targets, part.range());
-            for &source in &taken.boxes {
-                match source {
-                    (source, None) => self.add_between_sites(part, source, y),
-                    _ => self.add_at_points(&points, source, y),
-                }
-            }
-        }
-        if taken.deferred.is_empty() {
-            return taken.squares;
-        }
-        let [low, high] = part.halves();
-        let (first, second) = y.split_at_mut(low.count() * width);
-        let of_low = self.descend(low, taken.deferred.clone(), first);
-        taken.squares + of_low.max(self.descend(high, taken.deferred, second))
+        (grid, taken)
     }
 
     fn take(&self, target: &Grid, source: Half, taken: &mut Taken) {
         let (Treecode { sites, covariance, .. }, bound, count) =
             (self.treecode, self.bound, source.count() as f64);
-        let (grid, tolerance) = (self.grid(source), self.sources.tolerance / count.sqrt());
+        let (grid, tolerance) = (self.grid(source), self.accuracy.tolerance / count.sqrt());
         let gap = grid.frame.gap(&target.frame);
         let largest = bound.map_or(f64::INFINITY, |bound| bound.largest(gap));
         if largest <= tolerance {
@@ -181,8 +292,10 @@ impl Walk<'_> {
             let sums = terms as f64 * f64::EPSILON / 2.0 * covariance.at_squared_distance(0.0);
             let gain: f64 = [grid, target].iter().map(|it| it.orders.map_or(1.0, lebesgue)).product();
             let with_nodes = [grid, target].into_iter().filter(|it| it.orders.is_some()).map(|it| &it.frame);
-            let misplaced = bound.filter(|_| !is_direct).map_or(0.0, |it| it.misplacement(with_nodes, gap));
-            taken.squares += count * (error + gain * (self.sources.entry_error + misplaced + sums)).powi(2);
+            let misplaced = bound
+                .filter(|_| !is_direct)
+                .map_or(0.0, |it| it.misplacement(with_nodes, gap, f64::INFINITY));
+            taken.squares += count * (error + gain * (self.accuracy.entry_error + misplaced + sums)).powi(2);
             taken.boxes.push((source, grid.orders));
         } else if source.count() > LEAF && (target.orders.is_none() || grid.longest() > target.longest()) {
             source.halves().into_iter().for_each(|half| self.take(target, half, taken));
@@ -190,41 +303,66 @@ impl Walk<'_> {
             taken.deferred.push(source);
         }
     }
+}
 
-    /// The vectors of a box, brought to its nodes.
-    fn moments(&self, source: Half, orders: Orders) -> &[f64] {
-        self.treecode.moments[source.index].get_or_init(|| {
-            let (frame, width) = (&self.grid(source).frame, self.sources.width);
-            let (mut moments, mut of_run) =
-                (vec![0.0; rank(orders) * width], vec![0.0; rank(orders) * width]);
-            for first in source.range().step_by(RUN) {
-                let run = first..source.range().end.min(first + RUN);
-                let lagrange = frame.lagrange(&self.treecode.sites, run.clone(), orders);
-                let weights = Strided::by_rows(&lagrange, rank(orders)).transposed();
-                add_matrix_product(&mut of_run, weights, self.rows(run), width);
-                moments.iter_mut().zip(&mut of_run).for_each(|(sum, more)| *sum += std::mem::take(more));
+impl Product<'_> {
+    /// Adds to `y` the product with these boxes of the data. Returns the squared error.
+    fn descend(&self, part: Half, candidates: Vec<Half>, y: &mut [f64]) -> f64 {
+        let ((grid, taken), width) = (self.walk.choose(part, candidates), self.sources.width());
+        let first = self.turn.wrapping_mul(7_919) % taken.boxes.len().max(1);
+        for &(source, orders) in taken.boxes[first..].iter().chain(&taken.boxes[..first]) {
+            orders.inspect(|&orders| _ = self.moments(source, orders));
+        }
+        if let Some(orders) = grid.orders {
+            let (nodes, mut values) = (grid.frame.nodes(orders), vec![0.0; rank(orders) * width]);
+            taken.boxes.iter().for_each(|&source| self.add_at_points(&nodes, source, &mut values));
+            let lagrange = grid.frame.lagrange(self.walk.targets, part.range(), orders);
+            add_matrix_product(y, Strided::by_rows(&lagrange, rank(orders)), &values, width);
+        } else {
+            let points = Points::of_sites(self.walk.targets, part.range());
+            for &source in &taken.boxes {
+                match source {
+                    (source, None) => self.add_between_sites(part, source, y),
+                    _ => self.add_at_points(&points, source, y),
+                }
             }
-            moments
-        })
+        }
+        if taken.deferred.is_empty() {
+            return taken.squares;
+        }
+        let [low, high] = part.halves();
+        let (first, second) = y.split_at_mut(low.count() * width);
+        let of_low = self.descend(low, taken.deferred.clone(), first);
+        taken.squares + of_low.max(self.descend(high, taken.deferred, second))
+    }
+
+    fn moments(&self, source: Half, orders: Orders) -> &[f64] {
+        let (treecode, grid) = (self.walk.treecode, (&self.walk.grid(source).frame, orders));
+        let make = || treecode.make_moments(source, grid, self.sources);
+        let given = treecode.as_root(source).and_then(|root| self.sources.moments(root));
+        given.unwrap_or_else(|| treecode.moments[source.index].get_or_init(make))
     }
 
     fn add_at_points(&self, points: &Points, (source, orders): (Half, Option<Orders>), y: &mut [f64]) {
         let (columns, x) = match orders {
-            Some(orders) => (self.grid(source).frame.nodes(orders), self.moments(source, orders)),
-            None => (Points::of_sites(&self.treecode.sites, source.range()), self.rows(source.range())),
+            Some(orders) => (self.walk.grid(source).frame.nodes(orders), self.moments(source, orders)),
+            None => (
+                Points::of_sites(&self.walk.treecode.sites, source.range()),
+                self.sources.rows(source.range()),
+            ),
         };
-        self.add_product(points.panels(&columns, &self.treecode.covariance), x, y);
+        self.add_product(points.panels(&columns, &self.walk.treecode.covariance), x, y);
     }
 
     /// From the sites' own coordinates, since a new site may be very near one of the data.
     fn add_between_sites(&self, part: Half, source: Half, y: &mut [f64]) {
-        let Treecode { sites, covariance, .. } = self.treecode;
-        let panels = covariance.panels_between((self.targets, part.range()), (sites, source.range()));
-        self.add_product(panels, self.rows(source.range()), y);
+        let Treecode { sites, covariance, .. } = self.walk.treecode;
+        let panels = covariance.panels_between((self.walk.targets, part.range()), (sites, source.range()));
+        self.add_product(panels, self.sources.rows(source.range()), y);
     }
 
     fn add_product(&self, fill: impl Fn(usize, &mut [[f64; PANEL]]), x: &[f64], y: &mut [f64]) {
-        let width = self.sources.width;
+        let width = self.sources.width();
         let (mut panel, mut product) = (vec![[0.0; PANEL]; x.len() / width], vec![0.0; PANEL * width]);
         for (index, y) in y.chunks_mut(PANEL * width).enumerate() {
             fill(index, &mut panel);
@@ -232,10 +370,6 @@ impl Walk<'_> {
             add_matrix_product(&mut product[..y.len()], entries, x, width);
             y.iter_mut().zip(&mut product).for_each(|(sum, more)| *sum += std::mem::take(more));
         }
-    }
-
-    fn rows(&self, sites: Range<usize>) -> &[f64] {
-        &self.sources.x[sites.start * self.sources.width..sites.end * self.sources.width]
     }
 }
 

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use covariance::{Covariance, Model};
-use farfield::{Expander, Expansion, Multipole};
+use covariance::{Covariance, Model, Precise};
+use farfield::{Aim, Expander, Expansion, Multipole};
 use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tile::{MOST_ORDER, PANEL, QUAD, Quad};
+use tile::{MOST_ORDER, PANEL, QUAD, Quad, TwofoldColumn};
 
 /// Two cells of sixteen sites. Most lie in the corners, where an interpolant is at its worst.
 fn two_cells(rng: &mut ChaCha8Rng, unit: f64) -> Sites {
@@ -44,20 +44,24 @@ fn moments(expansion: &Expansion, sites: &Sites, cell: usize) -> Multipole {
 #[test]
 fn the_bound_holds_for_any_boxes_model_and_tolerance() {
     let (mut expanded, mut closest) = (0, 0.0f64);
-    for seed in 0..1_500 {
+    for seed in 0..3_000 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let unit = [1.0, 1.0, 1e-60, 1e60][seed as usize % 4];
         let sites = two_cells(rng, unit);
         let range =
             10f64.powf(rng.random_range(0.0..4.0)) * if sites.degrees().is_some() { 1.0 } else { unit };
         let model = Model::matern(1.0, range, 10f64.powf(rng.random_range(-1.0..0.9)), 0.0);
-        let (covariance, tolerance) =
-            (Arc::new(Covariance::new(&model)), 10f64.powf(rng.random_range(-16.0..-5.0)));
-        let entry_error = covariance.entry_error(&sites);
-        let expander = Expander::new(covariance.clone(), entry_error).unwrap();
+        let (plain, tolerance) = (Covariance::new(&model), 10f64.powf(rng.random_range(-16.0..-5.0)));
+        let (covariance, tolerance) = match seed < 1_500 {
+            true => (Arc::new(plain), tolerance),
+            false => (Arc::new(plain.centred().unwrap()), tolerance * 1e-4),
+        };
+        let accuracy = covariance.accuracy(&sites);
+        let expander = Expander::new(covariance.clone(), accuracy).unwrap();
         let expansion = Expansion::new(&sites, [PANEL].into_iter());
         let [a, b] = [0, 1].map(|cell| moments(&expansion, &sites, cell));
-        let Some(plan) = expander.plan(&expansion, [&a.cuboid, &b.cuboid], tolerance, MOST_ORDER) else {
+        let aim = Aim { wished: tolerance, needed: if seed % 3 == 0 { f64::INFINITY } else { tolerance } };
+        let Some(plan) = expander.plan(&expansion, [&a.cuboid, &b.cuboid], aim, MOST_ORDER) else {
             continue;
         };
         let (mut quads, mut smooth) = ([Quad::default(); PANEL], [Quad::default()]);
@@ -67,16 +71,23 @@ fn the_bound_holds_for_any_boxes_model_and_tolerance() {
             smooth[0].map(|column| column.map(f64::to_bits)),
             quads[0].map(|column| column.map(f64::to_bits))
         );
+        let mut exact = [TwofoldColumn::default(); PANEL];
+        Precise::new(&model).unwrap().full_panel((&sites, 0..PANEL), (&sites, PANEL..2 * PANEL), &mut exact);
         for (r, c) in (0..PANEL * PANEL).map(|entry| (entry / PANEL, entry % PANEL)) {
-            let entry = covariance.at_squared_distance(sites.squared_distance(r, PANEL + c));
-            let error = (quads[c / QUAD * QUAD + r / QUAD][c % QUAD][r % QUAD] - entry).abs();
-            assert!(error <= bound + entry_error, "seed {seed}: {error:e} is above {bound:e}");
+            let entry = exact[c].get(r) - covariance.subtracted();
+            let error = (entry - quads[c / QUAD * QUAD + r / QUAD][c % QUAD][r % QUAD]).hi.abs();
+            let generated = covariance.at_squared_distance(sites.squared_distance(r, PANEL + c));
+            assert!(
+                (entry - generated).hi.abs() <= accuracy.absolute + accuracy.relative * entry.hi.abs(),
+                "seed {seed}"
+            );
+            assert!(error <= bound, "seed {seed}: {error:e} is above {bound:e}");
             closest = closest.max(error / bound);
         }
         expanded += 1;
     }
     assert!(
-        expanded > 1_000 && closest > 0.5,
+        expanded > 1_800 && closest > 0.5,
         "{expanded} were expanded, and came within {closest} of their bounds"
     );
 }

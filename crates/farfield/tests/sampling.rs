@@ -15,12 +15,16 @@ const REGIONS: usize = 8;
 
 #[test]
 fn on_every_layout() {
-    for (seed, layout) in (0..).zip(common::LAYOUTS) {
+    let plain = common::LAYOUTS.map(|layout| (layout, false));
+    for (seed, (layout, is_centred)) in
+        (0..).zip(plain.into_iter().chain([("cities", true), ("globe", true)]))
+    {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let sites = common::layout(layout, SITES, &mut rng);
         // The range is so long that no block is dropped, and the tolerance so wide that many are interpolated.
         let model = Model::matern(0.9, if sites.degrees().is_some() { 5e3 } else { 0.5 }, 1.3, 0.05);
-        let (covariance, (_, tree)) = (Arc::new(Covariance::new(&model)), common::tree_of(&sites, REGIONS));
+        let (plain, (_, tree)) = (Covariance::new(&model), common::tree_of(&sites, REGIONS));
+        let covariance = Arc::new(if is_centred { plain.centred().unwrap() } else { plain });
         let precise = Arc::new(Precise::new(&model).unwrap());
         let x: Vec<_> = (0..SITES).map(|_| rng.random::<f64>() - 0.3).collect();
         let measure = |quantum: f64, planted: f64, nodes: usize| -> (f64, Sample) {
@@ -36,7 +40,8 @@ fn on_every_layout() {
             let mut all = Errors::default();
             let (_, by_region) = common::multiply_watched((&tree, &operator), &x, nodes, &plant);
             by_region.iter().for_each(|errors| all.add(errors));
-            assert!(all.moved[0] >= covariance.entry_error(&sites) * x.iter().sum::<f64>(), "{layout}");
+            assert!(all.least_rounding >= covariance.accuracy(&sites).absolute, "{layout}");
+            assert!(all.moved[0] >= all.least_rounding * x.iter().sum::<f64>(), "{layout}");
             (all.weights[0], all.sample.unwrap().1)
         };
 
@@ -49,6 +54,10 @@ fn on_every_layout() {
         assert!(some.squares <= draws * (0.2 * quantum).powi(2), "{layout}: {some:?}, {quantum:e}");
         assert_eq!(measure(quantum, 0.0, 1).1.sum, some.sum, "{layout}: the gang changed the draws");
 
+        // The nearest blocks of a centred covariance are charged less than the error that is planted next.
+        if is_centred {
+            continue;
+        }
         // Interpolation keeps constants, so one error in all entries shows whether each block is counted as often as it is used.
         let planted = f64::EPSILON / 2.0;
         let expected = planted * x.iter().sum::<f64>().powi(2);

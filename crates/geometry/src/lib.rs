@@ -7,9 +7,14 @@ mod interrupt;
 mod marks;
 mod order;
 mod sites;
+pub mod stored;
 
-pub use dataset::{CellProblem, Columns, DataError, Dataset, MAX_ROWS, Source, Table};
+pub use dataset::{CellProblem, Census, Columns, DataError, Dataset, MAX_ROWS, Source, Table};
 pub use interrupt::{checkpoint, interruptible};
 pub use marks::{Anisotropy, Centre, Labels, MarkedSites, Marks, Metric, TIME};
-pub use order::{Cells, Half, Hierarchy, Level, Rotations, SIBLINGS, curve_order, halving_order, tile_order};
+pub use order::{
+    Cells, Half, Hierarchy, Level, Preferred, Rotations, SIBLINGS, TileLevels, curve_order, halving_order,
+    tile_order,
+};
 pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance};
+pub use stored::Paged;

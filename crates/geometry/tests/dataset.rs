@@ -79,7 +79,9 @@ fn sizes_are_bounded() {
     assert_eq!(bomb("x,y,value\n1,2,", "0", 5), DataError::LongField { row: 1, column: 3 });
     assert_eq!(bomb("x,y,value\n1,2,3", ",", 10_000), DataError::LongRow { row: 1 });
     assert_eq!(bomb("x,y,value\n1,2,3", "\n", 10_000), DataError::LongRow { row: 2 });
-    assert_eq!(bomb("x,y,value\n", "1,2,3\n", MAX_ROWS / 1000 + 1), DataError::TooManyRows);
+    let rows =
+        [gzip(b"x,y,value\n"), gzip("1,2,3\n".repeat(1000).as_bytes()).repeat(MAX_ROWS / 1000 + 1)].concat();
+    assert_eq!(Dataset::check(&rows), Err(DataError::TooManyRows));
     assert_eq!(bomb("x,y,value,note\n", &format!("1,2,3,{}\n", "a".repeat(4000)), 1100), DataError::TooLarge);
 }
 

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::DropGuard;
 use transport::{Endpoint, Peer};
 
+use crate::admission::Timing;
 use crate::context::Context;
 use crate::presence::Presence;
 use crate::quota::{Amounts, Quotas};
@@ -360,6 +361,15 @@ impl Ledger {
             if !self.presence.assignments.borrow().runs.iter().any(|mine| mine.run == run) {
                 return Err(Error::Superseded);
             }
+        }
+    }
+
+    /// Says how fast each member of a run's gang was: its part of the work, over the seconds that its workers spent on
+    /// that. The next runs on that dataset are divided accordingly.
+    pub async fn report_rates(&self, run: &Run, rates: &[f64]) {
+        let rates = Vec::from_iter(run.gang.iter().map(|peer| peer.id).zip(rates.iter().copied()));
+        if rates.len() > 1 && run.lost.is_none() {
+            drop(self.router.ask(Request::Timing(Timing { dataset: run.dataset.id, rates })).await);
         }
     }
 

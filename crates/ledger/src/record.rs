@@ -112,6 +112,9 @@ pub struct Upload {
     pub hash: Digest,
     /// Sites.
     pub n: usize,
+    /// An estimate of how many rows repeat a site. It is zero if an earlier release recorded the file.
+    #[serde(default)]
+    pub repeats: usize,
     /// Bytes in the file.
     pub size: u64,
     /// At least two, unless the cluster has only ever had one node.
@@ -137,6 +140,9 @@ pub struct Dataset {
     pub hash: Digest,
     /// Sites.
     pub n: usize,
+    /// An estimate of how many rows repeat a site. It is zero if an earlier release recorded the file.
+    #[serde(default)]
+    pub repeats: usize,
     /// Bytes in the file.
     pub size: u64,
     /// How often the file has been condemned. A copy counts only in the era in which it was made.
@@ -176,6 +182,9 @@ pub struct Fit {
     pub dataset: DatasetId,
     /// The dataset's number of sites.
     pub n: usize,
+    /// An estimate of how many rows repeat a site. It is zero if an earlier release recorded the file.
+    #[serde(default)]
+    pub repeats: usize,
     /// What the optimizer is to do, or `None` if the owner submits the evaluations.
     pub spec: Option<Bytes>,
     /// The member that runs the optimizer now.
@@ -210,6 +219,9 @@ pub struct Demand {
     pub bytes: u64,
     /// Memory on each node, on top of its share of `bytes`.
     pub bytes_per_node: u64,
+    /// How much less than both a gang of one needs.
+    #[serde(default)]
+    pub spared_alone: u64,
     /// A wider gang would be no faster.
     pub useful_nodes: usize,
     /// The nodes of a wider gang would wait for more than half of the time. If unknown, it is `useful_nodes`.
@@ -412,8 +424,18 @@ pub struct Run {
     pub attempt: Bytes,
     /// Whether every member has fast bf16.
     pub bf16: bool,
+    /// Whether there are several members, and any would make a tile with the same bits as any other.
+    pub is_alike: bool,
     /// Each member's share of the work, in the gang's order. There are none if all have the same.
     pub shares: Arc<[u16]>,
+}
+
+impl Run {
+    /// The gang, without any member that was lost.
+    pub fn survivors(&self) -> Vec<Peer> {
+        let members = self.gang.iter().enumerate().filter(|&(place, _)| Some(place) != self.lost);
+        members.map(|(_, &peer)| peer).collect()
+    }
 }
 
 /// An optimizer that a member is to run. It may have been begun elsewhere: read the fit's evaluations.

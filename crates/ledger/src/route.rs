@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Error;
+use crate::admission::BAD_LINK;
 use crate::context::Context;
 use crate::state::Outcome;
 use crate::wire::{Answer, Beat, Call, Request};
@@ -21,6 +22,9 @@ use crate::wire::{Answer, Beat, Call, Request};
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 /// Some networks forget a path after half a minute, and are then slow to find it again.
 const IN_TOUCH_EVERY: Duration = Duration::from_secs(20);
+/// A slow link is timed this many times, and this far apart, before it counts as bad.
+const LASTING_TIMES: usize = 4;
+const TIMED_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Router {
     context: Arc<Context>,
@@ -51,7 +55,7 @@ impl Router {
         let config = &self.context.config;
         let (mut pause, longest_pause) = (FIRST_PAUSE, config.tick() * 2);
         let each_try = match &request {
-            Request::Beat(_) => config.beat() * 2,
+            Request::Beat(_) | Request::Timing(_) => config.beat() * 2,
             Request::Read { hold, .. } => *hold + config.beat() * 2,
             Request::Write { .. } => config.beat() * 3,
         };
@@ -104,8 +108,13 @@ impl Router {
     /// Keeps a connection to every voter, or the whole cluster would have to make them when the leader fails.
     /// Also times this node's link.
     pub async fn keep_in_touch(&self) {
+        let mut latest = [None; LASTING_TIMES];
         loop {
-            sleep(IN_TOUCH_EVERY.mul_f64(rand::random_range(0.5..1.0))).await;
+            // A link that has just turned slow is timed again soon.
+            let is_slow = |time: &Option<Duration>| time.is_some_and(|time| time > BAD_LINK);
+            let is_in_doubt = is_slow(&latest[0]) && !latest.iter().all(is_slow);
+            let pause = if is_in_doubt { TIMED_AGAIN_AFTER } else { IN_TOUCH_EVERY };
+            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             let mut voters = self.context.directory.borrow().voters.clone();
             voters.retain(|&voter| voter != self.context.address);
             let round_trip = async |voter| {
@@ -115,7 +124,10 @@ impl Router {
                 self.context.ping(voter).await.ok().map(|()| sent.elapsed())
             };
             let round_trips = join_all(voters.into_iter().map(round_trip)).await;
-            self.context.health.lock().round_trip = round_trips.into_iter().flatten().min();
+            latest.rotate_right(1);
+            latest[0] = round_trips.into_iter().flatten().min();
+            let mut health = self.context.health.lock();
+            (health.round_trip, health.lasting_round_trip) = (latest[0], latest.into_iter().min().flatten());
         }
     }
 

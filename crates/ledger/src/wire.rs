@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::Health;
+use crate::admission::{Health, Timing};
 use crate::record::{Member, MemberId, RunId};
 use crate::state::{Command, Outcome, Query};
 
@@ -36,6 +36,8 @@ pub enum Request {
         most_bytes: u64,
     },
     Beat(Beat),
+    /// Only steers admission, so it may be lost.
+    Timing(Timing),
 }
 
 impl Request {

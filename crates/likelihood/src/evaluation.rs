@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use covariance::Covariance;
 use geometry::Sites;
-use tile::Cast;
 
-use crate::check::{Checked, Parts, Setting, Sums};
+use crate::check::{Checked, Parts, Setting, Sums, TOLERANCE};
 use crate::graph::totals::Judge;
 use crate::graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use crate::methods::Factor;
@@ -14,11 +13,12 @@ use crate::methods::extended::Extended;
 use crate::methods::multiscale::Multiscale;
 use crate::methods::whole::Whole;
 use crate::policy::retry::Failed;
-use crate::policy::{Answer, Attempt, Layout, Refusal, Verdict, budget};
+use crate::policy::{Answer, Attempt, Experience, Layout, Refusal, Verdict, budget};
+use crate::predictors::Predictors;
 use crate::problem::Problem;
 use crate::queries::map::Mapping;
 use crate::queries::{Coefficients, Gradient, Kriging, Targets};
-use crate::report::{Reason, Report};
+use crate::report::Report;
 use crate::request::Product;
 use crate::setup::Setup;
 use crate::tiled::{Rule, Tiling};
@@ -30,7 +30,7 @@ pub struct Gang<'a> {
     pub nodes: usize,
     /// Whether all multiply bfloat16 faster than single.
     pub fast_bf16: bool,
-    /// The multiscale method gives each node work in proportion to its share. With none, all get the same.
+    /// The multiscale method and a sparse factor give each node work in proportion to its share. With none, all get the same.
     pub shares: &'a [u16],
 }
 
@@ -50,13 +50,14 @@ pub struct Evaluation {
 
 impl Evaluation {
     /// Orders the sites if that is not yet done, and sets the error budget.
-    pub fn new(problem: &Problem, attempt: Attempt, gang: Gang) -> Result<Self, Refusal> {
-        if attempt.retries.last().is_some_and(|retry| retry.reason == Reason::Damaged) {
+    pub fn new(problem: &Problem, mut attempt: Attempt, gang: Gang) -> Result<Self, Refusal> {
+        if attempt.follows_damage() {
             problem.forget();
         }
         let placed = attempt.placed(problem)?;
-        let problem = placed.as_deref().unwrap_or(problem);
-        let mut setup = attempt.setup(problem)?;
+        let (rows, problem) = (problem, placed.as_deref().unwrap_or(problem));
+        let mut setup = attempt.setup(rows, problem)?;
+        attempt.stations = problem.stations().map(|stations| stations.count());
         let targets = attempt
             .request
             .predict
@@ -65,17 +66,14 @@ impl Evaluation {
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
         let targets = targets.map(Arc::new);
         let layout = attempt.layout(problem.dataset().len(), gang.nodes);
-        let budget = budget::choose(problem, &mut setup, &attempt, &layout)?;
+        let budget =
+            budget::choose(problem, &mut setup, &attempt, &layout).map_err(|why| in_rows(why, &setup))?;
         let setup = Arc::new(setup);
         let factor: Box<dyn Factor> = match layout {
             Layout::Whole(tiling) => {
-                let whole = Whole::new(
-                    problem,
-                    setup.clone(),
-                    tiling,
-                    Rule::new(tiling.tile, budget, gang.fast_bf16),
-                );
-                Box::new(if attempt.overrides.is_unscouted { whole.without_scouts() } else { whole })
+                let rule = Rule::new(tiling.tile, budget, gang.fast_bf16);
+                let whole = Whole::new(problem, setup.clone(), tiling, rule);
+                Box::new(whole.shared_out(gang.shares).shielded(attempt.trusts_shields()))
             }
             Layout::Multiscale(shape) => Box::new(
                 Multiscale::new(problem, setup.clone(), shape, budget)
@@ -91,9 +89,9 @@ impl Evaluation {
         let setting = setting(&attempt, &setup, &*factor, targets.as_deref());
         let mapping = || {
             Arc::new(Mapping::new(
-                problem,
+                [rows, problem],
                 setup.clone(),
-                setting,
+                setting.clone(),
                 gang.nodes,
                 targets.clone(),
                 attempt.request.draws,
@@ -110,21 +108,23 @@ impl Evaluation {
     /// The verdict, if it is known without running the graph. It is the same on every node.
     pub fn foregone(&self) -> Option<Verdict> {
         let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.retries.is_empty();
-        (is_free_to_choose && self.factor.is_hopeless())
-            .then(|| self.failed(Tally::default()).stopped(Failure::Crowded))
+        (is_free_to_choose && self.factor.is_hopeless()).then(|| {
+            self.attempt.unlearning(&self.setup, self.failed(Tally::default()).stopped(Failure::Crowded))
+        })
     }
 
     /// Builds the graph for one node, whose caches it holds.
     pub fn graph(&self) -> Arc<LikelihoodGraph> {
         let nodes = self.tiling().nodes;
         let mut graph = LikelihoodGraph::new(nodes);
+        graph.schedule.sites = self.setting.sites;
         let mut measured = self.factor.add_to(&mut graph);
         measured.extend(self.kriging.iter().flat_map(|kriging| kriging.add_to(&mut graph)));
         if let Some(mapping) = &self.mapping {
             let solutions = self.factor.add_solutions(&mut graph);
             mapping.add_to(&mut graph, self.factor.order(), solutions);
         }
-        ending::add_to(&mut graph, nodes, measured, Arc::new(self.setting));
+        ending::add_to(&mut graph, nodes, measured, Arc::new(self.setting.clone()));
         Arc::new(graph)
     }
 
@@ -136,6 +136,11 @@ impl Evaluation {
     /// How many tiles a node with this many workers should have open.
     pub fn open_tiles(&self, workers: usize) -> usize {
         self.factor.open_tiles(workers)
+    }
+
+    /// From how many nodes on either side an idle one may borrow tiles, if all have the same kernels.
+    pub fn borrowing_reach(&self) -> usize {
+        self.factor.borrowing_reach()
     }
 
     /// The receive budget below which one task's inputs may not fit.
@@ -151,23 +156,44 @@ impl Evaluation {
     pub fn short_of_room(&self, budget: u64) -> Verdict {
         let refusal =
             Refusal::ReceiveBudget { tile: self.tiling().tile, needed: self.least_receive_bytes(), budget };
-        self.failed(self.attempt.spent.clone()).short_of_room(refusal)
+        self.attempt.unlearning(&self.setup, self.failed(self.attempt.spent.clone()).short_of_room(refusal))
     }
 
     /// Judges what the graph's last tile says.
     pub fn verdict(&self, ending: &Ending) -> Verdict {
         let mut spent = self.attempt.spent.clone();
         spent.add(&ending.tally);
-        match &ending.sums {
-            Ok(sums) if sums.unmatched.0 == 0 => self.judge(sums, ending.map.as_ref(), spent),
+        let verdict = match &ending.sums {
+            Ok(sums) if sums.unmatched.0 == 0 => self.judge(sums, ending, spent),
             Ok(_) => self.failed(spent).stopped(Failure::Damaged),
-            &Err(failure) => self.failed(spent).stopped(failure),
-        }
+            Err(Failure::Memory)
+                if let Some(first) = ending.first.as_ref().filter(|first| first.wants_second_pass()) =>
+            {
+                self.failed(spent).short_of_a_second_pass(&Checked::without_second_pass(first, &self.setting))
+            }
+            &Err(failure) => match self.failed(spent).stopped(failure) {
+                Verdict::Refused(why) => Verdict::Refused(in_rows(why, &self.setup)),
+                verdict => verdict,
+            },
+        };
+        self.attempt.unlearning(&self.setup, verdict)
     }
 
-    fn judge(&self, sums: &Sums, map: Option<&Cast>, spent: Tally) -> Verdict {
+    fn judge(&self, sums: &Sums, ending: &Ending, spent: Tally) -> Verdict {
         let (request, setup) = (&self.attempt.request, &self.setup);
         let checked = Checked::new(sums, &self.setting);
+        tracing::debug!(
+            attempt = self.attempt.retries.len() + 1,
+            method = ?self.attempt.method,
+            far_field = sums.far_field.is_some(),
+            probes = setup.probes.count,
+            budget = format_args!("{:.2e}", self.budget),
+            defect = format_args!("{:.2e}", checked.squared_norm()),
+            predictors = %self.setup.predictors,
+            loglik = checked.loglik,
+            "the bound is {}",
+            shares(&checked)
+        );
         if !checked.passes() {
             return self.failed(spent).inaccurate(&checked.outlook(sums, &self.setting));
         } else if !checked.agrees_with_the_first(sums, &self.setting) {
@@ -179,10 +205,11 @@ impl Evaluation {
             }
             predicted => predicted.map(|(prediction, _)| prediction),
         };
-        let prediction = match self.mapping.as_ref().map(|mapping| mapping.prediction(map?.carried())) {
-            Some(None) => return Verdict::Refused(Refusal::Unpredictable),
-            mapped => mapped.flatten().or(prediction),
-        };
+        let prediction =
+            match self.mapping.as_ref().map(|mapping| mapping.prediction(ending.map.as_ref()?.carried())) {
+                Some(None) => return Verdict::Refused(Refusal::Unpredictable),
+                mapped => mapped.flatten().or(prediction),
+            };
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
             return Verdict::Refused(Refusal::Input(
@@ -195,6 +222,16 @@ impl Evaluation {
             return Verdict::Refused(Refusal::Input("the gradient overflows; rescale the data".into()));
         }
         let product = if sums.far_field.is_some() { Product::FarField } else { Product::EveryEntry };
+        let grains = self.factor.grains();
+        let predictors = (!ending.choices.is_empty())
+            .then(|| Predictors::new(grains.clone(), self.factor.influence(), &ending.choices));
+        let experience = Experience::of(
+            (&self.attempt, self.budget),
+            (setup, &self.setting),
+            (sums, &checked),
+            &spent,
+            (&grains, predictors.as_ref()),
+        );
         Verdict::Answer(Answer {
             loglik: checked.loglik,
             logdet: checked.logdet,
@@ -205,7 +242,16 @@ impl Evaluation {
             prediction,
             checksum: sums.checksum,
             retries: self.attempt.retries.clone(),
+            learned_from: self.attempt.lesson.map(|lesson| lesson.seq),
+            predictors_from: self
+                .attempt
+                .wanted_predictors()
+                .filter(|_| setup.predictors.is_kept())
+                .map(|it| it.seq),
+            experience,
+            predictors,
             report: Report::new(self.attempt.method, product, self.tiling().n, self.tiling().tile, &spent),
+            rates: self.factor.parts().iter().zip(&ending.seconds).map(|(part, took)| part / took).collect(),
             trace: request.trace.then_some(spent.timeline),
         })
     }
@@ -221,9 +267,19 @@ impl Evaluation {
     }
 }
 
+/// For the log: a bound and its terms, in tolerances.
+fn shares(checked: &Checked) -> String {
+    let allowed = TOLERANCE * checked.loglik.abs();
+    format!("{:.3} tolerances ({})", checked.error() / allowed, checked.terms.as_shares_of(2.0 * allowed))
+}
+
 impl Judge for Setting {
     fn worth_remeasuring(&self, sums: &Sums) -> Parts {
-        Checked::worth_remeasuring(sums, self)
+        let parts = Checked::worth_remeasuring(sums, self);
+        if parts != Parts::NONE {
+            tracing::debug!(%parts, "measuring again, since the bound was {}", shares(&Checked::new(sums, self)));
+        }
+        parts
     }
 
     fn deflated(&self, second: &Sums) -> Sums {
@@ -235,17 +291,38 @@ impl Judge for Setting {
     }
 }
 
+/// A refusal that names a station should name its first row instead.
+fn in_rows(why: Refusal, setup: &Setup) -> Refusal {
+    match (why, &setup.merged) {
+        (Refusal::NotPositiveDefinite { row }, Some(merged)) => {
+            Refusal::NotPositiveDefinite { row: merged.stations.first_row(row - 1) as usize + 1 }
+        }
+        (why, _) => why,
+    }
+}
+
 fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Option<&Targets>) -> Setting {
     let (model, order) = (setup.covariance.model(), factor.order());
     let worst = |error: fn(&Covariance, &Sites) -> f64| {
         let all = [&order.sites].into_iter().chain(targets.map(|targets| &targets.sites));
         all.map(|sites| error(&setup.covariance, sites)).fold(0.0, f64::max)
     };
+    let sill = model.sill();
+    let with_own_noise = 0..if order.sites.has_own_noise() { order.rows.len() } else { 0 };
+    let diagonals = with_own_noise.clone().map(|site| sill + setup.covariance.noise(&order.sites, site).hi);
     factor.complete(Setting {
         sites: order.rows.len(),
         padded: order.sites.len(),
-        diagonal: setup.covariance.largest_diagonal(&order.sites),
-        nugget: setup.least_noise,
+        diagonal: setup.diagonal,
+        large_logarithms: diagonals
+            .filter(|&it| it > setup.diagonal)
+            .map(|it| libm::log(it / setup.diagonal))
+            .sum(),
+        nugget: setup.noise.least,
+        noise_error: if with_own_noise.is_empty() { 0.0 } else { Covariance::NOISE_ERROR },
+        scaling: None,
+        data_rounding: setup.data_rounding(order).map(Arc::new),
+        within: setup.within.clone(),
         entry_error: worst(Covariance::entry_error),
         placement_error: worst(Covariance::placement_error),
         longest_sum: order.sites.len(),
@@ -254,7 +331,6 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         restricted: attempt.request.restricted,
         predicts: attempt.sweeps_new_sites(),
         forms_are_dear: false,
-        measures_expansions: false,
         measurable: if model.family().expansions().is_some() { Parts::FORMS } else { Parts::NONE },
     })
 }

@@ -1,8 +1,10 @@
 //! A few hundred sites that tell most of what only a few sites can tell. See `queries/information.rs` for their use.
 
+use geometry::Sites;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
-use crate::problem::{Cached, Problem};
+use crate::problem::{Cached, Curve, Problem};
 
 /// Sites that are spread over the domain. They tell of the longest scales.
 const SPREAD: usize = 256;
@@ -11,37 +13,58 @@ const PAIRS: usize = 96;
 /// Pairs are sought within runs of this many sites along a space-filling curve.
 const RUN: usize = tile::STRIP;
 
-/// Their rows in the dataset, in order.
-#[derive(Default)]
-pub(crate) struct Landmarks(Vec<u32>);
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Landmarks {
+    /// Their rows in the dataset, in order.
+    rows: Vec<u32>,
+    /// They lie all over the dataset, of which a node may hold only a part. Nothing if there are no rows.
+    sites: Option<Sites>,
+}
 
 impl Cached for Landmarks {
     fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.0)
+        size_of_val(&*self.rows) + self.sites.as_ref().map_or(0, Sites::heap_bytes)
     }
 }
 
 impl Landmarks {
     pub fn of(problem: &Problem) -> std::sync::Arc<Self> {
-        problem.cached(|_| true, || Self::choose(problem.dataset().sites()))
+        problem.cached(|_| true, || Self::choose(problem.dataset().sites(), &Curve::of(problem).0))
     }
 
     pub fn contains(&self, row: u32) -> bool {
-        self.0.binary_search(&row).is_ok()
+        self.rows.binary_search(&row).is_ok()
     }
 
-    fn choose(sites: &geometry::Sites) -> Self {
-        let curve = geometry::curve_order(sites);
+    /// The sites of some of them.
+    pub fn select(&self, rows: impl Iterator<Item = u32>) -> Option<Sites> {
+        let places = rows.map(|row| self.rows.binary_search(&row).ok().map(|place| place as u32));
+        Some(self.sites.as_ref()?.select(&places.collect::<Option<Vec<_>>>()?))
+    }
+
+    /// The same landmarks, of a dataset that has these `rows` of theirs in turn.
+    pub fn reordered(&self, rows: &[u32]) -> Self {
+        let (own, places): (Vec<u32>, _) =
+            rows.iter().zip(0..).filter(|(row, _)| self.contains(**row)).unzip();
+        Self { rows: places, sites: self.select(own.into_iter()) }
+    }
+
+    fn choose(sites: &Sites, curve: &[u32]) -> Self {
         let spread = curve.iter().copied().step_by(curve.len().div_ceil(SPREAD));
-        let nearest = |run: &[u32], site: u32| {
-            let others = run.iter().filter(|&&other| other > site);
-            others
-                .map(|&other| {
-                    (sites.squared_distance(site as usize, other as usize).to_bits(), [site, other])
-                })
-                .min()
+        // Each site of a run, with the nearest of those in later rows.
+        let nearest = |run: &[u32]| {
+            let rows = run.iter().copied().sorted_unstable().collect_vec();
+            let own = sites.select(&rows);
+            let pair = |a: usize, b: usize| (own.squared_distance(a, b).to_bits(), [rows[a], rows[b]]);
+            let of_site = |a| (a + 1..rows.len()).map(|b| pair(a, b)).min();
+            tile::vectorized(
+                #[inline(always)]
+                || (0..rows.len()).filter_map(of_site).collect_vec(),
+            )
         };
-        let pairs = curve.chunks(RUN).flat_map(|run| run.iter().filter_map(|&site| nearest(run, site)));
-        Self(spread.chain(pairs.k_smallest(PAIRS).flat_map(|(_, pair)| pair)).sorted().dedup().collect())
+        let pairs = curve.chunks(RUN).flat_map(nearest);
+        let rows =
+            spread.chain(pairs.k_smallest(PAIRS).flat_map(|(_, pair)| pair)).sorted().dedup().collect_vec();
+        Self { sites: Some(sites.select(&rows)), rows }
     }
 }

@@ -3,13 +3,16 @@
 //! An [`Attempt`] on a [`Problem`] makes an [`Evaluation`], whose graph every node of a gang runs with its
 //! [`Kernels`]. The graph's last tile says what was measured, and [`Evaluation::verdict`] judges that.
 //!
-//! Each module uses only those above it:
+//! Each module uses those above it. There are exceptions: `setup` and `methods` take the budget's aims from `policy`, and
+//! `graph`'s summaries carry `predictors`.
 //!
 //! | module       | subject                                                                 |
 //! |--------------|-------------------------------------------------------------------------|
 //! | `check`      | the bound on the error, from sums that the graph measures               |
 //! | [`graph`]    | what a task class is, and how classes make a graph                      |
+//! | `stations`   | merging the rows that were measured at one place                        |
 //! | `problem`    | a dataset and what is cached with it; `request` and `setup` add a model |
+//! | `predictors` | the regressions' predictors, as a fit keeps them between evaluations    |
 //! | `tiled`      | the tile Cholesky and its triangular solves, for any matrix             |
 //! | `operator`   | the covariance matrix times vectors                                     |
 //! | `remeasure`  | measuring with precise entries, where rounding cannot be bounded        |
@@ -17,6 +20,8 @@
 //! | `queries`    | what is read off a checked factor besides the log-likelihood            |
 //! | `policy`     | which method to try, with what budget, and what to do if it fails       |
 //! | `evaluation` | one attempt from end to end; `forecast` says what it will cost          |
+//! | `notice`     | what an analyst is told when an evaluation takes a slow path            |
+//! | `stored`     | a problem whose sites a node fetches only as it reads them              |
 
 mod check;
 mod evaluation;
@@ -28,15 +33,19 @@ mod forecast;
 pub mod graph;
 mod landmarks;
 mod methods;
+mod notice;
 mod operator;
 mod pace;
 mod policy;
+mod predictors;
 mod problem;
 mod queries;
 mod remeasure;
 mod report;
 mod request;
 mod setup;
+mod stations;
+mod stored;
 mod tiled;
 
 pub use evaluation::{Evaluation, Gang};
@@ -45,12 +54,15 @@ pub use graph::{
     Allowance, ByPrecision, Bytes, Ceiling, Held, Interval, Kernels, Pool, Regressed, Tally, Work,
 };
 pub use methods::multiscale::Difficulty;
+pub use notice::Notice;
 pub use pace::Pace;
-pub use policy::{Answer, Attempt, Refusal, Verdict};
+pub use policy::{Answer, Attempt, Experience, Refusal, Verdict, Wanted};
+pub use predictors::Predictors;
 pub use problem::Problem;
 pub use queries::{Coefficients, Gradient, MAX_NEW_SITES, Prediction};
 pub use report::{Reason, Report, Retry, Updates};
 pub use request::{Draws, Method, Mode, Places, Product, Request};
+pub use stored::NotStored;
 pub use tiled::{Machine, Tiling};
 #[cfg(feature = "testing")]
 pub use tiled::{cholesky::Task as CholeskyTask, kernels::Update};

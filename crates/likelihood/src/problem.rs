@@ -2,10 +2,15 @@
 
 use std::any::{Any, TypeId};
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use covariance::{Design, Extension, Mean, MeanError, Model};
-use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Sites};
+use farfield::Frame;
+use geometry::stored::Fetched;
+use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Paged, Sites};
+
+use crate::stations::Stations;
 
 /// How many mean models of one dataset are kept ready. An evaluation's memory covers only its own.
 const DESIGNS: usize = 1;
@@ -15,18 +20,33 @@ const PLACEMENTS: usize = 1;
 /// The sites, in some order.
 pub(crate) struct Ordered {
     /// The dataset's row for each site.
-    pub rows: Vec<u32>,
+    pub rows: Paged<u32>,
     /// There may be more of these than rows: an order can end with padding.
     pub sites: Sites,
 }
 
 impl Ordered {
     pub fn new(dataset: &Dataset, rows: Vec<u32>) -> Self {
-        Self { sites: dataset.sites().select(&rows), rows }
+        Self { sites: dataset.sites().select(&rows), rows: rows.into() }
     }
 
     pub fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.rows) + self.sites.heap_bytes()
+        self.rows.heap_bytes() + self.sites.heap_bytes()
+    }
+}
+
+/// The dataset's rows along a space-filling curve.
+pub(crate) struct Curve(pub Vec<u32>);
+
+impl Curve {
+    pub fn of(problem: &Problem) -> Arc<Self> {
+        problem.cached(|_| true, || Self(geometry::curve_order(problem.dataset().sites())))
+    }
+}
+
+impl Cached for Curve {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.0)
     }
 }
 
@@ -47,12 +67,44 @@ type Slot = Arc<Mutex<Option<Arc<dyn Cached>>>>;
 /// A dataset that is ready to be evaluated on.
 pub struct Problem {
     dataset: Dataset,
-    /// Shared with its placements.
-    designs: Arc<Mutex<VecDeque<Arc<Design>>>>,
+    /// Each with the column of known noise that it was made for.
+    designs: Mutex<VecDeque<(Option<String>, Arc<Design>)>>,
     /// The one made last comes first.
     placements: Mutex<VecDeque<Placement>>,
     /// One value of each type.
     cache: Mutex<HashMap<TypeId, Slot>>,
+    /// Only if it was [loaded](Self::load) from its stored form.
+    stored: Option<Stored>,
+    /// If its sites are the stations of another problem's rows.
+    stations: Option<Arc<Stations>>,
+}
+
+/// The stations that the rows make under some marks, if they are few enough to merge.
+struct Merging {
+    marks: Marks,
+    has_time: bool,
+    found: Result<Option<Unplaced>, DataError>,
+}
+
+/// A problem that is yet to be placed, with the marked sites to place it by.
+type Unplaced = (Arc<MarkedSites>, Arc<Problem>);
+
+impl Cached for Merging {
+    fn heap_bytes(&self) -> usize {
+        let Ok(Some((marked, problem))) = &self.found else { return 0 };
+        let stations = problem.stations().map_or(0, |stations| stations.heap_bytes());
+        marked.sites().heap_bytes() + problem.heap_bytes() + stations
+    }
+}
+
+/// What only a problem that was loaded from its stored form has.
+pub(crate) struct Stored {
+    pub fetched: Arc<Fetched>,
+    /// Each site's row in the uploaded file, and its value there.
+    pub rows: Paged<u32>,
+    pub values: Paged<f64>,
+    /// The sites of each span, and the frame round them.
+    pub frames: Vec<(Range<usize>, Frame)>,
 }
 
 /// The same rows, as one model sees them.
@@ -66,7 +118,29 @@ struct Placement {
 impl Problem {
     /// Cheap: the sites are ordered when first needed.
     pub fn new(dataset: Dataset) -> Self {
-        Self { dataset, designs: Arc::default(), placements: Mutex::default(), cache: Mutex::default() }
+        let (designs, placements, cache) = Default::default();
+        Self { dataset, designs, placements, cache, stored: None, stations: None }
+    }
+
+    /// The same, once all that is stored with the dataset has been put in its cache.
+    pub(crate) fn of_stored(self, design: Design, stored: Stored) -> Self {
+        lock(&self.designs).push_front((None, Arc::new(design)));
+        Self { stored: Some(stored), ..self }
+    }
+
+    /// Whether it was [loaded](Self::load) from its stored form. Its dataset then has no values, and a pass over its
+    /// sites fetches them all.
+    pub(crate) fn is_stored(&self) -> bool {
+        self.stored.is_some()
+    }
+
+    pub(crate) fn stored(&self) -> Option<&Stored> {
+        self.stored.as_ref()
+    }
+
+    /// How many of the sites are in memory.
+    pub fn sites_held(&self) -> usize {
+        self.stored().map_or(usize::MAX, |it| it.fetched.sites()).min(self.dataset.len())
     }
 
     /// The data, as uploaded.
@@ -74,9 +148,55 @@ impl Problem {
         &self.dataset
     }
 
+    /// Which rows its sites stand for, if it is a [merged](Self::merged) problem.
+    pub(crate) fn stations(&self) -> Option<&Arc<Stations>> {
+        self.stations.as_ref()
+    }
+
+    /// The [placed](Self::placed) problem of the rows' stations. Nothing if few rows repeat, or if the model gives two
+    /// rows of a station no noise.
+    pub(crate) fn merged(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
+        let has_time = model.has(Extension::Spacetime);
+        let find = || {
+            // A dataset with many repeats is never stored.
+            if self.is_stored()
+                || !Stations::are_few(self.dataset.sites().estimate_distinct(), self.dataset.len())
+            {
+                return Ok(None);
+            }
+            let marked = MarkedSites::read(&self.dataset, marks, has_time)?;
+            Ok(Stations::find(&marked).map(|stations| {
+                let rows = Vec::from_iter((0..stations.count()).map(|station| stations.first_row(station)));
+                let problem =
+                    Self { stations: Some(stations.into()), ..Self::new(self.dataset.as_stations(&rows)) };
+                (Arc::new(marked.as_stations(&rows)), Arc::new(problem))
+            }))
+        };
+        let merging = self.cached(
+            |kept: &Merging| kept.marks == *marks && kept.has_time == has_time && kept.found.is_ok(),
+            || Merging { marks: marks.clone(), has_time, found: find() },
+        );
+        match merging.found.clone()? {
+            Some((marked, problem)) if problem.stations().is_some_and(|stations| stations.suit(model)) => {
+                Ok(problem.placed_from(model, marks, || Ok(marked))?.or(Some(problem)))
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// The problem in which this model depends on distance alone, and whose sites carry any known noise. Nothing if
     /// that is this one.
     pub(crate) fn placed(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
+        let read = || MarkedSites::read(&self.dataset, marks, model.has(Extension::Spacetime)).map(Arc::new);
+        self.placed_from(model, marks, read)
+    }
+
+    fn placed_from(
+        &self,
+        model: &Model,
+        marks: &Marks,
+        read: impl FnOnce() -> Result<Arc<MarkedSites>, DataError>,
+    ) -> Result<Option<Arc<Self>>, DataError> {
         let (metric, has_time) = (model.metric(), model.has(Extension::Spacetime));
         let uses_reach = marks.replicate.is_some() || !metric.is_euclidean();
         let metric = if uses_reach { metric } else { Metric { reach: 0.0, ..metric } };
@@ -90,22 +210,24 @@ impl Problem {
         }
         let marked = match alike().next() {
             Some(placement) => placement.marked.clone(),
-            None => Arc::new(MarkedSites::read(&self.dataset, marks, has_time)?),
+            None => read()?,
         };
         let dataset = self.dataset.placed(marked.clone(), metric)?;
-        let problem = Arc::new(Self { designs: self.designs.clone(), ..Self::new(dataset) });
+        let problem = Arc::new(Self { stations: self.stations.clone(), ..Self::new(dataset) });
         kept.push_front(Placement { marks: marks.clone(), metric, marked, problem: problem.clone() });
         kept.truncate(PLACEMENTS);
         Ok(Some(problem))
     }
 
-    pub(crate) fn design(&self, mean: &Mean) -> Result<Arc<Design>, MeanError> {
+    pub(crate) fn design(&self, mean: &Mean, marks: &Marks) -> Result<Arc<Design>, MeanError> {
         let mut designs = lock(&self.designs);
-        if let Some(design) = designs.iter().find(|design| design.mean() == mean) {
+        if let Some((_, design)) =
+            designs.iter().find(|(noise, design)| design.mean() == mean && *noise == marks.noise)
+        {
             return Ok(design.clone());
         }
-        let design = Arc::new(Design::new(&self.dataset, mean)?);
-        designs.push_front(design.clone());
+        let design = Arc::new(Design::with_noise(&self.dataset, mean, marks.noise.as_ref())?);
+        designs.push_front((marks.noise.clone(), design.clone()));
         designs.truncate(DESIGNS);
         Ok(design)
     }
@@ -114,7 +236,7 @@ impl Problem {
     /// waits, so it leaves out what is being made at the moment.
     pub fn heap_bytes(&self) -> usize {
         let designs = self.designs.try_lock().map_or(0, |designs| {
-            designs.iter().map(|design| design.vectors().len() * size_of::<f64>() * self.dataset.len()).sum()
+            designs.iter().flat_map(|(_, design)| design.vectors()).map(Paged::heap_bytes).sum()
         });
         // A placement also keeps the marked sites that it was made from.
         let placed = |it: &Placement| it.problem.own_bytes() + it.problem.dataset.sites().heap_bytes();
@@ -125,11 +247,21 @@ impl Problem {
         let slots: Vec<_> = lock(&self.cache).values().cloned().collect();
         let cached =
             slots.iter().filter_map(|slot| slot.try_lock().ok()?.clone()).map(|kept| kept.heap_bytes());
-        self.dataset.sites().heap_bytes() + size_of::<f64>() * self.dataset.len() + cached.sum::<usize>()
+        let fetched = self
+            .stored()
+            .map_or(0, |it| it.fetched.heap_bytes() + it.rows.heap_bytes() + it.values.heap_bytes());
+        self.dataset.sites().heap_bytes()
+            + size_of_val(self.dataset.values())
+            + fetched
+            + cached.sum::<usize>()
     }
 
-    /// Drops all that was worked out from the dataset, in case it has been damaged since.
+    /// Drops all that was worked out from the dataset, in case it has been damaged since. A stored problem cannot work
+    /// it out again, so its owner loads it afresh instead.
     pub(crate) fn forget(&self) {
+        if self.is_stored() {
+            return;
+        }
         lock(&self.designs).clear();
         lock(&self.placements).clear();
         lock(&self.cache).clear();

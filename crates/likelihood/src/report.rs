@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::graph::{ByPrecision, Bytes, Tally};
 use crate::request::{Method, Product};
 
-/// Tile updates by precision. One that is split between precisions counts in part towards each.
+/// Tile updates by precision. One that is split between precisions counts in part towards each, and one of low rank counts
+/// as the share of a dense one that its rank is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Updates {
     /// In double.
@@ -99,13 +100,13 @@ pub struct Report {
 impl Report {
     /// For an attempt that factored a matrix of order `n` in tiles of side `tile`.
     pub(crate) fn new(method: Method, product: Product, n: usize, tile: usize, tally: &Tally) -> Self {
-        let (strips, t) = (tile.div_ceil(tile::STRIP) as u64, n.div_ceil(tile) as u64);
+        let (columns, t) = (tile.next_multiple_of(tile::STRIP) as u64, n.div_ceil(tile) as u64);
         let dense_updates = (t * t * t - t) / 6;
-        let [bf16, f16, f32, f64] = tally.strips;
+        let [bf16, f16, f32, f64] = tally.columns;
         let mut flops = tally.regressed.flops;
-        let each = 2 * (tile * tile * tile) as u64 / strips;
+        let each = 2 * (tile * tile * tile) as u64 / columns;
         flops += ByPrecision { f64: f64 * each, f32: f32 * each, f16: (bf16 + f16) * each };
-        let [f16, f32, f64] = [bf16 + f16, f32, f64].map(|count| count.div_ceil(strips));
+        let [f16, f32, f64] = [bf16 + f16, f32, f64].map(|count| count.div_ceil(columns));
         Self {
             method,
             product,

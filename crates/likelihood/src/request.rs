@@ -113,10 +113,11 @@ impl Request {
     }
 
     /// The parameters of the gradient whose derivatives must be generated. That by the nugget is the identity, and that
-    /// by the variance follows from the matrix itself, unless the matrix has further terms.
+    /// by the variance follows from the matrix itself, unless the matrix has further terms. With known noise the identity
+    /// is generated too, since the wavelet basis is then not orthogonal.
     pub(crate) fn generated(&self) -> impl Iterator<Item = usize> {
         self.gradient.iter().copied().filter(|&index| match self.model.role(index) {
-            Role::Nugget => false,
+            Role::Nugget => self.marks.noise.is_some(),
             Role::Variance => self.model.has(Extension::Nested) || self.marks.noise.is_some(),
             _ => true,
         })

@@ -4,31 +4,44 @@ use std::f64::consts::LN_2;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use covariance::{Covariance, Design, Model, Precise, Sampler, Sampling};
+use covariance::{Covariance, Design, Model, NoiseLevels, Precise, Role, Sampler, Sampling};
 use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use tile::{Cast, Dense, PANEL};
 
-use crate::check::{DerivativeSums, Grams, Probes, Term};
+use crate::check::{DataRounding, DerivativeSums, Grams, Probes, Term, Within};
 use crate::landmarks::Landmarks;
+use crate::policy::Guess;
+use crate::policy::budget::Aims;
+use crate::predictors::Source;
 use crate::problem::{Ordered, Problem};
 use crate::request::{Method, Request};
+use crate::stations::Merged;
 
 /// The entries of a derivative may be approximated this many times as roughly as those of the covariance.
 pub(crate) const DERIVATIVE_SLACK: f64 = 100.0;
 /// With so many probes a standard error is good to about 2.5%.
 const FEWEST_FORM_PROBES: usize = 40;
+/// The multiscale method may treat noises as equal if they are below this share of the sill.
+pub(crate) const HIDDEN_NOISE: f64 = 1.0 / 16.0;
+/// The bits to which that method rounds the scales that make other noises equal.
+pub(crate) const SCALE_BITS: u32 = 20;
 
 pub(crate) struct Setup {
     /// Scaled, see `exponent`.
     pub covariance: Arc<Covariance>,
-    /// The least variance of a measurement error, with the known noise. No eigenvalue of the matrix is below it.
-    pub least_noise: f64,
+    pub noise: NoiseLevels,
+    /// No entry is larger, except on the diagonal at sites with more than the usual noise: `sigma` of Lemma 25.
+    pub diagonal: f64,
+    /// On the dataset's rows, even if those are merged.
     pub design: Arc<Design>,
-    /// Whether another attempt has failed before this one.
-    pub is_retry: bool,
+    /// If the sites are stations.
+    pub merged: Option<Merged>,
+    /// What the rows' deviations from those stations' means add to the log-likelihood.
+    pub within: Option<Arc<Within>>,
+    centred: OnceLock<Arc<Covariance>>,
     precise: OnceLock<Option<Arc<Precise>>>,
     /// The parameters that the gradient is by, as places in the model.
     pub gradient: Vec<usize>,
@@ -40,6 +53,11 @@ pub(crate) struct Setup {
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
     pub probes: Probes,
+    /// What the pilot said, if it has run.
+    pub guess: Option<Guess>,
+    /// Only if the attempt was tuned by an earlier evaluation.
+    pub aims: Option<Aims>,
+    pub predictors: Source,
     /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
     pub deflated: usize,
     seed: [u8; 32],
@@ -48,28 +66,46 @@ pub(crate) struct Setup {
 
 impl Setup {
     /// For the `nth` attempt. Each gets new probes.
-    pub fn new(model: Model, design: Arc<Design>, sites: &Sites, method: Method, nth: u32) -> Self {
-        let noise = sites.noise().unwrap_or_default();
-        let diagonal = model.sill() + model.nugget() + noise.iter().copied().fold(0.0, f64::max);
+    pub fn new(model: Model, design: Arc<Design>, problem: &Problem, method: Method, nth: u32) -> Self {
+        let sites = problem.dataset().sites();
+        let merged = problem.stations().map(|stations| stations.merge(&design, &model));
+        let covariance = |merged: &Option<Merged>, factor: f64| match merged {
+            Some(merged) => Covariance::scaled(&model, factor).of_stations(merged.noise()),
+            None => Covariance::scaled(&model, factor),
+        };
+        let NoiseLevels { least, usual } = covariance(&merged, 1.0).noise_levels(sites);
+        let diagonal = match sites.has_own_noise() {
+            false => model.sill() + usual,
+            true => {
+                (model.sill() + usual.max(HIDDEN_NOISE * model.sill()))
+                    * (1.0 + 4.0 / f64::from(1 << SCALE_BITS))
+            }
+        };
         let exponent = (diagonal.log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);
-        let covariance = Arc::new(Covariance::scaled(&model, scale * scale));
-        let least = noise.iter().copied().reduce(f64::min).unwrap_or(0.0);
+        let merged = merged.map(|merged| merged.scaled(scale.recip()));
+        let [least, usual, diagonal] = [least, usual, diagonal].map(|variance| variance * scale * scale);
         let seed = model.seed().map(|word| word.wrapping_add(nth.into()).to_le_bytes());
         let seed = seed.as_flattened().try_into().expect("four words");
         let (gradient, by_parameter, generated, landmarks) = Default::default();
         Self {
-            least_noise: covariance.model().nugget() + least * scale * scale,
-            covariance,
+            covariance: Arc::new(covariance(&merged, scale * scale)),
+            noise: NoiseLevels { least, usual },
+            diagonal,
+            within: merged.as_ref().map(|merged| Arc::new(merged.within())),
+            merged,
             design,
             gradient,
             by_parameter,
             generated,
             landmarks,
-            is_retry: nth > 0,
+            centred: OnceLock::new(),
             precise: OnceLock::new(),
             exponent,
             probes: Probes::FEWEST,
+            guess: None,
+            aims: None,
+            predictors: Source::Chosen,
             deflated: 0,
             seed,
             method,
@@ -82,7 +118,11 @@ impl Setup {
         Self {
             covariance: self.covariance.clone(),
             design: self.design.clone(),
+            merged: self.merged.clone(),
+            within: self.within.clone(),
+            centred: self.centred().clone().into(),
             precise: self.precise.clone(),
+            predictors: self.predictors.clone(),
             gradient,
             by_parameter,
             generated,
@@ -92,6 +132,17 @@ impl Setup {
             seed: self.seed.map(|byte| byte ^ 0x55),
             ..*self
         }
+    }
+
+    /// Makes the probes and the samples depend on `salt` too.
+    pub fn reseed(&mut self, salt: u64) {
+        self.seed.iter_mut().zip(salt.to_le_bytes()).for_each(|(byte, salt)| *byte ^= salt);
+    }
+
+    /// The covariance [less its sill](Covariance::centred), if its family has that. Otherwise the covariance itself.
+    pub fn centred(&self) -> &Arc<Covariance> {
+        self.centred
+            .get_or_init(|| self.covariance.centred().map_or_else(|| self.covariance.clone(), Arc::new))
     }
 
     /// The same covariance in double-double, if its family has that.
@@ -113,11 +164,18 @@ impl Setup {
     /// Asks for the gradient too, if the request does.
     pub fn with_gradient(self, problem: &Problem, request: &Request) -> Self {
         let Some(&last) = request.gradient.iter().max() else { return self };
+        let mut generated = Vec::from_iter(request.generated());
+        // Between stations the nugget's derivative is not the identity, and the variance's may be worked out from it.
+        let is_implied = |index: &usize| !generated.contains(index);
+        if self.merged.is_some() && request.gradient.iter().any(is_implied) {
+            generated.push(self.nugget_index());
+        }
+        let last = generated.iter().copied().fold(last, usize::max);
         let by_parameter =
             (0..=last).map(|index| Arc::new(self.covariance.relative_derivative(index))).collect();
         Self {
             gradient: request.gradient.clone(),
-            generated: request.generated().collect(),
+            generated,
             by_parameter,
             landmarks: Landmarks::of(problem),
             ..self
@@ -126,8 +184,47 @@ impl Setup {
 
     /// The gradient's sums that take only `X` and `Y = Sigma X`, over the sites from `first` on.
     pub fn measure_drawn(&self, order: &Ordered, first: usize, x: &Cast, y: &Cast) -> DerivativeSums {
-        let rows = order.rows.get(first..).unwrap_or_default();
-        DerivativeSums::of_drawn(first, rows.len(), x, y, |c| self.landmarks.contains(rows[c]))
+        let sites = order.rows.len().saturating_sub(first);
+        let mut sums =
+            DerivativeSums::of_drawn(first, sites, x, y, |c| self.landmarks.contains(order.rows[first + c]));
+        if let Some(merged) = &self.merged {
+            let stations = Vec::from_iter((first..first + sites.min(x.cols())).map(|site| order.rows[site]));
+            merged.measure_drift(&stations, x, &mut sums);
+        }
+        sums
+    }
+
+    /// The sites of the landmarks that have these places in an order.
+    pub fn landmarks_at(&self, order: &Ordered, places: impl Iterator<Item = u32>) -> Option<Sites> {
+        self.landmarks.select(places.map(|place| order.rows[place as usize]))
+    }
+
+    /// Nothing if the sites have no noise of their own, or if the data's vectors are exact.
+    pub fn data_rounding(&self, order: &Ordered) -> Option<DataRounding> {
+        if self.merged.is_some() || !order.sites.has_own_noise() || self.data_vectors() == 1 {
+            return self.merged.as_ref().map(Merged::rounding);
+        }
+        let mut rounding = DataRounding::new(self.data_vectors(), self.diagonal);
+        for (vector, site) in itertools::iproduct!(0..self.data_vectors(), 0..order.rows.len()) {
+            rounding.add(
+                vector,
+                self.value(order, vector, site),
+                self.covariance.noise(&order.sites, site).hi,
+            );
+        }
+        Some(rounding)
+    }
+
+    /// The noise of a site, if it is above the [diagonal](Self::diagonal) of the usual ones.
+    pub fn large_noise(&self, order: &Ordered, site: usize) -> Option<f64> {
+        let noise = (site < order.rows.len()).then(|| self.covariance.noise(&order.sites, site).hi);
+        noise.filter(|&noise| noise > self.diagonal)
+    }
+
+    /// The place of the nugget in the model.
+    pub fn nugget_index(&self) -> usize {
+        let mut roles = self.covariance.model().parameters().map(|parameter| parameter.role);
+        roles.position(|role| role == Role::Nugget).expect("every model has one")
     }
 
     /// How many of the vectors the generated derivatives are multiplied by. More probes would cost more than the
@@ -186,8 +283,11 @@ impl Setup {
         order.rows.get(site).map_or(0.0, |&row| self.value_in_row(vector, row))
     }
 
-    /// The same, by the row of the dataset.
+    /// The same, by the row of the dataset, or by the station if rows are merged.
     pub fn value_in_row(&self, vector: usize, row: u32) -> f64 {
+        if let Some(merged) = &self.merged {
+            return merged.mean(vector, row as usize);
+        }
         let entry = self.design.vectors()[vector][row as usize];
         if vector == 0 { entry / self.unit() } else { entry }
     }

@@ -77,7 +77,7 @@ fn a_whole_factor_and_its_predictions() {
 }
 
 #[test]
-fn a_scouted_factor() {
+fn a_sparse_factor() {
     let attempt = attempt(Case::Strong.model(), Mode::Mixed, 4);
     may_be_stopped_anywhere(&problem(Case::Strong, 300), &attempt, 2);
 }

@@ -10,10 +10,12 @@ use common::{Spy, Trial, far_field, multiscale, problem};
 use covariance::Mean;
 use covariance::simulate::Case;
 use itertools::{Itertools, iproduct};
-use likelihood::graph::Tile;
-use likelihood::{Answer, Attempt, Held, Kernels, Mode, Problem, Request, Verdict};
+use likelihood::graph::{Class, Detour, Failure, Summary, Tile};
+use likelihood::{
+    Answer, Attempt, Forecast, Held, Kernels, Machine, Method, Mode, Problem, Request, Verdict,
+};
 use ptg::sim::Faults;
-use ptg::{Node, Outcome};
+use ptg::{Graph, Node, Outcome};
 use tile::{Original, Precision};
 
 /// Notes the tiles of the second pass that have numbers, and may flip a bit in the largest entry of one row of one.
@@ -109,4 +111,63 @@ fn a_flipped_bit_in_any_class_is_stopped_or_harmless() {
         }
     }
     assert!(stopped > 0, "no flip was stopped, so none was large enough to test the check");
+}
+
+/// Keeps the check's total.
+#[derive(Clone, Default)]
+struct Listener(Rc<RefCell<Option<Summary>>>);
+
+impl Spy for Listener {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if let (Outcome::Finished(summary, _), true) = (outcome, tile == Class::Total.at([])) {
+            self.0.replace(Some(summary.clone()));
+        }
+    }
+}
+
+#[test]
+fn progress_moves_through_the_gradient_and_starts_again_for_the_second_pass() {
+    let request = Request { gradient: vec![0, 1, 2, 3], ..far_field(Case::Medium.model()) };
+    let (Missing { problem, attempt, .. }, total) = (Missing::new(1500, request, 2), Listener::default());
+    Trial::on(1).run(&problem, attempt.clone(), total.clone()).unwrap();
+    let graph = common::evaluation(&problem, &attempt, 1).graph();
+    let is_work = |tile: &Tile| [Class::Patch, Class::PatchTrace, Class::SpanProduct].contains(&tile.class);
+    let (second, first): (Vec<_>, Vec<_>) = graph.tiles(0).filter(is_work).partition(|tile| tile.is_second());
+    assert_eq!(graph.progress(Some(second[0])).detour, None, "it only waits for the total");
+
+    graph.plan(Class::Remeasured.at([]), 0, &[&total.0.take().unwrap()]);
+    for (tiles, detour) in [(first, None), (second, Some(Detour::SecondPass))] {
+        let all = tiles.iter().map(|&tile| graph.progress(Some(tile))).collect_vec();
+        assert!(all.iter().all(|it| it.detour == detour && it.share > 0.0 && it.share < 0.99), "{all:?}");
+        assert!(all.is_sorted_by_key(|it| it.share) && all[0].share < 0.2, "{all:?}");
+        let machine = Machine { threads: 1, flops: Machine::USUAL_FLOPS, network: 1e9 };
+        let notice = Forecast::new(1500, &attempt, machine).notice(1, all.first());
+        assert_eq!(notice.is_some_and(|it| it.to_string().contains("second pass, since")), detour.is_some());
+    }
+}
+
+/// Makes the second pass run out of memory.
+#[derive(Clone)]
+struct Cramped;
+
+impl Spy for Cramped {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if tile.is_second() && tile.class == Class::Probes && matches!(outcome, Outcome::Finished(_, Some(_)))
+        {
+            *outcome = Outcome::Finished(Summary::Failed(Failure::Memory), None);
+        }
+    }
+}
+
+#[test]
+fn without_memory_for_it_the_next_attempt_has_better_regressions_and_the_same_demand() {
+    let missing = Missing::new(1_500, Request::at(Case::Medium.model()), 1);
+    let run = |attempt: &Attempt| Trial::on(2).run(&missing.problem, attempt.clone(), Cramped).unwrap().0;
+    let Verdict::Again(next) = run(&missing.attempt) else { panic!("it was not stopped") };
+    let machine = Machine { threads: 1, flops: Machine::USUAL_FLOPS, network: 1e9 };
+    let demand = |attempt| Forecast::new(1_500, attempt, machine).demand().bytes;
+    assert_eq!(demand(&next), demand(&missing.attempt));
+    let Verdict::Answer(answer) = run(&next) else { panic!("the next attempt gave no answer") };
+    assert_eq!(answer.report.method, Method::Multiscale);
+    missing.assert_within_bound(&answer, "without a second pass");
 }

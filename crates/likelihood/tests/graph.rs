@@ -23,7 +23,7 @@ fn the_factor_has_the_same_bits_on_any_gang() {
 }
 
 #[test]
-fn and_so_does_one_that_is_scouted() {
+fn and_so_does_one_that_is_sparse() {
     has_the_same_bits(5_000, 64);
 }
 

@@ -341,6 +341,16 @@ fn a_bad_rotation_costs_one_attempt_and_is_reported() {
     costs_one_attempt(&usual_victim(), Place::Rotation);
 }
 
+/// The stations have from one row to hundreds, so the finest rotations are scaled and no longer orthogonal.
+#[test]
+fn so_does_a_bad_scaled_rotation() {
+    let model = Case::Medium.model();
+    let at_station = |point: [f64; 2]| point.map(|x| (24.0 * x * x).floor() / 24.0).iter().join(",");
+    let victim = Victim::new(reshaped(model, 3_000, at_station, "x,y"), Request::at(model), 2);
+    costs_one_attempt(&victim, Place::Rotation);
+    flip_bits_inside_tasks(&victim, &[Place::Rotation, Place::Rotated]);
+}
+
 #[test]
 fn so_does_a_bad_moment() {
     costs_one_attempt(&far_victim(Model::matern(1.0, 1.0, 0.5, 0.05)), Place::Moment);

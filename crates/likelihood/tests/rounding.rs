@@ -82,7 +82,7 @@ fn roundings_that_line_up_with_the_data_are_measured_in_the_same_attempt() {
     for (count, nodes) in [(128, 1), (131, 4), (170, 3)] {
         let (problem, exact) = two_stations(count, model);
         for attempt in [in_double(Request::at(model)), multiscale(Request::at(model), 1, 32)] {
-            let (answer, reporters) = at_once(&problem, attempt, nodes);
+            let (answer, reporters) = at_once(&problem, attempt.unmerged(), nodes);
             assert!(reporters.contains(&Class::Form));
             assert!((answer.loglik / exact - 1.0).abs() <= answer.error_bound + 1e-15, "{answer:?}");
         }
@@ -144,7 +144,7 @@ fn what_was_measured_again_agrees_with_double_double() {
 fn so_do_the_traces_of_the_multiscale_method() {
     // The first has mixed blocks, and the second has none.
     for (model, sites, levels) in
-        [(Model::matern(1.0, 3.0, 2.5, 1e-5), 1_000, 2), (Model::matern(1.0, 1.0, 1.5, 1e-7), 500, 1)]
+        [(Model::matern(1.0, 0.5, 4.0, 1e-7), 1_000, 2), (Model::matern(1.0, 0.1, 4.0, 1e-7), 500, 1)]
     {
         let (problem, request) = (drawn(Case::Medium, model, sites), Request::at(model));
         let attempt = Trial::on(1).last_multiscale_attempt(&problem, multiscale(request.clone(), levels, 32));
@@ -154,23 +154,31 @@ fn so_do_the_traces_of_the_multiscale_method() {
     }
 }
 
+/// Charged in proportion to the variance, the rounding in each of these would be far above the tolerance.
 #[test]
-fn a_retry_measures_the_expansions_in_the_coarse_matrix() {
-    // At so long a range, what rounding could do to the expansions is above the tolerance however fine they are.
-    let model = Model::matern(1.0, 1e6, 0.5, 3e-6);
-    let (problem, request) = (drawn(Case::Medium, model, 2_000), Request::at(model));
-    let attempt = Trial::on(1).last_multiscale_attempt(&problem, multiscale(request.clone(), 2, 32));
-    assert!(!attempt.retries().is_empty());
-    let (answer, reporters) = at_once(&problem, attempt, 2);
-    assert!(reporters.contains(&Class::EntryErrors));
-    assert_agree(&answer, &at_once(&problem, in_double(request).extended(), 1).0);
+fn long_ranges_and_small_nuggets_pass_with_nothing_measured_again() {
+    for (model, product) in [
+        (Model::matern(1.0, 1e6, 0.5, 3e-6), Product::FarField),
+        (Model::matern(1.0, 30.0, 1.2, 3e-7), Product::FarField),
+        (Model::matern(1.0, 1.0, 2.5, 3e-5), Product::EveryEntry),
+    ] {
+        let (problem, request) = (drawn(Case::Medium, model, 1_500), Request::at(model));
+        let attempt = multiscale(Request { product: Some(product), ..request.clone() }, 2, 32);
+        let (answer, reporters) = at_once(&problem, attempt, 2);
+        assert!(reporters.contains(&Class::CoarseInverse), "{model:?}");
+        assert!(
+            !reporters.contains(&Class::Retrace) && !reporters.contains(&Class::Form),
+            "{model:?}: {reporters:?}"
+        );
+        assert_agree(&answer, &at_once(&problem, in_double(request).extended(), 1).0);
+    }
 }
 
 #[test]
 fn double_double_answers_what_double_cannot_and_refuses_the_rest() {
     let settle = |model| {
         let (problem, exact) = two_stations(50, model);
-        (Trial::on(2).settle(&problem, Attempt::first(Request::at(model), 100)), exact)
+        (Trial::on(2).settle(&problem, Attempt::first(Request::at(model), 100).unmerged()), exact)
     };
     for nugget in [1e-9, 1e-12, 1e-14] {
         let (Verdict::Answer(answer), exact) = settle(Model::matern(1.3, 1e15, 0.5, nugget)) else {
@@ -186,6 +194,18 @@ fn double_double_answers_what_double_cannot_and_refuses_the_rest() {
         settle(Model::matern(1.3, 1.0, 0.5, 1e-30)).0,
         Verdict::Refused(Refusal::NotPositiveDefinite { row: 2 })
     ));
+}
+
+#[test]
+fn merged_stations_are_answered_at_once_however_small_the_nugget() {
+    for nugget in [1e-3, 1e-12, 1e-25] {
+        let model = Model::matern(1.3, 1.0, 0.5, nugget);
+        let (problem, exact) = two_stations(50, model);
+        for attempt in [Attempt::first(Request::at(model), 100), multiscale(Request::at(model), 1, 32)] {
+            let (answer, _) = at_once(&problem, attempt, 3);
+            assert!((answer.loglik / exact - 1.0).abs() <= answer.error_bound + 1e-15, "{answer:?}");
+        }
+    }
 }
 
 #[test]
@@ -246,7 +266,7 @@ fn damage_in_double_double_is_stopped_or_within_the_bound() {
 
 #[test]
 fn a_fault_while_measuring_again_is_stopped_or_within_the_bound() {
-    let model = Model::matern(1.0, 1.0, 1.5, 1e-7);
+    let model = Model::matern(1.0, 0.3, 2.5, 1e-7);
     let (problem, request) = (drawn(Case::Medium, model, 500), Request::at(model));
     let attempt = Trial::on(1).last_multiscale_attempt(&problem, multiscale(request.clone(), 1, 32));
     let (exact, _) = at_once(&problem, in_double(request).extended(), 1);

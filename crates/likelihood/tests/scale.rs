@@ -63,6 +63,7 @@ impl Graph for Scheduled {
         match self.graph.plan(tile, step, inputs) {
             Plan::Skip => Plan::Skip,
             Plan::Run(task, reads) => Plan::Run(task, reads),
+            Plan::Branch(task, reads) => Plan::Branch(task, reads),
             Plan::Conclude(task) => Plan::Conclude(task),
         }
     }
@@ -82,7 +83,9 @@ struct StandIn {
 impl StandIn {
     fn summary(tile: Tile) -> Summary {
         match tile.class {
-            Class::Factor => Summary::Factor(Norms { bands: [1.0; 16], kept: Precision::F64 }),
+            Class::Factor => {
+                Summary::Factor(Norms { bands: [1.0; 16], kept: Precision::F64, low_rank: None })
+            }
             _ => Summary::Vectors { checksum: 0 },
         }
     }
@@ -159,6 +162,7 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
         open_tiles: evaluation.open_tiles(1),
         stint_length: 4,
         fan_out: 4,
+        borrowing_reach: 0,
     };
     let unbounded =
         Limits { receive_bytes: u64::MAX / 2, pull_bytes: u64::MAX, open_tiles: usize::MAX, ..built };

@@ -10,12 +10,13 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use common::{Spy, Trial, attempt, evaluation, far_field, multiscale, problem, road};
+use common::{Spy, Trial, attempt, evaluation, far_field, multiscale, problem, reshaped, road};
 use covariance::simulate::Case;
+use itertools::Itertools;
 use likelihood::graph::Tile;
 use likelihood::{Answer, Attempt, Kernels, Method, Mode, Problem, Request, Verdict};
 use ptg::sim::{Faults, Measures};
-use ptg::{Node, Outcome, Stint};
+use ptg::{Graph, Node, Outcome, Stint};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -67,7 +68,7 @@ fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
     let (problem, attempt) = subjects.choose(rng).unwrap();
     let (nodes, tile) = (*[2, 3, 4, 5, 7, 9, 12, 16].choose(rng).unwrap(), rng.random_range(20..=32));
-    // Now and then, tiles so small and many that they are scouted.
+    // Now and then, tiles so small and many that the factor is sparse.
     let tile = if seed.is_multiple_of(25) { (problem.dataset().len() / 64).max(1) } else { tile };
     let attempt = attempt(tile);
     let mut trial = Trial::on(nodes);
@@ -130,6 +131,15 @@ fn faults_change_no_bit_and_each_update_is_applied_once() {
     all_survive(seeds("0..400"), &subjects);
 }
 
+/// With over 64 tiles a side, most have low rank or are shielded, and their chains branch.
+#[test]
+fn nor_do_they_in_a_sparse_factor() {
+    let subjects = [Case::Medium, Case::Cities].map(|case| -> Subject {
+        (problem(case, 2_100), Box::new(move |tile| attempt(case.model(), Mode::Mixed, tile.max(28))))
+    });
+    all_survive(seeds("0..8"), &subjects);
+}
+
 #[test]
 fn nor_do_they_by_the_multiscale_method() {
     let problems = [
@@ -142,6 +152,24 @@ fn nor_do_they_by_the_multiscale_method() {
         (problem(case, sites), Box::new(move |tile| multiscale(Request::at(case.model()), levels, tile)))
     });
     all_survive(seeds("0..48"), &subjects);
+}
+
+#[test]
+fn nor_do_they_with_merged_stations_or_in_a_layer() {
+    let model = Case::Medium.model();
+    let problems = [
+        reshaped(
+            model,
+            2_500,
+            |[x, y]| format!("{},{}", (40.0 * x).round() / 40.0, (30.0 * y).round() / 30.0),
+            "x,y",
+        ),
+        reshaped(model, 1_500, |[x, y]| format!("{x},{y},{}", 0.003 * (x * 1e5).fract()), "x,y,z"),
+    ];
+    let subjects = problems.map(|problem| -> Subject {
+        (problem, Box::new(move |tile| multiscale(Request::at(model), 2, tile)))
+    });
+    all_survive(seeds("0..20"), &subjects);
 }
 
 #[test]
@@ -171,8 +199,78 @@ fn nor_do_they_change_the_gradient() {
     all_survive(seeds("0..18"), &subjects);
 }
 
+/// As [`survives`], while idle nodes borrow tiles. Returns whether any was made by a borrower.
+fn survives_loans(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
+    let (problem, attempt) = subjects.choose(rng).unwrap();
+    let (nodes, attempt) = (rng.random_range(2..=9), attempt(rng.random_range(20..=32)));
+    let mut trial = Trial { is_cold: rng.random(), ..Trial::on(nodes) };
+    // The nodes with the least shares are idle from the start.
+    trial.gang.shares = &UNEVEN[..nodes];
+    trial.cluster.workers = rng.random_range(1..=2);
+    trial.cluster.limits.open_tiles = 1 << rng.random_range(2..9);
+    trial.cluster.limits.receive_bytes =
+        evaluation(problem, &attempt, nodes).least_receive_bytes() << rng.random_range(0..6);
+    let (expected, calm, lives) = record(&trial, problem, &attempt)?;
+    let expected_lives: BTreeMap<_, _> =
+        lives.into_iter().map(|((tile, node), life)| (tile, (node, life))).collect();
+
+    // Tasks are then long beside a message, as they are on real machines.
+    (trial.cluster.limits.borrowing_reach, trial.cluster.latency) = (rng.random_range(1..=4), 100);
+    trial.faults = Faults::draw(seed, nodes, calm.elapsed);
+    let (answer, measures, lives) = record(&trial, problem, &attempt)?;
+    let (graph, lost) =
+        (evaluation(problem, &attempt, nodes).graph(), trial.faults.loss.map(|loss| loss.node));
+    let mut has_lent = false;
+    for ((tile, node), life) in lives {
+        let (home, expected) = &expected_lives[&tile];
+        // A borrower may be lent a tile again, after its owner has given up waiting for it.
+        let steps = match graph.may_lend(tile) && node != *home {
+            true => life.steps.into_iter().dedup().collect(),
+            false => life.steps,
+        };
+        let is_right = match life.bytes {
+            Some(bytes) => Life { steps, bytes: Some(bytes) } == *expected,
+            None => expected.steps.starts_with(&steps),
+        };
+        let is_abroad = node != *home && lost != Some(*home);
+        if !is_right || is_abroad && !graph.may_lend(tile) {
+            return Err(format!(
+                "{tile} took other steps on node {node}, has other bits, or is not to be lent"
+            ));
+        }
+        has_lent |= is_abroad;
+    }
+    let bits = |answer: &Answer| (answer.checksum, answer.loglik.to_bits(), answer.error_bound.to_bits());
+    if bits(&answer) != bits(&expected) || answer.gradient != expected.gradient {
+        Err(format!("the answer was {answer:?}, not {expected:?}"))
+    } else if measures.peak_receive_bytes > trial.cluster.limits.receive_bytes {
+        Err(format!("a node held {} bytes", measures.peak_receive_bytes))
+    } else {
+        Ok(has_lent)
+    }
+}
+
+#[test]
+fn nor_does_work_that_changes_hands() {
+    let with_gradient = |request| Request { gradient: vec![0, 1, 2, 3], ..request };
+    let subjects: [Subject; 2] = [
+        (
+            problem(Case::Cities, 2_040),
+            Box::new(move |tile| multiscale(with_gradient(Request::at(Case::Cities.model())), 2, tile)),
+        ),
+        (road(3_000), Box::new(move |tile| multiscale(far_field(Case::Medium.model()), 2, tile))),
+    ];
+    all_pass(seeds("0..24"), "lent a tile", |seed| survives_loans(seed, &subjects));
+}
+
 fn all_survive(seeds: Range<u64>, subjects: &[Subject]) {
-    let repairs = AtomicU64::new(0);
+    all_pass(seeds, "rebuilt a lost node's tiles", |seed| survives(seed, subjects));
+}
+
+/// The `test` returns whether its schedule has `done` what it is there for. Some must have.
+fn all_pass(seeds: Range<u64>, done: &str, test: impl Fn(u64) -> Result<bool, String> + Sync) {
+    let count = AtomicU64::new(0);
     let next = AtomicU64::new(seeds.start);
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().unwrap().get() {
@@ -180,13 +278,12 @@ fn all_survive(seeds: Range<u64>, subjects: &[Subject]) {
                 for seed in
                     std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end)
                 {
-                    let repaired =
-                        survives(seed, subjects).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-                    repairs.fetch_add(repaired.into(), Relaxed);
+                    let has_done = test(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+                    count.fetch_add(has_done.into(), Relaxed);
                 }
             });
         }
     });
-    assert!(seeds.end - seeds.start < 20 || repairs.load(Relaxed) > 0, "no schedule made a repair");
-    println!("seeds {seeds:?} passed; {repairs:?} of them rebuilt a lost node's tiles");
+    assert!(seeds.end - seeds.start < 20 || count.load(Relaxed) > 0, "no schedule {done}");
+    println!("seeds {seeds:?} passed; {count:?} of them {done}");
 }

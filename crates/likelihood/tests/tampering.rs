@@ -7,7 +7,7 @@ use std::sync::Arc;
 use common::{Spy, Trial, attempt, drawn};
 use covariance::Model;
 use covariance::simulate::Case;
-use likelihood::graph::{Class, Task, Tile};
+use likelihood::graph::{Class, Summary, Task, Tile};
 use likelihood::{CholeskyTask, Held, Kernels, Mode, Update, Verdict};
 use ptg::{Node, Outcome, Step, Stint};
 use tile::{Dense, Original, Precision};
@@ -139,4 +139,48 @@ fn a_tile_cast_the_wrong_way_is_caught() {
 #[test]
 fn a_flipped_bit_is_caught() {
     [36, 38, 40, 42, 44, 51, 55, 62, 63].into_iter().for_each(|bit| is_caught(Harm::FlippedBit(bit)));
+}
+
+/// Harms one tile of low rank as it is finished: flips a bit of it, or with no bit drops it.
+#[derive(Clone, Copy, Debug)]
+struct LowRankTamper {
+    tile: Tile,
+    /// Counted from the end of the tile's header.
+    bit: Option<usize>,
+}
+
+impl Spy for LowRankTamper {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        let Outcome::Finished(_, Some(held)) = outcome else { return };
+        if tile != self.tile {
+            return;
+        }
+        assert!(held.numbers().is_low_rank(), "{tile} is dense, so this shows nothing");
+        let Some(bit) = self.bit else { return *outcome = Outcome::Finished(Summary::Nothing, None) };
+        let mut bytes = held.numbers().to_wire().to_vec();
+        bytes[64 + bit / 8] ^= 1 << (bit % 8);
+        *held = Held::Whole(Arc::new(Original::from_wire(&bytes).unwrap()));
+    }
+}
+
+/// Dropping the tile, or changing the exponent of its largest pair, moves it by about its whole norm and must be stopped. The
+/// flips among its entries move it by a twentieth or less, which the tolerance may have room for.
+#[test]
+fn harm_to_a_tile_of_low_rank_is_caught_or_is_within_the_bound() {
+    let (model, trial) = (Case::Medium.model(), Trial::on(3));
+    let problem = drawn(Case::Medium, model, 2_100);
+    let truth = trial.answer(&problem, attempt(model, Mode::Double, 128)).loglik;
+    let unharmed = trial.run(&problem, attempt(model, Mode::Mixed, 32), ()).unwrap().0;
+    assert!(matches!(unharmed, Verdict::Answer(_)), "a retry would not show that the harm was caught");
+    let gross = [None, Some(52), Some(62)];
+    for bit in gross.into_iter().chain([Some(1_536 + 62), Some(2_048 + 51), Some(2_048 + 62)]) {
+        let tamper = LowRankTamper { tile: Class::Factor.at([40, 5]), bit };
+        let answer = match trial.run(&problem, attempt(model, Mode::Mixed, 32), tamper).unwrap().0 {
+            Verdict::Answer(_) if gross.contains(&bit) => panic!("{tamper:?} was not stopped"),
+            Verdict::Answer(answer) => answer,
+            Verdict::Again(next) => trial.answer(&problem, next),
+            Verdict::Refused(why) => panic!("{tamper:?}: {why}"),
+        };
+        assert!((answer.loglik / truth - 1.0).abs() <= answer.error_bound, "{tamper:?}");
+    }
 }

@@ -57,7 +57,7 @@ fn every_kind_of_box_agrees_with_all_double() {
         let truth = Trial::on(1).answer(&problem, attempt(model, Mode::Double, 128));
         let (trial, attempt) = (Trial::on(1 + nth % 4), multiscale(Request::at(model), 1 + nth % 3, 32));
         let (answer, expanded) =
-            Counter::default().during(Place::Expanded, || trial.answer(&problem, attempt));
+            Counter::default().during(Place::Expanded, || trial.answer(&problem, attempt.unmerged()));
         assert_eq!(answer.report.method, Method::Multiscale, "layout {nth}: {:?}", answer.retries);
         let error = (answer.loglik / truth.loglik - 1.0).abs();
         assert!(error <= answer.error_bound + truth.error_bound, "layout {nth}: {error:e}, {answer:?}");

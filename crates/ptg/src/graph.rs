@@ -60,6 +60,12 @@ pub trait Graph: Sized + 'static {
         false
     }
 
+    /// Whether an idle node may make this tile for its owner. It must have one step, read no private tile, and have the
+    /// same bits wherever it is made. That pays if the tile takes far longer to make than to send.
+    fn may_lend(&self, _tile: Self::Tile) -> bool {
+        false
+    }
+
     /// Orders a task, its claim to room and its transfers among others that are ready. Smaller goes first.
     fn priority(&self, tile: Self::Tile, step: u32) -> u64;
 
@@ -68,6 +74,12 @@ pub trait Graph: Sized + 'static {
 
     /// The tiles that must be finished before this step is planned.
     fn inputs(&self, tile: Self::Tile, step: u32) -> Inputs<Self>;
+
+    /// Whether this summary of one input shows that a step is skipped, whatever its other input comes to. The engine then
+    /// neither waits for the other nor asks about it, so the two need not be on one critical path. Step 0 is never cancelled.
+    fn cancels(&self, _tile: Self::Tile, _step: u32, _input: &Self::Summary) -> bool {
+        false
+    }
 
     /// Decides what a step does, from the summaries of its inputs. Must depend on nothing else.
     fn plan(&self, tile: Self::Tile, step: u32, inputs: &[&Self::Summary]) -> Plan<Self>;
@@ -93,6 +105,8 @@ pub enum Plan<G: Graph> {
     Skip,
     /// Fetch these copies and run the task.
     Run(G::Task, Reads<G>),
+    /// The same, but plan no further until it has run: its kernel may finish the tile, or [jump](Outcome::Jump).
+    Branch(G::Task, Reads<G>),
     /// Run a task that finishes the tile early, from no copies. The rest of the chain is dropped.
     Conclude(G::Task),
 }
@@ -135,6 +149,8 @@ pub struct Step<K: Kernel + ?Sized> {
 pub enum Outcome<K: Kernel + ?Sized> {
     /// More steps are to come.
     Open(K::State),
+    /// The last step was a [branch](Plan::Branch), and the chain goes on at this later step.
+    Jump(K::State, u32),
     /// The tile is finished. It has no data if its summary says all.
     Finished(<K::Graph as Graph>::Summary, Option<K::Data>),
 }

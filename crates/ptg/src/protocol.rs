@@ -17,12 +17,18 @@ pub enum Note<T, S, F> {
     Watch(T),
     /// The same, and if it is not finished yet, offer me the whole tile when it is.
     Await(T),
-    /// The answer to a watch.
+    /// The answer to a watch, or a borrower's to a loan.
     Finished(T, S),
     /// To the owner: fill this order, or have a node that pulled earlier relay it.
     Pull(Order<T, F>),
     /// Fill this order from what you hold; if you hold nothing, pass it to the owner.
     Deliver(Order<T, F>),
+    /// I have nothing to run: lend me a tile, now or later.
+    Idle,
+    /// Make this tile of mine, and send it back.
+    Lend(T),
+    /// I have found work of my own, and will not make that tile.
+    Decline(T),
 }
 
 /// A request for one copy, for which its reader has reserved room.
@@ -54,6 +60,6 @@ pub enum Action<K: Kernel> {
     Tell(Node, NoteOf<K::Graph>),
     /// Send data to the order's reader, narrowing or slicing it first if it is whole and the order is not.
     Send(OrderOf<K::Graph>, K::Data),
-    /// Send a node a whole tile that it awaits, with its summary.
+    /// Send a node a whole tile that it awaits or has lent, with its summary.
     Offer(Node, <K::Graph as Graph>::Tile, <K::Graph as Graph>::Summary, K::Data),
 }

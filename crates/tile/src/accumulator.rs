@@ -5,7 +5,8 @@ use std::ops::Range;
 use crate::buffer::Buffer;
 use crate::kernels::convert;
 use crate::kernels::update::{self, Part};
-use crate::{Cast, Dense, Precision, has_fast_bf16};
+use crate::low_rank::{Pending, pairs_of_product};
+use crate::{Cast, Dense, Leading, Precision, has_fast_bf16};
 
 /// One update: `A[:, strips] B[:, strips]'`, with both operands in one precision.
 #[derive(Clone, Debug)]
@@ -27,18 +28,20 @@ pub struct Accumulator {
     part: Part,
     /// The sum of the terms that ran on a bfloat16 unit, in single precision and in the order of the tile.
     bf16_sum: Option<Buffer>,
+    /// Indexed by precision.
+    pending: [Pending; 4],
 }
 
 impl Accumulator {
     /// Starts from `tile`.
     pub fn new(tile: Dense) -> Self {
-        Self { tile, part: Part::Whole, bf16_sum: None }
+        Self { tile, part: Part::Whole, bf16_sum: None, pending: Default::default() }
     }
 
     /// Starts from a diagonal tile. Entries above the diagonal end with arbitrary values.
     pub fn lower(tile: Dense) -> Self {
         assert_eq!(tile.rows(), tile.cols(), "a diagonal tile is square");
-        Self { tile, part: Part::Lower, bf16_sum: None }
+        Self { tile, part: Part::Lower, bf16_sum: None, pending: Default::default() }
     }
 
     /// Subtracts each term. Long lists are faster: a term is fetched while the one before it is computed.
@@ -56,8 +59,37 @@ impl Accumulator {
         }
     }
 
+    /// Subtracts `A B'` within `tolerance`, where at least one of them has low rank. The product is a sum of outer
+    /// products, and `precision_for` is asked once for each, with its norm.
+    pub fn subtract_low_rank(
+        &mut self,
+        [a, b]: [Leading; 2],
+        tolerance: f64,
+        mut precision_for: impl FnMut(f64) -> Precision,
+    ) {
+        let size = [self.tile.rows(), self.tile.cols()];
+        assert_eq!([a.tile.rows(), b.tile.rows()], size, "a product must fit");
+        for (norm, pair) in pairs_of_product(a, b, tolerance).iter() {
+            // Binary16 is multiplied as single anyway.
+            let precision = match precision_for(norm) {
+                Precision::F16 => Precision::F32,
+                other => other,
+            };
+            if self.pending[precision as usize].push(size, pair) {
+                self.subtract_pending(precision);
+            }
+        }
+    }
+
+    fn subtract_pending(&mut self, precision: Precision) {
+        if let Some(([a, b], strips)) = self.pending[precision as usize].take(precision) {
+            self.subtract(&[Term { a: a.whole(), b: b.whole(), strips: 0..strips }]);
+        }
+    }
+
     /// The tile less all of the terms.
     pub fn finish(mut self) -> Dense {
+        Precision::ALL.into_iter().for_each(|precision| self.subtract_pending(precision));
         if let Some(sum) = &self.bf16_sum {
             convert::subtract_singles(self.tile.buffer.entries_mut(), sum.entries());
         }

@@ -3,12 +3,12 @@
 use std::fmt;
 use std::sync::Arc;
 
-use bytemuck::Pod;
 use bytes::Bytes;
 
 use crate::buffer::{Buffer, LINE, Shape};
 use crate::format::{from_bf16_pair, from_f16};
 use crate::kernels::convert;
+use crate::low_rank::{FORMATS, Profile, stored};
 use crate::wire::{Header, WireError};
 use crate::{Dense, PANEL, Precision, Square};
 
@@ -40,23 +40,53 @@ use crate::{Dense, PANEL, Precision, Square};
 #[derive(Clone)]
 pub struct Cast {
     pub(crate) header: Header,
-    pub(crate) buffer: Arc<Buffer>,
+    buffer: Arc<Buffer>,
 }
 
 impl Cast {
     pub(crate) fn new(header: Header, mut buffer: Buffer) -> Self {
         // The kernels rely on this for every address that they compute.
-        assert_eq!(buffer.bytes().len(), Self::size(header.shape.rows, header.shape.cols, header.precision));
+        assert_eq!(buffer.bytes().len(), header.size());
         buffer.set_header(header.encode());
         Self { header, buffer: Arc::new(buffer) }
     }
 
-    /// The bytes that such a tile takes, in memory and on the wire.
+    /// The memory of a dense tile. Kernels reach it only through here, so none can mistake pairs for entries.
+    #[inline(always)]
+    pub(crate) fn buffer(&self) -> &Buffer {
+        assert!(!self.is_low_rank(), "this takes a dense tile");
+        &self.buffer
+    }
+
+    /// All that follows the header.
+    pub(crate) fn body(&self) -> &[u8] {
+        self.buffer.entries()
+    }
+
+    /// Whether it is kept as [`Factors`](crate::Factors). It then has no entries to read, and can only be multiplied.
+    #[inline(always)]
+    pub fn is_low_rank(&self) -> bool {
+        self.header.formats != [0; 3]
+    }
+
+    /// How many of its pairs each accuracy takes, if it has low rank.
+    pub fn profile(&self) -> Option<Profile> {
+        self.is_low_rank().then(|| stored::profile(self))
+    }
+
+    /// Its bytes [on the wire](Self::to_wire), by the format of the numbers in them.
+    pub fn bytes_by_precision(&self) -> impl Iterator<Item = (Precision, usize)> {
+        let pairs = stored::bytes_of_pairs(self);
+        let rest = (self.precision(), self.header.size_on_wire() - pairs.iter().sum::<usize>());
+        FORMATS.into_iter().zip(pairs).chain([rest]).filter(|&(_, bytes)| bytes > 0)
+    }
+
+    /// The bytes that such a dense tile takes, in memory, and at most on the wire.
     pub fn size(rows: usize, cols: usize, precision: Precision) -> usize {
         LINE + Shape { rows, cols }.entries() * precision.bytes()
     }
 
-    /// The format of the entries.
+    /// The format of the entries, or of the first pair.
     pub fn precision(&self) -> Precision {
         self.header.precision
     }
@@ -85,14 +115,14 @@ impl Cast {
     pub fn get(&self, r: usize, c: usize) -> f64 {
         let (column, lane) = (self.header.shape.column_of(r, c), r % PANEL);
         match self.precision() {
-            Precision::F64 => self.buffer.entries::<[f64; PANEL]>()[column][lane],
-            Precision::F32 => self.buffer.entries::<[f32; PANEL]>()[column][lane].into(),
+            Precision::F64 => self.buffer().entries::<[f64; PANEL]>()[column][lane],
+            Precision::F32 => self.buffer().entries::<[f32; PANEL]>()[column][lane].into(),
             Precision::F16 => {
-                let half = self.buffer.entries::<[u16; PANEL]>()[column][lane];
+                let half = self.buffer().entries::<[u16; PANEL]>()[column][lane];
                 f64::from(from_f16(half)) * self.header.scale.factor()
             }
             Precision::Bf16 => {
-                from_bf16_pair(self.buffer.entries::<[u32; PANEL]>()[column / 2][lane])[column % 2].into()
+                from_bf16_pair(self.buffer().entries::<[u32; PANEL]>()[column / 2][lane])[column % 2].into()
             }
         }
     }
@@ -110,7 +140,7 @@ impl Cast {
     /// Every square of a double tile as it lies, with the padding.
     pub fn all_squares(&self) -> &[Square] {
         assert_eq!(self.precision(), Precision::F64, "only doubles come in squares");
-        self.buffer.entries()
+        self.buffer().entries()
     }
 
     /// The sum of the products of like entries of two double tiles of one shape.
@@ -123,7 +153,7 @@ impl Cast {
 
     /// The same for a tile in single, and nothing for any other.
     pub fn single_squares(&self) -> Option<&[crate::SingleSquare]> {
-        (self.precision() == Precision::F32).then(|| self.buffer.entries())
+        (self.precision() == Precision::F32).then(|| self.buffer().entries())
     }
 
     /// A new work tile with exactly these values.
@@ -131,38 +161,7 @@ impl Cast {
         Dense { shape: self.header.shape, buffer: convert::widened(self) }
     }
 
-    /// A new work tile with exactly the values of these rows.
-    pub fn select_rows(&self, rows: &[usize]) -> Dense {
-        let factor = self.header.scale.factor();
-        match self.precision() {
-            Precision::F64 => self.select(rows, 1, |word: f64, _| word),
-            Precision::F32 => self.select(rows, 1, |word: f32, _| word.into()),
-            Precision::F16 => self.select(rows, 1, |word, _| f64::from(from_f16(word)) * factor),
-            Precision::Bf16 => self.select(rows, 2, |word, c| from_bf16_pair(word)[c % 2].into()),
-        }
-    }
-
-    /// Gathers a stored column's words before it widens them, so that the widening is vectorized.
-    #[inline(always)]
-    fn select<W: Pod>(&self, rows: &[usize], in_word: usize, widen: impl Fn(W, usize) -> f64) -> Dense {
-        let words = self.buffer.entries::<W>();
-        Dense::from_panels(rows.len(), self.cols(), |p, panel| {
-            let starts: [usize; PANEL] = std::array::from_fn(|lane| {
-                let row = rows[(p * PANEL + lane).min(rows.len() - 1)];
-                self.header.shape.column_of(row, 0) / in_word * PANEL + row % PANEL
-            });
-            for (c, column) in panel.iter_mut().enumerate() {
-                let mut gathered = [W::zeroed(); PANEL];
-                gathered
-                    .iter_mut()
-                    .zip(&starts)
-                    .for_each(|(word, start)| *word = words[start + c / in_word * PANEL]);
-                column.iter_mut().zip(gathered).for_each(|(entry, word)| *entry = widen(word, c));
-            }
-        })
-    }
-
-    /// The tile as bytes that any CPU can read, without a copy.
+    /// The tile as bytes that any CPU can read. Only a triangular tile is copied for this.
     pub fn to_wire(&self) -> Bytes {
         struct Shared(Arc<Buffer>);
         impl AsRef<[u8]> for Shared {
@@ -170,12 +169,30 @@ impl Cast {
                 self.0.bytes()
             }
         }
+        if self.header.lower {
+            let mut bytes = Vec::with_capacity(self.header.size_on_wire());
+            bytes.extend(self.header.encode());
+            let panels = self.body().chunks(self.header.shape.stride(self.precision()));
+            panels
+                .zip(self.header.travelling())
+                .for_each(|(panel, len)| bytes.extend_from_slice(&panel[..len]));
+            return bytes.into();
+        }
         Bytes::from_owner(Shared(Arc::clone(&self.buffer)))
     }
 
     /// Copies a tile out of what [`Self::to_wire`] gave.
     pub fn from_wire(bytes: &[u8]) -> Result<Self, WireError> {
-        Ok(Self::new(Header::decode(bytes)?, Buffer::copy_of(bytes)))
+        let header = Header::decode(bytes)?;
+        if !header.lower {
+            return Ok(Self::new(header, Buffer::copy_of(bytes)));
+        }
+        let (mut buffer, mut rest) = (Buffer::with_capacity::<u8>(header.size() - LINE), &bytes[LINE..]);
+        for len in header.travelling() {
+            buffer.append(rest.split_off(..len).expect("the length has been checked"));
+            buffer.grow::<u8>(header.shape.stride(header.precision) - len);
+        }
+        Ok(Self::new(header, buffer))
     }
 }
 

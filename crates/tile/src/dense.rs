@@ -146,7 +146,7 @@ impl Dense {
     /// Adds a double tile of the same shape.
     pub fn add(&mut self, other: &Cast) {
         assert_eq!((other.header.shape, other.precision()), (self.shape, Precision::F64));
-        convert::add_doubles(self.buffer.entries_mut(), other.buffer.entries());
+        convert::add_doubles(self.buffer.entries_mut(), other.buffer().entries());
     }
 
     /// Replaces the tile by its lower Cholesky factor. Reads the lower half and zeroes the upper.

@@ -94,3 +94,9 @@ impl Scale {
         power_of_two(self.0.into())
     }
 }
+
+/// A double as a finished tile keeps it. A tiny one becomes zero, and a zero loses its sign.
+#[inline(always)]
+pub fn as_kept(double: f64) -> f64 {
+    flush(double, DOUBLE_FLOOR)
+}

@@ -3,7 +3,9 @@
 //! A tile starts as a [`Dense`], takes its updates in an [`Accumulator`], is factored or solved, and ends as an
 //! immutable [`Original`]. Readers take a [`Cast`] of it, in the [`Precision`] that they need.
 //!
-//! Every format is a sequence of panels of [`PANEL`] rows, each stored column after column. The kernels read
+//! A tile of the factor may instead be compressed to [`Factors`] of low rank, and finished from those.
+//!
+//! Every dense format is a sequence of panels of [`PANEL`] rows, each stored column after column. The kernels read
 //! this order as it is, on either side of a product, and it is also what travels between nodes.
 //! Entries should be at most about 1: the narrow formats give up range at the bottom, see [`Precision`].
 
@@ -11,12 +13,14 @@
 compile_error!("tiles travel as they lie in memory, which must be little-endian");
 
 mod accumulator;
+mod alike;
 mod buffer;
 mod cast;
 mod dense;
 mod format;
 #[allow(unsafe_code)]
 mod kernels;
+mod low_rank;
 mod original;
 mod precision;
 mod scalar;
@@ -28,9 +32,11 @@ mod twofold;
 mod wire;
 
 pub use accumulator::{Accumulator, Term};
+pub use alike::LastUnknowns;
 pub use buffer::Doubles;
 pub use cast::Cast;
 pub use dense::{Dense, Pivot};
+pub use format::as_kept;
 pub use kernels::bordered::{Bordered, Sketch, TARGET_PANELS};
 pub use kernels::expansion::{Axis, Fit, Lanes, MOST_ORDER, Monomials, Polynomial};
 pub use kernels::family::{arithmetic, has_fast_bf16};
@@ -46,6 +52,7 @@ pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::trace::{Trace, trace_of_form, unchecked_trace_of_form};
 pub use kernels::twofold::vectorized;
+pub use low_rank::{Factors, Leading, Profile};
 pub use original::{Original, Widening};
 pub use precision::Precision;
 pub use scalar::{CompensatedSum, dot};

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use crate::buffer::{Buffer, Shape};
 use crate::format::Scale;
 use crate::kernels::convert;
+use crate::low_rank::stored;
 use crate::wire::{Header, WireError};
-use crate::{Cast, Dense, PANEL, Precision, STRIP, Singles};
+use crate::{Cast, Dense, Factors, PANEL, Precision, STRIP, Singles};
 
 /// A tile was asked for in more precision than it was kept in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,7 +49,21 @@ impl Original {
         } else {
             (buffer, scale) = convert::narrowed(&buffer, precision);
         }
-        Self::holding(Cast::new(Header { shape, precision, scale, whole: true }, buffer))
+        Self::holding(Cast::new(Header::dense(shape, precision, scale), buffer))
+    }
+
+    /// Finishes a lower triangular tile in double. It travels without its zeros.
+    ///
+    /// # Panics
+    /// If it is not square, or an entry that would be left out is not zero.
+    pub fn lower(tile: Dense) -> Self {
+        let Dense { shape, mut buffer } = tile;
+        assert_eq!(shape.rows, shape.cols, "a triangular tile is square");
+        let header = Header { lower: true, ..Header::dense(shape, Precision::F64, Scale::default()) };
+        convert::flush_doubles(buffer.entries_mut());
+        let mut panels = buffer.entries::<u64>().chunks(shape.width() * PANEL).zip(header.travelling());
+        assert!(panels.all(|(panel, bytes)| panel[bytes / size_of::<f64>()..].iter().all(|&bits| bits == 0)));
+        Self::holding(Cast::new(header, buffer))
     }
 
     /// A tile that carries these bytes, and then zeros. Unlike numbers, they are kept bit for bit.
@@ -56,14 +71,8 @@ impl Original {
         let shape = Self::shape_of_bytes(bytes.len());
         let Dense { mut buffer, .. } = Dense::zeros(shape.rows, shape.cols);
         bytemuck::cast_slice_mut::<f64, u8>(buffer.entries_mut())[..bytes.len()].copy_from_slice(bytes);
-        let header = Header { shape, precision: Precision::F64, scale: Scale::default(), whole: true };
+        let header = Header::dense(shape, Precision::F64, Scale::default());
         Self::holding(Cast::new(header, buffer))
-    }
-
-    /// The [size](Cast::size) of a tile that carries this many bytes.
-    pub fn size_of_bytes(bytes: usize) -> usize {
-        let Shape { rows, cols } = Self::shape_of_bytes(bytes);
-        Cast::size(rows, cols, Precision::F64)
     }
 
     fn shape_of_bytes(bytes: usize) -> Shape {
@@ -76,13 +85,19 @@ impl Original {
     /// If `precision` is double.
     pub fn from_singles(Singles { shape, buffer }: Singles, precision: Precision) -> Self {
         assert!(precision < Precision::F64, "a tile of singles cannot pass for doubles");
-        let header = Header { shape, precision: Precision::F32, scale: Scale::default(), whole: true };
+        let header = Header::dense(shape, Precision::F32, Scale::default());
         let singles = Cast::new(header, buffer);
         if precision == Precision::F32 {
             return Self::holding(singles);
         }
         let (buffer, scale) = convert::recast(&singles, precision);
         Self::holding(Cast::new(Header { precision, scale, ..header }, buffer))
+    }
+
+    /// Finishes a tile of low rank. Each pair is rounded once, to the precision that `format` gives for the norm of that
+    /// pair and all later ones. Binary16 stands in for bfloat16.
+    pub fn from_factors(factors: &Factors, format: impl Fn(f64) -> Precision) -> Self {
+        Self::holding(stored::keep(factors, format))
     }
 
     fn holding(whole: Cast) -> Self {
@@ -104,7 +119,8 @@ impl Original {
         &self.whole
     }
 
-    /// The tile correctly rounded to `precision`: made on first use, and then kept.
+    /// The tile correctly rounded to `precision`: made on first use, and then kept. A tile of low rank also loses the
+    /// pairs that are below that precision's roundoff.
     pub fn cast(&self, precision: Precision) -> Result<&Cast, Widening> {
         if precision > self.precision() {
             return Err(Widening { kept: self.precision(), wanted: precision });
@@ -113,21 +129,28 @@ impl Original {
             return Ok(&self.whole);
         }
         Ok(self.narrowed[precision as usize].get_or_init(|| {
+            if self.whole.is_low_rank() {
+                return stored::narrowed(&self.whole, precision);
+            }
             let (buffer, scale) = convert::recast(&self.whole, precision);
             Cast::new(Header { precision, scale, whole: false, ..self.whole.header }, buffer)
         }))
     }
 
-    /// Some runs of columns side by side, bit for bit. Nothing unless the tile is double and has them all.
+    /// Some runs of columns side by side, bit for bit. Nothing unless the tile is dense, is double and has them all.
     pub fn select_columns(&self, runs: impl Iterator<Item = Range<usize>> + Clone) -> Option<Cast> {
         let (Header { shape: all, precision, .. }, cols) =
             (self.whole.header, runs.clone().map(|run| run.len()).sum());
-        if precision != Precision::F64 || cols == 0 || runs.clone().any(|run| run.end > all.cols) {
+        if precision != Precision::F64
+            || self.whole.is_low_rank()
+            || cols == 0
+            || runs.clone().any(|run| run.end > all.cols)
+        {
             return None;
         }
         let shape = Shape { cols, ..all };
         let mut buffer = Buffer::with_capacity::<f64>(shape.entries());
-        for panel in self.whole.buffer.entries::<[f64; PANEL]>().chunks(all.width()) {
+        for panel in self.whole.buffer().entries::<[f64; PANEL]>().chunks(all.width()) {
             runs.clone().for_each(|run| buffer.append(&panel[run]));
             buffer.grow::<[f64; PANEL]>(shape.width() - cols);
         }
@@ -139,7 +162,7 @@ impl Original {
         self.whole.bytes() + self.narrowed.iter().filter_map(OnceLock::get).map(Cast::bytes).sum::<usize>()
     }
 
-    /// The tile as bytes from which an exact replica can be made, without a copy.
+    /// The tile as bytes from which an exact replica can be made.
     pub fn to_wire(&self) -> Bytes {
         self.whole.to_wire()
     }

@@ -1,5 +1,7 @@
 """A fit of a few parameters, with a likelihood-ratio test."""
 
+import re
+
 import numpy as np
 import reference
 from scipy import stats
@@ -10,6 +12,23 @@ from .question import Question, beyond
 
 # A search ends when it expects to gain less than 0.002. A step of STEP in one parameter may gain this much.
 GAIN, STEP = 0.02, 0.03
+# The nugget is also raised by this share of the variance, since a share of a nugget that is next to zero changes nothing.
+NUGGET_STEP = 1e-4
+# A warning excuses only what it speaks of. These are the words that we know each by.
+AT_BOUND, NULL_AT_BOUND = r"the (\w+) is at its (lower|upper) bound", r"hypothesis the (\w+) ends on a bound"
+NARROW_PEAKS, LESSER_PEAK, NO_TEST = "many narrow peaks", "the fit found a lesser peak", "there is no test, as"
+
+
+def warned(answer, pattern):
+    return re.findall(pattern, "\n".join(answer["warnings"]))
+
+
+def excused_steps(bounds):
+    """The steps, as a name and a sign, that would pass one of these bounds, each a name and "lower" or "upper"."""
+    steps = {(name, -1 if end == "lower" else 1) for name, end in bounds}
+    # The range's bounds are on its geometric mean over directions, and the ratio's lower bound depends on the angle.
+    angles = {("angle", -1), ("angle", 1)} if ("ratio", -1) in steps else set()
+    return steps | angles | {("ratio", sign) for name, sign in steps if name == "range"}
 
 
 def wide_spacing(problem):
@@ -27,8 +46,6 @@ class RatioTest(Question):
         truth = problem.parameters
         hypotheses = [{name: truth[name]} for name in ("range", "smoothness", "time_range") if name in truth]
         hypotheses += [{"range": truth["range"], "smoothness": truth["smoothness"]}]
-        # A range that is far below the spacing of the sites cannot be tested, as docs/models.md says.
-        hypotheses = [it for it in hypotheses if "range" not in it or truth["range"] > wide_spacing(problem) / 10]
         hypotheses += [{"ratio": 1.0}] * 3 * ("ratio" in truth) + [{"nugget": 0.0}] * 2 * ("noise" in problem.data)
         hypotheses += [{"variance2": 0.0}] * 2 * ("variance2" in truth)
         self.hypothesis = pick(rng, *hypotheses)
@@ -36,6 +53,10 @@ class RatioTest(Question):
         self.free |= {"angle"} if "ratio" in self.free and rng.random() < 0.7 else set()
         self.fixed = {name: value for name, value in truth.items() if name not in self.free}
         self.options = {"verb": "fit", "fixed": self.fixed, "test": self.hypothesis, "by_saved_fit": False}
+
+    def may_refuse(self, words):
+        """A range that is far below the spacing of the sites cannot be tested, as docs/models.md says."""
+        return "far below the spacing" in words and self.hypothesis.get("range", np.inf) <= wide_spacing(self.problem) / 10
 
     def p_value(self, statistic):
         if "ratio" in self.hypothesis and "angle" in self.free:
@@ -45,20 +66,21 @@ class RatioTest(Question):
         return stats.chi2.sf(statistic, len(self.hypothesis)) / (2 if is_on_bound and statistic > 0 else 1)
 
     def check_p_value(self, answer):
-        """A conservative one may be larger, up to that of a degree of freedom for every free parameter."""
-        least = self.p_value(answer["statistic"])
-        most = stats.chi2.sf(answer["statistic"], len(self.free)) if answer["conservative"] else least
+        """A conservative one may have a further degree of freedom for a free angle, and for each parameter that is driven on to a bound."""
+        least, null, others = self.p_value(answer["statistic"]), answer["null_parameters"], self.free - set(self.hypothesis)
+        lost = {"angle", *warned(answer, NULL_AT_BOUND), *["nugget"] * (null["nugget"] < 2e-8 * null["variance"])}
+        most = stats.chi2.sf(answer["statistic"], len(self.hypothesis) + len(lost & others)) if answer["conservative"] else least
         yield from beyond("the p-value is off", max(least - answer["p_value"], answer["p_value"] - most), 1e-6)
 
     def loglik(self, parameters):
         return dense.Solution(self.problem, parameters).loglik()
 
-    def check_peak(self, parameters, free, loglik):
-        for name in sorted(free):
-            for step in -STEP, STEP:
-                moved = parameters[name] + 30 * step if name == "angle" else parameters[name] * (1 + step)
-                if moved <= {"ratio": 1, "smoothness": 10}.get(name, moved):
-                    yield from beyond(f"a step in {name} gains", self.loglik(parameters | {name: moved})[0] - loglik, GAIN)
+    def check_peak(self, what, parameters, free, loglik, excused):
+        steps = [(name, sign) for name in sorted(free) for sign in (-1, 1) if (name, sign) not in excused]
+        moves = [(name, sign * STEP * (30 if name == "angle" else parameters[name])) for name, sign in steps]
+        for name, move in moves + [("nugget", NUGGET_STEP * parameters["variance"])] * ("nugget" in free):
+            if (moved := parameters[name] + move) <= {"ratio": 1, "smoothness": 10}.get(name, moved):
+                yield from beyond(f"a step in {name} from {what} gains", self.loglik(parameters | {name: moved})[0] - loglik, GAIN)
 
     def check_held(self, parameters, held):
         for name, value in held.items():
@@ -68,25 +90,31 @@ class RatioTest(Question):
             yield from beyond(f"{name} was not held", abs(gap), allowed)
 
     def check(self, answer):
-        (loglik, own_error), is_clean = self.loglik(answer["parameters"]), answer["converged"] and not answer["warnings"]
+        loglik, own_error = self.loglik(answer["parameters"])
         # The promise is relative to the log-likelihood in the user's units, which is at most about 30 for each row.
         allowed = 1e-8 * 30 * len(self.problem.data) + own_error
         yield from beyond("the fit's log-likelihood is off", abs(answer["loglik"] - loglik), allowed)
         yield from self.check_held(answer["parameters"], self.fixed)
-        if is_clean:
-            yield from self.check_peak(answer["parameters"], self.free, loglik)
+        if not answer["converged"]:
+            yield from ["it has not converged, and does not warn"] * (not warned(answer, "had not converged|beyond a refused point"))
+            return
+        excused = excused_steps(warned(answer, AT_BOUND)) | {("angle", sign) for sign in (-1, 1) if warned(answer, NARROW_PEAKS)}
+        yield from self.check_peak("the fit", answer["parameters"], self.free, loglik, excused)
         if "statistic" not in answer:
-            yield from ["there is no test, and no warning"] * is_clean
+            yield from ["there is no test, and no warning"] * (not warned(answer, NO_TEST))
             return
         null, null_error = self.loglik(answer["null_parameters"])
         yield from self.check_held(answer["null_parameters"], self.fixed | self.hypothesis)
         yield from beyond("the statistic is off", abs(answer["statistic"] - max(2 * (loglik - null), 0)), 4 * allowed + 2 * null_error)
-        if is_clean:
+        if not warned(answer, LESSER_PEAK):
             yield from beyond("the hypothesis fits better than the fit", null - loglik, 5 * GAIN)
-            yield from self.check_peak(answer["null_parameters"], self.free - set(self.hypothesis), null)
-            yield from self.check_p_value(answer)
+        excused = excused_steps((name, end) for name in warned(answer, NULL_AT_BOUND) for end in ("lower", "upper"))
+        yield from self.check_peak("the hypothesis", answer["null_parameters"], self.free - set(self.hypothesis), null, excused)
+        yield from self.check_p_value(answer)
 
     def compare(self, one, other):
-        if all(it["converged"] and not it["warnings"] for it in (one, other)):
-            yield from beyond("the maximum changed", abs(one["loglik"] - other["loglik"]), 5 * GAIN)
+        if not all(it["converged"] and not warned(it, f"{NARROW_PEAKS}|{LESSER_PEAK}") for it in (one, other)):
+            return
+        yield from beyond("the maximum changed", abs(one["loglik"] - other["loglik"]), 5 * GAIN)
+        if "statistic" in one and "statistic" in other:
             yield from beyond("the statistic changed", abs(one["statistic"] - other["statistic"]), 10 * GAIN)

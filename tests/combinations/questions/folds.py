@@ -28,6 +28,7 @@ class Folds(Question):
             rest = dense.Solution(self.problem, kept=folds != fold, sigma=self.solution.sigma)
             expected[:, folds == fold] = rest.predict(data[folds == fold])
         expected[1] += self.problem.parameters["nugget"] + np.asarray(data.get("noise", 0))
+        expected[3] += 1e-15 * expected[1]
         return expected
 
     def check_dealing(self, folds):

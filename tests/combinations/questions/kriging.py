@@ -1,5 +1,7 @@
 """Means and variances at new sites."""
 
+import re
+
 import numpy as np
 from scipy import stats
 
@@ -13,6 +15,18 @@ LEAST_VARIANCE = 1e-7
 # So many new sites, without draws, may take the route of the whole factor. Its variances err either way and it does not warn:
 # it promises only 1e-4 of a measurement's variance. We ask for 1% there too, but of no less than this part of the field's.
 LISTED_SITES, LEAST_LISTED_VARIANCE = 4096, 1e-4
+TOO_LARGE = r"variances at (\d+) of \d+ sites may be more than 1% too large, by at most (\S+)% and by at most (\S+)\. "
+
+
+def check_warned_sites(excess, scale, allowed, of_variance, answer):
+    """A warning excuses as many sites as it says, by as much as it says. Each fold may give its own."""
+    claims = np.array(re.findall(TOO_LARGE, "\n".join(answer["warnings"])), float).reshape(-1, 3)
+    if not len(claims):
+        yield from beyond("a variance is too large, with no warning", excess, allowed)
+        return
+    share, most = claims[:, 1].max() / 100, claims[:, 2].max() / answer["unit"] ** 2
+    yield from beyond("a variance is larger than its warning says", excess, np.maximum(allowed, np.minimum(share * scale, most) + of_variance))
+    yield from beyond("more variances are too large than the warning says", (excess > allowed).sum(), claims[:, 0].sum())
 
 
 def check_sites(answer, expected, sill, may_be_listed):
@@ -24,10 +38,12 @@ def check_sites(answer, expected, sill, may_be_listed):
         yield from beyond("a variance is beyond its bound", excess, answer["variance_bound"] + of_variance)
     scale = np.maximum(variance, LEAST_VARIANCE * sill)
     yield from beyond("a mean is off", off, MEAN_SHARE * np.sqrt(scale) + of_mean)
+    may_be_listed &= not answer["asked_for_multiscale"]
+    if not may_be_listed:
+        yield from beyond("a variance is too small by more than rounding", variance - answer["variance"], of_variance)
     allowed = VARIANCE_SHARE * np.maximum(scale, may_be_listed * LEAST_LISTED_VARIANCE * sill) + of_variance
     yield from beyond("a variance is too small", variance - answer["variance"], allowed)
-    if not any("% too large" in warning for warning in answer["warnings"]):
-        yield from beyond("a variance is too large, with no warning", answer["variance"] - variance, allowed)
+    yield from check_warned_sites(answer["variance"] - variance, scale, allowed, of_variance, answer)
 
 
 class Map(Question):
@@ -41,8 +57,6 @@ class Map(Question):
         mean, variance = answer["mean"], answer["variance"]
         may_be_listed = not self.options["draws"] and len(mean) <= LISTED_SITES
         yield from check_sites(answer, self.expected, self.solution.parameters["variance"], may_be_listed)
-        if not may_be_listed:
-            yield from beyond("a variance is too small by more than rounding", self.expected[1] - variance, self.expected[3])
         if "upper" in answer:
             half = stats.norm.isf((1 - self.options["level"]) / 2) * np.sqrt(variance + self.problem.parameters["nugget"])
             yield from beyond("an interval is off", abs(answer["upper"] - mean - half), 1e-8 * half + 1e-14 * abs(mean))

@@ -22,6 +22,10 @@ class Question:
     def compare(self, one, other):
         return ()
 
+    def may_refuse(self, words):
+        """Whether the documents allow this question to be refused with these words."""
+        return False
+
 
 def beyond(what, errors, allowed):
     """Yields a sentence about the worst site, if the error at any is more than is allowed there, or is not a number."""

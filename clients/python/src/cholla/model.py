@@ -331,7 +331,9 @@ class Model:
         with progress_bar(progress, desc="fitting", unit=" evaluations") as bar:
             while json["state"] == "running":
                 json = self.cluster.request("GET", f"/v1/fits/{fit}?wait=2&ended={json['ended']}")
-                if "loglik" in json:
+                if "notice" in json:
+                    bar.set_postfix_str(json["notice"], refresh=False)
+                elif "loglik" in json:
                     bar.set_postfix_str(f"best {json['loglik']:.3f}", refresh=False)
                 else:
                     bar.set_postfix_str("finding a start" if "waiting_for" in json else "", refresh=False)

@@ -10,6 +10,8 @@ from .cluster import Cluster
 
 FINAL = ("saved", "failed")
 SUBMISSIONS = 3
+# No share is shown until the work has begun.
+WAITING, WORKING = "{elapsed}{postfix}", "{l_bar}{bar}| {elapsed}{postfix}"
 
 
 def progress_bar(show: bool | None, **options: Any) -> "tqdm[Any]":
@@ -28,7 +30,7 @@ class Series:
         waiting = deque((index, 1) for index in range(len(requests)))
         flying: deque[tuple[int, int, str]] = deque()
         base = f"/v1/fits/{self.id}/evaluations"
-        with progress_bar(progress, total=len(requests), bar_format="{l_bar}{bar}| {elapsed}{postfix}") as bar:
+        with progress_bar(progress, total=len(requests), bar_format=WAITING) as bar:
             try:
                 while waiting or flying:
                     while waiting and len(flying) < window:
@@ -42,8 +44,10 @@ class Series:
                         evaluations[index] = evaluation
                         if "error" in evaluation and evaluation["error"]["retryable"] and tries < SUBMISSIONS:
                             waiting.appendleft((index, tries + 1))
-                    bar.set_postfix_str(evaluation.get("waiting_for") or evaluation.get("notice", ""), refresh=False)
-                    bar.update(len(requests) - len(waiting) - len(flying) + evaluation.get("progress", 0) - bar.n)
+                    bar.set_postfix_str(evaluation.get("notice") or evaluation.get("waiting_for", ""), refresh=False)
+                    done = len(requests) - len(waiting) - len(flying) + evaluation.get("progress", 0)
+                    bar.bar_format = WORKING if done else WAITING
+                    bar.update(done - bar.n)
             finally:
                 # Work that nobody waits for would hold up this fit's later evaluations.
                 for _, _, path in reversed(flying):

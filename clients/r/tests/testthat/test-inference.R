@@ -43,6 +43,15 @@ test_that("anova() has the null distributions of the cluster's tests, and no p-v
   expect_true(all(confint(turned, c("range", "ratio"), level = 0.9999) > 0) && confint(turned, "ratio")[2] <= 1)
 })
 
+test_that("a term too smooth for the data's extent gets no p-value, unless the covariance is known", {
+  trend <- update(smaller, . ~ . + x)
+  expect_true(is.na(anova(smaller, trend)[["Pr(>Chisq)"]][2]))
+  expect_equal(is.na(anova(trend)[["Pr(>Chisq)"]]), c(FALSE, TRUE))
+  expect_output(print(anova(trend)), "No p-value for x, .*no simple distribution")
+  expect_output(print(summary(trend)), "No p-value for \\(Intercept\\), x")
+  expect_false(anyNA(anova(update(trend, fixed = coef(trend, "covariance")))[["Pr(>Chisq)"]]))
+})
+
 test_that("intervals have the widths that they should", {
   field <- predict(fit, survey[201:600, ], interval = "confidence", level = 0.8, se.fit = TRUE)
   expect_equal(field$upr - field$mean, qnorm(0.9) * field$se.fit)

@@ -223,13 +223,13 @@ pub struct Evaluation {
     /// Why it failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<Error>,
-    /// While it runs: the share done, from 0 to 1.
+    /// Once its nodes have prepared it: the share done, between 0 and 1. It starts again with each `notice`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub progress: Option<f64>,
     /// Until it is final: what holds it up, if anything.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
-    /// While it runs by a far dearer method than it began with: the reason, and the expected time.
+    /// While it is on a dear path: which, the reason, and the time that is left.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub notice: Option<String>,
     /// While it runs: the URLs of its nodes.

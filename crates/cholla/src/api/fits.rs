@@ -154,6 +154,9 @@ pub struct Fit {
     /// While it is running: what it is doing, if that is not to evaluate.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
+    /// While it is running: the `notice` of its oldest unfinished evaluation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notice: Option<String>,
     /// Why it failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<Error>,

@@ -17,6 +17,12 @@ pub struct Report {
     /// Why each attempt before the last gave no answer. One that was cut short by a lost node is not listed.
     #[serde(default)]
     pub retries: Vec<Retry>,
+    /// The `seq` of the earlier evaluation of its fit from which it took its error budget, its probes or its method.
+    #[serde(default)]
+    pub learned_from: Option<u64>,
+    /// The `seq` of the earlier evaluation that chose the predictors of its regressions, if it did not choose its own.
+    #[serde(default)]
+    pub predictors_from: Option<u64>,
     /// How many of its nodes were lost.
     pub nodes_lost: u64,
     /// The share of worker time in which no task ran.

@@ -52,7 +52,7 @@ impl<'a> Pending<'a> {
         loop {
             while !latest.state.is_final() {
                 progress::advance(bar, overall(latest.progress.unwrap_or(0.0)));
-                bar.set_message(latest.waiting_for.or(latest.notice).unwrap_or_default());
+                bar.set_message(progress::remark(&latest));
                 latest = client.await_evaluation(fit, latest.seq).await?;
             }
             match &latest.error {

@@ -165,7 +165,7 @@ pub async fn follow(client: &mut Client, id: &str) -> Result<Fit, Error> {
             }
             let evaluation = client.await_evaluation(id, ended).await?;
             progress::advance(&bar, evaluation.progress.unwrap_or(0.0));
-            bar.set_message(evaluation.waiting_for.or(evaluation.notice).unwrap_or_default());
+            bar.set_message(progress::remark(&evaluation));
         }
         fit = if is_evaluating { client.fit(id).await? } else { client.await_fit(id, ended).await? };
     }

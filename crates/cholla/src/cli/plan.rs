@@ -84,8 +84,12 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         Forecast::new(sites, &attempt, Machine { threads: options.threads.into(), flops, network })
             .at(difficulty);
     let (demand, most) = (forecast.demand(), usize::from(options.nodes));
-    let inputs = sizes::inputs(sites, attempt.request());
-    let memory = |nodes: usize| demand.bytes / nodes as u64 + demand.bytes_per_node + inputs;
+    let [spread, on_each] = sizes::inputs(sites, &attempt);
+    let inputs = |nodes: usize| spread / nodes as u64 + on_each;
+    let spared = |nodes: usize| if nodes == 1 { demand.spared_alone } else { 0 };
+    let memory = |nodes: usize| {
+        (demand.bytes / nodes as u64 + demand.bytes_per_node + inputs(nodes)).saturating_sub(spared(nodes))
+    };
     let budget = Budget::new(options.memory, None).map_err(invalid)?;
     let capacity = budget.for_runs(options.threads.into());
     let least = if options.all { most } else { demand.useful_nodes.min(most) };
@@ -97,7 +101,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         seconds: forecast.seconds(nodes),
         bytes_moved: forecast.bytes_moved(nodes) as u64,
         bytes_per_node: memory(nodes),
-        resident_bytes: forecast.resident_bytes(nodes) as u64 + inputs + budget.allowance,
+        resident_bytes: forecast.resident_bytes(nodes) as u64 + inputs(nodes) + budget.allowance,
         fits_in_memory: memory(nodes) <= capacity,
     };
     output.result(&plan, |plan| {
@@ -133,8 +137,10 @@ fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
     let precision = Mode::from(options.precision);
     let model = options.parameters.or(covariance::simulate::Case::Medium.model())?;
     let gradient: Vec<_> = (0..model.names().count()).filter(|_| options.gradient).collect();
+    let repeats = dataset.as_ref().map_or(0, |it| sites.saturating_sub(it.sites().estimate_distinct()));
     let by = |method| {
-        Attempt::first(Request { precision, method, gradient: gradient.clone(), ..Request::at(model) }, sites)
+        let request = Request { precision, method, gradient: gradient.clone(), ..Request::at(model) };
+        Attempt::first_on(request, geometry::Census { rows: sites, repeats })
     };
     let first = by(options.method.map(Into::into));
     if !options.parameters.any() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressState, ProgressStyle, WeakProgressBar};
 
 use super::output::note;
+use crate::api::Evaluation;
 
 const STEPS: u64 = 1000;
 /// The time to a log's first line. It doubles after each line, up to the longest.
@@ -14,7 +15,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// A bar with the time remaining, which is gone when dropped.
 pub fn bar() -> ProgressBar {
-    start("{spinner} {elapsed:>3} {prefix}[{bar:30}] {percent:>3}%{remaining} {wide_msg}", Some(STEPS))
+    start("{spinner} {elapsed:>3} {prefix}[{bar:30}] {share}{wide_msg}", Some(STEPS))
 }
 
 /// As [`bar`], for work of unknown length.
@@ -31,10 +32,16 @@ pub fn advance(bar: &ProgressBar, share: f64) {
     }
 }
 
+/// What to show beside the bar of an evaluation.
+pub fn remark(evaluation: &Evaluation) -> String {
+    let waiting = evaluation.waiting_for.as_ref().map(|what| format!("waiting for {what}"));
+    itertools::join(evaluation.notice.iter().chain(&waiting), "; ")
+}
+
 fn start(template: &str, steps: Option<u64>) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("a fixed template").progress_chars("=> ");
-    let style = style.with_key("remaining", |state: &ProgressState, out: &mut dyn Write| {
-        let _ = out.write_str(&remaining(state.pos(), state.eta()));
+    let style = style.with_key("share", |state: &ProgressState, out: &mut dyn Write| {
+        let _ = out.write_str(&share(state.pos(), state.eta()));
     });
     let bar = steps.map_or_else(ProgressBar::no_length, ProgressBar::new);
     let bar = bar.with_style(style).with_finish(ProgressFinish::AndClear);
@@ -46,11 +53,13 @@ fn start(template: &str, steps: Option<u64>) -> ProgressBar {
     bar
 }
 
-fn remaining(position: u64, eta: Duration) -> String {
-    if position == 0 || eta.is_zero() {
-        String::new()
-    } else {
-        format!(", about {} left", HumanDuration(eta))
+/// Nothing until the work has begun.
+fn share(position: u64, eta: Duration) -> String {
+    let percent = (100 * position / STEPS).clamp(1, 99);
+    match position {
+        0 => String::new(),
+        _ if eta.is_zero() => format!("{percent}% "),
+        _ => format!("{percent}%, about {} left ", HumanDuration(eta)),
     }
 }
 
@@ -58,8 +67,9 @@ fn keep_logging(bar: &WeakProgressBar) {
     for pause in std::iter::successors(Some(FIRST_PAUSE), |pause| Some(LONGEST_PAUSE.min(*pause * 2))) {
         std::thread::sleep(pause);
         let Some(bar) = bar.upgrade() else { return };
-        let share = |_| format!("{}%{} ", 100 * bar.position() / STEPS, remaining(bar.position(), bar.eta()));
-        let (seconds, share) = (bar.elapsed().as_secs(), bar.length().map(share).unwrap_or_default());
+        // A notice has the better estimate of the time.
+        let eta = if bar.message().is_empty() { bar.eta() } else { Duration::ZERO };
+        let (seconds, share) = (bar.elapsed().as_secs(), share(bar.position(), eta));
         note(format!("[{seconds} s] {}{share}{}", bar.prefix(), bar.message()).trim_end());
     }
 }

@@ -127,7 +127,7 @@ pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>)
         Centre::of(dataset.sites()).ok_or_else(|| invalid(lack))
     };
     let need = (sizes::check(dataset.n, 0, &Default::default()), "finding the centre");
-    Ok(Json(DatasetCentre { centre: app.node.datasets.examine(&caller, &dataset, need, find).await? }))
+    Ok(Json(DatasetCentre { centre: app.node.datasets.examine(&caller, (&dataset, 1), need, find).await? }))
 }
 
 /// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::response::Response;
 use futures_util::{Stream, TryStreamExt, stream};
 use ledger::{Caller, EvaluationState, FitId};
+use likelihood::Experience;
 use serde::Deserialize;
 
 use super::app::App;
@@ -14,7 +15,7 @@ use super::extract::{Bearer, Document, Key, Path, Query};
 use super::listing::{self, Range};
 use crate::api::{self, Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
 use crate::node::maps;
-use crate::node::records::{self, Asked, Saved};
+use crate::node::records::{self, Asked, Earlier, Saved};
 
 /// Room for the most new sites with the most covariates.
 const LONGEST_REQUEST: usize = 12 << 20;
@@ -35,7 +36,13 @@ pub async fn submit(
         Some(Err(_)) => return Err(api::invalid("`predict_at` must be the id of a dataset")),
         None => None,
     };
-    let (mut submission, apart) = records::submission(request, fit.n, predict_at.as_ref(), app.node.machine)?;
+    let earlier = match fit.settled.checked_sub(1).filter(|_| fit.n >= Experience::FEWEST_SITES) {
+        Some(latest) => Earlier::of(&app.ledger.evaluation(&caller, id, latest, Duration::ZERO).await?),
+        None => None,
+    };
+    let census = geometry::Census { rows: fit.n, repeats: fit.repeats };
+    let (mut submission, apart) =
+        records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), app.node.machine)?;
     let mut _arrival = None;
     if let Some(columns) = apart {
         let (sites, arrival) = maps::store_sites(&app.node, &caller, columns).await?;

@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::pin::pin;
+use std::time::Duration;
 
 use axum::Json;
 use axum::response::Response;
@@ -71,10 +72,15 @@ async fn resolve_search(
     let (terms, marks) = (api::Mean::model(optimize.mean.as_ref()).terms(), optimize.marks());
     // A fit that no node like this one could search for is refused now.
     let what = "the search for a starting point";
-    app.node.account.check_size(sizes::search(dataset.n, terms, &marks, app.node.machine.threads), what)?;
+    let thinning = sizes::thinning(dataset.n);
+    let rows = dataset.n / thinning;
+    app.node.account.check_size(sizes::search(rows, terms, &marks, app.node.machine.threads), what)?;
     let resolve =
         move |dataset: &geometry::Dataset, _: &_| Ok(Search::new(dataset, &optimize)?.options().clone());
-    app.node.datasets.examine(caller, &dataset, (sizes::check(dataset.n, terms, &marks), what), resolve).await
+    app.node
+        .datasets
+        .examine(caller, (&dataset, thinning), (sizes::check(rows, terms, &marks), what), resolve)
+        .await
 }
 
 /// List your fits, or all of them for an operator.
@@ -134,6 +140,13 @@ pub async fn follow_fit(
             (shown.parameters, shown.loglik) = (Some((&model).into()), Some(loglik));
         }
     }
+    if shown.state == FitState::Running && fit.settled < fit.submitted {
+        // A notice is no reason to fail the request.
+        let evaluation = app.ledger.evaluation(&caller, id, fit.settled, Duration::ZERO).await;
+        if let Ok(ledger::Evaluation { run: Some(run), gang, .. }) = evaluation {
+            shown.notice = app.node.progress(run, &gang).await.notice;
+        }
+    }
     Ok(Json(shown))
 }
 
@@ -190,6 +203,7 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         inference: Default::default(),
         warnings: Vec::new(),
         waiting_for: None,
+        notice: None,
         error: None,
     };
     Ok(match &fit.state {

@@ -73,6 +73,11 @@ pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
         ("request_bytes", "Memory that bodies and answers have reserved", app.node.account.requests.used()),
         ("cached_bytes", "Memory in caches that can be evicted", app.node.account.cached_bytes()),
         ("peak_resident_bytes", "The most memory that the process has had", usage.peak_rss_bytes),
+        (
+            "peak_sites",
+            "The most sites of one dataset that evaluations have held here",
+            app.node.datasets.peak_sites() as u64,
+        ),
         ("optimizers", "Fits that this node drives", assigned.drives.len() as u64),
         ("owed_copies", "Datasets that this node has yet to save", assigned.fetches.len() as u64),
     ];

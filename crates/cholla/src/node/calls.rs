@@ -22,6 +22,9 @@ pub enum Service {
     Leave,
     TileMap,
     Doubt,
+    Ready,
+    Excerpt,
+    Predictors,
 }
 
 /// A request that another node answers.

@@ -1,7 +1,7 @@
 //! Runs a fit's optimizer.
 //!
 //! It keeps no state of its own. The search is deterministic from its first model on, and each evaluation is
-//! submitted to a stated place in the fit. So a node that takes over reads that model from the ledger and starts from
+//! submitted to a stated place in the fit. So a node that takes over reads that start from the ledger and starts from
 //! the beginning: the ledger hands back what is already there.
 
 use std::panic::AssertUnwindSafe;
@@ -15,9 +15,10 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::memory::sizes;
+use super::records::Earlier;
 use super::{Node, records};
 use crate::api::{self, Code, GradientBy, Mean, NewEvaluation, Optimize};
-use crate::optimizer::{Estimate, Search, Step, Value};
+use crate::optimizer::{Estimate, Search, Start, Step, Value};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_secs(30);
@@ -60,13 +61,15 @@ enum Halt {
 async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     let spec: Optimize = records::decode(&drive.spec)?;
     let (search, first) = begin(node, drive, &spec).await?;
-    let mut driver = Driver { node, drive, spec, free: search.free(), next_seq: 0 };
+    let mut driver =
+        Driver { node, drive, spec, derivatives: search.derivatives(), next_seq: 0, earlier: None };
     // An earlier driver may have submitted its own start meanwhile, and whoever comes next will begin from that.
-    let mut search = search.starting_at(model_of(&driver.submit(first).await?)?);
+    let mut search = search.starting_at(start_of(&driver.submit(first).await?)?);
     driver.next_seq = 0;
     loop {
         match search.ask() {
             Step::Evaluate(points) => {
+                driver.derivatives = search.derivatives();
                 driver.evaluate(&points).await?.into_iter().for_each(|told| search.tell(told))
             }
             Step::Done(estimate) => return Ok(*estimate),
@@ -75,19 +78,20 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     }
 }
 
-/// The search, and its first model.
-async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Model), Halt> {
+/// The search, and its start.
+async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Start), Halt> {
     let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
     let (owner, threads) = (&drive.caller.owner, node.machine.threads);
+    let (rows, thinning) = (drive.dataset.n, sizes::thinning(drive.dataset.n));
     let bytes =
-        sizes::search(drive.dataset.n, Mean::model(spec.mean.as_ref()).terms(), &spec.marks(), threads);
+        sizes::search(rows / thinning, Mean::model(spec.mean.as_ref()).terms(), &spec.marks(), threads);
     loop {
         // Taken first, so that a fit holds no memory while it waits.
         let turn = node.searches.take(owner, 1).await;
         let first = persist(|| node.ledger.evaluation(&drive.caller, drive.fit, 0, Duration::ZERO)).await;
         let earlier = match first {
             Err(ledger::Error::NotFound(_)) => None,
-            first => Some(model_of(&first?)?),
+            first => Some(start_of(&first?)?),
         };
         // The dataset's sources change as nodes come and go.
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
@@ -95,12 +99,12 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, M
         let options = spec.clone();
         let chore = move |dataset: &geometry::Dataset, stop: &CancellationToken| {
             let search = Search::new(dataset, &options)?;
-            let first = earlier.unwrap_or_else(|| search.warm_start(dataset, threads, stop));
-            Ok((search, first))
+            let first = earlier.clone().unwrap_or_else(|| search.warm_start(dataset, threads, stop));
+            Ok((search.over(rows), first))
         };
         match node
             .datasets
-            .examine(&drive.caller, &dataset, (bytes, "the search for a starting point"), chore)
+            .examine(&drive.caller, (&dataset, thinning), (bytes, "the search for a starting point"), chore)
             .await
         {
             Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
@@ -115,41 +119,44 @@ struct Driver<'a> {
     node: &'a Node,
     drive: &'a Drive,
     spec: Optimize,
-    /// The parameters that it needs the gradient by.
-    free: Vec<String>,
+    /// The parameters that it now needs the gradient by.
+    derivatives: Vec<String>,
     next_seq: u64,
+    /// The last point of the last round that has one. A round's own points are never used, as their order may vary.
+    earlier: Option<Earlier>,
 }
 
 impl Driver<'_> {
     /// A lasting outcome for each point, which are computed side by side.
     async fn evaluate(&mut self, points: &[Model]) -> Result<Vec<Result<Value, api::Error>>, Halt> {
         let mut outcomes = vec![None; points.len()];
-        let mut refusals = vec![0; points.len()];
+        let (mut refusals, mut learnt) = (vec![0; points.len()], vec![None; points.len()]);
         while outcomes.iter().any(Option::is_none) {
             let mut submitted = Vec::new();
             for point in (0..points.len()).filter(|&point| outcomes[point].is_none()) {
-                submitted.push((point, self.submit(points[point]).await?));
+                submitted.push((point, self.submit(points[point].into()).await?));
             }
             for (point, evaluation) in submitted {
-                let (model, outcome) = self.outcome(evaluation).await?;
+                let (model, outcome, earlier) = self.outcome(evaluation).await?;
                 match outcome {
                     // The optimizer of an earlier release asked for it.
                     _ if model != points[point] => {}
-                    Ok(value) if value.gradient.parameters.len() < self.free.len() => {}
+                    Ok(value) if value.gradient.parameters.len() < self.derivatives.len() => {}
                     Err(error) if error.retryable && refusals[point] == RESUBMISSIONS => {
                         return Err(error.into());
                     }
                     Err(error) if error.retryable => refusals[point] += 1,
-                    outcome => outcomes[point] = Some(outcome),
+                    outcome => (outcomes[point], learnt[point]) = (Some(outcome), earlier),
                 }
             }
         }
+        self.earlier = learnt.into_iter().flatten().last().or(self.earlier.take());
         Ok(outcomes.into_iter().flatten().collect())
     }
 
-    async fn submit(&mut self, model: Model) -> Result<ledger::Evaluation, Halt> {
+    async fn submit(&mut self, Start { model, correction }: Start) -> Result<ledger::Evaluation, Halt> {
         let Optimize { precision, method, product, tile, mean, .. } = self.spec.clone();
-        let gradient = Some(GradientBy::Some(self.free.clone()));
+        let gradient = (!self.derivatives.is_empty()).then(|| GradientBy::Some(self.derivatives.clone()));
         let request = NewEvaluation {
             method,
             product,
@@ -157,8 +164,18 @@ impl Driver<'_> {
             gradient,
             ..NewEvaluation::new(&model, self.spec.marks(), mean, precision)
         };
-        let (mut submission, _) =
-            records::submission(request, self.drive.dataset.n, None, self.node.machine)?;
+        let (mut submission, _) = records::submission(
+            request,
+            records::census(&self.drive.dataset),
+            None,
+            self.earlier.as_ref(),
+            self.node.machine,
+        )?;
+        if correction.is_some() {
+            let mut asked: records::Asked = records::decode(&submission.request)?;
+            asked.correction = correction;
+            submission.request = records::encode(&asked);
+        }
         submission.seq = Some(self.next_seq);
         self.next_seq += 1;
         Ok(persist(|| self.node.ledger.submit(&self.drive.caller, None, self.drive.fit, submission.clone()))
@@ -168,8 +185,8 @@ impl Driver<'_> {
     async fn outcome(
         &self,
         mut evaluation: ledger::Evaluation,
-    ) -> Result<(Model, Result<Value, api::Error>), Halt> {
-        let (model, fit, seq) = (model_of(&evaluation)?, evaluation.fit, evaluation.seq);
+    ) -> Result<(Model, Result<Value, api::Error>, Option<Earlier>), Halt> {
+        let (model, fit, seq) = (start_of(&evaluation)?.model, evaluation.fit, evaluation.seq);
         let outcome = loop {
             match &evaluation.state {
                 EvaluationState::Saved(answer) => {
@@ -185,12 +202,13 @@ impl Driver<'_> {
                 }
             }
         };
-        Ok((model, outcome))
+        Ok((model, outcome, Earlier::of(&evaluation)))
     }
 }
 
-fn model_of(evaluation: &ledger::Evaluation) -> Result<Model, api::Error> {
-    records::decode::<NewEvaluation>(&evaluation.request)?.model()
+fn start_of(evaluation: &ledger::Evaluation) -> Result<Start, api::Error> {
+    let records::Asked { request, correction, .. } = records::decode(&evaluation.request)?;
+    Ok(Start { model: request.model()?, correction })
 }
 
 /// Waits out a full queue or a missing quorum.

@@ -240,13 +240,15 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             _ => tracing::info!(run, ?method, %reason, "trying again"),
         }
     }
-    if let Verdict::Again(next) = &mut verdict
-        && assigned.lost.is_some()
-        && let Some(repaired) = records::attempt(&assigned.attempt)
-    {
-        next.follow_repair(&repaired);
+    if let Some(repaired) = assigned.lost.and_then(|_| records::attempt(&assigned.attempt)) {
+        verdict = verdict.after_repair(&repaired);
     }
     let mut apart = records::Apart::default();
+    if let Verdict::Answer(answer) = &mut verdict
+        && let Some(predictors) = answer.predictors.take()
+    {
+        apart.predictors = node.anchors.store(&assigned, predictors).await;
+    }
     if let Verdict::Answer(answer) = &mut verdict
         && let Some(timeline) = answer.trace.take()
     {
@@ -262,8 +264,12 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
         };
         apart.map = Some(file);
     }
+    let rates = if let Verdict::Answer(answer) = &verdict { answer.rates.clone() } else { Vec::new() };
     let verdict = records::verdict(verdict, assigned.dataset.n, node.machine, apart);
-    if let Err(error) = node.ledger.report(run, verdict).await {
+    // The rates leave first, so that they are in time for the fit's next evaluation.
+    let ((), reported) =
+        tokio::join!(node.ledger.report_rates(&assigned, &rates), node.ledger.report(run, verdict));
+    if let Err(error) = reported {
         tracing::debug!(run, %error, "a verdict was not recorded");
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use transport::Counters;
 
 use super::calls::{self, Question, Service};
+use super::evaluating::Evaluating;
 use super::{Node, host, records};
 
 const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,7 +30,7 @@ pub struct Usage {
 
 #[derive(Serialize, Deserialize)]
 pub struct Progress {
-    /// Nothing if no member has answered.
+    /// Nothing until a member that answers has started.
     pub done: Option<f64>,
     pub waiting_for: Option<String>,
     /// Why it takes a dear path, and for how long.
@@ -124,12 +125,14 @@ impl Node {
 
     fn own_progress(&self, run: RunId) -> Progress {
         let mine = self.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).cloned();
+        let progress = self.executor.inspect(run, Evaluating::progress);
         let notice = mine.as_ref().and_then(|run| {
-            let attempt = records::attempt(&run.attempt).filter(|attempt| !attempt.retries().is_empty())?;
-            Forecast::new(run.dataset.n, &attempt, self.machine).notice(run.gang.len())
+            let attempt = records::attempt(&run.attempt)?;
+            let forecast = Forecast::new(run.dataset.n, &attempt, self.machine);
+            forecast.notice(run.gang.len(), progress.as_ref()).map(|notice| notice.to_string())
         });
         if let Some(status) = self.executor.status().runs.into_iter().find(|status| status.run == run) {
-            return Progress { done: Some(status.progress), waiting_for: status.waiting_for, notice };
+            return Progress { done: progress.map(|it| it.share), waiting_for: status.waiting_for, notice };
         }
         let hash = mine.map(|run| run.dataset.hash);
         let fetching = hash.is_some_and(|hash| !self.datasets.is_cached(&hash));
@@ -138,6 +141,6 @@ impl Node {
             true => "the dataset",
             false => "the preparation of its data",
         });
-        Progress { done: Some(0.0), waiting_for: waiting_for.map(Into::into), notice }
+        Progress { done: None, waiting_for: waiting_for.map(Into::into), notice }
     }
 }

@@ -1,5 +1,6 @@
 //! One node of a cluster: it joins the ledger, the executor and the datasets. It knows nothing of HTTP.
 
+mod anchors;
 mod blocking;
 mod calls;
 pub(crate) mod datasets;

@@ -23,6 +23,7 @@ pub(crate) struct Node {
     pub secrets: secrets::Secrets,
     /// Attempts that ended here without an answer, by their reason.
     pub retries: Family<[(&'static str, &'static str); 1], Counter>,
+    pub(super) anchors: super::anchors::Anchors,
     pub(super) endpoint: Endpoint,
     pub(super) executor: Executor<super::evaluating::Evaluating>,
     /// The memory for the factors of all its evaluations.

@@ -8,7 +8,7 @@ use likelihood::graph::LikelihoodGraph;
 use likelihood::{Allowance, Evaluation};
 use tokio::sync::watch;
 
-use super::datasets::Lease;
+use super::datasets::{Lease, Subscription};
 use super::memory::Reservation;
 
 /// A run that is ready to start on this node.
@@ -16,6 +16,8 @@ pub struct Prepared {
     pub evaluation: Evaluation,
     pub graph: Arc<LikelihoodGraph>,
     pub is_traced: bool,
+    /// Whether this node would make the tiles of the others with the same bits.
+    pub may_borrow: bool,
     pub allowance: Allowance,
     pub stopwatch: Arc<Stopwatch>,
     /// Set when the run is withdrawn.
@@ -26,6 +28,8 @@ pub struct Prepared {
 /// What a run has of its node until its tiles are freed.
 pub struct Holdings {
     pub lease: Lease,
+    /// If the problem is stored.
+    pub _subscription: Option<Subscription>,
     pub _reservation: Arc<Reservation>,
 }
 

@@ -24,9 +24,13 @@ pub async fn prepare(
     mut attempt: Attempt,
     (stopwatch, stop): (Arc<Stopwatch>, Arc<AtomicBool>),
 ) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
-    let mut gang = run.gang.to_vec();
-    gang.retain(|peer| Some(peer) != run.lost.and_then(|lost| run.gang.get(lost)));
-    let file = node.datasets.obtain(&run.dataset, &gang).await?;
+    let (file, subscription) = match attempt.suits_stored_form(run.dataset.n) {
+        true => match node.datasets.subscribe(run, &attempt).await? {
+            None => return Ok(Err(Verdict::Again(attempt.holding_all_sites()).into())),
+            subscription => (None, subscription),
+        },
+        false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),
+    };
     let reservation = Arc::new(node.account.reserve_for_run(&run.analyst, run.memory).await);
     // Every member of the gang does all of this work, so each has the whole quota for it.
     let mut allotment = Allotment {
@@ -36,15 +40,25 @@ pub async fn prepare(
         most_seconds: run.most_seconds,
         spent: Duration::ZERO,
     };
-    let lease = node.datasets.lease(&mut allotment, file, View::of(attempt.request())).await?;
+    let lease = match (&file, &subscription) {
+        (Some(file), _) => {
+            node.datasets.lease(&mut allotment, file.clone(), View::of(attempt.request())).await?
+        }
+        (_, stored) => {
+            node.datasets.lease_stored(&mut allotment, stored.as_ref().expect("it has one")).await?
+        }
+    };
     if let Some(id) = run.sites {
         let sites =
             maps::new_sites(node, (run, &mut allotment), (&lease.problem, attempt.request()), id).await?;
         attempt = attempt.with_new_sites(sites);
     }
-    let (file, holdings) = (lease.file.verified.clone(), Holdings { lease, _reservation: reservation });
+    if !node.anchors.supply(&node.ledger, run, &mut attempt).await? {
+        return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
+    }
+    let holdings = Holdings { lease, _subscription: subscription, _reservation: reservation };
     let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.gang.len());
-    let (fast_bf16, shares) = (run.bf16, run.shares.clone());
+    let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
     let build = move || {
         let gang = Gang { nodes, fast_bf16, shares: &shares };
         let (started, is_traced) = (Instant::now(), attempt.request().trace);
@@ -54,15 +68,18 @@ pub async fn prepare(
         }
         let graph = evaluation.graph();
         stopwatch.add(started.elapsed());
-        Ok(Prepared { evaluation, graph, is_traced, allowance, stopwatch, stop, holdings })
+        Ok(Prepared { evaluation, graph, is_traced, may_borrow, allowance, stopwatch, stop, holdings })
     };
+    let unreadable = |error| api::Error::new(api::Code::Unavailable, error);
+    let build = move || geometry::stored::reading(build).map_err(unreadable);
     let built = AssertUnwindSafe(node.datasets.scan_within(&mut allotment, build)).catch_unwind().await;
     let crashed = || Verdict::Refused(Refusal::Bug("its preparation panicked; see the node's log".into()));
-    let built = built.unwrap_or_else(|_| Ok(Err(crashed().into())))?;
+    let built = built.unwrap_or_else(|_| Ok(Ok(Err(crashed().into()))))??;
     if let Err(verdict) = &built
         && let Verdict::Refused(Refusal::Input(why)) = &**verdict
+        && let Some(file) = file
     {
-        return Err(node.datasets.blame(&run.analyst, file, api::invalid(why)).await);
+        return Err(node.datasets.blame(&run.analyst, file.verified, api::invalid(why)).await);
     }
     Ok(built)
 }

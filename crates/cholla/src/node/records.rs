@@ -3,13 +3,15 @@
 //! What outlives a run is JSON, which keeps every bit of a float and lets later versions add fields. A new field
 //! needs a default. An attempt is only read by the build that wrote it, so it may change freely.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use geometry::{Columns, Marks, TIME};
+use geometry::{Census, Columns, Marks, TIME};
 use ledger::{DatasetId, Demand, Submission};
 use likelihood::{
-    Attempt, Draws, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request, Verdict,
+    Attempt, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request,
+    Verdict,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,7 @@ use super::memory::sizes;
 use super::secrets::BUILD;
 use super::traces::Location;
 use crate::api::{self, Code, Estimates, Mean, NewEvaluation, Precision};
+use crate::optimizer::Correction;
 
 /// The longest side of a tile that one frame can carry in double precision.
 const LARGEST_TILE: usize = 4096;
@@ -42,6 +45,9 @@ pub struct Asked {
     pub request: NewEvaluation,
     #[serde(skip_serializing_if = "Option::is_none")]
     new_sites: Option<String>,
+    /// The first evaluation of a search has this part of its start, for a node that takes over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub correction: Option<Correction>,
 }
 
 /// An evaluation's answer.
@@ -62,6 +68,36 @@ pub struct Saved {
     /// Without the figures that the ledger counts itself.
     pub report: api::Report,
     pub trace: Option<Location>,
+    /// An [`Experience`]. It may change freely, since one that cannot be read is done without.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub experience: Option<serde_json::Value>,
+    /// The nodes that were given its [predictors](super::anchors), if it has kept any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predictors: Vec<SocketAddr>,
+}
+
+/// See [`Saved::predictors`].
+pub fn holders_of_predictors(evaluation: &ledger::Evaluation) -> Vec<SocketAddr> {
+    let ledger::EvaluationState::Saved(answer) = &evaluation.state else { return Vec::new() };
+    decode::<Saved>(answer).map(|saved| saved.predictors).unwrap_or_default()
+}
+
+/// What a saved evaluation can teach a later one of its fit.
+#[derive(Clone)]
+pub struct Earlier {
+    seq: u64,
+    experience: Experience,
+}
+
+impl Earlier {
+    pub fn of(evaluation: &ledger::Evaluation) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Part {
+            experience: Experience,
+        }
+        let ledger::EvaluationState::Saved(answer) = &evaluation.state else { return None };
+        Some(Self { seq: evaluation.seq, experience: decode::<Part>(answer).ok()?.experience })
+    }
 }
 
 /// Where the parts of an answer are that are too large for the ledger.
@@ -69,6 +105,7 @@ pub struct Saved {
 pub struct Apart {
     pub trace: Option<Location>,
     pub map: Option<DatasetId>,
+    pub predictors: Vec<SocketAddr>,
 }
 
 pub fn encode(record: &impl Serialize) -> Bytes {
@@ -102,7 +139,8 @@ pub fn start_afresh(run: &ledger::Run, machine: Machine) -> Result<ledger::Verdi
         let message = "the cluster was upgraded before this prediction was finished; submit it again";
         return Err(api::Error::new(Code::Unavailable, message));
     }
-    let (Submission { attempt, demand, .. }, _) = submission(asked.request, run.dataset.n, None, machine)?;
+    let (Submission { attempt, demand, .. }, _) =
+        submission(asked.request, census(&run.dataset), None, None, machine)?;
     Ok(ledger::Verdict::Again { attempt, demand })
 }
 
@@ -159,12 +197,17 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
     Err(api::invalid(message))
 }
 
-/// Checks a request on `n` sites, and prices its first attempt. `predict_at` is the dataset that it names as such.
+pub fn census(dataset: &ledger::Dataset) -> Census {
+    Census { rows: dataset.n, repeats: dataset.repeats }
+}
+
+/// Checks a request on such a dataset, and prices its first attempt. `predict_at` is the dataset that it names as such.
 /// Also returns the listed new sites, if the caller must store them.
 pub fn submission(
     mut request: NewEvaluation,
-    n: usize,
+    census @ Census { rows: n, .. }: Census,
     predict_at: Option<&ledger::Dataset>,
+    earlier: Option<&Earlier>,
     machine: Machine,
 ) -> Result<(Submission, Option<Arc<Columns>>), api::Error> {
     let predict = request.predict.take();
@@ -191,7 +234,7 @@ pub fn submission(
     let product = request.product.map(Product::from);
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
     let apart = predict.clone().filter(|columns| is_too_long(columns));
-    let first = Attempt::first(
+    let first = Attempt::first_on(
         Request {
             model,
             marks,
@@ -207,12 +250,17 @@ pub fn submission(
             draws,
             gradient,
         },
-        n,
+        census,
     );
+    let first = match earlier {
+        Some(Earlier { seq, experience }) => first.learning_from(*seq, experience),
+        None => first,
+    };
     let (attempt, demand) = price(first, n, machine);
     // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
     let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
-    let asked = Asked { request: NewEvaluation { covariance, parameters, ..request }, new_sites };
+    let asked =
+        Asked { request: NewEvaluation { covariance, parameters, ..request }, new_sites, correction: None };
     let (request, sites) = (encode(&asked), predict_at.map(|sites| ledger::NewSites::Dataset(sites.id)));
     if request.len() > LONGEST_ASKED {
         let message =
@@ -266,19 +314,25 @@ fn check_new_sites(
 
 fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     let forecast = Forecast::new(n, &attempt, machine);
-    let likelihood::Demand { bytes, bytes_per_node, useful_nodes, takes_shares } = forecast.demand();
+    let likelihood::Demand { bytes, bytes_per_node, spared_alone, useful_nodes, takes_shares } =
+        forecast.demand();
     let alone = forecast.seconds(1);
     let mut widths = std::iter::successors(Some(useful_nodes), |&nodes| (nodes > 1).then(|| nodes * 7 / 8));
     let efficient_nodes =
         widths.find(|&nodes| forecast.seconds(nodes) * nodes as f64 * LEAST_EFFICIENCY <= alone);
     let work = (alone * 1e3) as u64 + sizes::milliseconds_for_mean(n, attempt.request());
-    let bytes_per_node = bytes_per_node + sizes::inputs(n, attempt.request());
+    let [spread, on_each] = sizes::inputs(n, &attempt);
+    let on_each = on_each + attempt.bytes_of_predictors(n);
+    let (bytes, bytes_per_node) = (bytes + spread, bytes_per_node + on_each);
     if let Some(columns) = attempt.request().predict.as_ref().filter(|columns| is_too_long(columns)) {
         let first = columns.0.iter().take(1).map(|(name, column)| (name.clone(), column.clone())).collect();
         attempt = attempt.with_new_sites(Arc::new(Columns(first)));
     }
     let attempt = postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data");
-    (attempt.into(), Demand { bytes, bytes_per_node, useful_nodes, efficient_nodes, work, takes_shares })
+    (
+        attempt.into(),
+        Demand { bytes, bytes_per_node, spared_alone, useful_nodes, efficient_nodes, work, takes_shares },
+    )
 }
 
 pub fn verdict(verdict: Verdict, n: usize, machine: Machine, apart: Apart) -> ledger::Verdict {
@@ -298,8 +352,9 @@ pub fn refusal(error: &api::Error) -> ledger::Verdict {
     ledger::Verdict::Refused { code: error.code.to_string(), message: error.message.clone() }
 }
 
-fn saved(answer: likelihood::Answer, Apart { trace, map }: Apart) -> Saved {
+fn saved(answer: likelihood::Answer, Apart { trace, map, predictors }: Apart) -> Saved {
     let report = report(&answer);
+    let experience = answer.experience.as_ref().and_then(|it| serde_json::to_value(it).ok());
     let likelihood::Answer {
         loglik, logdet, quadratic, error_bound, coefficients, prediction, gradient, ..
     } = answer;
@@ -335,6 +390,8 @@ fn saved(answer: likelihood::Answer, Apart { trace, map }: Apart) -> Saved {
         gradient: Some(gradient).filter(|it| !it.parameters.is_empty()),
         report,
         trace,
+        experience,
+        predictors,
     }
 }
 
@@ -351,6 +408,8 @@ fn report(answer: &likelihood::Answer) -> api::Report {
     };
     api::Report {
         retries: answer.retries.iter().map(retry).collect(),
+        learned_from: answer.learned_from,
+        predictors_from: answer.predictors_from,
         idle_fraction: report.idle_fraction,
         task_seconds: report.task_seconds,
         bytes_moved,

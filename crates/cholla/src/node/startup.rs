@@ -18,6 +18,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use transport::Endpoint;
 
+use super::anchors::Anchors;
 use super::datasets::Datasets;
 use super::memory::{Account, Budget};
 use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
@@ -97,14 +98,15 @@ pub async fn start(
     let link_patience = 4 * failure_timeout;
     let config = executor::Config { threads, receive_budget: budget.receive, link_patience };
     let (executor, events) = Executor::start(config, endpoint.clone());
-    let traces = Traces::start(endpoint.clone());
+    let (traces, datasets) = (Traces::start(endpoint.clone()), Arc::new(datasets));
     let dataset_patience = 8 * failure_timeout;
     let usual = if endpoint.me().address.ip().is_loopback() { LOOPBACK_RATE } else { USUAL_NETWORK_RATE };
     let network = options.network_rate.unwrap_or_else(|| parse_size(usual).expect("a size")) as f64;
     let node = Node {
         machine: Machine { threads, flops: Machine::USUAL_FLOPS, network },
         ledger,
-        datasets: Arc::new(datasets),
+        anchors: Anchors::start(endpoint.clone(), datasets.clone()),
+        datasets,
         traces,
         secrets,
         endpoint,

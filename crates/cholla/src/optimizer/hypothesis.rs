@@ -25,9 +25,6 @@ pub struct Hypothesis {
     pub space: Space,
     /// A variance of at most this is taken for zero.
     least_variance: f64,
-    /// Whether the models near isotropy form a plane. They form a cone if a ratio below 1 also changes something that no
-    /// free parameter can undo: the mean range against a fixed one, or against the range along a third axis.
-    is_flat_at_isotropy: bool,
 }
 
 /// The distribution that a statistic is referred to.
@@ -72,7 +69,6 @@ impl Hypothesis {
             tested: options.test.clone(),
             space: Space::new(scales, &Optimize { fixed: held.into_iter().collect(), ..options.clone() })?,
             least_variance,
-            is_flat_at_isotropy: scales.is_planar && !is_fixed("range") && !is_fixed("range2"),
         })
     }
 
@@ -144,7 +140,7 @@ impl Hypothesis {
         if let (Some(isotropy), Some(under)) = (isotropy, model.metric().anisotropy) {
             let is_origin = under.ratio > 1.0 - 1e-9;
             let (more, is_bound) = match ["ratio", "angle"].map(|name| self.tested.get(name).is_some()) {
-                [true, has_angle] if is_origin => (!has_angle, !self.is_flat_at_isotropy),
+                [true, has_angle] if is_origin => (!has_angle, whole.is_conical),
                 // A small circle about the origin is much like the origin.
                 [true, false] if -libm::log(under.ratio) < NEARLY_ISOTROPIC * isotropy.error => (true, true),
                 // The best model along the tested angle is the origin.

@@ -5,6 +5,8 @@
 //! | `space`       | the coordinates and their bounds, from the `scales` of the data            |
 //! | `start`       | the warm start, on Vecchia's approximation                                 |
 //! | `scoring`     | Fisher scoring, with steps from a `quadratic` model                        |
+//! | `correction`  | the true curvature for those steps, as the warm start has measured it      |
+//! | `tip`         | its steps where the likelihood has no gradient                             |
 //! | `uncertainty` | standard errors                                                            |
 //! | `intervals`   | profile likelihood intervals                                               |
 //! | `hypothesis`  | what a likelihood-ratio test assumes, and its null distribution            |
@@ -14,6 +16,7 @@
 //! any CPU. So a node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
 
 pub mod chi_squared;
+mod correction;
 mod ending;
 mod hypothesis;
 mod intervals;
@@ -24,6 +27,7 @@ mod space;
 mod start;
 #[cfg(test)]
 mod tests;
+mod tip;
 mod uncertainty;
 mod value;
 
@@ -33,13 +37,14 @@ use covariance::{Extension, Model};
 use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
 
+pub use self::correction::Correction;
 use self::ending::{Ending, Errand};
 use self::scales::Scales;
 pub use self::scales::unbounded;
 use self::scoring::{Climb, Next};
 use self::space::Space;
 pub use self::value::{Scale, Value};
-use crate::api::{Code, Error, Inference, Mean, Optimize, Parameters, invalid, model_named};
+use crate::api::{Code, Error, Inference, Information, Mean, Optimize, Parameters, invalid, model_named};
 
 const DEFAULT_EVALUATIONS: u32 = 150;
 const MOST_EVALUATIONS: u32 = 1000;
@@ -73,10 +78,25 @@ pub struct Estimate {
     pub inference: Inference,
 }
 
+/// Where a search begins.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Start {
+    /// The first model to evaluate.
+    pub model: Model,
+    /// For the steps near it.
+    pub correction: Option<Correction>,
+}
+
+impl From<Model> for Start {
+    fn from(model: Model) -> Self {
+        Self { model, correction: None }
+    }
+}
+
 /// What a search wants next.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
-    /// Evaluate these with their gradients, side by side, and tell their outcomes in order.
+    /// Evaluate these with the [derivatives](Search::derivatives) that it needs, side by side, and tell their outcomes in order.
     Evaluate(Vec<Model>),
     /// Nothing: this is the maximum.
     Done(Box<Estimate>),
@@ -117,18 +137,27 @@ impl Search {
             let message = format!("max_evaluations is {budget}; it must be from 2 to {MOST_EVALUATIONS}");
             return Err(invalid(message));
         }
-        let design = covariance::Design::new(dataset, &Mean::model(options.mean.as_ref()));
+        let design = covariance::Design::with_noise(
+            dataset,
+            &Mean::model(options.mean.as_ref()),
+            options.noise.as_ref(),
+        );
         let marked = marked(dataset, options)?;
         let scales = Scales::of(&marked, &design.map_err(invalid)?);
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;
         let start = space.nearest(&space.guess);
         let centre = marked.resolved_marks(&start.metric()).map_err(invalid)?.centre;
+        let climb = Climb::new(space, start, TOLERANCE);
+        // Those take further steps from the peak.
+        let goes_on = !options.intervals.is_empty()
+            || !options.test.is_empty()
+            || options.information == Some(Information::Observed);
         Ok(Self {
             options: Optimize { centre, ..options.clone() },
             scales,
             unbounded: unbounded(dataset, options),
-            climb: Climb::new(space, start, TOLERANCE),
+            climb: if goes_on { climb } else { climb.skipping_last_gradient() },
             budget,
             ending: None,
             asked: VecDeque::new(),
@@ -141,19 +170,28 @@ impl Search {
         &self.options
     }
 
-    /// Makes `first` the first model that a new search asks for: its warm start, or what an earlier driver submitted.
-    pub fn starting_at(self, first: Model) -> Self {
-        let factor = self.climb.space.scale.fixed(&first).map_or(1.0, f64::recip);
-        let query = Query { errand: None, model: first.scaled(1.0 / factor), factor };
-        Self { climb: Climb::new(self.climb.space, query.model, TOLERANCE), asked: [query].into(), ..self }
+    /// A new search over all the `rows` of a dataset, with the scales and the bounds that this one has from a sample of them.
+    pub fn over(mut self, rows: usize) -> Self {
+        (self.scales.sites, self.climb.space.scale) = (rows, value::Scale::new(&self.options, rows));
+        self
     }
 
-    /// The parameters whose derivatives it needs.
-    pub fn free(&self) -> Vec<String> {
+    /// Makes a new search begin at its warm start, or at what an earlier driver submitted.
+    pub fn starting_at(self, start: impl Into<Start>) -> Self {
+        let Start { model: first, correction } = start.into();
+        let factor = self.climb.space.scale.fixed(&first).map_or(1.0, f64::recip);
+        let query = Query { errand: None, model: first.scaled(1.0 / factor), factor };
+        Self { climb: self.climb.starting_at(query.model, correction), asked: [query].into(), ..self }
+    }
+
+    /// The parameters whose derivatives it needs at the models that it has just asked for.
+    pub fn derivatives(&self) -> Vec<String> {
         let space = &self.climb.space;
+        let is_needed = self.ending.is_some() || self.climb.needs_gradient();
         space
             .parameters()
             .into_iter()
+            .filter(|_| is_needed)
             .filter_map(|index| space.guess.names().nth(index))
             .map(Into::into)
             .collect()

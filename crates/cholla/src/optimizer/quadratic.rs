@@ -87,7 +87,8 @@ impl Quadratic {
         step
     }
 
-    fn slope(&self, step: &[f64]) -> Vec<f64> {
+    /// The gradient after a step.
+    pub fn slope(&self, step: &[f64]) -> Vec<f64> {
         self.gradient.iter().zip(self.times(step)).map(|(gradient, bend)| gradient - bend).collect()
     }
 }

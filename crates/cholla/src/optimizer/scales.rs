@@ -7,8 +7,10 @@ use geometry::{Dataset, MarkedSites, Sites};
 
 use crate::api::Optimize;
 
-/// How many sites have their nearest neighbour sought.
-const SAMPLED: usize = 101;
+/// The sites are halved so many times. The 127 that divide them have their nearest neighbour sought.
+const HALVINGS: usize = 7;
+/// That search can be interrupted after each so many sites.
+const SITES_A_CHECKPOINT: usize = 1 << 16;
 /// A second field's variance is sought within this factor of the values' mean square.
 const VARIANCES: f64 = 1e8;
 
@@ -31,7 +33,13 @@ pub struct Scales {
 
 impl Scales {
     pub fn of(dataset: &MarkedSites, design: &Design) -> Self {
-        let (values, sites) = (&design.vectors()[0], dataset.sites().len() as f64);
+        let values = &design.vectors()[0];
+        // A flagged row's value may be wild. Its weight is squared, so that it adds less the noisier it is.
+        let trust = dataset.sites().noise().and_then(|known| covariance::trust(values, known));
+        let weight = |row: usize| trust.as_ref().map_or(1.0, |trust| trust[row].powi(2));
+        let sum = |power| {
+            values.iter().enumerate().map(|(row, value)| weight(row) * value.powi(power)).sum::<f64>()
+        };
         let times =
             Sites::from_points(dataset.times().unwrap_or(&[0.0]).iter().map(|&time| [time, 0.0, 0.0]));
         Self {
@@ -41,8 +49,8 @@ impl Scales {
             time_step: spacing(&times).unwrap_or(1.0),
             diameter: dataset.sites().diameter(),
             spacing: spacing(dataset.sites()).unwrap_or(1.0),
-            mean: values.iter().sum::<f64>() / sites,
-            mean_square: values.iter().map(|value| value * value).sum::<f64>() / sites,
+            mean: sum(1) / sum(0),
+            mean_square: sum(2) / sum(0),
         }
     }
 
@@ -77,7 +85,7 @@ pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
     if options.noise.is_some() {
         return None;
     }
-    let mut first = HashMap::new();
+    let mut first = HashMap::with_capacity(dataset.len());
     let mut rows = dataset.sites().points().zip(dataset.values());
     let all_agree = rows.all(|(site, value)| *first.entry(site.map(f64::to_bits)).or_insert(value) == value);
     let repeats = dataset.len() - first.len();
@@ -89,14 +97,54 @@ pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
     })
 }
 
+/// The sites of these `rows` at evenly spaced ranks, by their coordinates. The order of the rows does not change them.
+fn quantiles(sites: &Sites, rows: &mut [u32], halvings: usize) -> Vec<[f64; 3]> {
+    if halvings == 0 || rows.is_empty() {
+        return Vec::new();
+    }
+    geometry::checkpoint();
+    let point = |&row: &u32| sites.point(row as usize);
+    let (below, middle, above) = rows.select_nth_unstable_by(rows.len() / 2, |a, b| {
+        point(a).partial_cmp(&point(b)).expect("coordinates are finite")
+    });
+    [quantiles(sites, below, halvings - 1), vec![point(middle)], quantiles(sites, above, halvings - 1)]
+        .concat()
+}
+
 fn spacing(sites: &Sites) -> Option<f64> {
-    let nearest = |from: [f64; 3]| {
-        geometry::checkpoint();
-        let squared = |site: [f64; 3]| (0..3).map(|a| (site[a] - from[a]) * (site[a] - from[a])).sum();
-        sites.points().map(squared).filter(|&squared: &f64| squared > 0.0).reduce(f64::min)
-    };
-    let sample = sites.points().step_by(sites.len().div_ceil(SAMPLED).max(1));
-    let mut gaps: Vec<_> = sample.filter_map(nearest).collect();
+    let sample = quantiles(sites, &mut Vec::from_iter(0..sites.len() as u32), HALVINGS);
+    let [xs, ys, zs] = [0, 1, 2].map(|axis| Vec::from_iter(sample.iter().map(|point| point[axis])));
+    let mut gaps = vec![f64::INFINITY; sample.len()];
+    // One pass over the sites, with the sample in vector lanes.
+    for (nth, [x, y, z]) in sites.points().enumerate() {
+        if nth % SITES_A_CHECKPOINT == 0 {
+            geometry::checkpoint();
+        }
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (gap, a, b, c) in itertools::izip!(&mut gaps, &xs, &ys, &zs) {
+                    let squared = (x - a) * (x - a) + (y - b) * (y - b) + (z - c) * (z - c);
+                    *gap = if squared > 0.0 && squared < *gap { squared } else { *gap };
+                }
+            },
+        );
+    }
+    gaps.retain(|gap| gap.is_finite());
     gaps.sort_by(f64::total_cmp);
     gaps.get(gaps.len() / 2).map(|squared| squared.sqrt())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_order_of_the_rows_does_not_change_the_spacing() {
+        // No two sites have the same gap, so another sample would have another median.
+        let site = |nth: usize| [(nth * nth) as f64, 0.0, 0.0];
+        let in_steps_of =
+            |step: usize| spacing(&Sites::from_points((0..1000).map(|nth| site(nth * step % 1000))));
+        assert_eq!([1, 7, 333].map(in_steps_of), [Some(999.0); 3]);
+    }
 }

@@ -2,13 +2,15 @@
 //!
 //! Each step maximizes a quadratic model within the bounds and a trust region. The model's curvature is Fisher's
 //! information, corrected by what the gradient did on the last few steps. The climb ends when the model
-//! predicts too little gain.
+//! predicts too little gain, or when a short last step has gained what the model predicted.
 
 use covariance::Model;
 use tile::dot;
 
+use super::correction::Correction;
 use super::quadratic::Quadratic;
 use super::space::{Point, Space, moved};
+use super::tip::Bundle;
 use super::value::Value;
 use crate::api::Error;
 
@@ -28,6 +30,11 @@ const MEMORY: usize = 5;
 const MOST_REFUSALS: usize = 6;
 /// So many steps in a row that gain nothing mean that the model is no guide.
 const MOST_SETBACKS: usize = 7;
+/// A step that is expected to gain less than these many tolerances may be the last, and is evaluated without a gradient:
+/// with no [`Correction`], and with one. A curvature that is off by 45% or by 20% then leaves one tolerance.
+const LAST_GAIN: (f64, f64) = (5.0, 25.0);
+/// Its end takes over the information from its start, so it may be only this long along any axis.
+const LAST_LENGTH: f64 = 0.1;
 /// Where to try when the start is refused: these shares of the way to the plain guess, with this factor on its nugget.
 const RETREATS: [(f64, f64); 3] = [(0.25, 1.0), (1.0, 1.0), (1.0, 1e3)];
 
@@ -44,8 +51,23 @@ pub struct Climb {
     radius: f64,
     /// Steps since the best point was found.
     setbacks: usize,
+    /// Whether a short step across a cone's tip has been taken.
+    has_met_tip: bool,
     refusals: Vec<Error>,
+    /// It holds only near the start.
+    correction: Option<Correction>,
+    /// Whether the peak may be a point without a gradient.
+    may_skip_gradient: bool,
+    /// The step to the model that is being tried, if that needs no gradient.
+    last_step: Option<LastStep>,
     next: Next,
+}
+
+/// A step from the best point that is expected to end at the peak.
+#[derive(Clone, Debug)]
+struct LastStep {
+    step: Vec<f64>,
+    gain: f64,
 }
 
 /// What a climb wants.
@@ -70,9 +92,37 @@ impl Climb {
             seen: Vec::new(),
             radius: RADIUS.0,
             setbacks: 0,
+            has_met_tip: false,
             refusals,
+            correction: None,
+            may_skip_gradient: false,
+            last_step: None,
             next,
         }
+    }
+
+    /// For a climb whose peak needs no gradient.
+    pub fn skipping_last_gradient(self) -> Self {
+        Self { may_skip_gradient: true, ..self }
+    }
+
+    /// Starts at `start` instead, where the curvature may be known to need a correction.
+    pub fn starting_at(self, start: Model, correction: Option<Correction>) -> Self {
+        Self { start, next: Next::Try(start), correction, ..self }
+    }
+
+    /// Takes a correction that was measured at the best point, and places a peak that it has found by that.
+    pub fn correct(&mut self, correction: Option<Correction>) {
+        self.correction = correction;
+        if let (Some(best), Next::Peak(_), false) = (&self.best, &self.next, self.has_met_tip) {
+            let step = self.model_at(best).best_step(&self.space.room(&best.x, RADIUS.0));
+            self.next = Next::Peak(moved(&best.x, &step, 1.0));
+        }
+    }
+
+    /// Whether the model that it wants to try must be evaluated with its gradient.
+    pub fn needs_gradient(&self) -> bool {
+        self.last_step.is_none()
     }
 
     pub fn next(&self) -> &Next {
@@ -91,10 +141,15 @@ impl Climb {
     /// Takes the outcome of what it wanted to try.
     pub fn tell(&mut self, outcome: Result<Value, Error>) {
         let Next::Try(tried) = self.next else { return };
+        let last_step = self.last_step.take();
         self.next = match outcome {
             Ok(value) => {
                 let factor = self.space.scale.best_factor(&value.model, value.quadratic);
                 let value = self.space.scale.times(value, factor);
+                if let Some(last) = last_step.filter(|_| value.gradient.parameters.is_empty()) {
+                    self.next = self.after_last(last, value);
+                    return;
+                }
                 if self.best.as_ref().is_none_or(|best| value.loglik > best.value.loglik) {
                     self.space.centre_on(&value);
                     self.best = self.best.take().map(|best| self.space.point(best.value));
@@ -111,14 +166,20 @@ impl Climb {
     }
 
     fn after(&mut self, point: Point) -> Next {
-        let Some(best) = self.best.take() else { return self.step_from(point.local.clone(), point) };
+        let Some(best) = self.best.take() else { return self.step_from(self.model_at(&point), point) };
         let step = moved(&point.x, &best.x, -1.0);
         let (gained, length) = (point.value.loglik - best.value.loglik, longest(&step));
+        self.has_met_tip |= is_near(&best, &point) && self.space.straddles_tip(&best.x, &point.x);
+        if self.has_met_tip && is_near(&best, &point) {
+            self.setbacks = if gained > 0.0 { 0 } else { self.setbacks + 1 };
+            return self.step_round_tip(if gained > 0.0 { point } else { best });
+        }
         if gained > 0.0 {
             if gained > 0.5 * best.local.gain(&step) {
                 self.radius = self.radius.max(2.0 * length).min(RADIUS.1);
             }
             self.setbacks = 0;
+            self.correction.take_if(|_| length > RADIUS.0 / 3.0);
             return self.step_from(self.model_at(&point), point);
         }
         self.setbacks += 1;
@@ -143,27 +204,68 @@ impl Climb {
         next
     }
 
+    /// The gain shows the true curvature along the step. If that is close to the model's, the value is at the peak.
+    fn after_last(&mut self, LastStep { step, gain }: LastStep, value: Value) -> Next {
+        let from = self.best.take().expect("a step starts at the best point");
+        let gained = value.loglik - from.value.loglik;
+        let surprise = ((gained - gain).abs() - value.error.max(from.value.error)).max(0.0);
+        if surprise * surprise < gain * self.tolerance / 2.0 {
+            let x = self.space.coordinates(&value.model);
+            let local = Quadratic { gradient: vec![0.0; x.len()], ..from.local };
+            self.best = Some(Point { x: x.clone(), value, local });
+            return Next::Peak(x);
+        }
+        // To the peak of the parabola through both values, if that is no further.
+        let slope = dot(&from.local.gradient, &step);
+        let share = (slope / (2.0 * (slope - gained).max(slope / 2.0))).max(0.1);
+        let end = moved(&from.x, &step, share);
+        (self.best, self.may_skip_gradient) = (Some(from), false);
+        self.attempt(&end)
+    }
+
     /// As [`corrected`], by each near point in turn, or by the last other one if none is near.
     fn model_at(&self, point: &Point) -> Quadratic {
         let others = self.seen.iter().filter(|value| value.model != point.value.model);
-        let (mut near, mut far): (Vec<_>, Vec<_>) =
-            others.map(|value| self.space.point(value.clone())).partition(|other| is_near(point, other));
+        let others = others.map(|value| self.space.point(value.clone()));
+        // Across a tip the gradient jumps, which is no sign of curvature.
+        let (mut near, mut far): (Vec<_>, Vec<_>) = others
+            .filter(|other| !self.space.straddles_tip(&point.x, &other.x))
+            .partition(|other| is_near(point, other));
         if near.is_empty() {
             near.extend(far.pop());
         }
-        near.iter().fold(point.local.clone(), |model, other| corrected(model, point, other))
+        let first = self.correction.as_ref().and_then(|it| it.applied_to(&point.local));
+        near.iter()
+            .fold(first.unwrap_or_else(|| point.local.clone()), |model, other| corrected(model, point, other))
     }
 
     fn step_from(&mut self, model: Quadratic, point: Point) -> Next {
         let step = model.best_step(&self.space.room(&point.x, RADIUS.0));
-        let next = if model.gain(&step) < self.tolerance {
-            Next::Peak(moved(&point.x, &step, 1.0))
+        let (gain, end) = (model.gain(&step), moved(&point.x, &step, 1.0));
+        let most = self.tolerance * if self.correction.is_some() { LAST_GAIN.1 } else { LAST_GAIN.0 };
+        let is_short =
+            longest(&step) < LAST_LENGTH.min(self.radius) && !self.space.straddles_tip(&point.x, &end);
+        tracing::debug!(loglik = point.value.loglik, gain, length = longest(&step), "a step of a climb");
+        let next = if gain < self.tolerance {
+            Next::Peak(end)
+        } else if self.may_skip_gradient && gain < most && is_short {
+            self.last_step = Some(LastStep { step, gain });
+            self.attempt(&end)
         } else {
             let step = model.best_step(&self.space.room(&point.x, self.radius));
             self.attempt(&moved(&point.x, &step, 1.0))
         };
         self.best = Some(point);
         next
+    }
+
+    fn step_round_tip(&mut self, best: Point) -> Next {
+        let others = self.seen.iter().map(|value| self.space.point(value.clone()));
+        let points: Vec<_> = others.filter(|other| is_near(&best, other)).chain([best.clone()]).collect();
+        let (step, gain) = Bundle::new(&best, &points).best_step(&self.space.room(&best.x, RADIUS.0));
+        let end = moved(&best.x, &step, 1.0);
+        self.best = Some(best);
+        if gain < self.tolerance { Next::Peak(end) } else { self.attempt(&end) }
     }
 
     fn backtrack(&mut self, from: &Point, step: &[f64], share: f64) -> Next {

@@ -40,6 +40,8 @@ const VARIANCES: (f64, f64) = (1e-98, 1e98);
 const ROUNDEST_START: f64 = 0.99;
 /// The step of the differences that take a gradient from parameters to coordinates.
 const DIFFERENCE: f64 = 1e-4;
+/// And the shortest that it gets near isotropy.
+const LEAST_DIFFERENCE: f64 = 1e-13;
 
 /// The models that one search may try.
 #[derive(Clone, Debug)]
@@ -53,6 +55,9 @@ pub struct Space {
     pivot: f64,
     /// The axes of the ratio and the angle, if both are free.
     pub polar: Option<[usize; 2]>,
+    /// Whether the models near isotropy form a cone, and not a plane. They do if a ratio below 1 also changes something
+    /// that no free parameter can undo: the mean range against a fixed one, or against the range along a third axis.
+    pub is_conical: bool,
 }
 
 /// The coordinate that stands for one free parameter.
@@ -128,8 +133,17 @@ impl Space {
         guess.validate().map_err(invalid)?;
 
         let scale = Scale::new(options, scales.sites);
-        let mut space =
-            Self { guess, scale, axes: Vec::new(), spacing: scales.spacing, pivot: 1.0, polar: None };
+        let is_conical =
+            !scales.is_planar || ["range", "range2"].iter().any(|name| fixed.get(name).is_some());
+        let mut space = Self {
+            guess,
+            scale,
+            axes: Vec::new(),
+            spacing: scales.spacing,
+            pivot: 1.0,
+            polar: None,
+            is_conical,
+        };
         let nugget = guess.variance() * (FIRST_NOISE * space.density(&guess)).max(10.0 * LEAST_RATIO);
         if fixed.get("nugget").or(start.get("nugget")).is_none() {
             space.guess = guess.with("nugget", nugget);
@@ -274,7 +288,21 @@ impl Space {
             };
             izip!(above.parameters(), above.values(), below.values()).map(slope).collect()
         };
-        self.room(x, DIFFERENCE).into_iter().enumerate().map(along).collect()
+        let mut room = self.room(x, DIFFERENCE);
+        if let Some([a, b]) = self.polar {
+            // The ratio and the angle have no derivative at isotropy, so the differences keep well away from it.
+            let most = (libm::hypot(x[a], x[b]) / 100.0).max(LEAST_DIFFERENCE);
+            for axis in [a, b] {
+                room[axis] = (room[axis].0.max(-most), room[axis].1.min(most));
+            }
+        }
+        room.into_iter().enumerate().map(along).collect()
+    }
+
+    /// Whether two points lie on different sides of a cone's tip: more than 60 degrees apart, as seen from it.
+    pub fn straddles_tip(&self, x: &[f64], y: &[f64]) -> bool {
+        let Some([a, b]) = self.polar.filter(|_| self.is_conical) else { return false };
+        x[a] * y[a] + x[b] * y[b] <= libm::hypot(x[a], x[b]) * libm::hypot(y[a], y[b]) / 2.0
     }
 
     /// Takes a value's gradient and information into these coordinates.

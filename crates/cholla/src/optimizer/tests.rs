@@ -71,7 +71,10 @@ fn run(
         assert_eq!(step, search.ask());
         match step {
             Step::Evaluate(points) => {
-                points.iter().for_each(|&point| search.tell(objective(point)));
+                let is_plain = search.derivatives().is_empty();
+                let as_asked =
+                    |value| if is_plain { Value { gradient: Default::default(), ..value } } else { value };
+                points.iter().for_each(|&point| search.tell(objective(point).map(as_asked)));
                 path.extend(points);
             }
             Step::Done(estimate) => return (Ok(*estimate), path),
@@ -117,8 +120,8 @@ fn a_warm_start_saves_evaluations_and_does_not_depend_on_the_threads() {
     let data = Problem::new(1e6);
     let search = data.search(&Optimize::default());
     let [first, again] = [1, 3].map(|threads| search.warm_start(&data.dataset, threads, &Default::default()));
-    let (estimate, path) = run(search.starting_at(first), |model| data.evaluate(model));
-    assert!(first == again && path[0] == first && path.len() <= 2);
+    let (estimate, path) = run(search.starting_at(first.clone()), |model| data.evaluate(model));
+    assert!(first == again && path[0] == first.model && path.len() <= 2);
     assert!((estimate.unwrap().loglik - data.maximum().loglik).abs() < 0.01);
 }
 
@@ -327,4 +330,48 @@ fn a_search_takes_the_same_path_on_any_cpu() {
         .unwrap();
     let said = String::from_utf8_lossy(&replay.stdout);
     assert!(std::fs::read(file.path()).unwrap() == b"replayed", "{said}");
+}
+
+/// A search from just beside the peak, on a likelihood whose information is reported as this multiple of the true one.
+/// Returns its estimate, the number of its evaluations, and how many of those had no gradient.
+fn misinformed(data: &Problem, multiple: f64, is_corrected: bool) -> (Estimate, usize, usize) {
+    let objective = |model| {
+        let mut value = data.evaluate(model)?;
+        value.gradient.information.iter_mut().flatten().for_each(|entry| *entry *= multiple);
+        Ok::<_, Error>(value)
+    };
+    let (peak, mut search) = (top(&data.maximum()), data.search(&Optimize::default()));
+    let model = peak.with("smoothness", 1.01 * peak.shape()[0]);
+    let mut space = search.climb.space.clone();
+    space.centre_on(&objective(model).unwrap());
+    let correction =
+        Correction::measure(&space, model, |model| objective(model).ok()).filter(|_| is_corrected);
+    search = search.starting_at(Start { model, correction });
+    let (mut all, mut plain) = (0, 0);
+    loop {
+        let is_plain = match search.ask() {
+            Step::Done(estimate) => return (*estimate, all, plain),
+            _ => search.derivatives().is_empty(),
+        };
+        let Step::Evaluate(points) = search.ask() else { panic!("the search failed") };
+        let value = objective(points[0]).unwrap();
+        search.tell(Ok(if is_plain { Value { gradient: Default::default(), ..value } } else { value }));
+        (all, plain) = (all + 1, plain + usize::from(is_plain));
+    }
+}
+
+#[test]
+fn a_corrected_step_ends_at_the_peak_without_a_gradient() {
+    let data = Problem::new(1.0);
+    let (estimate, all, plain) = misinformed(&data, 0.4, true);
+    assert_eq!((estimate.converged, all, plain), (true, 2, 1));
+    assert!(estimate.loglik > data.maximum().loglik - TOLERANCE);
+}
+
+#[test]
+fn a_last_step_that_gains_otherwise_than_predicted_is_not_the_peak() {
+    let data = Problem::new(1.0);
+    let (estimate, all, plain) = misinformed(&data, 0.6, false);
+    assert!(estimate.converged && plain == 1 && all > 2, "{all} {plain}");
+    assert!(estimate.loglik > data.maximum().loglik - TOLERANCE);
 }

@@ -89,6 +89,29 @@ impl Directions {
         })
     }
 
+    /// The observed information between the directions, roughly: from one point `beside` the peak along each.
+    pub fn bends(
+        &self,
+        space: &Space,
+        peak: &Point,
+        beside: impl Fn(Model) -> Option<Point>,
+    ) -> Option<Vec<Vec<f64>>> {
+        let along = |step: &Vec<f64>| {
+            let share = share(space, peak, step);
+            let end = beside(space.model(&moved(&peak.x, step, share)))?;
+            let change = moved(&peak.local.gradient, &end.local.gradient, -1.0);
+            Some(self.steps.iter().map(|other| dot(&change, other) / share).collect())
+        };
+        let rows: Vec<Vec<f64>> = self.steps.iter().map(along).collect::<Option<_>>()?;
+        let all = || 0..rows.len();
+        Some(all().map(|a| all().map(|b| (rows[a][b] + rows[b][a]) / 2.0).collect()).collect())
+    }
+
+    /// Those that the directions move along.
+    pub fn into_axes(self) -> Vec<usize> {
+        self.inside
+    }
+
     /// The parameters that are free and not on a bound, with their covariance, unless that overflows.
     pub fn estimates(&self, space: &Space, peak: &Point) -> Option<Estimates> {
         let (jacobian, model, free) = (space.jacobian(&peak.x), peak.value.model, space.parameters());

@@ -16,7 +16,7 @@ pub struct Value {
     pub quadratic: f64,
     /// A bound on the absolute error of `loglik`.
     pub error: f64,
-    /// By at least the parameters that are not fixed.
+    /// By at least the parameters that are not fixed, or by none if the search needed none.
     pub gradient: Gradient,
     /// Of the mean, unless it is zero.
     pub coefficients: Option<Estimates>,

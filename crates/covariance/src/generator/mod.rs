@@ -1,5 +1,6 @@
 //! A model's covariance, from a table of polynomials that fills as it is used.
 
+mod diagonal;
 mod directed;
 mod fourth;
 pub(crate) mod interpolate;
@@ -11,9 +12,11 @@ mod profile;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use diagonal::Diagonal;
+pub use diagonal::{NoiseLevels, StationNoise};
 use directed::Directed;
 use geometry::{Blur, PARTS, Sites};
-use kernel::{Column, Columns, Kernel, Rows, Table};
+use kernel::{Column, Columns, Evaluator, Kernel, Rows, Table};
 pub(crate) use octave::Octave;
 use octave::{OCTAVE_SHIFT, SUM_ROUNDINGS};
 pub use precise::{Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
@@ -21,12 +24,24 @@ pub(crate) use precise::{Expand, Expansions};
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
 use tile::{Dense, PANEL, Twofold};
 
-use crate::{BranchCut, Model};
+use crate::{BranchCut, Model, Role};
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
 /// The most by which rounding changes a double, as a share of it.
 pub(crate) const ROUNDOFF: f64 = f64::EPSILON / 2.0;
+
+/// An entry of a [centred](Covariance::centred) covariance is off by this many roundoffs of itself, and by one more for each
+/// roundoff of the squared distance (Lemma 27 of `docs/method.md`).
+const CENTRED_ROUNDINGS: f64 = 8.0;
+
+/// A generated entry is off by at most `relative` times its own size, plus `absolute`.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the sentence above defines both")]
+pub struct Accuracy {
+    pub relative: f64,
+    pub absolute: f64,
+}
 
 /// One model's covariance, to a few units in the last place of its variance, or a [derivative](Self::derivative).
 ///
@@ -39,14 +54,18 @@ pub struct Covariance {
     directed: Option<Box<Directed>>,
     /// Its value for a measurement with itself, without any known noise.
     diagonal: f64,
-    /// What the [known noise](Sites::noise) is multiplied by.
-    noise_weight: f64,
+    own: Diagonal,
+    /// The model's, kept at hand. Zero once it has been [subtracted](Self::centred).
+    sill: f64,
     is_derivative: bool,
+    /// Its value where all correlations vanish.
+    far_away: f64,
     /// `None` where a table would not be accurate enough.
     octaves: Box<[OnceLock<Option<Box<Octave>>>; OCTAVES]>,
     table: Table,
     /// By the parts of a site that are used.
     kernels: [Kernel; PARTS + 1],
+    evaluator: Evaluator,
 }
 
 impl Covariance {
@@ -58,7 +77,40 @@ impl Covariance {
     /// The same for `factor` times the matrix, with its known noise.
     pub fn scaled(model: &Model, factor: f64) -> Self {
         let model = model.scaled(factor);
-        Self { noise_weight: factor, ..Self::of(model, model.fields().map(Profile::covariance).collect()) }
+        Self {
+            own: Diagonal::Known(factor),
+            ..Self::of(model, model.fields().map(Profile::covariance).collect())
+        }
+    }
+
+    /// The covariance less the model's sill, which between different measurements is minus the variogram. Between near sites
+    /// that is far smaller than the covariance, and so is its [error](Self::accuracy).
+    ///
+    /// Nothing for a derivative, or if the family has no values in double-double to take the difference from.
+    pub fn centred(&self) -> Option<Self> {
+        let centred = || Self::of(self.model, self.model.fields().map(Profile::centred).collect());
+        (self.model.family().expansions().is_some() && !self.is_derivative).then(|| Self {
+            own: self.own.clone(),
+            sill: 0.0,
+            ..centred()
+        })
+    }
+
+    /// What [`Self::centred`] has subtracted from every entry. Otherwise zero.
+    pub fn subtracted(&self) -> Twofold {
+        self.profiles.iter().map(|profile| -profile.far_away()).sum()
+    }
+
+    /// Of the entries among these sites. Unless it is [centred](Self::centred), that is just [`Self::entry_error`].
+    pub fn accuracy(&self, sites: &Sites) -> Accuracy {
+        if !self.profiles[0].is_centred {
+            return Accuracy { relative: 0.0, absolute: self.entry_error(sites) };
+        }
+        let sums = (self.profiles.len() - 1) as f64;
+        Accuracy {
+            relative: (CENTRED_ROUNDINGS + sites.distance_roundings() + sums * SUM_ROUNDINGS) * ROUNDOFF,
+            absolute: 2.0 * Precise::FULL_ACCURACY * self.model.sill() + self.placement_error(sites),
+        }
     }
 
     /// The derivative of the model's covariance by the parameter at `index` in [`Model::parameters`].
@@ -81,7 +133,11 @@ impl Covariance {
             None => Profile::zero(model.fields().next().expect("a model has a field")),
         };
         let directed = Directed::new(model, index, unit).map(Box::new);
-        Self { directed, is_derivative: true, ..Self::of(model, vec![profile]) }
+        let own = match &self.own {
+            Diagonal::Stations(noise) if model.role(index) == Role::Nugget => Diagonal::Slopes(noise.clone()),
+            _ => Diagonal::Constant,
+        };
+        Self { directed, own, is_derivative: true, ..Self::of(model, vec![profile]) }
     }
 
     /// Whether it was made by [`Self::derivative`].
@@ -95,7 +151,7 @@ impl Covariance {
     }
 
     /// A bound on the error of every entry of the covariance among these sites, the rounding of their distances
-    /// and of the diagonal included.
+    /// and of the diagonal included. The diagonal is held against the [precise noise](Self::precise_noise).
     pub fn entry_error(&self, sites: &Sites) -> f64 {
         let (model, roundings) = (self.model(), sites.distance_roundings());
         let of_field =
@@ -103,8 +159,9 @@ impl Covariance {
         let sums = (model.fields().count() - 1) as f64;
         let between =
             model.fields().map(of_field).sum::<f64>() + sums * SUM_ROUNDINGS * ROUNDOFF * model.sill();
-        let additions = 1.0 + sums + f64::from(sites.noise().is_some());
-        (between + self.placement_error(sites)).max(additions * ROUNDOFF * self.largest_diagonal(sites))
+        let rounded =
+            if sites.has_own_noise() { (3.0 + sums) * self.sill } else { (1.0 + sums) * self.diagonal };
+        (between + self.placement_error(sites)).max(ROUNDOFF * rounded)
     }
 
     /// For a [derivative](Self::derivative), a bound on the error of every entry. It takes the sites as exactly placed.
@@ -126,28 +183,6 @@ impl Covariance {
             field.variance() * slope * (error / field.range())
         };
         if error == 0.0 { 0.0 } else { self.model.fields().map(of_field).sum() }
-    }
-
-    /// The known noise of the measurement at one site, which is part of the diagonal.
-    pub fn known_noise(&self, sites: &Sites, index: usize) -> f64 {
-        sites.noise().map_or(0.0, |noise| self.noise_weight * noise[index])
-    }
-
-    /// That plus the nugget, without rounding.
-    pub fn precise_noise(&self, sites: &Sites, index: usize) -> Twofold {
-        Twofold::sum_of(self.model.nugget(), self.known_noise(sites, index))
-    }
-
-    /// The nugget plus the mean of the known noise.
-    pub fn usual_noise(&self, sites: &Sites) -> f64 {
-        let known = sites.noise().map_or(0.0, |noise| noise.iter().sum::<f64>() / noise.len() as f64);
-        self.model.nugget() + self.noise_weight * known
-    }
-
-    /// The largest variance of a measurement at these sites.
-    pub fn largest_diagonal(&self, sites: &Sites) -> f64 {
-        self.diagonal
-            + self.noise_weight * sites.noise().unwrap_or_default().iter().copied().fold(0.0, f64::max)
     }
 
     /// If this is a mixture of Gaussians `exp(-rate * distance^2)`, a bound on the total weight, in size, of those
@@ -193,11 +228,14 @@ impl Covariance {
             model,
             directed: None,
             diagonal: profiles.iter().map(|profile| profile.diagonal).sum(),
-            noise_weight: 0.0,
+            own: Diagonal::Constant,
+            sill: model.sill(),
             is_derivative: false,
+            far_away: profiles.iter().map(Profile::far_away).sum(),
             octaves: Box::new([const { OnceLock::new() }; OCTAVES]),
             table: Table::new(middle, reach.fold(0.0, f64::max)),
             profiles,
+            evaluator: Evaluator::new(tile::arithmetic()),
             kernels: std::array::from_fn(|used| Kernel::new(tile::arithmetic(), used)),
         }
     }
@@ -234,11 +272,11 @@ impl Covariance {
 
     /// One whole panel from this row and column on, for a reader that wants only a few columns at a time.
     pub fn panel(&self, sites: &Sites, row: usize, column: usize, panel: &mut [[f64; PANEL]]) {
-        let (mut rows, mut columns, cols) =
-            ([&[0.0; PANEL]; PARTS], sites.parts(), column..column + panel.len());
-        for (lanes, part) in rows.iter_mut().zip(&mut columns) {
-            (*lanes, *part) = (part[row..].first_chunk().expect("the panel is whole"), &part[cols.clone()]);
+        let (mut rows, cols) = ([&[0.0; PANEL]; PARTS], column..column + panel.len());
+        for (lanes, part) in rows.iter_mut().zip(sites.parts_in(row..row + PANEL)) {
+            *lanes = part.first_chunk().expect("the panel is whole");
         }
+        let columns = sites.parts_in(cols.clone());
         if sites.has_fourth() {
             self.fill_in_four((sites, row..row + PANEL), (sites, column), panel);
         } else {
@@ -249,7 +287,7 @@ impl Covariance {
 
     fn add_nugget(&self, sites: &Sites, rows: Range<usize>, cols: Range<usize>, panel: &mut [[f64; PANEL]]) {
         for index in rows.start.max(cols.start)..rows.end.min(cols.end) {
-            panel[index - cols.start][index - rows.start] = self.diagonal + self.known_noise(sites, index);
+            panel[index - cols.start][index - rows.start] = self.diagonal_at(sites, index);
         }
     }
 
@@ -265,8 +303,7 @@ impl Covariance {
         (row_sites, rows): (&Sites, Range<usize>),
         (col_sites, cols): (&Sites, Range<usize>),
     ) -> impl Fn(usize, &mut [[f64; PANEL]]) {
-        let row_parts = row_sites.parts().map(|part| &part[rows.clone()]);
-        let columns = col_sites.parts().map(|part| &part[cols.clone()]);
+        let (row_parts, columns) = (row_sites.parts_in(rows.clone()), col_sites.parts_in(cols.clone()));
         let fill =
             self.panels_of_parts(row_parts, columns, row_sites.parts_used().max(col_sites.parts_used()));
         let has_kernel = !row_sites.has_fourth() && !col_sites.has_fourth();

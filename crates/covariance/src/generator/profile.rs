@@ -26,22 +26,29 @@ pub struct Profile {
     pub(crate) curve: Curve,
     pub(crate) factor: f64,
     pub(crate) diagonal: f64,
+    /// Whether 1 is subtracted from the correlation. Only a family with [expansions](crate::Family::expansions) is asked for that.
+    pub(crate) is_centred: bool,
 }
 
 impl Profile {
     pub(crate) fn covariance(model: Model) -> Self {
         let (factor, diagonal) = (model.variance(), model.variance() + model.nugget());
-        Self { model, curve: Curve::Correlation, factor, diagonal }
+        Self { model, curve: Curve::Correlation, factor, diagonal, is_centred: false }
+    }
+
+    /// The same less the field's variance.
+    pub(super) fn centred(model: Model) -> Self {
+        Self { diagonal: model.nugget(), is_centred: true, ..Self::covariance(model) }
     }
 
     /// The squared distance times the derivative of the covariance by it.
     pub(super) fn slope(model: Model) -> Self {
-        Self { model, curve: Curve::Slope, factor: model.variance(), diagonal: 0.0 }
+        Self { model, curve: Curve::Slope, factor: model.variance(), diagonal: 0.0, is_centred: false }
     }
 
     /// Zero everywhere.
     pub(super) fn zero(model: Model) -> Self {
-        Self { model, curve: Curve::Correlation, factor: 0.0, diagonal: 0.0 }
+        Self { model, curve: Curve::Correlation, factor: 0.0, diagonal: 0.0, is_centred: false }
     }
 
     /// `unit` times the derivative of the covariance by the field's parameter at `index`.
@@ -55,15 +62,20 @@ impl Profile {
             Role::Nugget => (Curve::Correlation, 0.0, 1.0),
             Role::Ratio(_) | Role::Angle(_) | Role::TimeRange => unreachable!("a field has no extension"),
         };
-        Self { model, curve, factor: factor * unit, diagonal: diagonal * unit }
+        Self { model, curve, factor: factor * unit, diagonal: diagonal * unit, is_centred: false }
     }
 
     /// The value between two measurements at one site.
     pub(super) fn at_zero(&self) -> f64 {
-        if self.curve == Curve::Correlation { self.factor } else { 0.0 }
+        if self.curve == Curve::Correlation && !self.is_centred { self.factor } else { 0.0 }
     }
 
-    /// The `t` from which every value is zero.
+    /// The value beyond its [reach](Self::reach).
+    pub(super) fn far_away(&self) -> f64 {
+        if self.is_centred { -self.factor } else { 0.0 }
+    }
+
+    /// The `t` from which the correlation is zero.
     pub(super) fn reach(&self) -> f64 {
         if self.factor == 0.0 { 0.0 } else { self.model.family().reach(self.model.shape()) }
     }
@@ -90,7 +102,7 @@ impl Profile {
         } else if let Some(start) = self.start_of_octave(exponent) {
             self.model.family().tabulate(self, start)
         } else {
-            Some(Octave::constant(0.0))
+            Some(Octave::constant(self.far_away()))
         }
     }
 
@@ -108,6 +120,6 @@ impl Profile {
     /// The value from the family itself, for where there is no table.
     #[cold]
     pub(super) fn at(&self, squared_distance: f64) -> f64 {
-        self.factor * self.curve_at(self.in_ranges(squared_distance))
+        self.factor * self.curve_at(self.in_ranges(squared_distance)) + self.far_away()
     }
 }

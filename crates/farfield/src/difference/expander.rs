@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::sync::{Arc, LazyLock};
 
-use covariance::Covariance;
+use covariance::{Accuracy, Covariance, Precise};
 use geometry::PARTS;
-use tile::{Aligned, Axis, BLANK, MOST_ORDER, PANEL, Polynomial, QUAD, Quad, Square};
+use tile::{Aligned, Axis, BLANK, MOST_ORDER, PANEL, Polynomial, QUAD, Quad, Square, Twofold, TwofoldColumn};
 
 use super::{Cuboid, Expansion, Multipole};
 use crate::ErrorBound;
@@ -19,6 +19,14 @@ const ORDERS: [usize; 5] = [1, 4, 8, 12, MOST_ORDER];
 const CAUTION: f64 = 30.0;
 /// A node is within seven roundoffs of its distance of where it should be. A Gaussian `g` has `|r g'(r)| <= 2 / e`.
 const NODE_ROUNDINGS: f64 = 5.2;
+/// It also has `|r g'(r)| <= 2 (1 - g)`, so a centred covariance moves by at most this many roundoffs of itself.
+const CENTRED_NODE_ROUNDINGS: f64 = 14.0;
+/// No tolerance is below this many times the error of a value, since rounding would then be the larger error.
+const LEAST_TOLERANCE: f64 = 8.0;
+/// With precise values, no tolerance is below this many roundoffs of the values' size.
+const LEAST_PRECISE_TOLERANCE: f64 = 30.0;
+/// The constant term is rounded as it is put together, with each of the two first moments, in two products and in the last sum.
+const CONSTANT_ROUNDINGS: f64 = 6.0;
 /// Taking the polynomial to powers, and those to the unit of the moments.
 const CONVERSION_ROUNDINGS: f64 = 80.0;
 
@@ -30,15 +38,29 @@ thread_local! {
 pub struct Expander {
     covariance: Arc<Covariance>,
     bound: ErrorBound,
-    /// The most by which a value at a node is off.
-    value_error: f64,
+    accuracy: Accuracy,
+    /// The most by which the place of a node moves its value.
+    misplacement: f64,
+    /// What was [subtracted](Covariance::subtracted) from the covariance.
+    sill: f64,
+    /// The values in double-double, if the covariance is centred.
+    precise: Option<Precise>,
+}
+
+/// The error that an expansion aims at, in each covariance between sites.
+#[derive(Clone, Copy)]
+pub struct Aim {
+    /// It is aimed at only as far as the rounding of ordinary values allows.
+    pub wished: f64,
+    /// If that rounding is above this, the values are taken in double-double, which about doubles the time.
+    pub needed: f64,
 }
 
 /// How the covariances of two boxes are to be expanded.
 pub struct Plan(Way);
 
 enum Way {
-    /// They are taken as zero, and none is larger than this.
+    /// They are taken as zero, less anything that was subtracted. None is larger than this.
     Dropped(f64),
     Interpolated(Grid),
 }
@@ -51,31 +73,59 @@ struct Grid {
     error: f64,
     tolerance: f64,
     most_order: usize,
+    is_precise: bool,
 }
 
 impl Expander {
-    /// For entries that are off by at most `entry_error`. Nothing if the family has no proved bound.
-    pub fn new(covariance: Arc<Covariance>, entry_error: f64) -> Option<Self> {
+    /// For entries of this accuracy. Nothing if the family has no proved bound.
+    pub fn new(covariance: Arc<Covariance>, accuracy: Accuracy) -> Option<Self> {
         let bound = ErrorBound::new(&covariance)?;
-        let value_error = entry_error + NODE_ROUNDINGS * bound.steepness() * ROUNDOFF * bound.largest(0.0);
-        Some(Self { covariance, bound, value_error })
+        let misplacement = NODE_ROUNDINGS * bound.steepness() * ROUNDOFF * bound.largest(0.0);
+        let sill = covariance.subtracted().hi;
+        let precise = Precise::new(covariance.model()).filter(|_| sill > 0.0);
+        Some(Self { covariance, bound, accuracy, misplacement, sill, precise })
     }
 
-    /// Aims at an error of `tolerance` in each covariance between sites, or at what rounding leaves if that is more,
-    /// with degrees below `most_order`. Nothing if the boxes are too near for that.
+    /// The most by which a value at a node is off, if it is no larger than `size`.
+    fn value_error(&self, size: f64) -> f64 {
+        let centred = if self.sill > 0.0 { CENTRED_NODE_ROUNDINGS * ROUNDOFF * size } else { f64::INFINITY };
+        self.accuracy.absolute + self.accuracy.relative * size + self.misplacement.min(centred)
+    }
+
+    /// The tolerance for two boxes whose centres are this far apart, and whether it takes precise values.
+    fn tolerance(&self, Aim { wished, needed }: Aim, squared_distance: f64) -> (f64, bool) {
+        let least = |size: f64| LEAST_TOLERANCE * self.value_error(size);
+        if wished >= least(self.sill) {
+            return (wished, false);
+        }
+        let size = self.covariance.at_squared_distance(squared_distance).abs();
+        let least_precise =
+            LEAST_PRECISE_TOLERANCE * ROUNDOFF * size + LEAST_TOLERANCE * self.precise_error();
+        match self.precise.is_some() && needed.max(least_precise) < least(size) {
+            true => (needed.max(least_precise), true),
+            false => (wished.max(least(size)), false),
+        }
+    }
+
+    /// Of a precise value, before its difference from the middle one is rounded.
+    fn precise_error(&self) -> f64 {
+        self.accuracy.absolute + Precise::ACCURACY * self.sill
+    }
+
+    /// With degrees below `most_order`. Nothing if the boxes are too near for that.
     pub fn plan(
         &self,
         expansion: &Expansion,
         [a, b]: [&Cuboid; 2],
-        tolerance: f64,
+        aim: Aim,
         most_order: usize,
     ) -> Option<Plan> {
-        let tolerance = tolerance.max(8.0 * self.value_error);
         let centre = [0, 1, 2].map(|axis| a.centre[axis] - b.centre[axis]);
         let half = [0, 1, 2].map(|axis| (a.half[axis] + b.half[axis]) * (1.0 + f64::EPSILON));
         let apart = [0, 1, 2].map(|axis| (centre[axis].abs() * (1.0 - f64::EPSILON) - half[axis]).max(0.0));
         let length = |vector: [f64; 3]| tile::dot(&vector, &vector).sqrt();
         let (gap, radius) = (length(apart) * (1.0 - 2.0 * f64::EPSILON), length(half));
+        let (tolerance, is_precise) = self.tolerance(aim, tile::dot(&centre, &centre));
         let largest = self.bound.largest(gap);
         if largest <= tolerance {
             return Some(Plan(Way::Dropped(largest)));
@@ -102,7 +152,7 @@ impl Expander {
             });
             (orders[axis], error, magnified) = (best.0, error + best.1, magnified * rule(best.0).lebesgue);
         }
-        let grid = Grid { cuboid: Cuboid { centre, half }, orders, error, tolerance, most_order };
+        let grid = Grid { cuboid: Cuboid { centre, half }, orders, error, tolerance, most_order, is_precise };
         (error <= 2.0 * tolerance).then_some(Plan(Way::Interpolated(grid)))
     }
 
@@ -121,8 +171,12 @@ impl Expander {
         let grid = match &plan.0 {
             Way::Interpolated(grid) => grid,
             &Way::Dropped(largest) => {
-                quads.fill(Quad::default());
-                return (largest, 0);
+                let [rows, columns] = [a, b].map(|it| it.moments[0].0.as_chunks::<QUAD>().0);
+                for (nth, quad) in quads.iter_mut().enumerate() {
+                    *quad = columns[nth / QUAD]
+                        .map(|column| rows[nth % QUAD].map(|row| -self.sill * row * column));
+                }
+                return (largest + 1.001 * ROUNDOFF * CONSTANT_ROUNDINGS * self.sill, 0);
             }
         };
         let Grid { cuboid, orders, tolerance, most_order, .. } = *grid;
@@ -131,26 +185,80 @@ impl Expander {
             half: cuboid.half[axis] / expansion.unit,
             transform: transform(orders[axis]),
         });
-        let fit = POLYNOMIAL.with_borrow_mut(|polynomial| {
-            self.sample(expansion, grid, polynomial.values([orders[1], orders[2]]));
+        let precise = self.precise.as_ref().filter(|_| grid.is_precise);
+        let (fit, constant) = POLYNOMIAL.with_borrow_mut(|polynomial| {
+            let (values, mut middle) = (polynomial.values([orders[1], orders[2]]), 0.0);
+            match precise {
+                Some(precise) => {
+                    middle = self.sample_precisely(precise, [&a.cuboid, &b.cuboid], grid, values)
+                }
+                None => self.sample(expansion, grid, values),
+            }
             let fit = polynomial.fit(&expansion.monomials, axes, tolerance, most_order);
+            polynomial.add_constant(middle);
             polynomial.translate(&expansion.monomials, &a.moments, &b.moments, quads);
-            fit
+            (fit, (fit.constant + middle).abs())
         });
         // An error in a value, or in the transform along one axis, is magnified by the axes that come after.
         let (mut lebesgue, mut transforming) = (1.0, 1.0);
         for order in orders.into_iter().filter(|&order| order > 1) {
-            let own = std::f64::consts::SQRT_2 * (order * (order + 4)) as f64;
+            let own = transform_roundings(order as f64);
             (lebesgue, transforming) =
                 (lebesgue * rule(order).lebesgue, transforming * rule(order).lebesgue + own);
         }
-        let ([first_a, others_a], [first_b, others_b]) = (a.roundings(), b.roundings());
         let terms = expansion.terms(fit.order);
-        let roundings = fit.constant.abs() * (first_a + first_b + 3.0)
+        let roundings = constant * CONSTANT_ROUNDINGS
             + fit.variation
-                * (transforming + CONVERSION_ROUNDINGS + 2.0 * terms as f64 + others_a + others_b);
-        let error = grid.error + fit.dropped + lebesgue * self.value_error + ROUNDOFF * roundings;
-        (1.001 * error, expansion.products(fit.order) + 64 * orders[1] * orders[2])
+                * (transforming + CONVERSION_ROUNDINGS + 2.0 * terms as f64 + a.roundings_with(b, fit.order));
+        let (of_value, cost_of_line) = match precise {
+            Some(_) => (self.precise_error() + ROUNDOFF * (fit.constant.abs() + fit.variation), 256),
+            None => (self.value_error(constant + fit.variation), 64),
+        };
+        let error = grid.error + fit.dropped + lebesgue * of_value + ROUNDOFF * roundings;
+        (1.001 * error, expansion.products(fit.order) + cost_of_line * orders[1] * orders[2])
+    }
+
+    /// The centred covariance at every node, less about its value in the middle, which is returned. The nodes and the values are in
+    /// double-double until that has been subtracted.
+    fn sample_precisely(
+        &self,
+        precise: &Precise,
+        [a, b]: [&Cuboid; 2],
+        grid: &Grid,
+        values: &mut [[f64; PANEL]],
+    ) -> f64 {
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                let mut squares = [TwofoldColumn::default(); 3];
+                for (axis, squares) in squares.iter_mut().enumerate() {
+                    let centre = Twofold::sum_of(a.centre[axis], -b.centre[axis]);
+                    for (nth, &node) in rule(grid.orders[axis]).precise_nodes.iter().enumerate() {
+                        let place = node * grid.cuboid.half[axis] + centre;
+                        squares.set(nth, place * place);
+                    }
+                }
+                let middle =
+                    self.covariance.at_squared_distance(tile::dot(&grid.cuboid.centre, &grid.cuboid.centre));
+                let (subtracted, count) = (self.covariance.subtracted() + middle, grid.orders[1]);
+                let mut plane = [TwofoldColumn::default(); MOST_ORDER];
+                for (k, values) in values.chunks_mut(count).enumerate() {
+                    for (j, line) in plane[..count].iter_mut().enumerate() {
+                        let others = squares[1].get(j) + squares[2].get(k);
+                        for lane in 0..PANEL {
+                            line.set(lane, squares[0].get(lane) + others);
+                        }
+                    }
+                    precise.at_squared_distances(&mut plane[..count]);
+                    for (values, line) in values.iter_mut().zip(&plane) {
+                        for (lane, value) in values.iter_mut().enumerate() {
+                            *value = (line.get(lane) - subtracted).hi;
+                        }
+                    }
+                }
+                middle
+            },
+        )
     }
 
     /// The covariance at every node.
@@ -174,13 +282,25 @@ impl Expander {
     }
 }
 
-/// The coefficients of the [rule](rule) of one of the [`ORDERS`], as the kernel reads them.
+/// What a transform of order `p` can add to the sum of the sizes of its coefficients, in roundoffs of the largest value.
+///
+/// The transform is orthogonal but for a factor of at most `sqrt(2 / p)`. So after `m` terms its partial sums have a 2-norm of at
+/// most `sqrt(2m / p)`, and a 1-norm of at most `sqrt(2m)`, and each is rounded once. So is each entry of the table.
+fn transform_roundings(p: f64) -> f64 {
+    (2.0 * p).sqrt() * (2.0 * p / 3.0 + 1.0) + std::f64::consts::SQRT_2 * p
+}
+
+/// The coefficients of the [rule](rule) of one of the [`ORDERS`], each rounded once, as the kernel reads them.
 fn transform(order: usize) -> &'static Aligned<Square> {
     static TRANSFORMS: LazyLock<[Aligned<Square>; ORDERS.len()]> = LazyLock::new(|| {
         ORDERS.map(|order| {
             let mut transform = BLANK;
-            for (to, from) in transform.iter_mut().zip(rule(order).coefficients.chunks(order)) {
-                to[..order].copy_from_slice(from);
+            for (row, &node) in transform.iter_mut().zip(&rule(order).precise_nodes) {
+                let (mut own, mut next) = (Twofold::from(1.0), node);
+                for (k, entry) in row[..order].iter_mut().enumerate() {
+                    *entry = (own * if k == 0 { 1.0 } else { 2.0 } / order as f64).hi;
+                    (own, next) = (next, next * node * 2.0 - own);
+                }
             }
             Aligned(transform)
         })

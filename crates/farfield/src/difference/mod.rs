@@ -8,5 +8,5 @@
 mod expander;
 mod multipole;
 
-pub use expander::{Expander, Plan};
+pub use expander::{Aim, Expander, Plan};
 pub use multipole::{Cuboid, Expansion, Multipole};

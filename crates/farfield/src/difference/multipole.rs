@@ -1,6 +1,7 @@
 //! The moments of sixteen weighted sums over some sites. They do not depend on the model.
 
 use geometry::{Bounds, Sites};
+use serde::{Deserialize, Serialize};
 use tile::{Lanes, MOST_ORDER, Monomials, PANEL, QUAD, QUADS_IN_PANEL, Square, TwofoldColumn};
 
 /// Covers the rounding of a side's length.
@@ -11,12 +12,20 @@ const SHORTEST: f64 = 1.0 / (1u64 << 55) as f64;
 const DECAY: f64 = 6.0;
 /// An axis along which any cell has a width keeps at least its cubes.
 const MOST_COST: f64 = 5.0;
-/// In roundoffs of the most that a moment could be, in the 2-norm over the sums: what taking the moments of sites,
-/// or moving moments to another centre, and then combining them can add to their error.
-const STEP_ROUNDINGS: f64 = 160.0;
+
+// These count roundoffs of the most that a moment could be, in the 2-norm over the sums.
+
+/// What an orthonormal combination of sixteen moments adds (Lemma 11 of `docs/method.md`). One of 32 adds less than twice that.
+const COMBINING_ROUNDINGS: u16 = 20;
+/// What taking the moments of sites adds, for each degree. An offset is rounded twice, a power twice more, and the product of
+/// the three axes' powers twice in all.
+const SITE_ROUNDINGS: u16 = 6;
+/// What moving moments to another centre adds, for each degree. Along one axis, a term of degree `k` goes through at most `k`
+/// roundings of the shift, `2k` of its powers, one product and `k` sums.
+const MOVING_ROUNDINGS: u16 = 5;
 
 /// A box, along the axes of an [`Expansion`].
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cuboid {
     /// Its middle.
     pub centre: [f64; 3],
@@ -43,12 +52,19 @@ pub struct Multipole {
     pub cuboid: Cuboid,
     /// One for each monomial.
     pub moments: Vec<Lanes>,
-    /// How often moments were combined on the way from the sites, for the bound on their rounding.
-    pub steps: u32,
+    /// What the first moments lack of their exact values. They meet the largest term of every expansion, so they are carried
+    /// up from the sites in double-double.
+    pub remainders: [f64; PANEL],
+    /// Any other moment is off by the first of these, plus the second for each degree, in roundoffs of the most that it could be.
+    pub roundings: [u16; 2],
 }
 
 /// The coordinates and the monomials in which all the moments of one dataset are taken.
+#[derive(Deserialize)]
+#[serde(from = "([usize; 3], f64)")]
 pub struct Expansion {
+    /// What a power of each coordinate of a site counts for in the degree.
+    costs: [usize; 3],
     /// Which coordinate of a site each axis is, from the one along which cells are widest.
     pub(super) axes: [usize; 3],
     /// A power of two, about the diameter. Moments are in this unit, so that none overflows.
@@ -56,6 +72,30 @@ pub struct Expansion {
     pub(super) monomials: Monomials,
     /// For each axis and monomial, the one with one power less along that axis.
     lower: [Vec<Option<u16>>; 3],
+}
+
+impl Serialize for Expansion {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.costs, self.unit).serialize(serializer)
+    }
+}
+
+impl From<([usize; 3], f64)> for Expansion {
+    /// From the costs and the unit.
+    fn from((costs, unit): ([usize; 3], f64)) -> Self {
+        let mut axes = [0, 1, 2];
+        axes.sort_by_key(|&axis| costs[axis]);
+        let monomials = Monomials::new([costs[axes[1]], costs[axes[2]]]);
+        let all = monomials.below(MOST_ORDER);
+        let lower = [0, 1, 2].map(|axis| {
+            let less = |mut exponents: [usize; 3]| {
+                exponents[axis] = exponents[axis].checked_sub(1)?;
+                all.iter().position(|&other| other == exponents).map(|at| at as u16)
+            };
+            all.iter().copied().map(less).collect()
+        });
+        Self { costs, axes, unit, monomials, lower }
+    }
 }
 
 impl Expansion {
@@ -71,19 +111,8 @@ impl Expansion {
                 *cost = cost_along(axis, &sides).min(*cost);
             }
         }
-        let mut axes = [0, 1, 2];
-        axes.sort_by_key(|&axis| costs[axis]);
-        let monomials = Monomials::new([costs[axes[1]], costs[axes[2]]]);
-        let all = monomials.below(MOST_ORDER);
-        let lower = [0, 1, 2].map(|axis| {
-            let less = |mut exponents: [usize; 3]| {
-                exponents[axis] = exponents[axis].checked_sub(1)?;
-                all.iter().position(|&other| other == exponents).map(|at| at as u16)
-            };
-            all.iter().copied().map(less).collect()
-        });
         let unit = libm::scalbn(1.0, libm::ilogb(sites.diameter().max(f64::MIN_POSITIVE)) + 1);
-        Self { axes, unit, monomials, lower }
+        (costs, unit).into()
     }
 
     /// How many moments there are below an order. They come in order of degree.
@@ -105,7 +134,7 @@ impl Expansion {
     pub fn cuboid_of_sites(&self, sites: &Sites, first: usize) -> Cuboid {
         let mut cuboid = Cuboid { centre: [0.0; 3], half: [0.0; 3] };
         for (nth, axis) in self.axes.into_iter().enumerate() {
-            let along = &sites.parts()[axis][first..][..PANEL];
+            let along = sites.parts_in(first..first + PANEL)[axis];
             let (low, high) = along.iter().fold((f64::MAX, f64::MIN), |(a, b), &x| (a.min(x), b.max(x)));
             cuboid.centre[nth] = low / 2.0 + high / 2.0;
             let offsets = offsets(sites, first, axis, cuboid.centre[nth]);
@@ -155,7 +184,7 @@ impl Expansion {
                 }
             },
         );
-        Multipole { cuboid, moments, steps: 0 }
+        Multipole { cuboid, moments, remainders: [0.0; PANEL], roundings: [0, SITE_ROUNDINGS] }
     }
 
     /// Puts one quad of the sums of each part side by side, about a centre of them all.
@@ -172,7 +201,10 @@ impl Expansion {
                 |lane: usize| (parts[lane / QUAD].cuboid.centre[axis] - cuboid.centre[axis]) / self.unit;
             self.shift(&mut moments, axis, std::array::from_fn(shift));
         }
-        Multipole { cuboid, moments, steps: parts.iter().fold(0, |most, part| part.steps.max(most)) }
+        let remainders = std::array::from_fn(|lane| parts[lane / QUAD].remainders[quad * QUAD + lane % QUAD]);
+        let [fixed, by_degree] =
+            [0, 1].map(|nth| parts.iter().fold(0, |most, part| part.roundings[nth].max(most)));
+        Multipole { cuboid, moments, remainders, roundings: [fixed, by_degree + MOVING_ROUNDINGS] }
     }
 
     /// Moves the sites of each sum by its own amount along an axis, by the binomial theorem.
@@ -209,8 +241,8 @@ impl Expansion {
 
 /// How far the sixteen sites from `first` on are from `centre`, along one axis.
 fn offsets(sites: &Sites, first: usize, axis: usize, centre: f64) -> [f64; PANEL] {
-    let parts = sites.parts();
-    std::array::from_fn(|r| (parts[axis][first + r] - centre) + parts[axis + 3][first + r])
+    let parts = sites.parts_in(first..first + PANEL);
+    std::array::from_fn(|r| (parts[axis][r] - centre) + parts[axis + 3][r])
 }
 
 /// What a power along an axis counts for in the degree: more if nearly all cells are thin along it. The others are
@@ -229,7 +261,8 @@ impl Multipole {
     /// Orthonormal combinations of the sums of one or two parts in the same box. Entry `[r][v]` of a part's square is
     /// the weight of its sum `r` in the new sum `v`.
     pub fn combined(parts: &[Self], weights: &[Square]) -> Self {
-        let mut moments = vec![Lanes::default(); parts[0].moments.len()];
+        let (mut moments, mut totals) =
+            (vec![Lanes::default(); parts[0].moments.len()], TwofoldColumn::default());
         tile::vectorized(
             #[inline(always)]
             || {
@@ -244,28 +277,36 @@ impl Multipole {
                         *sums = Lanes(all);
                     }
                 }
-                // These meet the largest term of every expansion, so they are rounded only once.
-                let mut totals = TwofoldColumn::default();
                 for (part, weights) in parts.iter().zip(weights) {
-                    for (&total, weights) in part.moments[0].0.iter().zip(weights) {
+                    for (&total, remainder, weights) in
+                        itertools::izip!(&part.moments[0].0, part.remainders, weights)
+                    {
                         totals.add_doubles(weights, total);
+                        totals
+                            .lo
+                            .iter_mut()
+                            .zip(weights)
+                            .for_each(|(low, weight)| *low += remainder * weight);
                     }
                     totals.fold();
                 }
                 moments[0] = Lanes(totals.hi);
             },
         );
-        Self { cuboid: parts[0].cuboid, moments, steps: parts[0].steps + parts.len() as u32 }
+        let Self { cuboid, roundings: [fixed, by_degree], .. } = parts[0];
+        let roundings = [fixed + COMBINING_ROUNDINGS * parts.len() as u16, by_degree];
+        Self { cuboid, moments, remainders: totals.lo, roundings }
     }
 
     /// A hash of every bit.
     pub fn checksum(&self) -> u64 {
-        let Cuboid { centre, half } = self.cuboid;
-        tile::checksum(&self.moments) ^ tile::checksum(&[centre, half, [self.steps.into(); 3]])
+        let (Cuboid { centre, half }, [fixed, by_degree]) = (self.cuboid, self.roundings.map(f64::from));
+        tile::checksum(&self.moments) ^ tile::checksum(&[centre, half, [fixed, by_degree, 0.0]])
     }
 
-    /// The most by which the first moment, and any other, is off, in roundoffs of the most that it could be.
-    pub(super) fn roundings(&self) -> [f64; 2] {
-        [2.0, STEP_ROUNDINGS].map(|each| each * f64::from(self.steps + 1))
+    /// The most by which a product of one of its moments and one of another's is off, if their degrees add up to less than `order`.
+    pub(super) fn roundings_with(&self, other: &Self, order: usize) -> f64 {
+        let ([a, of_a], [b, of_b]) = (self.roundings, other.roundings);
+        f64::from(a.max(1) + b.max(1)) + f64::from(of_a.max(of_b)) * (order - 1) as f64
     }
 }

@@ -88,11 +88,18 @@ impl ErrorBound {
     }
 
     /// The most that rounding the places of the nodes adds to the error of an entry, if these frames have nodes.
-    pub(crate) fn misplacement<'a>(&self, frames: impl Iterator<Item = &'a Frame>, gap: f64) -> f64 {
+    /// The `variogram` is at least its value between any two of their points, or infinite.
+    pub(crate) fn misplacement<'a>(
+        &self,
+        frames: impl Iterator<Item = &'a Frame>,
+        gap: f64,
+        variogram: f64,
+    ) -> f64 {
         // A Gaussian's slope is at most `sqrt(2 rate / e)`, and at most `2 / e` over the distance.
         let bin = (-2 * libm::ilogb(gap * gap).clamp(f64::MIN_EXP, f64::MAX_EXP) - self.first)
             .clamp(0, BINS as i32 - 1) as usize;
-        let slope = self.slopes[bin] + self.tails[bin][1] * 2.0 / E / gap;
+        // It is also at most twice what the Gaussian lacks of 1, over the distance.
+        let slope = (self.slopes[bin] + self.tails[bin][1] * 2.0 / E / gap).min(2.0 * variogram / gap);
         // One side's points are moved to the other's centre, which rounds numbers as large as their distance plus
         // both half diagonals.
         let (mut moves, mut lengths) = (0.0, 0.0);
@@ -102,7 +109,8 @@ impl ErrorBound {
             (moves, lengths) = (of_move, lengths + (of_move + of_node) * half_diagonal);
         }
         let of_lengths = if lengths == 0.0 { 0.0 } else { lengths * slope };
-        self.steepness() * f64::EPSILON / 2.0 * (moves * self.tails[0][1] * 2.0 / E + of_lengths)
+        self.steepness() * f64::EPSILON / 2.0
+            * (moves * 2.0 * (self.tails[0][1] / E).min(variogram) + of_lengths)
     }
 
     /// Its Gaussians are at most this many times as steep as plain ones. A directed one has a slope of at most

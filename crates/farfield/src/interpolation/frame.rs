@@ -120,6 +120,18 @@ impl Frame {
         square.sqrt() * (1.0 - SLACK)
     }
 
+    /// No point of this frame is further than this from a point of the other.
+    pub(crate) fn farthest(&self, other: &Self) -> f64 {
+        let centre = |frame: &Self| Self::of([frame.centre].into_iter(), frame.circles.is_some());
+        let radius = |frame: &Self| match (frame.half_sides(), frame.circles) {
+            (sides, None) => tile::dot(&sides, &sides).sqrt(),
+            // Along a meridian, and then along a circle of latitude.
+            (sides, Some(_)) => sides.iter().sum(),
+        };
+        let most = self.circles.map_or(f64::INFINITY, |_| 2.0 * EARTH_RADIUS_KM);
+        1.001 * most.min(centre(self).gap(&centre(other)) + radius(self) + radius(other))
+    }
+
     /// The interpolation nodes.
     pub fn nodes(&self, orders: Orders) -> Points {
         let along = |axis: usize| rule(orders[axis]).nodes.iter().map(move |node| node * self.half[axis]);

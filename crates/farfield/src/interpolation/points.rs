@@ -26,7 +26,7 @@ impl Points {
 
     /// Some sites, for the side of a pair that is not interpolated.
     pub fn of_sites(sites: &Sites, range: Range<usize>) -> Self {
-        Self { anchor: None, parts: sites.parts().map(|part| &part[range.clone()]).concat() }
+        Self { anchor: None, parts: sites.parts_in(range).concat() }
     }
 
     /// How many there are.

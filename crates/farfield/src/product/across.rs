@@ -87,11 +87,11 @@ impl<'a> Across<'a> {
         is_own: impl Fn(Id) -> bool,
         mut close: impl FnMut(Side, Doubles, &[f64]),
     ) {
-        let Operator { width, entry_error, has_weights, .. } = *self.operator;
+        let Operator { width, has_weights, .. } = *self.operator;
         let (mut uses, mut grids) = (FxHashMap::<Side, usize>::default(), FxHashMap::default());
         pairs.iter().flat_map(|pair| pair.sides).for_each(|side| *uses.entry(side).or_default() += 1);
         let mut multiplier = Multiplier::new(width);
-        for &Pair { sides, misplacement, .. } in pairs {
+        for &Pair { sides, rounding, .. } in pairs {
             // A block on the diagonal has two grids for one side.
             let is_diagonal = sides[0] == sides[1];
             let mut both = sides.map(|side| grids.remove(&side).unwrap_or_else(|| self.open(side)));
@@ -105,9 +105,9 @@ impl<'a> Across<'a> {
                     grid.values = Some(Doubles::zeros(grid.points * width));
                 }
             }
-            self.block(&mut both, is_written, (is_diagonal, entry_error + misplacement), &mut multiplier);
+            self.block(&mut both, is_written, (is_diagonal, rounding), &mut multiplier);
             let ratio = both[1].points as f64 / both[0].points as f64;
-            let error = (entry_error + misplacement) * if is_diagonal { 0.5 } else { 1.0 };
+            let error = rounding * if is_diagonal { 0.5 } else { 1.0 };
             both[0].ratios += error * ratio;
             both[1].ratios += error / ratio;
             for own in 0..2 {

@@ -4,8 +4,8 @@ use covariance::{Sample, Sampling};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::add;
 use super::plan::{Pair, Side, points};
+use super::{Operator, add};
 use crate::tree::Id;
 use crate::{Tree, lebesgue};
 
@@ -17,8 +17,11 @@ pub struct Errors {
     pub norms: f64,
     /// At least the sum of the squares of the entries of `E`.
     pub squares: f64,
-    /// The most by which the rounding of generated entries moves an entry of an interpolated block.
+    /// The most by which the rounding of generated entries moves an entry of an interpolated block, or of any block of a
+    /// centred covariance.
     pub magnified: f64,
+    /// No generated entry was charged a smaller error.
+    pub least_rounding: f64,
     /// For each vector. If these add up to `a` and `b` over all regions, the rounding of generated entries moves the
     /// bilinear form of two vectors by at most `sqrt(a b)`.
     pub weights: Vec<f64>,
@@ -83,30 +86,30 @@ fn keep_larger(most: &mut Vec<f64>, others: &[f64]) {
 impl Errors {
     /// From all the pairs that have rows in a region. Nothing unless they have as many entries there as the matrix.
     pub(super) fn of<'a>(
-        tree: &Tree,
+        operator: &Operator,
         region: usize,
         pairs: impl Iterator<Item = &'a Pair>,
-        entry_error: f64,
         rounding: Rounding,
         sampling: Option<Sampling>,
     ) -> Option<Self> {
+        let (tree, least_rounding) = (&*operator.tree, operator.accuracy.absolute);
         let (moved, Rounding { weights, sample, .. }) = (rounding.most_moved(tree), rounding);
         let sample = sampling.map(|sampling| (sampling, sample));
-        let (mut errors, mut entries) = (Self { weights, moved, sample, ..Self::default() }, 0);
+        let (mut errors, mut entries) =
+            (Self { weights, moved, sample, least_rounding, ..Self::default() }, 0);
         let size = |(cluster, _): Side| tree[cluster].sites.len();
         let run = tree.run(region);
         let meets_region = |id: Id| tree[id].sites.start < run.end && run.start < tree[id].sites.end;
         let magnification = |(_, orders): Side| orders.map_or(1.0, lebesgue);
         // For each cluster, its terms of the norms and of the gain.
         let mut terms = FxHashMap::<Id, [f64; 2]>::default();
-        for &Pair { sides: [a, b], error, misplacement, is_dropped } in pairs {
-            let rounding = entry_error + misplacement;
+        for &Pair { sides: [a, b], error, rounding, is_dropped } in pairs {
             let ways = [[a, b], [b, a]].into_iter().take(if a == b { 1 } else { 2 });
             for [own, other] in ways.filter(|[own, _]| meets_region(own.0)) {
                 let count = size(own).min(run.len()) * size(other);
                 entries += count;
                 errors.squares += count as f64 * error * error;
-                if own.1.or(other.1).is_some() {
+                if own.1.or(other.1).is_some() || operator.is_centred() {
                     errors.magnified =
                         errors.magnified.max(rounding * magnification(own) * magnification(other));
                 }
@@ -135,6 +138,7 @@ impl Errors {
             (sample, _) => *sample = None,
         }
         self.norms = self.norms.max(other.norms);
+        self.least_rounding = self.least_rounding.max(other.least_rounding);
         self.gain = self.gain.max(other.gain);
         self.squares += other.squares;
         self.magnified = self.magnified.max(other.magnified);

@@ -14,6 +14,7 @@
 
 mod across;
 mod block;
+mod entry_error;
 mod errors;
 mod expansion;
 mod export;
@@ -24,7 +25,7 @@ mod sampling;
 
 use std::sync::{Arc, OnceLock};
 
-use covariance::{Covariance, Sampler};
+use covariance::{Accuracy, Covariance, Sampler};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use tile::Doubles;
@@ -50,8 +51,7 @@ pub struct Operator {
     tree: Arc<Tree>,
     covariance: Arc<Covariance>,
     bound: ErrorBound,
-    /// Of an entry between sites.
-    entry_error: f64,
+    accuracy: Accuracy,
     tolerance: f64,
     width: usize,
     /// Whether only the blocks below the diagonal are multiplied, and half of those on it.
@@ -89,10 +89,13 @@ pub struct Product {
 impl Operator {
     /// One in which no block's error has a Frobenius norm above the tolerance. Nothing if the covariance has no
     /// [`ErrorBound`].
+    ///
+    /// The covariance may be [centred](Covariance::centred). Then no block is dropped, and the sill's part of a product is left
+    /// to the caller.
     pub fn new(tree: Arc<Tree>, covariance: Arc<Covariance>, tolerance: f64, vectors: usize) -> Option<Self> {
         Some(Self {
             bound: ErrorBound::new(&covariance)?,
-            entry_error: covariance.entry_error(tree.all_sites()),
+            accuracy: entry_error::accuracy(&covariance, &tree),
             plans: (0..tree.parts()).map(|_| OnceLock::new()).collect(),
             tree,
             covariance,
@@ -123,7 +126,8 @@ impl Operator {
     /// the number of sites.
     pub fn entries_for_a_site(tree: &Tree, bound: &ErrorBound, tolerance: f64) -> f64 {
         const SAMPLES: usize = 7;
-        let (planner, sites) = (Planner { tree, bound, tolerance }, tree[tree.root()].sites.len());
+        let (planner, sites) =
+            (Planner { tree, bound, tolerance, may_drop: true }, tree[tree.root()].sites.len());
         let share = |sample| planner.share((2 * sample + 1) * sites / (2 * SAMPLES), [tree.root(); 2]);
         (0..SAMPLES).map(share).sum::<f64>() / SAMPLES as f64
     }
@@ -261,7 +265,7 @@ impl Operator {
         polynomials.hand_down(whole, None, &mut y);
         let all = self.pairs(region).chain(tree.above(region).flat_map(|union| self.pairs(union)));
         let sampling = self.sampler.as_ref().map(|sampler| sampler.sampling.clone());
-        let mut errors = Errors::of(tree, region, all, self.entry_error, rounding, sampling)?;
+        let mut errors = Errors::of(self, region, all, rounding, sampling)?;
         if !self.has_weights {
             (errors.weights, errors.moved) = Default::default();
         }
@@ -269,7 +273,21 @@ impl Operator {
     }
 
     fn planner(&self) -> Planner<'_> {
-        Planner { tree: &self.tree, bound: &self.bound, tolerance: self.tolerance }
+        Planner {
+            tree: &self.tree,
+            bound: &self.bound,
+            tolerance: self.tolerance,
+            may_drop: !self.is_centred(),
+        }
+    }
+
+    fn is_centred(&self) -> bool {
+        self.covariance.subtracted().hi > 0.0
+    }
+
+    fn with_rounding(&self, mut pairs: Vec<Pair>) -> Vec<Pair> {
+        pairs.iter_mut().for_each(|pair| pair.rounding = self.entry_error(pair));
+        pairs
     }
 
     /// Both parts of a block plan it, and get the same pairs.
@@ -290,7 +308,7 @@ impl Operator {
             let partners = kept.clone().map(|[_, other]| other.0.part()).chain(neighbours).sorted().collect();
             let inherited = parent.and_then(|parent| self.plan(parent).orders);
             let orders = kept.map(|[own, _]| own.1).fold(inherited, largest);
-            Plan { far, open, near: OnceLock::new(), partners, orders }
+            Plan { far: self.with_rounding(far), open, near: OnceLock::new(), partners, orders }
         })
     }
 
@@ -302,7 +320,7 @@ impl Operator {
             for &other in open.iter().filter(|_| part < self.tree.regions()) {
                 self.planner().cover([part.max(other), part.min(other)].map(Id::of_part), &mut near);
             }
-            near
+            self.with_rounding(near)
         });
         near.iter().chain(far)
     }

@@ -30,8 +30,8 @@ pub(super) struct Pair {
     pub sides: [Side; 2],
     /// A bound on the error of each entry.
     pub error: f64,
-    /// A bound on what the rounding of its nodes adds to the error of each generated entry.
-    pub misplacement: f64,
+    /// A bound on the rounding error of each generated entry. It is filled in once the pair has been chosen.
+    pub rounding: f64,
     /// Whether the entries are so small that they count as zero.
     pub is_dropped: bool,
 }
@@ -50,6 +50,8 @@ pub(super) struct Planner<'a> {
     pub bound: &'a ErrorBound,
     /// On the Frobenius norm of the error of each block.
     pub tolerance: f64,
+    /// Whether small entries may be left out. Those of a centred covariance are not small where the correlation is.
+    pub may_drop: bool,
 }
 
 impl Planner<'_> {
@@ -131,7 +133,7 @@ impl Planner<'_> {
         let direct = Pair {
             sides: clusters.map(|cluster| (cluster, None)),
             error: 0.0,
-            misplacement: 0.0,
+            rounding: 0.0,
             is_dropped: false,
         };
         let mut wanted = self.may_interpolate(clusters);
@@ -178,13 +180,10 @@ impl Planner<'_> {
     /// Never a block on the diagonal, which has the nugget.
     fn dropped(&self, clusters: [Id; 2]) -> Option<Pair> {
         let error = self.bound.largest(self.gap(clusters));
-        let pair = Pair {
-            sides: clusters.map(|cluster| (cluster, None)),
-            error,
-            misplacement: 0.0,
-            is_dropped: true,
-        };
-        (clusters[0] != clusters[1] && error <= self.entry_tolerance(clusters)).then_some(pair)
+        let pair =
+            Pair { sides: clusters.map(|cluster| (cluster, None)), error, rounding: 0.0, is_dropped: true };
+        (self.may_drop && clusters[0] != clusters[1] && error <= self.entry_tolerance(clusters))
+            .then_some(pair)
     }
 
     fn interpolated(&self, clusters: [Id; 2], wanted: [bool; 2]) -> Option<Pair> {
@@ -198,13 +197,7 @@ impl Planner<'_> {
             order.map(|side| (&self.tree[clusters[side]].frame, wanted[side].then_some([MAX_ORDER; 3])));
         let (orders, error) = self.bound.choose(frames, self.entry_tolerance(clusters))?;
         let sides = [0, 1].map(|side| (clusters[side], orders[order[side]]));
-        let with_nodes = frames.iter().filter(|side| side.1.is_some()).map(|side| side.0);
-        Some(Pair {
-            sides,
-            error,
-            misplacement: self.bound.misplacement(with_nodes, self.gap(clusters)),
-            is_dropped: false,
-        })
+        Some(Pair { sides, error, rounding: 0.0, is_dropped: false })
     }
 
     /// The halves of a block, unless they are unlikely to cost less.

@@ -91,7 +91,8 @@ impl<'a> BlockSample<'a> {
             false => Twofold::ZERO,
         };
         let points = |[row, column]: [usize; 2]| [rows.point(tree, row), columns.point(tree, column)];
-        let measure = |draws| self.sampler.measure(draws, points, noise);
+        let subtracted = covariance.subtracted();
+        let measure = |draws| self.sampler.measure(draws, points, |at| noise(at) - subtracted);
         self.draws.each_ref().map(|draws| draws.as_ref().map(measure).unwrap_or_default())
     }
 }

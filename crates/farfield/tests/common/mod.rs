@@ -71,7 +71,7 @@ pub fn tree_of(sites: &Sites, regions: usize) -> (Arc<Sites>, Arc<Tree>) {
     let size = sites.len().div_ceil(regions);
     let sites =
         Arc::new(sites.select(&Hierarchy::new(sites, 1 + size.ilog2().saturating_sub(4) as usize / 2).rows));
-    (sites.clone(), Arc::new(Tree::new(sites.clone(), sites.len(), size)))
+    (sites.clone(), Arc::new(Tree::new(sites.clone(), farfield::Outline::new(&sites, sites.len(), size))))
 }
 
 /// The product with `x`, which has a row for each site, as a gang of some `nodes` would take it. Returns the errors of

@@ -23,7 +23,8 @@ impl Columns {
     }
 
     fn parse(bytes: impl BufRead, names: &[String]) -> Result<Self, DataError> {
-        let columns = Self(names.iter().cloned().zip(read(bytes, names, measurement)?).collect());
+        let columns =
+            Self(names.iter().cloned().zip(read(Table::open(bytes)?, names, measurement)?).collect());
         if columns.rows() == 0 { Err(DataError::NoRows) } else { Ok(columns) }
     }
 
@@ -54,12 +55,7 @@ impl Columns {
     }
 }
 
-pub(super) fn read(
-    bytes: impl BufRead,
-    names: &[String],
-    domain: Domain,
-) -> Result<Vec<Vec<f64>>, DataError> {
-    let mut table = Table::open(bytes)?;
+pub(super) fn read(mut table: Table, names: &[String], domain: Domain) -> Result<Vec<Vec<f64>>, DataError> {
     let places = names.iter().map(|name| table.find(name)).collect::<Result<Vec<_>, _>>()?;
     let mut columns = vec![Vec::new(); names.len()];
     while !names.is_empty() && table.advance()? {

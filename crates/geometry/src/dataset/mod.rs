@@ -12,6 +12,7 @@ pub use columns::Columns;
 pub use error::{CellProblem, DataError};
 pub use table::{MAX_ROWS, Table};
 
+use crate::marks::Distinct;
 use crate::{MarkedSites, Metric, Sites};
 
 /// A plain or gzipped CSV file that can be read any number of times.
@@ -26,6 +27,15 @@ impl Source for Vec<u8> {
     }
 }
 
+/// What an evaluation's cost depends on, of a dataset.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Census {
+    /// All its rows.
+    pub rows: usize,
+    /// Those at the site of an earlier row. It is an estimate, which may be off by about 1% of the others.
+    pub repeats: usize,
+}
+
 /// Sites and the value measured at each, in the order of the file. Never empty.
 #[derive(Clone, Debug)]
 pub struct Dataset {
@@ -34,6 +44,8 @@ pub struct Dataset {
     axes: Axes,
     /// Other columns are parsed only when asked for, so a bad cell in an unused one does no harm.
     source: Arc<dyn Source>,
+    /// It has about one of the file's rows in this many.
+    thinning: u64,
     /// How the sites were placed, unless they are as the file has them.
     placement: Option<(Arc<MarkedSites>, Metric)>,
 }
@@ -46,24 +58,61 @@ impl Dataset {
 
     /// The same, from a file that need not be in memory.
     pub fn read(source: Arc<dyn Source>) -> Result<Self, DataError> {
+        Self::sample(source, 1)
+    }
+
+    /// About one row in this many of such a file, evenly spread. The same rows are taken of any other column.
+    pub fn sample(source: Arc<dyn Source>, thinning: u64) -> Result<Self, DataError> {
         let (mut points, mut values) = (Vec::new(), Vec::new());
-        let axes = each_row(&*source, |point, value| {
+        let axes = each_row(Table::open(source.open())?.thinned(thinning), |point, value| {
             points.push(point);
             values.push(value);
         })?;
-        Ok(Self { sites: sites(axes[0].0 == "lon", points), values, axes, source, placement: None })
+        Ok(Self { sites: sites(axes[0].0 == "lon", points), values, axes, source, thinning, placement: None })
+    }
+
+    /// Stands for a [stored](crate::stored) dataset, with these sites and [axes](Self::axes). It has no values and no other columns, as all that
+    /// was worked out from those is stored beside it.
+    pub fn of_stored(sites: Sites, axes: &[String]) -> Option<Self> {
+        let axes = axes_among(axes).ok()?;
+        Some(Self {
+            sites,
+            values: Vec::new(),
+            axes,
+            source: Arc::new(Vec::new()),
+            thinning: 1,
+            placement: None,
+        })
     }
 
     /// The same rows, [placed](MarkedSites::place) for a model.
     pub fn placed(&self, marked: Arc<MarkedSites>, metric: Metric) -> Result<Self, DataError> {
         let (sites, values, source) = (marked.place(&metric)?, self.values.clone(), self.source.clone());
-        Ok(Self { sites, values, axes: self.axes, source, placement: Some((marked, metric)) })
+        Ok(Self { sites, values, source, placement: Some((marked, metric)), ..*self })
     }
 
-    /// Checks a file as [`read`](Self::read) does, but keeps nothing of it. Returns its number of rows.
-    pub fn check(source: &dyn Source) -> Result<usize, DataError> {
-        let mut rows = 0;
-        each_row(source, |_, _| rows += 1).map(|_| rows)
+    /// These rows, each of which stands for a [station](Sites::station). The file's other columns are still those of all rows.
+    pub fn as_stations(&self, rows: &[u32]) -> Self {
+        let (sites, values) =
+            (self.sites.select(rows).numbered(), crate::sites::selected(&self.values, rows));
+        Self {
+            sites,
+            values,
+            axes: self.axes,
+            source: self.source.clone(),
+            placement: None,
+            thinning: self.thinning,
+        }
+    }
+
+    /// Checks a file as [`read`](Self::read) does, but keeps nothing of it.
+    pub fn check(source: &dyn Source) -> Result<Census, DataError> {
+        let (mut rows, mut distinct) = (0, Distinct::default());
+        each_row(Table::open(source.open())?, |point, _| {
+            rows += 1;
+            distinct.add(point.into_iter());
+        })?;
+        Ok(Census { rows, repeats: rows.saturating_sub(distinct.estimate()) })
     }
 
     /// The columns that would be the coordinates of a file with this header.
@@ -74,7 +123,7 @@ impl Dataset {
     /// The number of rows, at least one.
     #[expect(clippy::len_without_is_empty, reason = "a dataset is never empty")]
     pub fn len(&self) -> usize {
-        self.values.len()
+        self.sites.len()
     }
 
     /// Where each row was measured.
@@ -113,21 +162,20 @@ impl Dataset {
 
     /// Parses any columns of the file, such as covariates, in one pass.
     pub fn columns(&self, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
-        columns::read(self.source.open(), names, measurement)
+        columns::read(self.table()?, names, measurement)
     }
 
     pub(crate) fn column(&self, name: &str, domain: Domain) -> Result<Vec<f64>, DataError> {
-        Ok(columns::read(self.source.open(), &[name.into()], domain)?.remove(0))
+        Ok(columns::read(self.table()?, &[name.into()], domain)?.remove(0))
     }
 
     pub(crate) fn table(&self) -> Result<Table<'_>, DataError> {
-        Table::open(self.source.open())
+        Ok(Table::open(self.source.open())?.thinned(self.thinning))
     }
 }
 
 /// Gives `visit` the coordinates and the value of every row.
-fn each_row(source: &dyn Source, mut visit: impl FnMut([f64; 3], f64)) -> Result<Axes, DataError> {
-    let mut table = Table::open(source.open())?;
+fn each_row(mut table: Table, mut visit: impl FnMut([f64; 3], f64)) -> Result<Axes, DataError> {
     let axes = axes_among(table.header())?;
     let columns = axes.iter().map(|(name, _)| table.find(name)).collect::<Result<Vec<_>, _>>()?;
     let value_column = table.find("value")?;

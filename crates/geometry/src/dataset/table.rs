@@ -9,7 +9,7 @@ use flate2::bufread::MultiGzDecoder;
 use super::{CellProblem, DataError, Domain};
 
 /// The most rows that a dataset may have.
-pub const MAX_ROWS: usize = 25_000_000;
+pub const MAX_ROWS: usize = 100_000_000;
 /// The most text that a dataset may hold, after decompression.
 pub(super) const MAX_BYTES: u64 = 4 << 30;
 pub(super) const MAX_COLUMNS: usize = 1024;
@@ -24,6 +24,8 @@ pub struct Table<'a> {
     header: Vec<String>,
     record: ByteRecord,
     row: usize,
+    /// About one row in this many is used.
+    thinning: u64,
 }
 
 impl<'a> Table<'a> {
@@ -36,7 +38,7 @@ impl<'a> Table<'a> {
             Box::new(bytes)
         };
         let reader = ReaderBuilder::new().has_headers(false).flexible(true).from_reader(text.take(0));
-        let mut table = Self { reader, header: Vec::new(), record: ByteRecord::new(), row: 0 };
+        let mut table = Self { reader, header: Vec::new(), record: ByteRecord::new(), row: 0, thinning: 1 };
         if !table.read()? {
             return Err(DataError::Empty);
         }
@@ -46,6 +48,12 @@ impl<'a> Table<'a> {
         let name = |field| String::from_utf8_lossy(field).trim_start_matches('\u{feff}').trim().to_owned();
         table.header = table.record.iter().map(name).collect();
         Ok(table)
+    }
+
+    /// Passes over all but about one row in this many. Those that it keeps are evenly spread, and in no fixed step, which
+    /// might fall in with that of a grid.
+    pub(super) fn thinned(self, thinning: u64) -> Self {
+        Self { thinning, ..self }
     }
 
     /// The names of the columns.
@@ -67,6 +75,16 @@ impl<'a> Table<'a> {
 
     /// Moves to the next row, if there is one. Blank lines are not rows.
     pub fn advance(&mut self) -> Result<bool, DataError> {
+        const GOLDEN_TURN: u64 = 0x9e37_79b9_7f4a_7c15;
+        while self.next_row()? {
+            if (self.row as u64 - 1).wrapping_mul(GOLDEN_TURN) <= u64::MAX / self.thinning {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn next_row(&mut self) -> Result<bool, DataError> {
         self.row += 1;
         if !self.read()? {
             return Ok(false);

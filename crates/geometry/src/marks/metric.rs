@@ -120,7 +120,9 @@ impl MarkedSites {
         // Each of two points is moved so along each of four axes.
         let blur = Blur { error: 4.0 * moved, least };
         let placed = Sites::from_placed(points.into_iter(), blur).with_stack(stack);
-        Ok(placed.with_noise(self.sites.noise().map(<[f64]>::to_vec)))
+        let is_shell = self.sites.degrees().is_some() && self.times().is_some() && stack.is_none();
+        let placed = if is_shell { placed.in_shell() } else { placed };
+        Ok(placed.with_noise_of(&self.sites))
     }
 
     /// The rows under the metric's linear map, as if they were all of one replicate.

@@ -7,6 +7,7 @@
 mod centre;
 mod labels;
 mod metric;
+mod repeats;
 mod separation;
 mod stack;
 
@@ -18,6 +19,7 @@ pub use metric::{Anisotropy, Metric};
 use serde::{Deserialize, Serialize};
 
 use self::metric::Extent;
+pub(crate) use self::repeats::Distinct;
 pub(crate) use self::stack::Stack;
 use crate::dataset::{coordinate, variance};
 use crate::{Columns, DataError, Dataset, Sites};

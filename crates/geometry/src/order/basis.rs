@@ -5,6 +5,7 @@
 
 use tile::PANEL;
 
+use super::Preferred;
 use crate::sites::Bounds;
 
 /// A site's weight in each variable of its cell.
@@ -18,6 +19,8 @@ const RADII: f64 = 2.0;
 /// The degrees that the smooth variables have room for count this many times more for each step down. A detail that
 /// saw the slope across a thin layer would depend on all of the layer.
 const LOW_DEGREES_FIRST: f64 = 64.0;
+/// [`Preferred`] functions count this many times, which is far more than any monomial does.
+const PREFERENCE: f64 = (1 << 30) as f64;
 
 /// Columns that are worked on together.
 const LANES: usize = 8;
@@ -35,6 +38,14 @@ impl<const N: usize> Columns<N> {
     /// This many columns of zeros.
     pub fn zeros(count: usize) -> Self {
         Self { groups: vec![[[0.0; LANES]; N]; count.div_ceil(LANES)], count }
+    }
+
+    fn push(&mut self, column: [f64; N]) {
+        self.groups.resize((self.count + 1).div_ceil(LANES), [[0.0; LANES]; N]);
+        for (row, entry) in self.groups[self.count / LANES].iter_mut().zip(column) {
+            row[self.count % LANES] = entry;
+        }
+        self.count += 1;
     }
 
     /// Takes out a column, and puts the last in its place.
@@ -65,12 +76,14 @@ fn keep_rows_apart() {
     std::hint::black_box(());
 }
 
-/// The moments of `N` variables: their products with each monomial up to a degree. Higher powers count for less.
+/// The moments of `N` variables: their products with each monomial up to a degree, and with any `preferred` functions.
+/// Higher powers count for less.
 ///
 /// Variables `first..first + W` have these weights at a site, where `weights(site)` gives `first`. Others have none.
 pub(super) fn moments<const N: usize, const W: usize>(
     points: &[[f64; 3]],
     degree: usize,
+    preferred: &[Preferred],
     weights: impl Fn(usize) -> (usize, [f64; W]),
 ) -> Columns<N> {
     let bounds = Bounds::of(points.iter().copied());
@@ -125,6 +138,18 @@ pub(super) fn moments<const N: usize, const W: usize>(
         let factor: f64 = (x + y + z..=low).map(|_| LOW_DEGREES_FIRST).product();
         moments.groups[at / LANES].iter_mut().for_each(|lanes| lanes[at % LANES] *= factor);
     }
+    let mut columns = vec![[0.0; N]; preferred.first().map_or(0, |functions| functions.len())];
+    for (site, functions) in preferred.iter().enumerate() {
+        let (first, weights) = weights(site);
+        for (column, function) in columns.iter_mut().zip(functions) {
+            add_multiple(
+                column[first..].first_chunk_mut().expect("they fit"),
+                PREFERENCE * function,
+                &weights,
+            );
+        }
+    }
+    columns.into_iter().for_each(|column| moments.push(column));
     moments
 }
 

@@ -15,6 +15,12 @@ pub(super) struct Site {
     pub index: u32,
 }
 
+impl Site {
+    pub fn all(sites: &Sites) -> Vec<Self> {
+        (0..sites.len()).map(|index| Self { point: sites.charted(index), index: index as u32 }).collect()
+    }
+}
+
 /// As [`bisect`], for some of these `sites`. A cut that must go through a replicate takes off a corner of it. Cutting
 /// across one axis would leave a sliver, whose few sites lie far apart.
 pub(super) fn bisect_replicates(sites: &Sites, cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {

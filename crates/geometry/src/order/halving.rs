@@ -27,6 +27,11 @@ impl Half {
         Self { start: 0, end: sites, index: 1 }
     }
 
+    /// The `nth` of some runs of sites that are each in halving order. There are at most `count`, a power of two.
+    pub fn root(sites: Range<usize>, nth: usize, count: usize) -> Self {
+        Self { start: sites.start, end: sites.end, index: count + nth }
+    }
+
     /// Its sites.
     pub fn range(self) -> Range<usize> {
         self.start..self.end

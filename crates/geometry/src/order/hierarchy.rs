@@ -14,11 +14,15 @@ use tile::PANEL;
 
 use super::bisection::{Site, bisect_replicates};
 use super::neighbours::neighbours;
-use crate::Sites;
 use crate::sites::{Bounds, squared_distance};
+use crate::stored::{Reader, Writer};
+use crate::{Paged, Sites};
 
 /// The cells of a level that make one of the next.
 pub const SIBLINGS: usize = tile::QUADS_IN_PANEL;
+
+/// The [stored](crate::stored) cells of this many levels are in the chunks. A gang plans by those above, so they are in the head.
+const LEVELS_IN_CHUNKS: usize = 2;
 
 /// The sites, cell by cell, and the levels above them. It depends on no model.
 pub struct Hierarchy {
@@ -33,9 +37,9 @@ pub struct Hierarchy {
 /// Where the cells of one level lie.
 pub struct Cells {
     /// The nearest first. A cell of mere filling has none.
-    neighbours: Vec<Box<[u32]>>,
+    neighbours: Paged<Box<[u32]>>,
     /// Of each cell that has sites, and of each such block.
-    discs: [Vec<Disc>; 2],
+    discs: [Paged<Disc>; 2],
     /// For each block, the spacing of its smooth variables: the side of a square that is as spread out as a typical
     /// sixteenth of the block.
     grains: Vec<f64>,
@@ -61,7 +65,7 @@ impl Hierarchy {
     /// With this many levels.
     pub fn new(sites: &Sites, levels: usize) -> Self {
         let unit = Self::sites_in_cell(levels);
-        let mut order: Vec<_> = sites.points().zip(0..).map(|(point, index)| Site { point, index }).collect();
+        let mut order = Site::all(sites);
         bisect_replicates(sites, &mut order, &|sites| match sites > unit {
             true => sites.div_ceil(unit) / 2 * unit,
             false => sites.next_power_of_two() / 2,
@@ -92,20 +96,50 @@ impl Cells {
             (bounds.centre(), bounds.diagonal())
         };
         // Padding is never mixed with sites.
-        let mut grains: Vec<_> = points.chunks_exact(block).map(grain_of).collect();
+        let grain = |points: &[[f64; 3]]| grain_of(points) / sites.magnification(points[0]);
+        let mut grains: Vec<_> = points.chunks_exact(block).map(grain).collect();
         grains.resize(filled / block, f64::INFINITY);
         Self {
-            neighbours,
+            neighbours: neighbours.into(),
             discs: [size, block].map(|size| points.chunks(size).map(disc).collect()),
             grains,
             near_counts: OnceLock::new(),
         }
     }
 
+    /// The spacing of a block's smooth variables. It is infinite if the block has padding.
+    pub fn grain(&self, block: usize) -> f64 {
+        self.grains[block]
+    }
+
     /// About how much memory they take.
     pub fn heap_bytes(&self) -> usize {
-        let lists: usize = self.neighbours.iter().map(|list| size_of_val(list) + size_of_val(&**list)).sum();
-        lists + size_of::<Disc>() * (self.discs[0].len() + self.discs[1].len()) + size_of_val(&*self.grains)
+        let lists: usize = self.neighbours.held().flatten().map(|list| size_of_val(&**list)).sum();
+        let discs: usize = self.discs.iter().map(Paged::heap_bytes).sum();
+        lists + self.neighbours.heap_bytes() + discs + size_of_val(&*self.grains)
+    }
+
+    /// Writes the cells of this level to the stored form of their dataset.
+    pub fn store<'a>(&'a self, level: usize, to: &mut Writer<'a>) {
+        to.value(&self.grains);
+        if level >= LEVELS_IN_CHUNKS {
+            return to.value(&(&self.neighbours, &self.discs));
+        }
+        to.along_sites(self.neighbours.len(), Hierarchy::sites_in_cell(level), |cell| &self.neighbours[cell]);
+        for (discs, level) in self.discs.iter().zip(level..) {
+            to.along_sites(discs.len(), Hierarchy::sites_in_cell(level), |cell| discs[cell]);
+        }
+    }
+
+    /// Reads them back.
+    pub fn load(level: usize, from: &mut Reader) -> Option<Self> {
+        let grains = from.value()?;
+        let (neighbours, discs) = if level >= LEVELS_IN_CHUNKS {
+            from.value()?
+        } else {
+            (from.list()?, [from.list()?, from.list()?])
+        };
+        Some(Self { neighbours, discs, grains, near_counts: OnceLock::new() })
     }
 }
 
@@ -123,7 +157,7 @@ impl Level {
 
     /// The cells that border on each of these, the nearest first.
     pub fn neighbours(&self, cells: Range<usize>) -> impl Iterator<Item = u32> {
-        self.cells.neighbours[cells].iter().flatten().copied()
+        cells.flat_map(|cell| self.cells.neighbours[cell].iter().copied())
     }
 
     /// For each cell that has sites, how many cells up to it are within a few diagonals of it. This takes time in the
@@ -131,7 +165,7 @@ impl Level {
     pub fn near_counts(&self) -> &[u32] {
         /// Covariances are expanded from moments beyond about this many mean diagonals.
         const NEAR: f64 = 3.4;
-        let discs = &self.cells.discs[0];
+        let discs = &*self.cells.discs[0];
         let is_near = |a: &Disc, b: &Disc| 2.0 * squared_distance(a.0, b.0).sqrt() <= NEAR * (a.1 + b.1);
         let count = |(cell, own)| discs[..=cell].iter().filter(|other| is_near(own, other)).count() as u32;
         self.cells.near_counts.get_or_init(|| discs.iter().enumerate().map(count).collect())
@@ -146,6 +180,12 @@ impl Level {
     /// Whether any block is.
     pub fn has_mixed(&self) -> bool {
         self.has_mixed
+    }
+
+    /// The grain of the widest block that is mixed, or -1 if none is. A level made with that mixes the same blocks.
+    pub fn widest_mixed_grain(&self) -> f64 {
+        let mixed = self.cells.grains.iter().zip(&self.is_mixed).filter(|(_, is_mixed)| **is_mixed);
+        mixed.map(|(grain, _)| *grain).fold(-1.0, f64::max)
     }
 
     /// Whether another level of the same cells mixes the same blocks.

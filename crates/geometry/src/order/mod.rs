@@ -12,16 +12,15 @@ mod hierarchy;
 mod maximin;
 mod neighbours;
 mod rotations;
+mod tile_levels;
 
 use bisection::{Site, bisect, cut};
 pub use halving::{Half, halving_order};
 pub use hierarchy::{Cells, Hierarchy, Level, SIBLINGS};
-pub use rotations::Rotations;
+pub use rotations::{Preferred, Rotations};
+pub use tile_levels::TileLevels;
 
 use crate::Sites;
-
-/// A level has about this many times the sites of all the levels before it.
-const RATIO: usize = 16;
 
 /// The order in which to factor: coarse to fine, each tile and each strip of it a compact cell.
 ///
@@ -29,15 +28,12 @@ const RATIO: usize = 16;
 pub fn tile_order(sites: &Sites, tile: usize) -> Vec<u32> {
     let mut order = along_curve(sites);
     if sites.len() > tile {
-        // The first level is always one tile: its columns reach every site, so they cost the most.
-        let shrink = |tiles: &usize| Some(tiles / RATIO).filter(|&coarser| coarser > 1);
-        let tiles = std::iter::successors(shrink(&(sites.len() / tile)), shrink).chain([1]);
-        let starts: Vec<usize> = tiles.map(|tiles| tiles * tile).chain([0]).collect();
-        order = maximin::spread_first(&order, starts[0]);
-        let mut end = order.len();
-        for start in starts {
-            bisect(&mut order[start..end], &|sites| cut(sites, tile));
-            end = start;
+        let levels: Vec<_> = TileLevels::new(sites.len(), tile).all().collect();
+        order = maximin::spread_first(&order, levels[0].start * tile);
+        for level in levels {
+            bisect(&mut order[level.start * tile..sites.len().min(level.end * tile)], &|sites| {
+                cut(sites, tile)
+            });
         }
     }
     order.iter().map(|site| site.index).collect()
@@ -49,7 +45,7 @@ pub fn curve_order(sites: &Sites) -> Vec<u32> {
 }
 
 fn along_curve(sites: &Sites) -> Vec<Site> {
-    let mut all: Vec<_> = sites.points().zip(0..).map(|(point, index)| Site { point, index }).collect();
+    let mut all = Site::all(sites);
     bisect(&mut all, &|sites| cut(sites, tile::STRIP));
     all
 }

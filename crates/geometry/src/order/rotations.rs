@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use tile::{BlockBasis, MIXED_QUADS, Mixing, PANEL, QUAD, Square};
+use tile::{BlockBasis, MIXED_QUADS, Mixing, PANEL, QUAD, Square, TwofoldColumn};
 
 use super::basis::{self, Weights, combined};
 use super::hierarchy::{Hierarchy, SIBLINGS};
@@ -14,43 +14,82 @@ const CELL_DEGREE: usize = 5;
 /// The variables of a cell that take part in a mixing.
 const MIXED: usize = MIXED_QUADS * QUAD;
 
+/// A few functions at one site, the largest about 1 in size. Smooth variables take them up before any polynomial, and the
+/// larger first.
+pub type Preferred = [f64; PANEL];
+
 /// The rotations of a block's cells, and its mixing.
 pub struct Rotations {
-    /// Entry `[r][v]` is the weight of a cell's variable `r` in its rotated variable `v`.
+    /// Entry `[r][v]` is the weight of a cell's variable `r` in its rotated variable `v`. At the finest level, row `r`
+    /// includes any scale of its site. Without those it is orthogonal.
     pub cells: [Square; SIBLINGS],
     /// If the block is mixed. Its quads keep their numbers.
     pub mixing: Option<Box<Mixing>>,
+    /// For each cell, the sum of each rotated variable's weights on the real sites.
+    pub totals: [TwofoldColumn; SIBLINGS],
+    /// Of a second computation of the totals.
+    pub checksum: u64,
 }
 
 impl Rotations {
     /// For a block of a level. Only the first `count` of the ordered `sites` are real, and the rest are padding.
-    /// `below` gives the rotations of a block of a lower level.
+    /// Each real site of the block has its `preferred` functions, or none has. `below` gives the rotations of a block of a lower level.
+    /// Any `scales` multiply the sites before they are rotated.
     pub fn new<'a>(
-        (sites, count): (&Sites, usize),
+        (sites, count, scales): (&Sites, usize, Option<&[f64]>),
         (level, block): (usize, usize),
         is_mixed: bool,
+        preferred: &[Preferred],
         below: &dyn Fn(usize, usize) -> &'a Self,
     ) -> Self {
         let (size, whole) = (Hierarchy::sites_in_cell(level), Hierarchy::sites_in_cell(level + 1));
         let own = count.min(block * whole)..count.min((block + 1) * whole);
-        let points: Vec<_> = own.clone().map(|site| sites.point(site)).collect();
+        let points: Vec<_> = own.clone().map(|site| sites.charted(site)).collect();
         let weights = weights_in_cells(level, own, below);
         let mut cells = [std::array::from_fn(|r| std::array::from_fn(|v| f64::from(r == v))); SIBLINGS];
-        for (rotation, (points, weights)) in
-            cells.iter_mut().zip(points.chunks(size).zip(weights.chunks(size)))
+        let mut of_cells = preferred.chunks(size);
+        for (cell, rotation, points, weights) in
+            itertools::izip!(block * SIBLINGS.., &mut cells, points.chunks(size), weights.chunks(size))
         {
+            let scales = scales.filter(|_| level == 0).map_or(&[1.0; PANEL], |all| &all.as_chunks().0[cell]);
+            let preferred = of_cells.next().unwrap_or_default();
             *rotation = basis::rotation(match level {
-                0 => basis::moments(points, CELL_DEGREE, |site| (site, [1.0])),
-                _ => basis::moments(points, CELL_DEGREE, |site| (0, weights[site])),
+                0 => basis::moments(points, CELL_DEGREE, preferred, |site| (site, [scales[site]])),
+                _ => basis::moments(points, CELL_DEGREE, preferred, |site| (0, weights[site])),
             });
+            rotation.iter_mut().zip(scales).for_each(|(row, scale)| *row = row.map(|entry| scale * entry));
         }
         let mixing = is_mixed.then(|| {
             let rotated = |site: usize| {
                 (site / size * MIXED, combined::<MIXED, _>(&weights[site], &cells[site / size]))
             };
-            Box::new(by_panels(&basis::rotation(basis::moments(&points, basis::MOST_DEGREE, rotated))))
+            Box::new(by_panels(&basis::rotation(basis::moments(
+                &points,
+                basis::MOST_DEGREE,
+                preferred,
+                rotated,
+            ))))
         });
-        Self { cells, mixing }
+        let before = std::array::from_fn(|nth| {
+            let cell = block * SIBLINGS + nth;
+            match level.checked_sub(1) {
+                None => TwofoldColumn::from_fn(|r| f64::from(cell * PANEL + r < count).into()),
+                Some(level) => below(level, cell).smooth_totals(),
+            }
+        });
+        let basis = BlockBasis { rotations: &cells, mixing: mixing.as_deref() };
+        let [totals, again] = [(); 2].map(|()| basis.analyse_exactly(std::hint::black_box(&before)));
+        Self { cells, mixing, totals, checksum: tile::checksum(&again) }
+    }
+
+    /// The totals of the block's smooth variables, which are a cell of the next level.
+    pub fn smooth_totals(&self) -> TwofoldColumn {
+        TwofoldColumn::from_fn(|r| self.totals[r / QUAD].get(r % QUAD))
+    }
+
+    /// Whether the totals are still what their second computation gave.
+    pub fn has_sound_totals(&self) -> bool {
+        tile::checksum(&self.totals) == self.checksum
     }
 
     /// As the kernels take them.
@@ -123,8 +162,8 @@ mod tests {
             for (nth, (cells, grain)) in hierarchy.levels.into_iter().zip([scale, f64::MAX]).enumerate() {
                 let level = Level::new(cells, grain);
                 let of = |block| {
-                    let (sites, is_mixed) = ((&hierarchy.sites, points.len()), level.is_mixed(block * SIBLINGS));
-                    Rotations::new(sites, (nth, block), is_mixed, &|level, block| &all[level][block])
+                    let (sites, is_mixed) = ((&hierarchy.sites, points.len(), None), level.is_mixed(block * SIBLINGS));
+                    Rotations::new(sites, (nth, block), is_mixed, &[], &|level, block| &all[level][block])
                 };
                 all.push((0..level.count() / SIBLINGS).map(of).collect());
             }

@@ -3,7 +3,7 @@
 use super::squared_distance;
 
 /// The smallest box round some points.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Bounds<const AXES: usize = 3> {
     low: [f64; AXES],
     high: [f64; AXES],
@@ -51,6 +51,11 @@ impl<const AXES: usize> Bounds<AXES> {
 }
 
 impl Bounds {
+    /// The least and the greatest of each coordinate.
+    pub(crate) fn corners(&self) -> [[f64; 3]; 2] {
+        [self.low, self.high]
+    }
+
     #[inline]
     pub(crate) fn squared_distance_to(&self, point: [f64; 3]) -> f64 {
         squared_distance(point, [0, 1, 2].map(|axis| point[axis].clamp(self.low[axis], self.high[axis])))

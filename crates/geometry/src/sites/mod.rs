@@ -1,34 +1,52 @@
 //! Where the measurements were taken.
 
 mod bounds;
+mod shell;
 pub(crate) mod sphere;
+mod storing;
+
+use std::ops::Range;
 
 pub use bounds::Bounds;
+use shell::Shell;
 pub use sphere::{EARTH_RADIUS_KM, precise_sin_cos};
-use tile::Twofold;
+use tile::{PANEL, Twofold};
 
+use crate::Paged;
 use crate::marks::Stack;
+use crate::stored::CHUNK;
 
 /// A point's three coordinates, then what rounding took from each.
 pub const PARTS: usize = 6;
+
+/// Stands in for a part that no site uses.
+static ZEROS: [f64; CHUNK] = [0.0; CHUNK];
 
 /// Points in 2-D or 3-D Euclidean space.
 ///
 /// Coordinates are kept exactly as given, neither centred nor scaled: the difference of two nearby
 /// coordinates is then exact, however far from the origin they lie.
+///
+/// [Stored](crate::stored) sites are fetched as they are read. The methods that go through every site then fetch them all.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Sites {
-    parts: [Vec<f64>; PARTS],
+    parts: [Paged<f64>; PARTS],
     /// The parts from here on are all zero: 2 in the plane, 3 in space, and 6 on the sphere.
     parts_used: usize,
     /// On the sphere, longitude and latitude as they were given.
-    degrees: Option<Vec<[f64; 2]>>,
+    degrees: Option<Paged<[f64; 2]>>,
     /// Only sites with both a height and a time have a fourth coordinate.
     fourth: Option<Vec<Twofold>>,
     noise: Option<Vec<f64>>,
+    /// Only if each site stands for the mean of some rows.
+    stations: Option<Vec<u32>>,
     blur: Blur,
     /// Only if they are of replicates.
     stack: Option<Stack>,
+    /// Only if they are stored.
+    bounds: Option<Bounds>,
+    /// Only if they are on the sphere and have a time.
+    shell: Option<Shell>,
 }
 
 /// What the rounding of a map can have done to the distances between sites. Equal sites stay equal.
@@ -52,7 +70,7 @@ impl Sites {
         let positions = places.iter().map(|&[lon, lat]| sphere::position(lon, lat));
         let sites =
             Self::from_parts(positions.map(|[x, y, z]| [x.hi(), y.hi(), z.hi(), x.lo(), y.lo(), z.lo()]));
-        Self { degrees: Some(places), ..sites }
+        Self { degrees: Some(places.into()), ..sites }
     }
 
     /// Sites at points that one double cannot hold, such as a centre plus an offset.
@@ -74,12 +92,21 @@ impl Sites {
         Self { stack, ..self }
     }
 
+    /// The same sites, which are on the sphere and have their time for a third coordinate.
+    pub(crate) fn in_shell(self) -> Self {
+        Self { shell: Some(Shell::round(self.points().map(|point| point[2]))), ..self }
+    }
+
     /// How much memory they take.
     pub fn heap_bytes(&self) -> usize {
         fn of<T>(list: &Option<Vec<T>>) -> usize {
             list.as_deref().map_or(0, size_of_val)
         }
-        PARTS * size_of_val(&*self.parts[0]) + of(&self.degrees) + of(&self.fourth) + of(&self.noise)
+        let used = self.parts[..self.parts_used].iter().map(Paged::heap_bytes);
+        used.chain(self.degrees.iter().map(Paged::heap_bytes)).sum::<usize>()
+            + of(&self.fourth)
+            + of(&self.noise)
+            + of(&self.stations)
     }
 
     /// The same sites with this [known noise](Self::noise).
@@ -87,19 +114,55 @@ impl Sites {
         Self { noise, ..self }
     }
 
+    /// The same sites as [stations](Self::station), numbered in their order, and without known noise.
+    pub fn numbered(self) -> Self {
+        Self { stations: Some((0..self.len() as u32).collect()), noise: None, ..self }
+    }
+
+    pub(crate) fn with_noise_of(self, other: &Self) -> Self {
+        Self { noise: other.noise.clone(), stations: other.stations.clone(), ..self }
+    }
+
     fn from_parts(sites: impl Iterator<Item = [f64; PARTS]>) -> Self {
-        let parts: [Vec<f64>; PARTS] =
-            sites.map(<(f64, f64, f64, f64, f64, f64)>::from).collect::<(_, _, _, _, _, _)>().into();
-        let suffices = |&used: &usize| parts[used..].iter().flatten().all(|&part| part == 0.0);
-        let parts_used = [2, 3].into_iter().find(suffices).unwrap_or(PARTS);
+        let (mut parts, mut len, expected) = (<[Vec<f64>; PARTS]>::default(), 0, sites.size_hint().0);
+        for site in sites {
+            // A part takes no memory until some site uses it.
+            for (part, number) in parts.iter_mut().zip(site).filter(|(_, number)| number.to_bits() != 0) {
+                if part.len() < len.max(1) {
+                    part.reserve(expected.saturating_sub(part.len()));
+                    part.resize(len, 0.0);
+                }
+                part.push(number);
+            }
+            len += 1;
+        }
+        Self::trimmed(parts.into(), len)
+    }
+
+    /// From the first parts of `len` sites. Each may lack any zeros at its end.
+    fn trimmed(mut parts: Vec<Vec<f64>>, len: usize) -> Self {
+        let suffices = |&used: &usize| parts.iter().skip(used).flatten().all(|&part| part == 0.0);
+        parts.truncate([2, 3].into_iter().find(suffices).unwrap_or(PARTS));
+        parts.iter_mut().for_each(|part| part.resize(len, 0.0));
+        Self::of(parts.into_iter().map(Paged::from).collect(), len)
+    }
+
+    /// From the parts that are used.
+    fn of(used: Vec<Paged<f64>>, len: usize) -> Self {
+        let (parts_used, mut used) = (used.len(), used.into_iter());
+        let zeros = Paged::lazy(len, len.next_power_of_two(), |sites| vec![0.0; sites.len()]);
+        let parts = std::array::from_fn(|_| used.next().unwrap_or_else(|| zeros.clone()));
         Self {
             parts_used,
             parts,
             degrees: None,
             fourth: None,
             noise: None,
+            stations: None,
             blur: Blur::default(),
             stack: None,
+            bounds: None,
+            shell: None,
         }
     }
 
@@ -114,13 +177,28 @@ impl Sites {
     }
 
     /// The coordinates of one site; on the sphere, rounded.
+    #[inline]
     pub fn point(&self, index: usize) -> [f64; 3] {
-        [0, 1, 2].map(|axis| self.parts[axis][index])
+        [self.part(0, index), self.part(1, index), self.part(2, index)]
     }
 
     /// The same without rounding.
     pub fn precise_point(&self, index: usize) -> [Twofold; 3] {
-        [0, 1, 2].map(|axis| Twofold { hi: self.parts[axis][index], lo: self.parts[axis + 3][index] })
+        [0, 1, 2].map(|axis| Twofold { hi: self.part(axis, index), lo: self.part(axis + 3, index) })
+    }
+
+    #[inline(always)]
+    fn part(&self, part: usize, index: usize) -> f64 {
+        if part < self.parts_used { self.parts[part][index] } else { 0.0 }
+    }
+
+    #[inline(always)]
+    fn parts_at(&self, index: usize) -> [f64; PARTS] {
+        let mut parts = [0.0; PARTS];
+        for (part, all) in parts.iter_mut().zip(&self.parts).take(self.parts_used) {
+            *part = all[index];
+        }
+        parts
     }
 
     /// The same with the fourth coordinate, which is zero unless the sites [have one](Self::has_fourth).
@@ -130,14 +208,62 @@ impl Sites {
         [x, y, z, self.fourth.as_ref().map_or(Twofold::ZERO, |all| all[index])]
     }
 
-    /// Whether distances take a fourth coordinate. Orders ignore it, and nothing may be interpolated between such sites.
+    /// The same of up to [`PANEL`] sites, side by side: the leading part along each axis, and then the rest along each. Further
+    /// lanes repeat the last site.
+    #[inline(always)]
+    pub fn placed_panel(&self, sites: Range<usize>) -> [[[f64; PANEL]; 4]; 2] {
+        let (mut lanes, last) = ([[[0.0; PANEL]; 4]; 2], sites.len() - 1);
+        for (nth, part) in self.parts_in(sites.clone()).into_iter().enumerate() {
+            lanes[nth / 3][nth % 3] = part
+                .first_chunk()
+                .copied()
+                .unwrap_or_else(|| std::array::from_fn(|lane| part[lane.min(last)]));
+        }
+        if let Some(fourth) = self.fourth.as_ref().map(|all| &all[sites]) {
+            let [[.., his], [.., los]] = &mut lanes;
+            for lane in 0..PANEL {
+                Twofold { hi: his[lane], lo: los[lane] } = fourth[lane.min(last)];
+            }
+        }
+        lanes
+    }
+
+    /// Whether distances take a fourth coordinate. Nothing may be interpolated between such sites.
     pub fn has_fourth(&self) -> bool {
         self.fourth.is_some()
+    }
+
+    /// Where the orders take a site to be. That is its point, unless it is on the sphere and has a time.
+    #[inline]
+    pub fn charted(&self, index: usize) -> [f64; 3] {
+        self.shell.map_or_else(|| self.point(index), |shell| shell.chart(self.placed(index).map(|it| it.hi)))
+    }
+
+    /// By about how much the chart magnifies distances round one of its points.
+    pub(crate) fn magnification(&self, charted: [f64; 3]) -> f64 {
+        self.shell.map_or(1.0, |_| Shell::magnification(charted))
+    }
+
+    /// Whether they are of several replicates, which lie one above another.
+    pub fn is_stacked(&self) -> bool {
+        self.stack.is_some()
     }
 
     /// The known error variance of the measurement at each site, if there is one.
     pub fn noise(&self) -> Option<&[f64]> {
         self.noise.as_deref()
+    }
+
+    /// The number of the station that a site stands for, if the sites are the means of repeated rows. The noise of such a
+    /// mean depends on the model, so the sites do not hold it.
+    #[inline]
+    pub fn station(&self, index: usize) -> Option<usize> {
+        self.stations.as_ref().map(|all| all[index] as usize)
+    }
+
+    /// Whether their noise may differ from the nugget.
+    pub fn has_own_noise(&self) -> bool {
+        self.noise.is_some() || self.stations.is_some()
     }
 
     /// What placing the sites has done to their distances.
@@ -163,31 +289,38 @@ impl Sites {
 
     /// The sites with these indices, in that order.
     pub fn select(&self, indices: &[u32]) -> Self {
-        let parts = indices.iter().map(|&index| self.parts().map(|part| part[index as usize]));
+        let part = |all: &Paged<f64>| indices.iter().map(|&index| all[index as usize]).collect();
         Self {
-            degrees: self.degrees().map(|all| selected(all, indices)),
+            degrees: self.degrees().map(|all| indices.iter().map(|&index| all[index as usize]).collect()),
             fourth: self.fourth.as_ref().map(|all| selected(all, indices)),
             noise: self.noise().map(|all| selected(all, indices)),
+            stations: self.stations.as_ref().map(|all| selected(all, indices)),
             blur: self.blur,
             stack: self.stack,
-            ..Self::from_parts(parts)
+            shell: self.shell,
+            ..Self::trimmed(self.parts[..self.parts_used].iter().map(part).collect(), indices.len())
         }
     }
 
     /// The longitude and latitude of every site, if they lie on the sphere.
-    pub fn degrees(&self) -> Option<&[[f64; 2]]> {
-        self.degrees.as_deref()
+    pub fn degrees(&self) -> Option<&Paged<[f64; 2]>> {
+        self.degrees.as_ref()
+    }
+
+    /// The box round them all.
+    pub fn bounds(&self) -> Bounds {
+        self.bounds.unwrap_or_else(|| Bounds::of(self.points()))
     }
 
     /// The diagonal of the bounding box: no two sites are further apart.
     pub fn diameter(&self) -> f64 {
-        Bounds::of(self.points()).diagonal()
+        self.bounds().diagonal()
     }
 
     /// The squared distance between two sites, exactly as the covariance sees it.
+    #[inline]
     pub fn squared_distance(&self, a: usize, b: usize) -> f64 {
-        let square =
-            precise_squared_distance(self.parts().map(|part| part[a]), self.parts().map(|part| part[b]));
+        let square = precise_squared_distance(self.parts_at(a), self.parts_at(b));
         self.fourth.as_ref().map_or(square, |all| {
             let gap = (all[a].hi - all[b].hi) + (all[a].lo - all[b].lo);
             gap.mul_add(gap, square)
@@ -196,8 +329,18 @@ impl Sites {
 
     /// The three coordinates of every site, and then what rounding took from each of the three.
     pub fn parts(&self) -> [&[f64]; PARTS] {
-        let [a, b, c, d, e, f] = &self.parts;
-        [a, b, c, d, e, f]
+        self.parts_in(0..self.len())
+    }
+
+    /// The same of some sites. Stored ones should lie in one chunk.
+    #[inline(always)]
+    pub fn parts_in(&self, sites: Range<usize>) -> [&[f64]; PARTS] {
+        let zeros = ZEROS.get(..sites.len());
+        let mut parts = [zeros.unwrap_or_default(); PARTS];
+        for (part, all) in parts.iter_mut().zip(&self.parts).take(zeros.map_or(PARTS, |_| self.parts_used)) {
+            *part = &all[sites.clone()];
+        }
+        parts
     }
 
     /// How many of the [parts](Self::parts) a distance needs: 2 in the plane, 3 in space, all on the sphere.

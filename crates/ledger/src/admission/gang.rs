@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
-use super::{Cuts, Job, Node, Queue, Tenant, shares};
+use super::{Cuts, Job, Node, Queue, Tenant, rates, shares};
 use crate::record::{Demand, FitId, MemberId, OwnerId, RunId};
 use crate::share_of;
 
@@ -22,7 +22,8 @@ const QUICK: u64 = 10_000;
 pub fn footprint(demand: &Demand, width: usize) -> u64 {
     let part = demand.bytes.div_ceil(width as u64);
     let inherited = if width > 1 { part / (width as u64 - 1).max(4) } else { 0 };
-    part.saturating_add(inherited).saturating_add(demand.bytes_per_node)
+    let spared = if width == 1 { demand.spared_alone } else { 0 };
+    part.saturating_add(inherited).saturating_add(demand.bytes_per_node).saturating_sub(spared)
 }
 
 /// Which nodes an evaluation may start on.
@@ -136,12 +137,11 @@ impl<'a> Cluster<'a> {
             // A member keeps what it has worked out for its place in the gang, so places should not move.
             gang.sort_unstable();
         }
-        let speed = |&i: &usize| {
-            let Node { throughput, threads, .. } = self.nodes[i];
-            throughput * threads as f64 / (self.nodes[i].runs.len() + 1) as f64
-        };
+        let members = Vec::from_iter(gang.iter().map(|&i| &self.nodes[i]));
+        let speeds = (rates::expected(&members, queue.dataset).into_iter().zip(members))
+            .map(|(worker, node)| worker * node.threads as f64 / (node.runs.len() + 1) as f64);
         let room = gang.iter().map(|&i| room_on(i)).min()?;
-        let (shares, memory) = shares::divide(&job.demand, &Vec::from_iter(gang.iter().map(speed)), room);
+        let (shares, memory) = shares::divide(&job.demand, &Vec::from_iter(speeds), room);
         for &i in &gang {
             self.nodes[i].runs.push(Tenant { run: RunId::MAX, owner: queue.owner, memory });
         }

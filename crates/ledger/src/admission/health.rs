@@ -13,6 +13,9 @@ const SLOW: f64 = 0.6;
 /// A node is distant if its round trip is this much longer than twice the median's.
 const DISTANT: Duration = Duration::from_millis(30);
 
+/// Its link is bad if its round trip stays this much longer than that.
+pub const BAD_LINK: Duration = Duration::from_millis(100);
+
 /// What a node says of itself in each heartbeat.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Health {
@@ -22,6 +25,8 @@ pub struct Health {
     pub throughput: Option<f64>,
     /// The shortest of its latest round trips to the voters, once it has made any.
     pub round_trip: Option<Duration>,
+    /// The shortest of the last few such times. One burst of traffic does not raise it.
+    pub lasting_round_trip: Option<Duration>,
     /// The bytes of its memory for runs that other work has reserved, or waits for.
     pub occupied: u64,
     /// Its runs that have not begun to compute, and then zeros.
@@ -30,8 +35,24 @@ pub struct Health {
 
 impl Default for Health {
     fn default() -> Self {
-        Self { speed: 1.0, throughput: None, round_trip: None, occupied: 0, preparing: [0; _] }
+        Self {
+            speed: 1.0,
+            throughput: None,
+            round_trip: None,
+            lasting_round_trip: None,
+            occupied: 0,
+            preparing: [0; _],
+        }
     }
+}
+
+/// Whether each node's link has been so bad for some seconds that its gangs are quicker without it.
+pub fn have_bad_links(healths: &[Health]) -> Vec<bool> {
+    let mut round_trips = Vec::from_iter(healths.iter().filter_map(|health| health.round_trip));
+    round_trips.sort_unstable();
+    let usual = round_trips.get(round_trips.len().saturating_sub(1) / 2);
+    let limit = usual.map_or(Duration::MAX, |usual| usual.saturating_mul(2).saturating_add(BAD_LINK));
+    healths.iter().map(|health| health.lasting_round_trip.is_some_and(|own| own > limit)).collect()
 }
 
 /// Marks the nodes that are slow or distant. `healths` is in the order of `nodes`.
@@ -53,5 +74,22 @@ pub fn grade(nodes: &mut [Node], healths: &[Health]) {
         let round_trips = health.round_trip.zip(usual_round_trip);
         node.is_distant =
             round_trips.is_some_and(|(own, &usual)| own > usual.saturating_mul(2).saturating_add(DISTANT));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_is_bad_only_if_it_stays_far_slower_than_most() {
+        let health = |[latest, lasting]: [u64; 2]| Health {
+            round_trip: Some(Duration::from_millis(latest)),
+            lasting_round_trip: Some(Duration::from_millis(lasting)),
+            ..Health::default()
+        };
+        let near = [[2, 2], [2, 2], [2, 2], [300, 2], [300, 200]].map(health);
+        assert_eq!(have_bad_links(&near), [false, false, false, false, true]);
+        assert_eq!(have_bad_links(&[[200, 200], [200, 200], [300, 300]].map(health)), [false; 3]);
     }
 }

@@ -12,12 +12,13 @@
 //! | this one | whose turn it is, how wide its gang should be, and which young runs give nodes back |
 //! | `gang` | which nodes |
 //! | `shares` | how much of the work each of them gets |
-//! | `history`, `health` | what the leader has seen of the fits and of the nodes, beyond the record |
+//! | `history`, `health`, `rates` | what the leader has seen of the fits and of the nodes, beyond the record |
 
 mod division;
 mod gang;
 mod health;
 mod history;
+mod rates;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -31,8 +32,9 @@ use self::division::Share;
 pub use self::division::Want;
 pub use self::gang::MOST_RUNS_PER_NODE;
 use self::gang::{Access, Cluster, footprint};
-pub use self::health::{Health, grade};
+pub use self::health::{BAD_LINK, Health, grade, have_bad_links};
 pub use self::history::History;
+pub use self::rates::{Rate, Rates, Timing};
 use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId};
 use crate::state::{Decision, Place};
 
@@ -61,6 +63,8 @@ pub struct Node {
     pub speed: f64,
     /// The work that one of its workers does in a second, over the median's.
     pub throughput: f64,
+    /// How fast it was in its latest gangs.
+    pub rate: Option<Rate>,
     /// Whether its link is much slower than the others'.
     pub is_distant: bool,
     /// Those that it has computed on lately.
@@ -132,6 +136,7 @@ impl Node {
             answering: true,
             speed: 1.0,
             throughput: 1.0,
+            rate: None,
             is_distant: false,
             datasets,
         }

@@ -14,7 +14,7 @@ const MEAN: f64 = 1_000.0;
 /// for the largest share, which is kept small enough for the least `room` that a member has.
 pub fn divide(demand: &Demand, speeds: &[f64], room: u64) -> (Vec<u16>, u64) {
     let even = footprint(demand, speeds.len());
-    let spread = (even - demand.bytes_per_node).max(1) as f64;
+    let spread = even.saturating_sub(demand.bytes_per_node).max(1) as f64;
     // As in a roomy gang, a tenth is left for small runs.
     let largest = ((room / 10 * 9).saturating_sub(demand.bytes_per_node) as f64 / spread).min(LARGEST);
     let (slowest, fastest) =

@@ -12,6 +12,7 @@ mod tests;
 mod upkeep;
 mod voters;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
@@ -27,11 +28,11 @@ use tokio_util::sync::CancellationToken;
 
 use self::complaints::Complaints;
 use self::detector::Detector;
-use crate::admission::{History, admit, grade};
+use crate::admission::{History, Rates, admit, grade, have_bad_links};
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::quota::DEFAULT_QUOTAS;
-use crate::record::Stamp;
+use crate::record::{MemberId, Stamp};
 use crate::seat::{Proposal, Voter, is_within_reach, knock};
 use crate::state::{Command, Decision, Outcome};
 
@@ -49,6 +50,7 @@ pub struct Office {
     began: Instant,
     detector: Mutex<Detector>,
     complaints: Mutex<Complaints>,
+    rates: Mutex<Rates>,
     ended: CancellationToken,
 }
 
@@ -99,6 +101,7 @@ impl Office {
             began,
             detector,
             complaints,
+            rates: Mutex::default(),
             ended: CancellationToken::new(),
         }
     }
@@ -194,10 +197,30 @@ impl Office {
     }
 
     async fn watch_members(&self) {
+        let mut bad_links = BTreeSet::new();
         loop {
             sleep(self.context.config.tick()).await;
-            join_all(self.verdicts_on_members().into_iter().map(|command| self.propose(command))).await;
+            let commands =
+                self.verdicts_on_members().into_iter().chain(self.verdicts_on_links(&mut bad_links));
+            join_all(commands.map(|command| self.propose(command))).await;
         }
+    }
+
+    /// Takes a member whose link has just turned bad out of the gangs that can do without it. A gang that is given the
+    /// member after that needs it.
+    fn verdicts_on_links(&self, bad_links: &mut BTreeSet<MemberId>) -> Vec<Command> {
+        let (state, detector) = (self.voter.record.state(), self.detector.lock());
+        let members = Vec::from_iter(state.members().map(|member| member.peer.id));
+        let are_bad = have_bad_links(&Vec::from_iter(members.iter().map(|&id| detector.health(id))));
+        let bad = members.into_iter().zip(are_bad).filter_map(|(id, is_bad)| is_bad.then_some(id));
+        let before = std::mem::replace(bad_links, bad.collect());
+        let exclude = |&member: &MemberId| {
+            state.runs_that_can_spare(member).into_iter().map(move |run| {
+                tracing::warn!(run, member, "taking a member with a bad link out of a gang");
+                Command::Exclude { run, member }
+            })
+        };
+        bad_links.difference(&before).flat_map(exclude).collect()
     }
 
     fn verdicts_on_members(&self) -> Vec<Command> {
@@ -261,6 +284,7 @@ impl Office {
         let healths = Vec::from_iter(nodes.iter().map(|node| detector.health(node.peer.id)));
         drop(detector);
         grade(&mut nodes, &healths);
+        self.rates.lock().fill_in(&mut nodes, now);
         history.warm(&mut nodes);
         // Or the first few to find a new leader would get all the work.
         if now - self.began < self.context.config.beat() && nodes.iter().any(|node| !node.answering) {

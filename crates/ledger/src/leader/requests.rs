@@ -20,6 +20,10 @@ impl Office {
                     (self.read(&query, hold.min(self.context.config.beat())).await?, most_bytes)
                 }
                 Request::Beat(beat) => return self.beat(beat).await.map(Ok),
+                Request::Timing(timing) => {
+                    self.rates.lock().note(timing, Instant::now());
+                    return Some(Ok(Reply::Done));
+                }
             };
             let outcome = match outcome {
                 // Reading a page is dear, so it is done only for a caller who has waited its turn to have room for one.

@@ -25,7 +25,9 @@ pub struct Recorded {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct File {
-    n: usize,
+    pub n: usize,
+    #[serde(default)]
+    pub repeats: usize,
     pub size: u64,
     /// Each owner's dataset with this content.
     pub datasets: BTreeMap<String, DatasetId>,
@@ -46,7 +48,7 @@ pub struct File {
 
 impl State {
     pub(super) fn record_dataset(&mut self, caller: &Caller, upload: Upload) -> Result<DatasetId, Error> {
-        let Upload { hash, n, size, holders, era, arrival, .. } = upload;
+        let Upload { hash, n, repeats, size, holders, era, arrival, .. } = upload;
         let holders = BTreeSet::from_iter(holders);
         let may_be_erased = self.files.get(&hash).is_some_and(|file| file.condemned || file.era != era);
         if holders.len() < self.copies_required() || may_be_erased {
@@ -56,7 +58,7 @@ impl State {
         self.check_upload(caller, &hash, size).inspect_err(|_| self.drop_upload(hash))?;
         self.expected_uploads.remove(&hash);
         let file = self.files.entry(hash).or_default();
-        (file.n, file.size) = (n, size);
+        (file.n, file.repeats, file.size) = (n, repeats, size);
         let new_holders: Vec<_> = holders.into_iter().filter(|&disk| file.holders.insert(disk)).collect();
         let is_new = !file.datasets.contains_key(&caller.owner);
         let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
@@ -232,8 +234,8 @@ impl State {
         dataset.map(|_| ()).ok_or(Error::NotFound(Kind::Dataset))
     }
 
-    pub(super) fn sites(&self, id: DatasetId) -> usize {
-        self.files[&self.datasets[id as usize - 1].hash].n
+    pub(super) fn file_of(&self, id: DatasetId) -> &File {
+        &self.files[&self.datasets[id as usize - 1].hash]
     }
 
     pub(super) fn show_dataset(&self, id: DatasetId) -> Dataset {
@@ -242,7 +244,17 @@ impl State {
         let sources = self.sources(file).map(|member| member.peer).collect();
         let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk));
         let unsound = unsound.map(|member| member.peer).collect();
-        Dataset { id, owner, hash, n: file.n, size: file.size, era: file.era, sources, unsound }
+        Dataset {
+            id,
+            owner,
+            hash,
+            n: file.n,
+            repeats: file.repeats,
+            size: file.size,
+            era: file.era,
+            sources,
+            unsound,
+        }
     }
 
     pub(super) fn show_file(&self, hash: &Digest) -> Dataset {

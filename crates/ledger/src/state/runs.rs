@@ -180,6 +180,13 @@ impl State {
         self.members.get(&member).is_some_and(|enrolled| enrolled.runs.contains(&run))
     }
 
+    /// The member's runs that would be repaired without it, and did not ask for a gang of their size.
+    pub fn runs_that_can_spare(&self, member: MemberId) -> Vec<RunId> {
+        let can_spare = |run: &Underway| run.repairable && run.lost.is_none() && run.task.nodes.is_none();
+        let runs = self.members.get(&member).into_iter().flat_map(|enrolled| enrolled.runs.iter().copied());
+        runs.filter(|run| self.runs.get(run).is_some_and(can_spare)).collect()
+    }
+
     /// Whether the member, in any incarnation, is the one that the run's evaluation has already lost.
     pub fn lost_before(&self, member: &Member, run: RunId) -> bool {
         self.runs.get(&run).is_some_and(|run| self.step(run.place).losses.iter().any(|loss| loss.is(member)))
@@ -281,6 +288,7 @@ impl State {
             request,
             attempt,
             bf16,
+            is_alike: self.runs[&run].repairable,
             shares: shares.clone(),
         }
     }

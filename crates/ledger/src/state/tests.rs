@@ -14,6 +14,7 @@ const DEMAND: Demand = Demand {
     efficient_nodes: None,
     work: 9_000,
     takes_shares: false,
+    spared_alone: 0,
 };
 const HASH: Digest = [1; 32];
 

@@ -18,6 +18,8 @@ pub(crate) enum Term {
     Identity,
     /// The [relative derivative](covariance::Covariance::relative_derivative) by the parameter at this place.
     By(usize),
+    /// Not a matrix, but what the [drift](crate::stations::Merged::measure_drift) of the stations' weights adds.
+    Drift,
 }
 
 /// With `X = U [w G]`, and `Q` for the approximate inverse `U U'`. Padding takes no part in any `D`.
@@ -123,9 +125,12 @@ impl DerivativeSums {
 impl Checked {
     /// A bound on `|inv(U) (x - inv(Sigma) v)|`, for a direction of the data (Lemma 22).
     pub fn solution_error(&self, along: &Direction) -> f64 {
-        (along.residual + along.z_error) / (1.0 - self.defects.norm)
-            + self.coefficient_error
-            + self.basis_error
+        (along.residual + along.z_error) / (1.0 - self.defects.norm) + self.mean_error()
+    }
+
+    /// The part of that which comes from the errors of the mean's coefficients and of its basis.
+    pub fn mean_error(&self) -> f64 {
+        self.coefficient_error + self.basis_error
     }
 
     /// What errors in the entries of a derivative can do to the gradient, if they are as large as the covariance's

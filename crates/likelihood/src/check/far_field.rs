@@ -26,8 +26,10 @@ pub(crate) struct FarFieldSums {
     errors: [Errors; 2],
     /// `|x'Ey|^2` is at most the product of these for `x` and for `y`.
     forms: Vec<f64>,
-    /// `|d|^2`, where `d` is the fine product of `x` less the rough.
+    /// `|d|^2`, where `d` is the fine product of `x` less the rough, on the sites without a large noise.
     differences: Vec<f64>,
+    /// The same on the others, with each square divided by the site's noise (Lemma 25).
+    noisy_differences: Vec<f64>,
     /// `|x . d|`, added up over groups of sites, for each `x` and each `d`.
     witness: Vec<f64>,
     /// `Ug . d`, for each of the data's vectors and each of the first [`PROBES`] probes.
@@ -38,11 +40,12 @@ pub(crate) struct FarFieldSums {
 
 impl FarFieldSums {
     /// The sums over one region. `X` has a row of `width` for each site: first the data's vectors, then the `probes`.
-    /// `differences` has the fine product less the rough one, for each site and each of the data's vectors.
+    /// `differences` has the fine product less the rough one, for each site and each of the data's vectors. Each site
+    /// comes with its noise, if that is large.
     pub fn measure(
         (x, width): (&[f64], usize),
         probes: usize,
-        differences: &[f64],
+        (differences, large_noises): (&[f64], impl Iterator<Item = Option<f64>>),
         errors: [Errors; 2],
     ) -> Self {
         let data = differences.len() / (x.len() / width);
@@ -61,10 +64,15 @@ impl FarFieldSums {
             accumulate(&mut witness, &of_data);
             accumulate(&mut skews, &more);
         }
-        let squares = |a: usize| differences[a..].iter().step_by(data).map(|d| d * d).sum();
+        let [mut plain, mut noisy] = [vec![0.0; data], vec![0.0; data]];
+        for (row, noise) in differences.chunks(data).zip(large_noises) {
+            let sums = if noise.is_some() { &mut noisy } else { &mut plain };
+            sums.iter_mut().zip(row).for_each(|(sum, d)| *sum += d * d / noise.unwrap_or(1.0));
+        }
         Self {
             forms: (0..data).map(|a| errors[1].norms * gram[a * width + a]).collect(),
-            differences: (0..data).map(squares).collect(),
+            differences: plain,
+            noisy_differences: noisy,
             skews: skews.chunks(width).flat_map(|row| &row[data..data + PROBES]).copied().collect(),
             overlaps: (data..data + overlapping).flat_map(|a| &gram[a * width..][data..a]).copied().collect(),
             witness,
@@ -77,6 +85,7 @@ impl FarFieldSums {
         accumulate(&mut self.witness, &other.witness);
         accumulate(&mut self.forms, &other.forms);
         accumulate(&mut self.differences, &other.differences);
+        accumulate(&mut self.noisy_differences, &other.noisy_differences);
         accumulate(&mut self.skews, &other.skews);
         accumulate(&mut self.overlaps, &other.overlaps);
     }
@@ -90,7 +99,7 @@ impl FarFieldSums {
     /// What the rounding of the fine operator's entries does to the quadratic forms.
     pub(super) fn entry_rounding(&self, setting: &Setting) -> EntryRounding {
         let [_, fine] = &self.errors;
-        EntryRounding::new(&fine.weights, fine.sample.as_ref(), setting)
+        EntryRounding::new(&fine.weights, fine.sample.as_ref(), fine.least_rounding, setting)
     }
 
     /// Lemma 14. `seen` bounds the spectral norm of the `F` that the probes saw.
@@ -116,6 +125,7 @@ impl FarFieldSums {
             entry_gain: fine.gain.sqrt(),
             forms: roots(&self.forms),
             differences: roots(&self.differences),
+            noisy_differences: roots(&self.noisy_differences),
             witness: self.witness.clone(),
             weights: roots(&fine.weights),
         }
@@ -143,6 +153,7 @@ pub(super) struct FarFieldBounds {
     whitened: Vec<f64>,
     forms: Vec<f64>,
     differences: Vec<f64>,
+    noisy_differences: Vec<f64>,
     weights: Vec<f64>,
     /// [`FarFieldSums::witness`], for each pair of the data's vectors.
     witness: Vec<f64>,
@@ -168,7 +179,9 @@ impl FarFieldBounds {
     pub fn slack(&self, direction: &Direction) -> f64 {
         let rounded =
             (self.factor * self.entry_gain * self.weight(direction)).min(along(direction, &self.whitened));
-        self.factor * (self.fine_norm * direction.solution + along(direction, &self.differences)) + rounded
+        self.factor * (self.fine_norm * direction.solution + along(direction, &self.differences))
+            + 2.0 * along(direction, &self.noisy_differences)
+            + rounded
     }
 }
 

@@ -59,6 +59,13 @@ pub(crate) struct Reach {
     pub data: f64,
 }
 
+impl Direction {
+    /// Bounds its length in any norm by the triangle inequality, from the squared length of each of the data's vectors.
+    pub(super) fn reach_of(&self, squares: impl Iterator<Item = f64>) -> f64 {
+        self.weights.iter().zip(squares).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
+    }
+}
+
 impl Grams {
     pub fn zeros(vectors: usize) -> Self {
         let square = vec![0.0; vectors * vectors];

@@ -2,6 +2,7 @@
 //! (Lemmas 10, 11 and 15).
 
 use std::array::from_fn;
+use std::ops::Range;
 
 use geometry::Level;
 use tile::{PANEL, QUAD, QUADS_IN_PANEL, Square, TARGET_PANELS};
@@ -14,7 +15,7 @@ pub(crate) struct Group {
     /// The place of its lowest quad among the block's.
     pub first: usize,
     /// The cells in its support.
-    pub cells: usize,
+    pub cells: Range<usize>,
     /// For each regression, the Euclidean norm of its weights on the group.
     pub columns: Row,
     /// The root of `|T T'|`, where `T` has the group's weights in all the regressions. It lies between the spectral
@@ -36,7 +37,7 @@ impl Group {
             rows.clear();
             rows.extend(members.iter().flat_map(|nth| nth * QUAD..(nth + 1) * QUAD).map(row));
             let (columns, norm) = norms(&rows);
-            Self { first: members[0], cells: support(members[0]).len(), columns, norm }
+            Self { first: members[0], cells: support(members[0]), columns, norm }
         };
         members.chunk_by(|&a, &b| support(a) == support(b)).map(group).collect()
     }

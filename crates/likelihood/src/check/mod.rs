@@ -6,6 +6,8 @@
 //!
 //! Every "Lemma" here is one of `docs/method.md`, which has the proofs. `|F|` is the Frobenius norm.
 
+mod coarse;
+mod data;
 mod deflation;
 mod derivatives;
 mod far_field;
@@ -15,17 +17,24 @@ mod kriging;
 mod measure;
 mod moments;
 mod probes;
+mod prospects;
 mod regressed;
 mod remeasured;
 mod rounding;
 mod sampled;
+mod spending;
+mod terms;
+mod within;
 
 use std::ops::AddAssign;
+use std::sync::Arc;
 
 use covariance::{Precise, Sample, Sampling};
 use serde::{Deserialize, Serialize};
 use tile::{Fingerprint, Twofold};
 
+pub(crate) use self::coarse::{CoarseError, weigh_by_inverse};
+pub(crate) use self::data::DataRounding;
 use self::deflation::Deflation;
 pub(crate) use self::derivatives::{DerivativeSums, Term, form};
 use self::far_field::FarFieldBounds;
@@ -35,11 +44,15 @@ pub(crate) use self::groups::Group;
 pub(crate) use self::kriging::{Kriged, VARIANCE_TOLERANCE};
 pub(crate) use self::moments::Moments;
 pub(crate) use self::probes::Probes;
+pub(crate) use self::prospects::ProductRounding;
 pub(crate) use self::regressed::{Estimate, Judge, Regressed};
 pub(crate) use self::remeasured::{Parts, Remeasured};
-pub(crate) use self::rounding::Sensitivity;
 use self::rounding::Unseen;
+pub(crate) use self::rounding::{MIXING_ROUNDINGS, ROTATION_ROUNDINGS, Sensitivity, SumRounding};
 use self::sampled::EntryRounding;
+pub(crate) use self::spending::Spending;
+pub(crate) use self::terms::Terms;
+pub(crate) use self::within::{Member, Within};
 
 /// How many probes the first-order check uses. The second-order check draws [more](Probes), and these are the first of them.
 pub(crate) const PROBES: usize = 30;
@@ -76,8 +89,10 @@ pub struct Sums {
     pub(crate) unmatched: Fingerprint,
     /// The most by which the errors of expansions can have moved the regressions' traces (Lemma 15).
     pub(crate) expanded: f64,
-    /// The square of a bound on the Frobenius norm of those errors in the coarse matrix.
-    pub(crate) expanded_coarse: f64,
+    /// One for each square in the lower half of the coarse matrix.
+    pub(crate) coarse_errors: Vec<CoarseError>,
+    /// What those can have done to its trace, if they were [weighed](weigh_by_inverse).
+    pub(crate) coarse_weighed: Option<[f64; 2]>,
     pub(crate) grams: Grams,
     /// Empty unless the check is of second order.
     pub(crate) moments: Moments,
@@ -108,7 +123,8 @@ impl Sums {
         self.by_checksums += other.by_checksums;
         self.unmatched += other.unmatched;
         self.expanded += other.expanded;
-        self.expanded_coarse += other.expanded_coarse;
+        self.coarse_errors.extend_from_slice(&other.coarse_errors);
+        self.coarse_weighed = self.coarse_weighed.or(other.coarse_weighed);
         self.grams.add(&other.grams);
         self.moments.add(&other.moments);
         self.trace += other.trace;
@@ -143,15 +159,26 @@ fn accumulate<T: AddAssign + Copy + Default>(sums: &mut Vec<T>, more: &[T]) {
 }
 
 /// What the check needs to know besides its sums. All refers to the matrix after it was scaled to a diagonal near 1.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Setting {
+    /// The order of the matrix: the rows, or their stations if they are merged.
     pub sites: usize,
     /// The sites, and the dummy ones that fill the last cells.
     pub padded: usize,
-    /// The largest entry of the matrix.
+    /// The largest entry of the matrix, but for the diagonal at sites with more than the usual noise (Lemma 25).
     pub diagonal: f64,
-    /// The nugget plus the least known noise. No eigenvalue of the matrix is smaller.
+    /// What such sites can add to the sum of the pivots' positive logarithms.
+    pub large_logarithms: f64,
+    /// The least noise of a site, with the nugget. No eigenvalue of the matrix is smaller.
     pub nugget: f64,
+    /// The share of itself by which each noise may be off, beside the error of its entry (Lemma 25).
+    pub noise_error: f64,
+    /// If the wavelet basis scales the sites.
+    pub scaling: Option<Scaling>,
+    /// If sites have noise of their own. It takes the place of the data's [reach](grams::Reach::data).
+    pub data_rounding: Option<Arc<DataRounding>>,
+    /// If rows are merged.
+    pub within: Option<Arc<Within>>,
     /// A bound on the error of any generated entry (Lemma 9).
     pub entry_error: f64,
     /// The part of `entry_error` that comes from rounding the sites' coordinates. Higher precision does not remove it.
@@ -166,13 +193,33 @@ pub(crate) struct Setting {
     pub predicts: bool,
     /// Whether measuring the quadratic forms again takes longer than another attempt with a better factor.
     pub forms_are_dear: bool,
-    /// Whether measuring the coarse trace again shows the errors of the expansions in the coarse matrix too.
-    pub measures_expansions: bool,
     /// What the graph can measure again.
     pub measurable: Parts,
 }
 
+/// Sums over the scales by which the wavelet basis multiplies the sites (Lemma 25).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Scaling {
+    /// The sum of their squares, each taken as at least 1.
+    pub mass: f64,
+    /// Minus the sum of the logarithms of their squares.
+    pub logdet: Twofold,
+    /// Its rounding error is at most this many roundoffs.
+    pub logdet_size: f64,
+}
+
 impl Setting {
+    /// What the scales and the merged rows add to the log-determinant, and a bound on the error of that and of the noise.
+    fn closed_logdet(&self) -> (Twofold, f64) {
+        let scaling = self.scaling.map(|it| (it.logdet, ROUNDOFF * it.logdet_size));
+        let within = self
+            .within
+            .as_ref()
+            .map(|it| (it.logdet, ROUNDOFF * it.logdet_size + self.noise_error * it.rows as f64));
+        let of_noise = (Twofold::ZERO, self.noise_error * self.sites as f64);
+        scaling.into_iter().chain(within).fold(of_noise, |sum, (term, error)| (sum.0 + term, sum.1 + error))
+    }
+
     /// A bound on the error of an entry that is generated in double-double (Lemma 19).
     fn precise_error(&self) -> f64 {
         self.entry_error.min(Precise::ACCURACY * self.diagonal + self.placement_error)
@@ -192,8 +239,7 @@ impl Setting {
 
 struct LogDeterminant {
     value: Twofold,
-    factor_error: f64,
-    rounding_error: f64,
+    terms: Terms,
 }
 
 /// What turns the products `z'Fg` into a bound on `|Fz|`, for a residual `z` (Lemma 16).
@@ -219,6 +265,9 @@ struct Defects {
     unseen: Unseen,
     /// As in [`Setting`].
     entry_error: f64,
+    noise_error: f64,
+    data_rounding: Option<Arc<DataRounding>>,
+    within: Option<Arc<Within>>,
     entry_rounding: EntryRounding,
     /// The error of an entry in the quadratic forms, if those were computed again in double-double.
     precise_error: Option<f64>,
@@ -227,6 +276,7 @@ struct Defects {
     /// The same for the sums that are taken in double even when the rest is in double-double.
     gram_error: f64,
     sites: f64,
+    padded: f64,
     /// `None` if the product with `Sigma` took every entry.
     far_field: Option<FarFieldBounds>,
     /// That of the second pass. It is a witness to faults in that pass's product.
@@ -248,6 +298,7 @@ impl Defects {
         if !sums.remeasured.forms.is_empty() {
             grams.replace_quadratic(&sums.remeasured.forms, second_order.is_some());
         }
+        setting.within.iter().for_each(|within| accumulate(&mut grams.quadratic, &within.gram));
         let seen = second_order.as_ref().map_or(NORM_MARGIN * defect, |f| f.largest);
         let far_field = sums.far_field.as_ref().map(|far| far.bounds(&sums.sensitivity, setting, seen));
         let interpolated = far_field.as_ref().map_or(0.0, |far| far.norm);
@@ -264,51 +315,50 @@ impl Defects {
         let gram_error = setting.error_of_double_sum(sums.additions);
         let sum_error = if setting.longest_sum == 0 { 0.0 } else { gram_error };
         // A bound on the sum of the absolute values of the pivots' logarithms (Lemma 12).
-        let terms = 4.0 * setting.padded as f64 + log_pivots.hi.abs();
+        let terms = 4.0 * setting.padded as f64 + 2.0 * setting.large_logarithms + log_pivots.hi.abs();
+        let (closed, closed_error) = setting.closed_logdet();
         let of_basis = if second_order.is_some() { BASIS_VOLUME * setting.padded as f64 } else { 0.0 };
-        // The expansions' error (Lemma 15) counts as the factor's, because a retry with a smaller budget reduces it.
-        let is_measured = setting.measures_expansions && sums.remeasured.parts.has(Parts::FACTOR);
-        let expanded =
-            sums.expanded + if is_measured { 0.0 } else { unseen.inverse_norm * sums.expanded_coarse.sqrt() };
-        // The probes saw the interpolated matrix, not the true one (Lemma 14). A retry reduces that error too.
-        let (moved, size) = (interpolated * (size + interpolated) / (1.0 - norm), size + interpolated);
+        // The probes saw the interpolated matrix, not the true one (Lemma 14). A retry reduces that error.
+        let (mut moved, size) = (interpolated * (size + interpolated) / (1.0 - norm), size + interpolated);
         let (mut form_error, mut second_far_field) = (None, None);
         let mut surplus = second_order.as_ref().map_or(0.0, |f| f.surplus);
-        error += moved;
         match (&second_order, &sums.remeasured.deflation) {
             // Lemma 8a. The matrix that the second pass saw is within `apart` of the generated one.
             (Some(_), Some(found)) => {
                 let far = found.far_field.as_ref().map(|far| far.bounds(&sums.sensitivity, setting, 0.5));
                 let apart = found.perturbation + far.as_ref().map_or(0.0, |far| far.norm);
-                let deflated_error = found.error + apart * (size + apart) / (1.0 - norm - apart);
-                if norm + apart < 0.5 && deflated_error < error {
+                let moved_apart = apart * (size + apart) / (1.0 - norm - apart);
+                if norm + apart < 0.5 && found.error + moved_apart < error + moved {
                     surplus += sums.moments.surplus(found.trace[0], found.trace[1]);
-                    (second_term, error) = (found.beyond_trace, deflated_error);
+                    (second_term, error, moved) = (found.beyond_trace, found.error, moved_apart);
                     grams.quadratic.iter_mut().zip(&found.forms).for_each(|(sum, &form)| *sum += -form);
                     (form_error, second_far_field) = (Some(found.form_error + apart + unseen.norm), far);
                 }
             }
             (Some(f), None) if sums.remeasured.is_hope && sums.remeasured.parts.has(Parts::DEFLATED) => {
-                (error, form_error) = ((f.error + moved) / f.hoped_gain(), Some(0.0));
+                (error, moved, form_error) = (f.error / f.hoped_gain(), moved / f.hoped_gain(), Some(0.0));
             }
             _ => {}
         }
-        let of_coarse = if second_order.is_some() { COARSE_MARGIN * defect } else { 0.0 };
         let logdet = LogDeterminant {
-            value: log_pivots + (sums.trace / probes + second_term) + setting.log_scale() * sites,
-            factor_error: error
-                + surplus
-                + of_coarse
-                + expanded
-                + (sums.by_weights - sums.by_checksums).abs(),
-            rounding_error: unseen.trace
-                + unseen.norm * (size + unseen.norm) / (1.0 - norm)
-                + sum_error * terms
-                + of_basis,
+            value: log_pivots + (sums.trace / probes + second_term) + setting.log_scale() * sites + closed,
+            terms: Terms {
+                probes: error,
+                coarse_probes: if second_order.is_some() { COARSE_MARGIN * defect } else { 0.0 },
+                rough_operator: moved,
+                expansions: sums.expanded,
+                coarse_expansions: unseen.coarse_expansions,
+                witnesses: surplus + (sums.by_weights - sums.by_checksums).abs(),
+                traces: unseen.in_regressions,
+                cholesky_trace: unseen.in_factor,
+                entries_in_defect: unseen.norm * (size + unseen.norm) / (1.0 - norm),
+                sums: sum_error * terms + of_basis + closed_error,
+                ..Terms::default()
+            },
         };
         let by_every_entry = || {
             let worst: Vec<_> = grams.absolute.iter().map(|norm| setting.entry_error * norm * norm).collect();
-            EntryRounding::new(&worst, sums.sample.as_ref(), setting)
+            EntryRounding::new(&worst, sums.sample.as_ref(), setting.entry_error, setting)
         };
         let entry_rounding =
             sums.far_field.as_ref().map_or_else(by_every_entry, |far| far.entry_rounding(setting));
@@ -328,11 +378,15 @@ impl Defects {
                 image,
                 unseen,
                 entry_error: setting.entry_error,
+                noise_error: setting.noise_error,
+                data_rounding: setting.data_rounding.clone(),
+                within: setting.within.clone(),
                 entry_rounding,
                 precise_error,
                 sum_error,
                 gram_error,
                 sites,
+                padded: setting.padded as f64,
                 far_field,
                 second_far_field,
                 hoped_gain,
@@ -347,13 +401,25 @@ impl Defects {
         along.reach.solution.min(self.sites.sqrt() * along.solution)
     }
 
+    /// Bounds on the error in a direction's `v`, from subtracting the mean and from merging rows: on its Euclidean length,
+    /// and at very noisy sites on its length against their noise.
+    fn data_error(&self, along: &Direction) -> [f64; 2] {
+        self.data_rounding.as_ref().map_or([ROUNDOFF * along.reach.data, 0.0], |rounding| rounding.of(along))
+    }
+
+    /// A bound on the roots of a direction's `x' Sigma x` and `v' inv(Sigma) v` (Lemma 25).
+    fn energy(&self, along: &Direction) -> f64 {
+        2.0 * (along.reach.whitened + along.reach.residual + 7.0 * along.z_error)
+    }
+
     /// A bound on the distance from a direction's computed residual `z` to the exact one: `d` of Lemma 16. Its terms are for
-    /// the solves, the product's entries and interpolation, and the rounding of the data when the mean was subtracted.
+    /// the solves, the product's entries and interpolation, and the rounding of the data and of the noise.
     fn slack(&self, along: &Direction) -> f64 {
         let by_every_entry = self.unseen.whitened * self.absolute(along);
         let of_product = self.far_field.as_ref().map_or(by_every_entry, |far| far.slack(along));
-        let of_data = self.unseen.whitened / self.entry_error * ROUNDOFF * along.reach.data;
-        along.z_error + of_product + of_data
+        let [plain, noisy] = self.data_error(along);
+        let of_data = self.unseen.whitened / self.entry_error * plain + 2.0 * noisy;
+        along.z_error + of_product + of_data + 2.0 * self.noise_error * self.energy(along)
     }
 
     /// Bounds what the computed quadratic form leaves out of `z' inv(I + F) z`, between two directions (Lemmas 16 and 8a).
@@ -373,9 +439,8 @@ impl Defects {
             + form_error * (2.0 + form_error) * a.reach.residual * b.reach.residual
     }
 
-    /// Bounds the error in `a' inv(Sigma) b` (Lemma 16). Returns the part that a better factor would remove, and the part
-    /// that is rounding.
-    fn error(&self, a: &Direction, b: &Direction) -> (f64, f64) {
+    /// Bounds the error in `a' inv(Sigma) b` (Lemma 16).
+    fn error(&self, a: &Direction, b: &Direction) -> Terms {
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
         let norms = self.absolute(a) * self.absolute(b);
         let far_field = self.far_field.as_ref().filter(|_| self.precise_error.is_none());
@@ -383,33 +448,45 @@ impl Defects {
         // By every entry, the 1-norm of a direction may be far below the sum of those of its terms.
         let (interpolated, entries) =
             far_field.map_or((0.0, entries.min(self.entry_error * norms)), |far| (far.form(a, b), entries));
-        let first_order = match self.precise_error {
-            Some(error) => error * norms,
+        let (entries_in_form, passes) = match self.precise_error {
+            Some(error) => (error * norms, 0.0),
             // We know only the length of the error in `z`, so we bound its product with `w` by Cauchy and Schwarz.
             None => {
                 let length = both_ways(|a, b| {
                     a.z_error * (b.quadratic.hi.abs().sqrt() + 3.0 * b.residual + 7.0 * b.z_error)
                 });
-                entries + length + self.gram_error * both_ways(|a, b| a.reach.whitened * b.reach.residual)
+                (entries, length + self.gram_error * both_ways(|a, b| a.reach.whitened * b.reach.residual))
             }
         };
         let (slack_a, slack_b) = (self.slack(a), self.slack(b));
         let second_order =
             (slack_a * b.residual + slack_b * a.residual + slack_a * slack_b) / (1.0 - self.norm);
-        // Subtracting the mean rounded the data's vectors.
-        let vectors = 2.0 * ROUNDOFF * both_ways(|a, b| a.solution * b.reach.data);
+        // The data's vectors and the noise were rounded before the graph saw them.
+        let of_data = |x: &Direction, v| tile::dot(&[x.solution, self.energy(x)], &self.data_error(v));
+        let vectors = of_data(a, b)
+            + of_data(b, a)
+            + self.noise_error * self.energy(a) * self.energy(b)
+            + self.within.as_ref().map_or(0.0, |within| within.form_error(a, b));
         let witnessed = self.second_far_field.as_ref().map_or(0.0, |far| far.form(a, b));
         let squares = self.gram_error * a.reach.residual * b.reach.residual;
-        (self.left_out(a, b) + interpolated.max(witnessed), first_order + second_order + vectors + squares)
+        Terms {
+            residual: self.left_out(a, b),
+            fine_operator: interpolated.max(witnessed),
+            entries_in_form,
+            passes,
+            slack: second_order,
+            sums: vectors + squares,
+            ..Terms::default()
+        }
     }
 
     /// Bounds the Frobenius norm of the error in the Gram matrix between `some` directions and `others`: `h` and `k` of Lemma 18.
     fn block_error(&self, some: &[Direction], others: &[Direction]) -> f64 {
         let square = |(a, b): (&Direction, &Direction)| {
-            let (factor, rounding) = self.error(a, b);
+            let terms = self.error(a, b);
             // The directions were made orthogonal in double.
             let skew = 4.0 * (a.weights.len() as f64) * ROUNDOFF * a.reach.whitened * b.reach.whitened;
-            (factor + rounding + skew).powi(2)
+            (terms.of_factor() + terms.of_rounding() + skew).powi(2)
         };
         itertools::iproduct!(some, others).map(square).sum::<f64>().sqrt()
     }
@@ -429,6 +506,8 @@ pub(crate) struct Checked {
     pub factor_error: f64,
     /// The error from rounding in the entries and in the check itself. Also infinite if the factor is no good.
     pub rounding_error: f64,
+    /// What those two are made of. Each is half the sum of its terms.
+    pub terms: Terms,
     /// A bound on the error of the mean's coefficients, in standard errors.
     pub coefficient_error: f64,
     /// How far the basis may be from orthonormal.
@@ -449,11 +528,11 @@ impl Checked {
         let is_usable = is_usable && basis_error < 0.5;
         let coupling = defects.block_error(std::slice::from_ref(&residual), &basis);
 
-        let mut deviance = Twofold::LN_TAU * defects.sites + logdet.value + residual.quadratic;
-        let (mut factor, mut rounding) = defects.error(&residual, &residual);
-        factor += logdet.factor_error;
-        factor += coupling * coupling / (1.0 - basis_error);
-        rounding += logdet.rounding_error;
+        let rows = setting.sites + setting.within.as_ref().map_or(0, |within| within.rows);
+        let mut deviance = Twofold::LN_TAU * rows as f64 + logdet.value + residual.quadratic;
+        let mut terms = logdet.terms;
+        terms += defects.error(&residual, &residual);
+        terms.mean += coupling * coupling / (1.0 - basis_error);
 
         // The basis is a triangular combination of the mean's terms, so its diagonal gives the determinant that REML needs.
         let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
@@ -463,24 +542,20 @@ impl Checked {
             // The logarithms were taken in double, and the basis was scaled in double.
             let sizes: f64 = pivots.map(|pivot| pivot.abs() + log_scale.abs()).sum();
             let scaled: f64 = basis.iter().map(|along| (along.quadratic - 1.0).hi.abs()).sum();
-            rounding += 4.0 * ROUNDOFF * sizes + scaled;
-            factor += basis_error * basis_error / 2.0 / (1.0 - basis_error);
-            for (by_factor, by_rounding) in basis.iter().map(|along| defects.error(along, along)) {
-                (factor, rounding) = (factor + by_factor, rounding + by_rounding);
-            }
+            terms.sums += 4.0 * ROUNDOFF * sizes + scaled;
+            terms.mean += basis_error * basis_error / 2.0 / (1.0 - basis_error);
+            basis.iter().for_each(|along| terms += defects.error(along, along));
         }
+        terms.sums += ROUNDOFF * deviance.hi.abs();
         Self {
             loglik: -0.5 * deviance.hi,
             logdet: logdet.value.hi,
             logdet_information,
             residual,
             basis,
-            factor_error: if is_usable { factor / 2.0 } else { f64::INFINITY },
-            rounding_error: if is_usable {
-                (rounding + ROUNDOFF * deviance.hi.abs()) / 2.0
-            } else {
-                f64::INFINITY
-            },
+            factor_error: if is_usable { terms.of_factor() / 2.0 } else { f64::INFINITY },
+            rounding_error: if is_usable { terms.of_rounding() / 2.0 } else { f64::INFINITY },
+            terms,
             coefficient_error: coupling / (1.0 - basis_error),
             basis_error,
             defects,
@@ -499,16 +574,6 @@ impl Checked {
     /// Guesses what a second pass would leave of `factor_error`. If there has been one, that is all of it.
     pub fn deflated_error(&self) -> f64 {
         self.factor_error / self.defects.hoped_gain
-    }
-
-    /// Estimates what the far field adds to the bound, so that a retry can choose to do without it: the part that tighter
-    /// tolerances would remove, and the part that is rounding.
-    pub fn far_field_errors(&self) -> [f64; 2] {
-        let far = self.defects.second_far_field.as_ref().or(self.defects.far_field.as_ref());
-        let (Some(far), along) = (far, &self.residual) else { return [0.0; 2] };
-        let [interpolated, rounded] =
-            [far.norm - far.rounded, far.rounded].map(|norm| norm * self.defects.size / 2.0);
-        [interpolated + far.form(along, along) / 2.0, rounded + far.slack(along) * along.residual]
     }
 
     /// Whether the bound is within the tolerance. False if anything is not a number.
@@ -535,7 +600,12 @@ pub(crate) mod tests {
         sites: 100,
         padded: 100,
         diagonal: 1.0,
+        large_logarithms: 0.0,
         nugget: 0.0,
+        noise_error: 0.0,
+        scaling: None,
+        data_rounding: None,
+        within: None,
         placement_error: 0.0,
         entry_error: 4.0 * ROUNDOFF,
         longest_sum: 100,
@@ -544,7 +614,6 @@ pub(crate) mod tests {
         restricted: false,
         predicts: false,
         forms_are_dear: false,
-        measures_expansions: false,
         measurable: Parts::NONE,
     };
 

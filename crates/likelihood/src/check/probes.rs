@@ -24,7 +24,7 @@ impl Probes {
     pub const USUAL: Self = Self { count: 62, overlap_margin: 5.85, spread_margin: 5.84 };
     pub const MANY: Self = Self { count: 126, overlap_margin: 3.11, spread_margin: 2.32 };
     pub const MOST: Self = Self { count: 254, overlap_margin: 2.13, spread_margin: 1.2 };
-    pub(super) const ALL: [Self; 4] = [Self::FEWEST, Self::USUAL, Self::MANY, Self::MOST];
+    pub const ALL: [Self; 4] = [Self::FEWEST, Self::USUAL, Self::MANY, Self::MOST];
 
     pub(super) fn with_count(count: usize) -> Self {
         Self::ALL.into_iter().find(|probes| probes.count == count).expect("every count has its margins")

@@ -7,7 +7,7 @@
 use tile::dot;
 
 use super::grams::Direction;
-use super::{Checked, Defects, ROUNDOFF};
+use super::{Checked, Defects, Member, ROUNDOFF};
 
 /// The probes understate an excess by more than their margin with a chance below `exp(-CONFIDENCE)`, or 6e-16.
 const CONFIDENCE: f64 = 35.0;
@@ -48,6 +48,9 @@ pub(crate) struct Judge<'a> {
     pub margin: f64,
     /// What rounding can add to an entry of `Sigma X`, for any probe.
     noise: f64,
+    /// Where sites have noise of their own, the rounding of its part of `w' Sigma x` is at most this times the roots of
+    /// `w' Sigma w` and of `x' Sigma x` (Lemma 25).
+    of_own_noise: f64,
 }
 
 /// A direction, with bounds on the error of its `z` and on the 1-norm of its `x`.
@@ -55,6 +58,15 @@ struct Bounded<'a> {
     along: &'a Direction,
     slack: f64,
     absolute: f64,
+}
+
+#[derive(Clone, Copy)]
+enum Target {
+    New,
+    /// With the [precision](Member::precision) that it has within its station, which is zero unless rows are merged.
+    LeftOut {
+        within: f64,
+    },
 }
 
 /// `c'Qv` for a target and the residual `v`, with its error; and the variance that estimating the mean adds, the *doubt*.
@@ -67,7 +79,8 @@ struct Products {
 }
 
 impl<'a> Judge<'a> {
-    /// No probe's column of `X` has a 1-norm above `absolute`, and no entry of the matrix is above `diagonal`.
+    /// No probe's column of `X` has a 1-norm above `absolute`, and no entry of the matrix is above `diagonal`, but
+    /// for sites with more than the usual noise.
     pub fn new(checked: &'a Checked, probes: usize, absolute: f64, diagonal: f64) -> Self {
         let defects = &checked.defects;
         let bounded = |along| Bounded {
@@ -76,7 +89,15 @@ impl<'a> Judge<'a> {
             absolute: diagonal * defects.absolute(along),
         };
         let directions = [&checked.residual].into_iter().chain(&checked.basis).map(bounded).collect();
-        Self { checked, directions, margin: margin(probes), noise: defects.sum_error * absolute * diagonal }
+        let of_own_noise =
+            if defects.noise_error > 0.0 { defects.sum_error + defects.noise_error } else { 0.0 };
+        Self {
+            checked,
+            directions,
+            margin: margin(probes),
+            noise: defects.sum_error * absolute * diagonal,
+            of_own_noise,
+        }
     }
 
     /// The part of the bound on the excess that the probes show. More predictors would lower it.
@@ -93,7 +114,8 @@ impl<'a> Judge<'a> {
     /// Lemma 21 for a new site. `sill` is the field's variance there. `trend` holds the entries that the data's vectors
     /// would have there, if its value were 0.
     pub fn new_site(&self, site: &Regressed, trend: &[f64], sill: f64) -> Estimate {
-        let Products { residual, residual_error, excess, doubt: [least, most] } = self.products(site, trend);
+        let Products { residual, residual_error, excess, doubt: [least, most] } =
+            self.products(site, trend, Target::New);
         let rounding = site.rounding + 4.0 * ROUNDOFF * (sill + most);
         let unexplained = (sill - site.explained + rounding).max(0.0);
         Estimate {
@@ -107,8 +129,30 @@ impl<'a> Judge<'a> {
     /// Lemma 21 for a site that is left out. The estimate's mean is the prediction less the site's own value, and its variance
     /// includes the nugget. `None` if the other sites may not determine the mean's coefficients.
     pub fn left_out(&self, site: &Regressed) -> Option<Estimate> {
-        let trend = vec![0.0; self.directions.len()];
-        let Products { residual, residual_error, excess, doubt: [least, most] } = self.products(site, &trend);
+        self.left_out_with(site, &vec![0.0; self.directions.len()], 0.0)
+    }
+
+    /// The same for one row of a `station`. Its unit vector is a share of the station's, plus a deviation, whose products
+    /// with the inverse are known (Lemma 26).
+    pub fn row_left_out(&self, station: &Regressed, row: &Member) -> Option<Estimate> {
+        let (gaps, square) =
+            (Vec::from_iter(station.gaps.iter().map(|gap| row.share * gap)), row.share * row.share);
+        let explained = row.precision + square * station.explained;
+        let site = Regressed {
+            gaps: &gaps,
+            explained,
+            rounding: square * station.rounding + 2.0 * self.checked.defects.noise_error * explained,
+            deviation: row.share * station.deviation,
+            slip: row.share * station.slip,
+            length: row.share * station.length,
+            absolute: row.share * station.absolute,
+        };
+        self.left_out_with(&site, &Vec::from_iter(row.weighted.iter().map(|entry| -entry)), row.precision)
+    }
+
+    fn left_out_with(&self, site: &Regressed, trend: &[f64], within: f64) -> Option<Estimate> {
+        let Products { residual, residual_error, excess, doubt: [least, most] } =
+            self.products(site, trend, Target::LeftOut { within });
         let rounding = site.rounding + 4.0 * ROUNDOFF * site.explained;
         let precisions = [site.explained - rounding - most, site.explained + rounding + excess - least];
         let (variance, variance_error) =
@@ -126,7 +170,12 @@ impl<'a> Judge<'a> {
         self.checked.basis.iter().map(move |along| dot(&along.weights, gaps) - dot(&along.weights, trend))
     }
 
-    fn products(&self, site: &Regressed, trend: &[f64]) -> Products {
+    fn products(&self, site: &Regressed, trend: &[f64], target: Target) -> Products {
+        // The `c'x` of a site that is left out is an entry of `x`, and no sum.
+        let (is_summed, within) = match target {
+            Target::New => (1.0, 0.0),
+            Target::LeftOut { within } => (0.0, within.sqrt()),
+        };
         let (Checked { basis_error, coefficient_error, .. }, defects) = (self.checked, &self.checked.defects);
         let (root_excess, shrink) = (self.root_excess(site), (1.0 - defects.norm).sqrt());
         let whitened = site.deviation / shrink;
@@ -136,7 +185,10 @@ impl<'a> Judge<'a> {
             root_excess * (along.residual + slack) / shrink
                 + whitened * slack
                 + site.slip * along.solution
-                + defects.sum_error * (1.0 + site.absolute) * absolute
+                + defects.sum_error * (is_summed + site.absolute) * absolute
+                + self.of_own_noise * site.deviation * defects.energy(along)
+                + within * defects.within.as_ref().map_or(0.0, |it| it.deviation_error(along))
+                + within * defects.noise_error * defects.energy(along)
                 + (trend.len() + 3) as f64 * ROUNDOFF * size
         };
         let norm = |squares: f64| squares.sqrt();
@@ -157,7 +209,7 @@ impl<'a> Judge<'a> {
     /// A bound on the square root of the excess (Lemma 21). A probe's gap is `g'U'(c - Sigma w + d)`, where `d` is the
     /// errors of the two products.
     fn root_excess(&self, site: &Regressed) -> f64 {
-        let Defects { norm, unseen, entry_error, far_field, .. } = &self.checked.defects;
+        let Defects { norm, unseen, entry_error, far_field, padded, .. } = &self.checked.defects;
         // This bounds `|U'd|` if no entry of `d` is above 1, and so too if its length is not.
         let gain = unseen.whitened / entry_error;
         let (factor, interpolated, rounded) = far_field
@@ -165,8 +217,10 @@ impl<'a> Judge<'a> {
             .map_or((gain, 0.0, 0.0), |far| (gain.min(far.factor), far.rough_norm, far.rough_entry));
         let errors = factor * (site.slip + interpolated * site.length)
             + gain * (entry_error + rounded) * site.absolute;
-        let measured =
-            self.measured_excess(site.gaps).sqrt() + self.margin.sqrt() * self.noise * site.absolute;
+        // A probe's `x' Sigma x` is at most `1.5 |g|^2`, and `|g|^2` exceeds `2 N + 105` with a chance below `exp(-35)`.
+        let of_own_noise = self.of_own_noise * site.deviation * (3.0 * padded + 160.0).sqrt();
+        let measured = self.measured_excess(site.gaps).sqrt()
+            + self.margin.sqrt() * (self.noise * site.absolute + of_own_noise);
         (measured + errors) / (1.0 - norm).sqrt()
     }
 }

@@ -1,6 +1,7 @@
 //! When the worst-case bound on rounding is too wide, parts of the log-likelihood are computed again from entries in
 //! [double-double](covariance::Precise). This module chooses those parts, and bounds what is then left (Lemma 19).
 
+use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ impl Parts {
     pub const NONE: Self = Self(0);
     /// The quadratic forms of the data's vectors.
     pub const FORMS: Self = Self(1 << 15);
-    /// The trace that goes with the Cholesky factor, whole or coarse.
+    /// The trace that goes with the whole Cholesky factor.
     pub const FACTOR: Self = Self(1 << 13);
 
     /// The terms of second order, by a [second pass](super::deflation).
@@ -41,6 +42,16 @@ impl Parts {
 
     pub fn has(self, other: Self) -> bool {
         self.0 & other.0 == other.0
+    }
+}
+
+impl fmt::Display for Parts {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let named =
+            [(Self::FORMS, "forms"), (Self::FACTOR, "cholesky_trace"), (Self::DEFLATED, "second_pass")];
+        let levels = (0..13).map(|level| (Self::level(level), format!("level_{level}")));
+        let all = named.into_iter().map(|(part, name)| (part, name.to_string())).chain(levels);
+        write!(formatter, "[{}]", itertools::join(all.filter(|it| self.has(it.0)).map(|it| it.1), ","))
     }
 }
 
@@ -95,6 +106,13 @@ impl Remeasured {
     }
 }
 
+impl Sums {
+    /// Whether this total of a first pass is sound, and asks for a second.
+    pub(crate) fn wants_second_pass(&self) -> bool {
+        self.unmatched.0 == 0 && self.remeasured.parts.has(Parts::DEFLATED)
+    }
+}
+
 impl Checked {
     /// The check as it would be if measuring these parts again were to change nothing.
     fn hoping(sums: &Sums, setting: &Setting, parts: Parts) -> Self {
@@ -142,6 +160,11 @@ impl Checked {
         let offered = setting.measurable.without(Parts::DEFLATED);
         let without_forms = Self::hoping(sums, setting, offered.without(Parts::FORMS));
         if without_forms.leaves_room() { without_forms } else { Self::hoping(sums, setting, offered) }
+    }
+
+    /// What a first pass, which has asked for a second, is hoped to come to without that.
+    pub fn without_second_pass(first: &Sums, setting: &Setting) -> Self {
+        Self::hoping(first, setting, first.remeasured.parts.without(Parts::DEFLATED))
     }
 
     /// Whether the log-likelihood is within the bound that it had before anything was measured again.

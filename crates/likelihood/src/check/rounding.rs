@@ -11,13 +11,35 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, PANEL, Square, TARGET_PANELS};
 
 use super::probes::Probes;
-use super::{Group, Parts, ROUNDOFF, Setting, Sums, accumulate};
+use super::{CoarseError, Group, Parts, ROUNDOFF, Setting, Sums, accumulate};
 
 /// Multiplying a matrix by an orthogonal one of order `k` adds at most `k + sqrt(k)` roundoffs of its Frobenius norm
 /// (Lemma 11). A cell's rotation has order 16, and is applied on both sides.
-const ROTATION_ROUNDINGS: f64 = 2.0 * 20.0;
+pub(crate) const ROTATION_ROUNDINGS: f64 = 2.0 * 20.0;
 /// Likewise for a mixing, whose order is 32.
-const MIXING_ROUNDINGS: f64 = 2.0 * 38.0;
+pub(crate) const MIXING_ROUNDINGS: f64 = 2.0 * 38.0;
+/// When a trace is taken again, each step that makes the matrix is rounded once, where the first was charged at least this many
+/// roundoffs of the same norm (Lemma 19).
+const GAIN_OF_RETRACING: f64 = 20.0;
+
+/// Bounds on the rounding error of summing some regressions' traces.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SumRounding {
+    /// In the centred matrix's part (Lemma 28).
+    pub centred: f64,
+    /// In the sill's part, with the rounding of the variables' totals.
+    pub totals: f64,
+    /// Had the sill been left in the matrix, as it is in a derivative (Lemma 11).
+    pub plain: f64,
+}
+
+impl AddAssign for SumRounding {
+    fn add_assign(&mut self, other: Self) {
+        self.centred += other.centred;
+        self.totals += other.totals;
+        self.plain += other.plain;
+    }
+}
 
 /// How much the inverse factor magnifies errors in the entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,15 +56,17 @@ struct OfLevel {
     weights: f64,
     /// How many roundoffs the rotations up to this level add to the error of an entry.
     roundings: f64,
-    /// A bound on the rounding error of summing their traces.
-    traces: f64,
+    /// The most by which the rounding of entries and of rotations has moved their traces (Lemma 28).
+    matrix: f64,
+    sums: SumRounding,
 }
 
 impl AddAssign for OfLevel {
     fn add_assign(&mut self, other: Self) {
         self.weights += other.weights;
         self.roundings = self.roundings.max(other.roundings);
-        self.traces += other.traces;
+        self.matrix += other.matrix;
+        self.sums += other.sums;
     }
 }
 
@@ -63,23 +87,33 @@ impl Sensitivity {
 
     /// Counts a block of regressions at the last of these `levels`, given its quads and the panels of its weights.
     ///
-    /// This computes `M` of Lemma 10 in both of its forms, and keeps the smaller.
-    pub fn add_regressions(&mut self, levels: &[Level], quads: &[u32], weights: &[Square]) {
+    /// This computes `M` of Lemma 10 in both of its forms, and keeps the smaller. `mass` is that of a cell (Lemma 25).
+    pub fn add_regressions(
+        &mut self,
+        levels: &[Level],
+        mass: impl Fn(usize) -> f64,
+        quads: &[u32],
+        weights: &[Square],
+    ) {
         let level = levels.len() - 1;
         let mixed = levels.iter().filter(|level| level.has_mixed()).count();
         let roundings = levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS;
         let (mut columns, mut together) = ([0.0; TARGET_PANELS * PANEL], 0.0);
         for group in Group::all(&levels[level], quads, weights) {
-            let root = ((group.cells * Hierarchy::sites_in_cell(level)) as f64).sqrt();
+            let root = group.cells.map(&mass).sum::<f64>().sqrt();
             columns.iter_mut().zip(group.columns.as_flattened()).for_each(|(sum, norm)| *sum += root * norm);
             together += root * group.norm;
         }
         let weights = tile::dot(&columns, &columns).min(together * together);
-        *self.level(level) += OfLevel { weights, roundings, traces: 0.0 };
+        *self.level(level) += OfLevel { weights, roundings, ..OfLevel::default() };
     }
 
-    pub fn add_rounding_of_trace(&mut self, level: usize, rounding: f64) {
-        self.level(level).traces += rounding;
+    pub fn add_rounding_of_matrix(&mut self, level: usize, rounding: f64) {
+        self.level(level).matrix += rounding;
+    }
+
+    pub fn add_rounding_of_sums(&mut self, level: usize, rounding: SumRounding) {
+        self.level(level).sums += rounding;
     }
 
     pub fn add(&mut self, other: &Self) {
@@ -98,7 +132,7 @@ impl Sensitivity {
     }
 
     /// A bound on `|UU'|` for the Cholesky factor, whole or coarse: `kappa` of Lemma 10, by Lemma 3.
-    fn inverse_norm(&self) -> f64 {
+    pub fn inverse_norm(&self) -> f64 {
         let squares: f64 = self.overlaps.iter().map(|overlap| overlap * overlap).sum();
         let has_these = |probes: &Probes| probes.count * (probes.count - 1) / 2 == self.overlaps.len();
         Probes::ALL.into_iter().find(has_these).unwrap_or(Probes::FEWEST).overlap_margin
@@ -109,16 +143,18 @@ impl Sensitivity {
 /// Bounds on the effects of the errors `E` of the entries, which the probes do not see.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Unseen {
-    /// On the rounding error of `tr F`: `tr U'EU`, and what the rotations and the sums add (Lemma 11).
-    pub trace: f64,
-    /// The same if nothing is measured again, as is always so for a derivative's entries.
+    /// On the rounding error of the regressions' share of `tr F`: `tr U'EU`, and what the rotations and the sums add (Lemma 11).
+    pub in_regressions: f64,
+    /// On that of the Cholesky factor's share.
+    pub in_factor: f64,
+    /// On what the errors of the expansions in a coarse matrix do to that share.
+    pub coarse_expansions: f64,
+    /// On the rounding error of `tr F`, were every entry and rotation as wrong as the largest can be. A derivative is charged so.
     pub worst_trace: f64,
     /// On `|U'EU|`.
     pub norm: f64,
     /// On `|U'd|`, for any vector `d` whose entries are no larger than the error of an entry.
     pub whitened: f64,
-    /// On `|UU'|` for the Cholesky factor, whole or coarse.
-    pub inverse_norm: f64,
 }
 
 impl Unseen {
@@ -129,45 +165,49 @@ impl Unseen {
         // No eigenvalue of the matrix is below the nugget, or the padding's 1. So none of `UU'` is above this.
         let largest = (1.0 + seen) / (setting.nugget.min(1.0) - sites * error).max(0.0);
         let order = sites / (Hierarchy::sites_in_cell(levels.len()) / PANEL) as f64;
-        let inverse_norm = sums.sensitivity.inverse_norm().min(order.sqrt() * largest);
+        // That says nothing of the coarse factor, if the basis is not orthogonal.
+        let most = setting.scaling.map_or(order.sqrt() * largest, |_| f64::INFINITY);
+        let inverse_norm = sums.sensitivity.inverse_norm().min(most);
         let roundoff = ROUNDOFF * setting.diagonal.max(1.0);
         let rotated = |level: &OfLevel| error + level.roundings * roundoff;
-        // When a trace is measured again, each entry is rounded once from double-double, if the family has that. The rotations
-        // then add one roundoff at the finest level, and two at each level above.
-        let sharpened =
-            if setting.measurable.has(Parts::FORMS) { roundoff + setting.precise_error() } else { error };
-        let exactly = |level: usize| sharpened + (1 + 2 * level) as f64 * roundoff;
-
-        let at_worst = |level: &OfLevel| rotated(level) * level.weights + level.traces;
-        let factor_at_worst = levels.last().map_or(error, rotated) * sites * inverse_norm;
+        // A family without entries in double-double keeps their whole error when a trace is taken again.
         let of_level = |(nth, level): (usize, &OfLevel)| match remeasured.parts.has(Parts::level(nth)) {
-            true => exactly(nth) * level.weights,
-            false => at_worst(level),
+            true if setting.measurable.has(Parts::FORMS) => {
+                level.matrix / GAIN_OF_RETRACING + setting.precise_error() * level.weights + level.sums.totals
+            }
+            true => level.matrix / GAIN_OF_RETRACING + error * level.weights,
+            false => level.matrix + level.sums.centred + level.sums.totals,
         };
         let in_regressions: f64 = levels.iter().enumerate().map(of_level).sum();
         // This bounds `|U'd|^2` for entries of `d` up to 1, and `|U'EU|` for entries of `E` up to 1.
         let gain = (sites * largest)
             .min(sites * inverse_norm + levels.iter().map(|level| level.weights).sum::<f64>());
         let (mut norm, whitened) = (error * gain, error * gain.sqrt());
-        let in_factor = match remeasured.of_factor() {
-            None => factor_at_worst,
+        let factor_at_worst = levels.last().map_or(error, rotated) * sites * inverse_norm;
+        let [coarse_expansions, in_factor] = match remeasured.of_factor() {
+            _ if !levels.is_empty() => {
+                let (norms, weighed) = (CoarseError::norms(&sums.coarse_errors), sums.coarse_weighed);
+                [0, 1].map(|source| {
+                    (inverse_norm * norms[source]).min(weighed.map_or(f64::INFINITY, |it| it[source]))
+                })
+            }
+            None => [0.0, factor_at_worst],
             Some(measured) => {
-                let rest = levels.len().checked_sub(1).map_or(setting.precise_error(), exactly)
-                    * sites
-                    * inverse_norm;
-                if levels.is_empty() {
-                    norm = norm.min(measured.norm + rest);
-                }
-                measured.trace + rest
+                let rest = setting.precise_error() * sites * inverse_norm;
+                norm = norm.min(measured.norm + rest);
+                [0.0, measured.trace + rest]
             }
         };
+        let at_worst = |level: &OfLevel| rotated(level) * level.weights + level.sums.plain;
         let worst_trace = levels.iter().map(at_worst).sum::<f64>() + factor_at_worst;
         Self {
-            trace: in_regressions + remeasured.retraced + in_factor,
+            in_regressions: in_regressions + remeasured.retraced,
+            in_factor,
+            coarse_expansions,
             worst_trace,
-            norm,
+            // The relative change of the noise moves no eigenvalue of `F` by more than twice that share (Lemma 25).
+            norm: norm + 2.0 * setting.noise_error * sites.sqrt(),
             whitened,
-            inverse_norm,
         }
     }
 }

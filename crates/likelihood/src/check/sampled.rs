@@ -15,10 +15,15 @@ pub(super) struct EntryRounding {
 }
 
 impl EntryRounding {
-    /// From the worst case of each vector with itself.
-    pub fn new(worst: &[f64], sample: Option<&(Sampling, Sample)>, setting: &Setting) -> Self {
+    /// From the worst case of each vector with itself, in which no entry was charged less than `least_error`.
+    pub fn new(
+        worst: &[f64],
+        sample: Option<&(Sampling, Sample)>,
+        least_error: f64,
+        setting: &Setting,
+    ) -> Self {
         let plain = Self { roots: worst.iter().map(|square| square.sqrt()).collect(), sampled: None };
-        let unseen = Sample::ROUNDING + setting.precise_error() / setting.entry_error;
+        let unseen = Sample::ROUNDING + setting.precise_error() / least_error;
         let sampled = sample.and_then(|(Sampling { quantum, combination }, sample)| {
             let worst = plain.root(combination.iter().copied()).powi(2);
             (worst < Sample::MOST_DRAWS * quantum)

@@ -59,6 +59,21 @@ pub(crate) trait TaskClass<const N: usize>: Send + Sync + 'static {
     /// The kernel: applies consecutive steps. The last step of a chain must finish the tile.
     fn run(&self, node: &Node, at: [usize; N], state: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran;
 
+    /// Whether a step is skipped as soon as either of its two inputs has come to [nothing](Summary::Nothing).
+    fn needs_both(&self, _at: [usize; N], _step: usize) -> bool {
+        false
+    }
+
+    /// The step at which a chain goes on, if a [branch](Plan::Branch) has just left it in this state.
+    fn jump(&self, _at: [usize; N], _state: &Self::State) -> Option<usize> {
+        None
+    }
+
+    /// Whether the summary of one of a step's two inputs [shows that it is skipped](ptg::Graph::cancels).
+    fn cancels(&self, at: [usize; N], step: usize, input: &Summary) -> bool {
+        matches!(input, Summary::Nothing) && self.needs_both(at, step)
+    }
+
     /// Smaller goes first. Below [`ROUTINE`] a step is on the critical path, and is sent its inputs unasked.
     fn priority(&self, at: [usize; N], _step: usize) -> u64 {
         ROUTINE + self.rank(at)
@@ -72,6 +87,11 @@ pub(crate) trait TaskClass<const N: usize>: Send + Sync + 'static {
     /// Whether only tiles with the same home read a tile's numbers, none after its [last reader](Self::last_reader).
     /// The numbers are then freed.
     fn is_private(&self, _at: [usize; N]) -> bool {
+        false
+    }
+
+    /// Whether an idle node [may make the tile](ptg::Graph::may_lend) for its owner.
+    fn may_lend(&self, _at: [usize; N]) -> bool {
         false
     }
 
@@ -89,6 +109,8 @@ pub(crate) enum Plan<T> {
     Run(T),
     /// Run a task on just these copies.
     RunOn(T, Reads),
+    /// The same, but plan no further until it has run. It may finish the tile, or [jump](TaskClass::jump).
+    Branch(T, Reads),
     /// Finish the tile with this summary and no data. The rest of the chain is dropped.
     Conclude(Summary),
 }
@@ -153,14 +175,14 @@ pub(crate) fn doubles(rows: usize, cols: usize) -> u64 {
 /// What one node gives the kernels of one attempt.
 pub(crate) struct Node {
     pub memory: Allowance,
-    strips: [AtomicU64; 4],
+    columns: [AtomicU64; 4],
     regressed: Mutex<Regressed>,
     take_tally: Box<dyn Fn() -> Tally + Send + Sync>,
 }
 
 impl Node {
     pub(super) fn new(memory: Allowance, take_tally: Box<dyn Fn() -> Tally + Send + Sync>) -> Self {
-        Self { memory, strips: Default::default(), regressed: Mutex::default(), take_tally }
+        Self { memory, columns: Default::default(), regressed: Mutex::default(), take_tally }
     }
 
     /// Takes the memory to keep a finished tile in double.
@@ -170,9 +192,9 @@ impl Node {
         Ok(tile)
     }
 
-    /// Counts strips of tile updates, for the report.
-    pub fn count_strips(&self, precision: Precision, strips: usize) {
-        self.strips[precision as usize].fetch_add(strips as u64, Relaxed);
+    /// Counts the columns, or the pairs, of tile updates, for the report.
+    pub fn count_columns(&self, precision: Precision, columns: usize) {
+        self.columns[precision as usize].fetch_add(columns as u64, Relaxed);
     }
 
     /// Likewise for a regression.
@@ -185,7 +207,7 @@ impl Node {
         let regressed = std::mem::take(&mut *self.regressed.lock().unwrap_or_else(PoisonError::into_inner));
         Tally {
             regressed,
-            strips: self.strips.each_ref().map(|count| count.swap(0, Relaxed)),
+            columns: self.columns.each_ref().map(|count| count.swap(0, Relaxed)),
             ..(self.take_tally)()
         }
     }

@@ -12,6 +12,7 @@ use super::class::{Finished, Inputs, Node, Plan, Reads, Step, TaskClass, whole};
 use super::held::Held;
 use super::memory::Allowance;
 use super::order::Stage;
+use super::progress::Schedule;
 use super::second_pass::Second;
 use super::summary::Summary;
 use super::tally::Tally;
@@ -32,35 +33,50 @@ pub type Work = Box<dyn Any + Send>;
 /// The graph of one attempt.
 pub struct LikelihoodGraph {
     nodes: usize,
+    /// The node that stands for each one that the classes name. Empty if each stands for itself.
+    seats: Vec<usize>,
     classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
     /// Those of the second pass.
     second_classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
     /// The second pass as a graph of its own, with its measured tiles, until the totals are added.
     pub(super) second_pass: Option<(Box<Self>, Vec<Tile>)>,
-    /// About how long each stage takes, beside the others.
-    durations: Vec<(Stage, f64)>,
+    pub(crate) schedule: Schedule,
     /// The tiles that may add to the check's sums after their total.
     pub(super) after_total: Vec<Tile>,
     /// By class, whether it is one of theirs.
     reads_total: [bool; Class::COUNT],
     /// The tiles whose sums only the gradient needs.
     pub(super) for_gradient: Vec<Tile>,
+    /// The tiles whose predictors go into the answer.
+    pub(crate) choices: Vec<Tile>,
 }
 
 impl LikelihoodGraph {
     /// With no classes yet, for a gang of `nodes`.
     pub(crate) fn new(nodes: usize) -> Self {
-        let (durations, after_total, for_gradient) = Default::default();
+        let (after_total, for_gradient) = Default::default();
         Self {
             nodes,
+            seats: Vec::new(),
             classes: std::array::from_fn(|_| None),
             second_classes: std::array::from_fn(|_| None),
             second_pass: None,
-            durations,
+            schedule: Schedule::new(),
             after_total,
             reads_total: [false; _],
             for_gradient,
+            choices: Vec::new(),
         }
+    }
+
+    /// Gives node `seats[k]` the tiles that the classes place on node `k`.
+    pub(crate) fn seat(&mut self, seats: Vec<usize>) {
+        self.seats = seats;
+    }
+
+    /// Where a tile's class places it.
+    pub(super) fn place(&self, tile: Tile) -> Home {
+        self.class(tile).home(tile)
     }
 
     pub(super) fn has(&self, class: Class) -> bool {
@@ -99,21 +115,10 @@ impl LikelihoodGraph {
 
     /// Says about how long some stages take beside the others, for [`Self::progress`].
     pub(crate) fn expect(&mut self, durations: impl IntoIterator<Item = (Stage, f64)>) {
-        self.durations.extend(durations);
+        self.schedule.durations.extend(durations);
     }
 
-    /// About how much of the work is done when a node's oldest unfinished tile is `frontier`.
-    pub fn progress(&self, frontier: Tile) -> f64 {
-        let rank = self.rank(frontier);
-        let done = |&(stage, duration): &(Stage, f64)| match rank {
-            _ if rank < stage.start() => 0.0,
-            _ if rank < stage.end() => duration * self.class(frontier).progress(frontier),
-            _ => duration,
-        };
-        self.durations.iter().map(done).sum::<f64>() / self.durations.iter().map(|it| it.1).sum::<f64>()
-    }
-
-    fn class(&self, tile: Tile) -> &dyn AnyClass {
+    pub(super) fn class(&self, tile: Tile) -> &dyn AnyClass {
         let classes = if tile.is_second() { &self.second_classes } else { &self.classes };
         classes[tile.class as usize].as_deref().unwrap_or_else(|| panic!("this graph has no {tile}"))
     }
@@ -130,10 +135,12 @@ impl Graph for LikelihoodGraph {
     }
 
     fn home(&self, tile: Tile) -> Home {
-        self.class(tile).home(tile)
+        let place = self.place(tile);
+        Home { node: self.seats.get(place.node).copied().unwrap_or(place.node), ..place }
     }
 
     fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = Tile> + Send> {
+        let node = self.seats.iter().position(|&seated| seated == node).unwrap_or(node);
         let ranges =
             self.classes.iter().chain(&self.second_classes).flatten().map(|class| class.clone().ranked(node));
         Box::new(ranges.kmerge().map(|(_, tile)| tile))
@@ -149,6 +156,10 @@ impl Graph for LikelihoodGraph {
 
     fn is_private(&self, tile: Tile) -> bool {
         self.class(tile).is_private(tile)
+    }
+
+    fn may_lend(&self, tile: Tile) -> bool {
+        self.class(tile).may_lend(tile)
     }
 
     fn priority(&self, tile: Tile, step: u32) -> u64 {
@@ -167,7 +178,16 @@ impl Graph for LikelihoodGraph {
         self.class(tile).inputs(tile, step as usize)
     }
 
+    fn cancels(&self, tile: Tile, step: u32, input: &Summary) -> bool {
+        self.class(tile).cancels(tile, step as usize, input)
+    }
+
     fn plan(&self, tile: Tile, step: u32, inputs: &[&Summary]) -> ptg::Plan<Self> {
+        if let (0, [Summary::Sums(total)]) = (step, inputs)
+            && (tile.is_second() || self.reads_total[tile.class as usize] || tile.class == Class::Remeasured)
+        {
+            self.schedule.hear(total.remeasured.parts);
+        }
         self.class(tile).plan(tile, step as usize, inputs)
     }
 
@@ -210,7 +230,11 @@ impl Kernel for Kernels {
         match stint.steps.last().map(|step| &step.task) {
             Some(Task::Announce(summary)) => Outcome::Finished(summary.clone(), None),
             _ => geometry::interruptible(self.stop.clone(), || {
-                self.graph.class(stint.tile).run(&self.node, stint)
+                let tile = stint.tile;
+                let outcome =
+                    geometry::stored::reading(|| self.graph.class(stint.tile).run(&self.node, stint));
+                self.graph.schedule.note_task(self.graph.rank(tile));
+                outcome.unwrap_or(Outcome::Finished(Summary::Failed(super::Failure::Damaged), None))
             })
             .unwrap_or_else(|| std::panic::resume_unwind(Box::new("the attempt was withdrawn"))),
         }
@@ -224,10 +248,12 @@ pub(super) trait AnyClass: Send + Sync {
     fn rank(&self, tile: Tile) -> u64;
     fn last_reader(&self, tile: Tile) -> u64;
     fn is_private(&self, tile: Tile) -> bool;
+    fn may_lend(&self, tile: Tile) -> bool;
     fn priority(&self, tile: Tile, step: usize) -> u64;
     fn progress(&self, tile: Tile) -> f64;
     fn steps(&self, tile: Tile) -> usize;
     fn inputs(&self, tile: Tile, step: usize) -> Inputs;
+    fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool;
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph>;
     fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64;
     fn run(&self, node: &Node, stint: Stint<Kernels>) -> Outcome<Kernels>;
@@ -258,6 +284,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
         self.0.is_private(tile.indices())
     }
 
+    fn may_lend(&self, tile: Tile) -> bool {
+        self.0.may_lend(tile.indices())
+    }
+
     fn priority(&self, tile: Tile, step: usize) -> u64 {
         self.0.priority(tile.indices(), step)
     }
@@ -274,6 +304,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
         self.0.inputs(tile.indices(), step)
     }
 
+    fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool {
+        self.0.cancels(tile.indices(), step, input)
+    }
+
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {
         let run = |task: C::Task, reads: Reads| ptg::Plan::Run(Task::Run(Arc::new(task)), reads);
         let plan = match inputs.iter().find(|input| C::CAN_FAIL && matches!(input, Summary::Failed(_))) {
@@ -284,6 +318,7 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
             Plan::Skip => ptg::Plan::Skip,
             Plan::Run(task) => run(task, whole(AnyClass::inputs(self, tile, step))),
             Plan::RunOn(task, reads) => run(task, reads),
+            Plan::Branch(task, reads) => ptg::Plan::Branch(Task::Run(Arc::new(task)), reads),
             Plan::Conclude(summary) => ptg::Plan::Conclude(Task::Announce(summary)),
         }
     }
@@ -306,7 +341,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
         let has_room = if C::CAN_FAIL { node.memory.check() } else { Ok(()) };
         match has_room.and_then(|()| self.0.run(node, stint.tile.indices(), &mut state, &steps.collect_vec()))
         {
-            Ok(None) => Outcome::Open(state as Work),
+            Ok(None) => match self.0.jump(stint.tile.indices(), &state) {
+                Some(step) => Outcome::Jump(state as Work, step as u32),
+                None => Outcome::Open(state as Work),
+            },
             Ok(Some(Finished(summary, data))) => Outcome::Finished(summary, data),
             Err(failure) => Outcome::Finished(Summary::Failed(failure), None),
         }

@@ -21,7 +21,8 @@ pub(crate) fn add_to(graph: &mut LikelihoodGraph, nodes: usize, measured: Vec<Ti
     totals::add_to(graph, measured, judge);
     let last = if graph.has(Class::Map) { Class::Map } else { Class::WithGradient };
     graph.add(Counters { nodes, last: last.at([]) });
-    graph.add(Outcome { nodes, last: last.at([]) });
+    let choices = std::mem::take(&mut graph.choices);
+    graph.add(Outcome { nodes, last: last.at([]), choices });
 }
 
 /// One node's counters, read once the `last` tile of the work is finished.
@@ -75,11 +76,12 @@ impl TaskClass<1> for Counters {
     }
 }
 
-/// The graph's goal. Step 0 takes the total, step 1 the map if that is the `last` tile, and step `2 + k` the counters of
-/// node `k`.
+/// The graph's goal. Step 0 takes the last total, step 1 the map if that is the `last` tile, step 2 the first total, and
+/// step `3 + k` the counters of node `k`. Any further steps take the `choices`.
 struct Outcome {
     nodes: usize,
     last: Tile,
+    choices: Vec<Tile>,
 }
 
 impl TaskClass<0> for Outcome {
@@ -106,14 +108,16 @@ impl TaskClass<0> for Outcome {
     }
 
     fn steps(&self, []: [usize; 0]) -> usize {
-        2 + self.nodes
+        3 + self.nodes + self.choices.len()
     }
 
     fn inputs(&self, []: [usize; 0], step: usize) -> Inputs {
         inputs([match step {
             0 => Class::WithGradient.at([]),
             1 => self.last,
-            _ => Class::Tally.at([step - 2]),
+            2 => Class::Total.at([]),
+            _ if step < 3 + self.nodes => Class::Tally.at([step - 3]),
+            _ => self.choices[step - 3 - self.nodes],
         }])
     }
 
@@ -130,16 +134,34 @@ impl TaskClass<0> for Outcome {
     }
 
     fn run(&self, _: &Node, []: [usize; 0], ending: &mut Option<Ending>, steps: &[Step<Summary>]) -> Ran {
-        let start = |sums| Some(Ending { sums, tally: Tally::default(), map: None });
+        let start = |sums| {
+            Some(Ending {
+                sums,
+                first: None,
+                tally: Tally::default(),
+                seconds: Vec::new(),
+                choices: Vec::new(),
+                map: None,
+            })
+        };
         for step in steps {
             match (step.task, &mut *ending) {
+                (first, Some(ending)) if step.index == 2 => ending.first = first.sums().cloned(),
                 (Summary::Sums(sums), _) => *ending = start(Ok(sums.clone())),
+                (Summary::Choice(choice), Some(ending)) => ending.choices.push(choice.clone()),
+                // A patch may have failed after its sums were taken, when it was made again for a lost node.
+                (&Summary::Failed(failure), Some(ending)) if step.index >= 3 + self.nodes => {
+                    ending.sums = ending.sums.clone().and(Err(failure));
+                }
                 (&Summary::Failed(failure), _) => *ending = start(Err(failure)),
                 (Summary::Something, Some(ending)) => ending.map = Some(step.operand(0).clone()),
-                (Summary::Tally(tally), Some(ending)) => ending.tally.add(tally),
+                (Summary::Tally(tally), Some(ending)) => {
+                    ending.tally.add(tally);
+                    ending.seconds.push(tally.task_seconds);
+                }
                 _ => unreachable!("the ending reads the total, the map, and then counters"),
             }
-            if let Some(ending) = ending.take_if(|_| step.index == self.nodes + 1) {
+            if let Some(ending) = ending.take_if(|_| step.index + 1 == self.steps([])) {
                 return announce(Summary::Ending(Arc::new(ending)));
             }
         }

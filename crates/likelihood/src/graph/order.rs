@@ -22,6 +22,7 @@ pub(crate) enum Stage {
     CoarseResidual,
     PatchCheck,
     Defect,
+    DerivativePackages,
     Audit,
     Traces,
     Inverse,

@@ -55,6 +55,11 @@ impl AnyClass for Second {
         self.class.is_private(tile)
     }
 
+    /// None has only one step.
+    fn may_lend(&self, _: Tile) -> bool {
+        false
+    }
+
     fn priority(&self, tile: Tile, step: usize) -> u64 {
         // Most tiles end with their first step, which takes no time. It goes before the node's counters are read.
         step.checked_sub(1).map_or(Stage::SecondPass.start(), |step| later(self.class.priority(tile, step)))
@@ -75,13 +80,18 @@ impl AnyClass for Second {
         }
     }
 
+    /// Step 1 is the class's first.
+    fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool {
+        step > 1 && self.class.cancels(tile, step - 1, input)
+    }
+
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {
         let mut plan = match (step.checked_sub(1), inputs) {
             (Some(step), _) => self.class.plan(tile, step, inputs),
             (None, [Summary::Sums(total)]) if total.remeasured.parts.has(Parts::DEFLATED) => ptg::Plan::Skip,
             (None, _) => ptg::Plan::Conclude(Task::Announce(Summary::Nothing)),
         };
-        if let ptg::Plan::Run(_, reads) = &mut plan {
+        if let ptg::Plan::Run(_, reads) | ptg::Plan::Branch(_, reads) = &mut plan {
             reads.iter_mut().for_each(|(read, _)| *read = self.named(*read));
         }
         plan
@@ -93,6 +103,9 @@ impl AnyClass for Second {
 
     fn run(&self, node: &Node, mut stint: Stint<Kernels>) -> ptg::Outcome<Kernels> {
         stint.steps.iter_mut().for_each(|step| step.index -= 1);
-        self.class.run(node, stint)
+        match self.class.run(node, stint) {
+            ptg::Outcome::Jump(state, step) => ptg::Outcome::Jump(state, step + 1),
+            other => other,
+        }
     }
 }

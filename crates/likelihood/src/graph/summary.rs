@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tile::{Cast, Precision, QUADS_IN_PANEL};
+use tile::{Cast, Precision, Profile, QUADS_IN_PANEL};
 
 use super::failure::Failure;
 use super::seal::Seal;
 use super::tally::Tally;
 use crate::check::Sums;
+use crate::predictors::Choice;
 
 /// A tile's columns are judged in at most this many bands.
 pub(crate) const BANDS: usize = 16;
@@ -18,9 +19,9 @@ pub(crate) const BANDS: usize = 16;
 pub enum Summary {
     /// It is zero, or as good as zero, and is neither kept nor sent.
     Nothing,
-    /// A scout cannot rule out that its tile matters; or the tile has data, and there is no more to say.
+    /// The tile has data, and there is no more to say.
     Something,
-    /// A tile of the factor, or its sample.
+    /// A tile of the factor.
     Factor(Norms),
     /// A block of vectors.
     Vectors {
@@ -36,8 +37,12 @@ pub enum Summary {
     },
     /// A block of the check's solution.
     Sealed(Seal),
+    /// What the far field's operators may be off by, and how they sample their entries.
+    Tolerances(Arc<[f64]>),
     /// Some columns of a sparse inverse factor.
     Patch(Arc<Patch>),
+    /// The predictors that a patch has chosen.
+    Choice(Arc<Choice>),
     /// Covariances between these pairs of near cells, for other nodes to keep.
     Band(Arc<[[u32; 2]]>),
     /// Vectors on some parts of the sites, side by side.
@@ -89,6 +94,8 @@ pub struct Norms {
     pub bands: [f32; BANDS],
     /// The precision that the tile is kept in.
     pub kept: Precision,
+    /// Nothing if the tile is dense.
+    pub low_rank: Option<Profile>,
 }
 
 /// What is announced about a patch's columns of the inverse factor `U`.
@@ -104,6 +111,10 @@ pub struct Patch {
     pub(crate) cells: Arc<[u32]>,
     /// Its share of the log-determinant, and the fingerprint of the entries that this was computed from.
     pub(crate) sums: Sums,
+    /// The size of its tile.
+    pub(crate) bytes: u64,
+    /// Its predictors with their losses, if they are to be kept. Otherwise it has no blocks.
+    pub(crate) choice: Arc<Choice>,
     /// The checksum of its columns.
     pub(crate) checksum: u64,
 }
@@ -128,7 +139,14 @@ impl Patch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ending {
     pub(crate) sums: Result<Arc<Sums>, Failure>,
+    /// What the check's first pass found, even if a later stage has failed.
+    #[serde(skip)]
+    pub(crate) first: Option<Arc<Sums>>,
     pub(crate) tally: Tally,
+    /// What each node spent on tasks.
+    pub(crate) seconds: Vec<f64>,
+    /// Of every patch, if the predictors are to be kept.
+    pub(crate) choices: Vec<Arc<Choice>>,
     /// The `Map` tile, if there is one. It is too large to be announced, and only its own node gives the verdict.
     #[serde(skip)]
     pub(crate) map: Option<Cast>,

@@ -84,8 +84,8 @@ pub struct Interval {
 pub struct Tally {
     /// Bytes sent.
     pub bytes: Bytes,
-    /// Strips of updates that were run, in each of [`Precision::ALL`].
-    pub strips: [u64; 4],
+    /// The columns, or pairs, of tile updates, by precision.
+    pub columns: [u64; 4],
     /// Regressions that were run.
     pub regressed: Regressed,
     /// Wall time, times the number of workers.
@@ -108,7 +108,7 @@ impl Tally {
         self.bytes.f32 += other.bytes.f32;
         self.bytes.f16 += other.bytes.f16;
         self.bytes.other += other.bytes.other;
-        self.strips = std::array::from_fn(|tier| self.strips[tier] + other.strips[tier]);
+        self.columns = std::array::from_fn(|tier| self.columns[tier] + other.columns[tier]);
         self.regressed += other.regressed;
         self.worker_seconds += other.worker_seconds;
         self.busy_seconds += other.busy_seconds;

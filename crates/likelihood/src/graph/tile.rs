@@ -47,9 +47,6 @@ classes! {
     CheckPart [t, part] "check" "part {part} of block {t} of the check sweep";
     Check [t] "check" "block {t} of the check sweep";
 
-    Sample [i, j] "scout" "the sample of tile ({i}, {j})";
-    Scout [i, j] "scout" "the scout of tile ({i}, {j})";
-
     Branch [cell] "regress" "the basis under top cell {cell}";
     Halo [node] "regress" "the basis round the cells of node {node}";
     Patch [patch] "regress" "the regressions of patch {patch}";
@@ -57,6 +54,8 @@ classes! {
     Band [matrix, patch] "regress" "the near pairs of matrix {matrix} above patch {patch}";
     Bands [matrix, level, node] "regress" "the near pairs of matrix {matrix} at level {level} on node {node}";
     Coarse [i, j] "coarse" "tile ({i}, {j}) of the coarse matrix";
+    CoarseErrors [] "check" "the errors of the coarse matrix";
+    CoarseInverse [] "check" "the inverse of the coarse matrix";
     Probes [span] "back" "the probes of span {span}";
     Residual [span] "check" "the residuals of span {span}";
     SpanSums [span] "check" "the sums over span {span}";
@@ -67,6 +66,7 @@ classes! {
     PatchImages [patch] "check" "the images of patch {patch}";
     CoarseImages [t] "check" "block {t} of the coarse images";
     Audit [patch] "check" "the audit of patch {patch}";
+    Choice [patch] "ending" "the predictors of patch {patch}";
 
     MeanSums [span] "product" "the sums for the mean on span {span}";
     MeanFit [] "product" "the first fit of the mean";
@@ -105,7 +105,9 @@ classes! {
     Deflated [] "ending" "the deflated sums";
     Remeasured [] "ending" "the check's sums, with what was measured again";
     WithGradient [] "ending" "the check's sums, with the gradient's";
-    Solutions [node] "krige" "the solutions on all sites, for node {node}";
+    Digest [span] "krige" "the digest of the solutions on span {span}";
+    MapReads [node] "krige" "the list of spans round the targets of node {node}";
+    Solutions [node] "krige" "the solutions that node {node} predicts from";
     MapBatch [batch] "krige" "batch {batch} of the map";
     Map [] "krige" "the map";
     Tally [node] "ending" "the counters of node {node}";

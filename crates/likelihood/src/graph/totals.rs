@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use ptg::{Form, Graph, Home, ROUTINE};
+use ptg::{Form, Home, ROUTINE};
 use tile::Precision;
 
 use super::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
@@ -53,7 +53,7 @@ pub(super) fn add_to(graph: &mut LikelihoodGraph, measured: Vec<Tile>, judge: Ar
     let (mut subtotals, for_gradient) = (Subtotals::default(), std::mem::take(&mut graph.for_gradient));
     let [measured, for_gradient] = [measured, for_gradient].map(|tiles| subtotals.add_tree(graph, tiles));
     let after = |first: Class, more: Vec<Tile>| [first.at([])].into_iter().chain(more).collect();
-    let remeasured = after(Class::Total, std::mem::take(&mut graph.after_total));
+    let remeasured = after(Class::Total, graph.after_total.clone());
     graph.add(subtotals);
     graph.add(Total::<CHECK> { terms: measured, judge: judge.clone() });
     graph.add(Total::<REMEASURED> { terms: remeasured, judge: judge.clone() });
@@ -88,7 +88,7 @@ impl Subtotals {
     fn add_tree(&mut self, graph: &LikelihoodGraph, tiles: Vec<Tile>) -> Vec<Tile> {
         // Both trees together must have no more subtotals than an index can name.
         let fan_in = FAN_IN.max(4 * tiles.len() / usize::from(Index::MAX) + 1);
-        let mut row: Vec<_> = tiles.into_iter().map(|tile| (graph.home(tile), tile)).collect();
+        let mut row: Vec<_> = tiles.into_iter().map(|tile| (graph.place(tile), tile)).collect();
         while row.len() > fan_in {
             let mut subtotal = |terms: &[(Home, Tile)]| {
                 self.0.push((terms[0].0, terms.iter().map(|term| term.1).collect()));

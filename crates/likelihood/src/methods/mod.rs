@@ -29,6 +29,11 @@ pub(crate) trait Factor: Send + Sync {
         false
     }
 
+    /// Each node's part of the work. There are none unless the method takes [shares](crate::Gang::shares).
+    fn parts(&self) -> Vec<f64> {
+        Vec::new()
+    }
+
     /// The order in which it takes the sites.
     fn order(&self) -> &Arc<Ordered>;
 
@@ -38,6 +43,21 @@ pub(crate) trait Factor: Send + Sync {
     /// How many tiles a node with this many workers should have open.
     fn open_tiles(&self, workers: usize) -> usize;
 
+    /// From how many nodes on either side an idle one borrows tiles.
+    fn borrowing_reach(&self) -> usize {
+        0
+    }
+
     /// The receive budget below which one task's inputs may not fit.
     fn least_receive_bytes(&self) -> u64;
+
+    /// What fixes its basis, if it has [predictors](crate::Predictors).
+    fn grains(&self) -> Vec<f64> {
+        Vec::new()
+    }
+
+    /// The scaled model that its smooth variables were made for, if any.
+    fn influence(&self) -> Option<covariance::Model> {
+        None
+    }
 }

@@ -29,15 +29,18 @@ impl Entries {
         }
     }
 
-    /// Replaces the covariances of different sites in such squares by the nearest doubles.
+    /// Replaces the covariances of different sites in such squares by the doubles nearest to precise ones.
     pub fn sharpen(&self, precise: &Precise, a: usize, b: usize, squares: &mut [Square]) {
         let (sites, n) = (&self.order.sites, self.order.rows.len());
         let of_cell = |cell: usize| cell * PANEL..n.min((cell + 1) * PANEL);
         for (b, square) in (b..).zip(squares).filter(|&(b, _)| a.max(b) * PANEL < n) {
             let exact = &mut [TwofoldColumn::default(); PANEL][..of_cell(b).len()];
             precise.panel((sites, of_cell(a)), (sites, of_cell(b)), exact);
+            let subtracted = self.covariance.subtracted();
             for (c, (column, exact)) in square.iter_mut().zip(exact).enumerate() {
-                (0..of_cell(a).len()).filter(|&r| (a, r) != (b, c)).for_each(|r| column[r] = exact.hi[r]);
+                (0..of_cell(a).len())
+                    .filter(|&r| (a, r) != (b, c))
+                    .for_each(|r| column[r] = (exact.get(r) - subtracted).hi);
             }
         }
     }

@@ -80,6 +80,9 @@ impl TaskClass<1> for MeanSums {
         let x: Vec<_> = entries.map(|(site, a)| steps[0].operand(0).get(a, site - sites.start)).collect();
         let mut sums = vec![0.0; data * data];
         add_matrix_product(&mut sums, Strided::by_rows(&values, data).transposed(), &x, data);
+        if let Some(within) = self.setup.within.as_ref().filter(|_| span == 0) {
+            sums.iter_mut().zip(&within.gram).for_each(|(sum, form)| *sum += form.hi);
+        }
         announce(Summary::Numbers(sums.into()))
     }
 }

@@ -18,8 +18,9 @@ use std::sync::Arc;
 
 pub(crate) use self::entries::Entries;
 pub(crate) use self::every_entry::{EveryEntry, Products};
-pub(crate) use self::far_field::{Aim, FarField};
+pub(crate) use self::far_field::{Aim, FarField, Regions};
 pub(crate) use self::forecast::ProductCost;
+pub(crate) use self::partition::Partition;
 pub(crate) use self::spans::{Spans, add};
 use crate::graph::{LikelihoodGraph, Summary, Tile};
 

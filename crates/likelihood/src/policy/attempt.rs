@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use covariance::MeanError;
-use geometry::Columns;
+use covariance::{Extension, MeanError};
+use geometry::{Census, Columns};
 use serde::{Deserialize, Serialize};
 
 use super::Refusal;
+use super::experience::Lesson;
 use crate::check::Probes;
 use crate::graph::Tally;
 use crate::methods::multiscale::Shape;
 use crate::methods::{extended, whole};
+use crate::predictors::Predictors;
 use crate::problem::Problem;
-use crate::report::Retry;
+use crate::report::{Reason, Retry};
 use crate::request::{Method, Mode, Request};
 use crate::setup::Setup;
+use crate::stations::Stations;
 use crate::tiled::{Arithmetic, Tiling};
 
 /// Below this the whole factor is about as quick: the two were timed alike at 3,500 to 4,500 sites.
@@ -44,11 +47,22 @@ pub struct Attempt {
     pub(crate) retries: Vec<Retry>,
     pub(crate) budget: Budget,
     /// Those of the multiscale method, unless its pilot asks for more.
-    pub(super) probes: Probes,
+    pub(crate) probes: Probes,
     /// Whether that method's check may take a second pass. No memory is set aside for one, since few attempts need it.
     pub(crate) deflates: bool,
+    /// Whether its dataset has turned out to have no [stored form](Problem::store).
+    pub(crate) holds_all_sites: bool,
     /// How many times the memory that such a factor usually takes to ask for.
     pub(crate) memory_factor: f64,
+    /// How many earlier tries were [repairs](super::Verdict::after_repair) that ran out of memory.
+    pub(crate) restarts: u8,
+    /// What an earlier evaluation of its fit has told it.
+    pub(crate) lesson: Option<Lesson>,
+    /// How many stations the rows make, if they are known to be merged. Its forecast goes by that.
+    pub(crate) stations: Option<usize>,
+    /// Those of its anchor. Each node [supplies](Self::supply_predictors) them to its own attempt.
+    #[serde(skip)]
+    pub(crate) predictors: Option<Arc<Predictors>>,
     /// What the earlier attempts cost.
     pub(crate) spent: Tally,
     #[serde(skip)]
@@ -59,7 +73,8 @@ pub struct Attempt {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Overrides {
     levels: Option<usize>,
-    pub is_unscouted: bool,
+    is_unmerged: bool,
+    is_dense: bool,
 }
 
 /// How an attempt's work is cut up and dealt over a gang.
@@ -90,10 +105,29 @@ impl Attempt {
             budget,
             probes: Probes::USUAL,
             deflates: true,
+            holds_all_sites: false,
             memory_factor: 1.0,
+            restarts: 0,
+            lesson: None,
+            stations: None,
+            predictors: None,
             spent: Tally::default(),
             overrides: Overrides::default(),
         }
+    }
+
+    /// The first try on a dataset. If its rows are sure to be merged, the method and the forecast go by their stations.
+    pub fn first_on(request: Request, Census { rows, repeats }: Census) -> Self {
+        // This allows for the error of the estimate.
+        let sites = ((rows - repeats) as f64 * 1.05) as usize;
+        let goes_by_site = request.marks.replicate.is_none() && !request.model.has(Extension::Spacetime);
+        let stations = Some(sites).filter(|&sites| goes_by_site && Stations::are_few(sites, rows));
+        Self { stations, ..Self::first(request, stations.unwrap_or(rows)) }
+    }
+
+    /// About how many stations it is expected to merge the rows into, if that is known.
+    pub fn stations(&self) -> Option<usize> {
+        self.stations
     }
 
     /// With the rows of the dataset that the request [names](crate::Places::Stored).
@@ -103,8 +137,14 @@ impl Attempt {
     }
 
     /// Whether it predicts by sweeps with the whole factor. That is the more accurate way, but suits only a few sites.
+    ///
+    /// Its variances err either way, whereas the multiscale method promises that none is too small. So an evaluation that
+    /// began by that method sweeps only in all double or beyond, where nothing but rounding is left.
     pub(crate) fn sweeps_new_sites(&self) -> bool {
-        self.method == Method::Cholesky && self.request.predicts_little() && self.request.predict.is_some()
+        let began_by_multiscale = self.retries.iter().any(|retry| retry.method == Method::Multiscale);
+        let may_sweep = !began_by_multiscale || matches!(self.budget, Budget::AllDouble | Budget::Extended);
+        let has_few_sites = self.request.predicts_little() && self.request.predict.is_some();
+        self.method == Method::Cholesky && may_sweep && has_few_sites
     }
 
     /// Whether it predicts by [regressions](crate::queries::map) instead.
@@ -130,30 +170,47 @@ impl Attempt {
         Self { method: Method::Cholesky, budget: Budget::Extended, ..self }
     }
 
-    /// The worst case of the whole factor, in its usual order: no tile is scouted, narrowed or skipped.
+    /// The worst case of the whole factor, in its usual order: no tile is shielded, compressed, narrowed or skipped.
     #[cfg(feature = "testing")]
     pub fn at_its_densest(self) -> Self {
         let budget = if self.budget == Budget::AllDouble { Budget::AllDouble } else { Budget::Given(0.0) };
-        Self { overrides: Overrides { is_unscouted: true, ..self.overrides }, budget, ..self }
+        Self { overrides: Overrides { is_dense: true, ..self.overrides }, budget, ..self }
     }
 
-    /// The problem [placed](Problem::placed) for its model, if that is another one.
+    /// With repeated rows left as they are.
+    #[cfg(feature = "testing")]
+    pub fn unmerged(self) -> Self {
+        Self { overrides: Overrides { is_unmerged: true, ..self.overrides }, ..self }
+    }
+
+    /// Whether it merges repeated rows, if the dataset has so many `rows`. Their means are rounded to double, so an attempt
+    /// in double-double takes the rows themselves if it can.
+    pub(crate) fn merges(&self, rows: usize) -> bool {
+        let is_precise = self.budget == Budget::Extended && rows <= extended::MOST_SITES;
+        !is_precise && !self.overrides.is_unmerged
+    }
+
+    /// The problem [merged](Problem::merged) and [placed](Problem::placed) for its model, if that is another one.
     pub(crate) fn placed(&self, problem: &Problem) -> Result<Option<Arc<Problem>>, Refusal> {
-        problem
-            .placed(&self.request.model, &self.request.marks)
+        let Request { model, marks, .. } = &self.request;
+        let merged =
+            if self.merges(problem.dataset().len()) { problem.merged(model, marks) } else { Ok(None) };
+        merged
+            .and_then(|merged| if merged.is_some() { Ok(merged) } else { problem.placed(model, marks) })
             .map_err(|why| Refusal::Input(why.to_string()))
     }
 
-    /// Its scaled matrix, data and probes, on the placed problem.
-    pub(crate) fn setup(&self, problem: &Problem) -> Result<Setup, MeanError> {
-        Ok(Setup::new(
+    /// Its scaled matrix, data and probes, on the `problem` that was placed from the `rows`.
+    pub(crate) fn setup(&self, rows: &Problem, problem: &Problem) -> Result<Setup, MeanError> {
+        let mut setup = Setup::new(
             self.request.model,
-            problem.design(&self.request.mean)?,
-            problem.dataset().sites(),
+            rows.design(&self.request.mean, &self.request.marks)?,
+            problem,
             self.method,
             self.retries.len() as u32,
-        )
-        .with_gradient(problem, &self.request))
+        );
+        self.dropped_tuning().inspect(|tuning| tuning.reseed(&mut setup));
+        Ok(setup.with_gradient(problem, &self.request))
     }
 
     /// The probes that it takes, unless its pilot asks for more.
@@ -163,8 +220,11 @@ impl Attempt {
 
     /// For `n` sites on a gang of `nodes`.
     pub(crate) fn layout(&self, n: usize, nodes: usize) -> Layout {
-        let arithmetic =
-            if self.budget == Budget::AllDouble { Arithmetic::Double } else { Arithmetic::Mixed };
+        let arithmetic = match self.budget {
+            Budget::AllDouble => Arithmetic::Double,
+            _ if self.overrides.is_dense => Arithmetic::Mixed,
+            _ => Arithmetic::Sparse,
+        };
         match self.method {
             _ if self.budget == Budget::Extended => Layout::Extended(extended::tiling(n, nodes)),
             Method::Cholesky => Layout::Whole(whole::tiling(n, nodes, self.request.tile, arithmetic)),
@@ -182,6 +242,11 @@ impl Attempt {
     /// Why each earlier try gave no answer.
     pub fn retries(&self) -> &[Retry] {
         &self.retries
+    }
+
+    /// Whether the try before found damage, so that nothing is to be kept of it.
+    pub fn follows_damage(&self) -> bool {
+        self.retries.last().is_some_and(|retry| retry.reason == Reason::Damaged)
     }
 
     /// What was asked for.

@@ -2,21 +2,23 @@
 //! method `|F|^2` itself.
 
 use geometry::Sites;
-use itertools::Itertools;
 
 use super::attempt::{Attempt, Budget, Layout};
 use super::pilot::{Guess, Pilot, Singular};
 use super::repeats;
+use super::tuning::{Tuning, dearness_of_vectors};
 use super::verdict::Refusal;
 use crate::check::{self, NORM_MARGIN, Probes, TOLERANCE, VARIANCE_TOLERANCE};
 use crate::operator::Aim;
 use crate::problem::Problem;
 use crate::setup::Setup;
-use crate::tiled::Tiling;
+use crate::tiled::{Arithmetic, Tiling};
 
 /// The whole factor's predicted budget is stretched by this, to where the bound is about a third of the tolerance
 /// and seldom all of it.
 const WHOLE_STRETCH: f64 = 1.2;
+/// In low rank, accuracy costs so much less than a second attempt that a sparse factor aims lower (`journal/low-rank.md`).
+const SPARSE_STRETCH: f64 = 0.6;
 /// The multiscale method's budget takes `F^2` to have an effective rank of one for this many sites. On even sites it
 /// has one for about 20, so this leaves room for a factor whose errors gather in a few places (`journal/policy.md`).
 const SITES_A_RANK: f64 = 320.0;
@@ -28,8 +30,11 @@ const SHARE: f64 = 0.7;
 /// quarter more of its time.
 const FAR_FIELD_SHARE: f64 = 0.15;
 /// With a smaller log-likelihood for each site, the regressions are so dear that more probes are worth having.
-const SMALL: f64 = 0.1;
-/// A layer's box has a side that is at most this share of the next.
+/// On many sites a probe costs more, and the limit is lower.
+pub(crate) const SMALL: f64 = 0.1;
+/// A layer's box has a side that is at most this share of two others.
+const FLAT: f64 = 0.5;
+/// The same for a thin layer.
 const THIN: f64 = 0.1;
 /// Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
 const MOST_SIZE: f64 = 30.0;
@@ -48,7 +53,7 @@ pub(crate) fn choose(
     attempt: &Attempt,
     layout: &Layout,
 ) -> Result<f64, Refusal> {
-    if attempt.request.model.nugget() == 0.0 {
+    if attempt.request.model.nugget() == 0.0 && setup.merged.is_none() {
         repeats::refuse(problem)?;
     }
     setup.probes = attempt.probes();
@@ -56,31 +61,37 @@ pub(crate) fn choose(
     let known = match attempt.budget {
         Budget::Predicted => None,
         Budget::Informed(size) => Some(Guess { size: size / n, misfit: 1.0 }),
-        Budget::Given(budget) => return Ok(budget),
+        Budget::Given(budget) => {
+            // The fit's next evaluation will want this budget in proportion to the pilot's.
+            setup.guess = Pilot::new(problem, setup).guess().ok();
+            return Ok(budget);
+        }
         Budget::AllDouble | Budget::Extended => return Ok(0.0),
     };
     let pilot = Pilot::new(problem, setup);
     let guess = known.map_or_else(|| pilot.guess(), Ok);
     match layout {
         Layout::Multiscale(_) => {
-            let Guess { size, misfit } =
+            let guess @ Guess { size, misfit } =
                 guess.map_err(|Singular { row }| Refusal::NotPositiveDefinite { row: row + 1 })?;
-            // In a layer the factor's error gathers in few directions, and a second pass deflates one for each probe.
-            if setup.probes == Probes::USUAL
-                && (size < SMALL || Extent::of(problem.dataset().sites()) == Extent::Layer)
-            {
+            if setup.probes == Probes::USUAL && size < SMALL / dearness_of_vectors(n) {
                 setup.probes = Probes::MANY;
             }
-            let allowed = SHARE * 2.0 * TOLERANCE * n * size.min(MOST_SIZE);
+            setup.guess = Some(guess);
             let for_gradient = (GRADIENT_AIM / misfit.max(1.0)).powi(2) * rank(n);
-            let misfit = misfit.max(1.0) * (MOST_SIZE / size).min(1.0);
-            let budget = setup.probes.tolerated(allowed, rank(n), misfit);
-            Ok(if setup.gradient.is_empty() {
-                budget
-            } else {
-                for_gradient
-                    .clamp(budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 }), budget)
-            })
+            let needed = |setup: &mut Setup, tuning: Option<Tuning>| {
+                let budget = match tuning {
+                    Some(tuning) => tuning.apply(setup, n as usize, guess),
+                    None => predicted(setup.probes, n as usize, guess),
+                };
+                let least = budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 });
+                if setup.gradient.is_empty() { budget } else { for_gradient.clamp(least, budget) }
+            };
+            // A layer's basis turns with the model, so predictors that were kept would be other variables.
+            if matches!(Extent::of(problem.dataset().sites()), Extent::Layer { .. }) {
+                return Ok(needed(setup, attempt.tuning()));
+            }
+            Ok(attempt.choose_predictors((setup, n as usize), needed))
         }
         Layout::Extended(_) => Ok(0.0),
         Layout::Whole(tiling) => {
@@ -93,13 +104,43 @@ pub(crate) fn choose(
     }
 }
 
+/// The error in twice the log-likelihood that each order of the check's terms may take, by the pilot's guess.
+pub(super) fn allowed_by_pilot(n: usize, guess: Guess) -> f64 {
+    SHARE * 2.0 * TOLERANCE * n as f64 * guess.size.min(MOST_SIZE)
+}
+
+/// The multiscale method's budget for these probes, if nothing is known but the pilot's guess.
+pub(super) fn predicted(probes: Probes, n: usize, guess: Guess) -> f64 {
+    let misfit = guess.misfit.max(1.0) * (MOST_SIZE / guess.size).min(1.0);
+    probes.tolerated(allowed_by_pilot(n, guess), rank(n as f64), misfit)
+}
+
+/// The errors in twice the log-likelihood from which the multiscale method's two approximations of the matrix take their
+/// tolerances. Each aims at a fixed share of its own.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Aims {
+    pub expansions: f64,
+    pub far_field: f64,
+}
+
+impl Aims {
+    /// Those that the attempt was tuned to, or else those that go with its budget.
+    pub fn of(setup: &Setup, n: usize, budget: f64) -> Self {
+        let allowed = allowed(setup, n, budget);
+        setup.aims.unwrap_or(Self { expansions: allowed, far_field: allowed })
+    }
+}
+
 /// How far the sites fill space.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Extent {
     /// They lie in the plane or on the sphere.
     Surface,
-    /// They lie in space, and one side of their box is thin.
-    Layer,
+    /// They lie in space, and their box is flat along this axis.
+    Layer {
+        across: usize,
+        is_thin: bool,
+    },
     Cloud,
 }
 
@@ -108,31 +149,36 @@ impl Extent {
         if sites.parts_used() <= 2 || sites.degrees().is_some() {
             return Self::Surface;
         }
-        let mut sides = [0, 1, 2].map(|axis| {
-            let ends = sites.points().map(|point| point[axis]).minmax().into_option();
-            ends.map_or(0.0, |(low, high)| high - low)
-        });
-        sides.sort_by(f64::total_cmp);
-        if sides[0] <= THIN * sides[1] && !sites.has_fourth() { Self::Layer } else { Self::Cloud }
+        let sides = sites.bounds().sides();
+        // With four coordinates, only time can be the thin one.
+        let thinnest = (0..3).min_by(|&a, &b| sides[a].total_cmp(&sides[b])).filter(|_| !sites.has_fourth());
+        let across = thinnest.unwrap_or(2);
+        let is_within = |share: f64| sides.iter().filter(|&&side| sides[across] <= share * side).count() >= 2;
+        match is_within(FLAT) && !sites.is_stacked() {
+            true => Self::Layer { across, is_thin: is_within(THIN) },
+            false => Self::Cloud,
+        }
     }
 }
 
 /// The error in twice the log-likelihood that a budget for `|F|^2` stands for, on `n` sites.
-pub(crate) fn allowed(setup: &Setup, n: usize, budget: f64) -> f64 {
+fn allowed(setup: &Setup, n: usize, budget: f64) -> f64 {
     budget * setup.probes.spread_margin / 2.0 / rank(n as f64).sqrt()
 }
 
 /// What the far field aims at, if the multiscale method has this budget. A retry tightens both alike.
 pub(crate) fn for_far_field(problem: &Problem, setup: &Setup, budget: f64) -> Aim {
+    let is_in_space = Extent::of(problem.dataset().sites()) != Extent::Surface;
     Aim {
-        error: FAR_FIELD_SHARE * allowed(setup, problem.dataset().len(), budget),
+        precision: is_in_space.then(|| Pilot::new(problem, setup).precision().ok()).flatten(),
+        error: FAR_FIELD_SHARE * Aims::of(setup, problem.dataset().len(), budget).far_field,
         squared_norm: (1.0 - FAR_FIELD_SHARE) * budget,
     }
 }
 
 /// What a sample of entries aims to keep their rounding below, in the product by every entry. The far field's has as much.
 pub(crate) fn for_rounding(setup: &Setup, n: usize, budget: f64) -> f64 {
-    FAR_FIELD_SHARE / 3.0 * allowed(setup, n, budget)
+    FAR_FIELD_SHARE / 3.0 * Aims::of(setup, n, budget).far_field
 }
 
 /// The effective rank that `F^2` is taken to have on `n` sites.
@@ -146,6 +192,7 @@ fn for_each_tile(tiling: &Tiling, loglik: f64, precision: f64, predicts: bool) -
     let tolerated = check::tolerated_norm(loglik).min(for_variances);
     // The rule counts on rounding errors averaging out over a strip of columns, which a tiny tile lacks.
     let strip = (tiling.tile.min(tile::STRIP) as f64 / tile::STRIP as f64).sqrt();
-    let budget = strip * WHOLE_STRETCH * tolerated / (precision * tiling.tiles() as f64);
+    let stretch = if tiling.arithmetic == Arithmetic::Sparse { SPARSE_STRETCH } else { WHOLE_STRETCH };
+    let budget = strip * stretch * tolerated / (precision * tiling.tiles() as f64);
     if budget > f64::EPSILON { budget } else { 0.0 }
 }

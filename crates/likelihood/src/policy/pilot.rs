@@ -7,10 +7,13 @@
 use std::f64::consts::TAU;
 use std::sync::Arc;
 
-use geometry::{Bounds, Dataset};
+use covariance::Design;
+use geometry::stored::{Reader, Writer};
+use geometry::{Bounds, Dataset, Paged, Sites};
+use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision};
 
-use crate::problem::{Cached, Ordered, Problem};
+use crate::problem::{Cached, Curve, Problem};
 use crate::setup::Setup;
 use crate::tiled::kernels::factor;
 
@@ -28,31 +31,95 @@ const MOST_CELLS: usize = 4_096;
 const CLEAR: f64 = 8.0;
 /// What the approximation itself may lose of the log-likelihood, for each site (`journal/policy.md`).
 const BIAS: f64 = 0.003;
+/// Stored samples are fetched this many at a time.
+const SAMPLES_A_PAGE: usize = FEWEST_CELLS;
+
+/// The sites of one cell, after those that it is conditioned on.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    /// In the uploaded file.
+    rows: Vec<u32>,
+    sites: Sites,
+    values: Vec<f64>,
+}
+
+/// All the samples that a pilot may look at, in its order.
+pub(crate) enum Samples {
+    /// They are taken from the dataset.
+    Drawn(Cells),
+    /// They were stored apart, because they lie all over a dataset that has this many `cells`.
+    Stored { cells: usize, samples: Paged<Sample> },
+}
+
+impl Cached for Samples {
+    fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Drawn(cells) => cells.heap_bytes(),
+            Self::Stored { samples, .. } => {
+                samples.held().flatten().map(|it| it.sites.heap_bytes() + 12 * it.rows.len()).sum()
+            }
+        }
+    }
+}
+
+impl Samples {
+    pub fn of(problem: &Problem) -> Arc<Self> {
+        problem.cached(|_| true, || Self::Drawn(Cells::new(problem.dataset(), Curve::of(problem))))
+    }
+
+    pub fn store<'a>(&'a self, dataset: &'a Dataset, design: &'a Design, to: &mut Writer<'a>) {
+        to.value(&self.cells());
+        to.apart(self.cells().min(MOST_CELLS), SAMPLES_A_PAGE, |nth| self.get(dataset, design, nth));
+    }
+
+    pub fn load(from: &mut Reader) -> Option<Self> {
+        Some(Self::Stored { cells: from.value()?, samples: from.list()? })
+    }
+
+    /// How many cells the dataset has.
+    fn cells(&self) -> usize {
+        match self {
+            Self::Drawn(cells) => cells.centres.len(),
+            Self::Stored { cells, .. } => *cells,
+        }
+    }
+
+    fn get(&self, dataset: &Dataset, design: &Design, nth: usize) -> Sample {
+        match self {
+            Self::Stored { samples, .. } => samples[nth].clone(),
+            Self::Drawn(cells) => {
+                let rows = cells.with_neighbours(cells.spread[nth]);
+                let values = rows.iter().map(|&row| design.vectors()[0][row as usize]).collect();
+                Sample { sites: dataset.sites().select(&rows), rows, values }
+            }
+        }
+    }
+}
 
 /// The cells of a dataset.
-struct Cells {
-    /// The dataset's rows along the curve.
-    curve: Vec<u32>,
+pub(crate) struct Cells {
+    curve: Arc<Curve>,
     centres: Vec<[f64; 3]>,
     groups: Vec<Bounds>,
+    /// The cells that may be sampled, in an order whose beginnings are evenly spread.
+    spread: Vec<usize>,
 }
 
 impl Cached for Cells {
     fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.curve) + size_of_val(&*self.centres) + size_of_val(&*self.groups)
+        size_of_val(&*self.centres) + size_of_val(&*self.groups)
     }
 }
 
 impl Cells {
-    fn new(dataset: &Dataset) -> Self {
-        let curve = geometry::curve_order(dataset.sites());
+    fn new(dataset: &Dataset, curve: Arc<Curve>) -> Self {
         let centre = |rows: &[u32]| {
-            let points = || rows.iter().map(|&row| dataset.sites().point(row as usize));
+            let points = || rows.iter().map(|&row| dataset.sites().charted(row as usize));
             std::array::from_fn(|axis| points().map(|point| point[axis] / rows.len() as f64).sum())
         };
-        let centres: Vec<_> = curve.chunks(CELL).map(centre).collect();
+        let centres: Vec<_> = curve.0.chunks(CELL).map(centre).collect();
         let groups = centres.chunks(GROUP).map(|group| Bounds::of(group.iter().copied())).collect();
-        Self { curve, centres, groups }
+        Self { spread: Self::spread(centres.len()).take(MOST_CELLS).collect(), curve, centres, groups }
     }
 
     /// The rows of the nearest earlier cells, and then the cell's own.
@@ -68,12 +135,11 @@ impl Cells {
             }
         }
         let cells = nearest.into_iter().map(|(_, other)| other).chain([cell]);
-        cells.flat_map(|cell| self.curve[cell * CELL..].iter().take(CELL)).copied().collect()
+        cells.flat_map(|cell| self.curve.0[cell * CELL..].iter().take(CELL)).copied().collect()
     }
 
-    /// Every cell once, in an order whose beginnings are evenly spread.
-    fn spread(&self) -> impl Iterator<Item = usize> {
-        let count = self.centres.len();
+    /// Each of this many cells once.
+    fn spread(count: usize) -> impl Iterator<Item = usize> {
         let bits = count.next_power_of_two().ilog2();
         let reversed =
             (0..1_usize << bits).map(move |nth| nth.reverse_bits().unbounded_shr(usize::BITS - bits));
@@ -88,7 +154,8 @@ pub(super) struct Singular {
     pub row: usize,
 }
 
-pub(super) struct Guess {
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Guess {
     /// Of the log-likelihood, for each site: a low estimate, and never zero.
     pub size: f64,
     /// The mean square of the whitened data, which is 1 if the model fits.
@@ -98,22 +165,23 @@ pub(super) struct Guess {
 pub(super) struct Pilot<'a> {
     dataset: &'a Dataset,
     setup: &'a Setup,
-    cells: Arc<Cells>,
+    samples: Arc<Samples>,
 }
 
 impl<'a> Pilot<'a> {
     pub fn new(problem: &'a Problem, setup: &'a Setup) -> Self {
-        let dataset = problem.dataset();
-        Self { dataset, setup, cells: problem.cached(|_| true, || Cells::new(dataset)) }
+        Self { dataset: problem.dataset(), setup, samples: Samples::of(problem) }
     }
 
     pub fn guess(&self) -> Result<Guess, Singular> {
-        let (mut cells, all) = (self.cells.spread(), self.cells.centres.len());
+        let (mut cells, all) = (0..self.samples.cells(), self.samples.cells());
         let (mut terms, mut squares) = (Vec::new(), 0.0);
+        let within = self.setup.within.as_ref().map_or(0.0, |within| (within.constant() + within.gram[0]).hi);
+        let constant = TAU.ln() + self.setup.log_scale() + within / self.dataset.len() as f64;
         loop {
             for cell in cells.by_ref().take(terms.len().max(FEWEST_CELLS)) {
                 let [log_variance, square] = self.whiten(cell)?;
-                terms.push(-0.5 * (TAU.ln() + self.setup.log_scale() + log_variance + square));
+                terms.push(-0.5 * (constant + log_variance + square));
                 squares += square;
             }
             let count = terms.len() as f64;
@@ -135,7 +203,7 @@ impl<'a> Pilot<'a> {
     /// The mean diagonal entry of the inverse: how much an error in the matrix is magnified.
     pub fn precision(&self) -> Result<f64, Singular> {
         let (mut trace, mut sites) = (0.0, 0);
-        for cell in self.cells.spread().take(FEWEST_CELLS / 2) {
+        for cell in 0..self.samples.cells().min(FEWEST_CELLS / 2) {
             let (order, factor) = self.factor(cell)?;
             let mut inverse = Dense::from_fn(order.rows.len(), order.rows.len(), |r, c| f64::from(r == c));
             inverse.solve_transposed(factor.whole());
@@ -148,7 +216,12 @@ impl<'a> Pilot<'a> {
     /// The means over a cell's sites of their conditional variances' logarithms, and of their whitened values' squares.
     fn whiten(&self, cell: usize) -> Result<[f64; 2], Singular> {
         let (order, factor) = self.factor(cell)?;
-        let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| self.setup.value(&order, 0, site));
+        // A sample has the values of rows, and not the means of stations.
+        let value = |site: usize| match &self.setup.merged {
+            Some(merged) => merged.mean(0, order.rows[site] as usize),
+            None => order.values[site] / self.setup.unit(),
+        };
+        let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| value(site));
         whitened.solve_transposed(factor.whole());
         let own = (order.rows.len() - 1) / CELL * CELL..order.rows.len();
         let mean = |term: &dyn Fn(usize) -> f64| own.clone().map(term).sum::<f64>() / own.len() as f64;
@@ -158,8 +231,8 @@ impl<'a> Pilot<'a> {
         ])
     }
 
-    fn factor(&self, cell: usize) -> Result<(Ordered, Original), Singular> {
-        let order = Ordered::new(self.dataset, self.cells.with_neighbours(cell));
+    fn factor(&self, cell: usize) -> Result<(Sample, Original), Singular> {
+        let order = self.samples.get(self.dataset, &self.setup.design, cell);
         let mut tile = self.setup.covariance.tile(&order.sites, 0..order.rows.len(), 0..order.rows.len());
         factor(&mut tile).map_err(|site| Singular { row: order.rows[site] as usize })?;
         Ok((order, Original::new(tile, Precision::F64)))

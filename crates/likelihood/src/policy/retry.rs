@@ -4,7 +4,7 @@
 
 use super::attempt::{Attempt, Budget};
 use super::verdict::{Refusal, Verdict};
-use crate::check::{Checked, Probes, TOLERANCE};
+use crate::check::{Checked, Probes, ProductRounding, TOLERANCE};
 use crate::graph::{Failure, Tally};
 use crate::methods::extended;
 use crate::problem::Ordered;
@@ -15,8 +15,14 @@ use crate::request::{Method, Places, Product};
 const INACCURATE_ATTEMPTS: usize = 3;
 /// Likewise for attempts that find damage. After that many by the whole factor, the hardware is at fault.
 const DAMAGED_ATTEMPTS: usize = 3;
+/// A whole factor whose bound is this many tolerances has more wrong with it than its budget.
+const WIDE_MISS: f64 = 5.0;
 /// The share of the tolerance that a retry aims to use. Time grows slowly with accuracy, and failing doubles it.
 const AIM: f64 = 0.4;
+/// The share that the rounding of the check's product may take besides.
+const FOR_PRODUCT: f64 = 0.5;
+/// To stay with the far field, a budget may be this many times smaller than the product by every entry would need.
+const MOST_FOR_FAR_FIELD: f64 = 30.0;
 /// Regressions are made more accurate by at most a factor of `n / SITES_A_TIGHTENING` squared. Their cost grows with
 /// about the fourth root of that, and the whole factor's cost a site with about the square root of `n`.
 const SITES_A_TIGHTENING: f64 = 1_000.0;
@@ -30,6 +36,10 @@ const GAIN_OF_DOUBLING: f64 = 3.0;
 const FOR_MOST_PROBES: [usize; 2] = [60_000, 100_000];
 /// An attempt that needs more than this many times the usual memory does without a second pass.
 const MOST_MEMORY_TO_DEFLATE: f64 = 4.0;
+/// Regressions that are this many times more accurate have about twice the weights, which is less than a second pass takes.
+const MOST_TIGHTENING_FOR_MEMORY: f64 = 30.0;
+/// How often an evaluation starts over with the same demand, because a repair has run out of memory.
+const MOST_RESTARTS: u8 = 2;
 /// Asking for more than this many times the usual memory would not be asking for more.
 const MOST_MEMORY_FACTOR: f64 = 30.0;
 /// An attempt that others squeezed out asks for only a little more: enough that its retries come to an end.
@@ -73,17 +83,21 @@ impl Failed<'_> {
             let refusal = refusal(checked, self.order.rows.len());
             return self.last_resort(reason, refusal);
         }
-        // A smaller budget tightens the far field too, but only down to its rounding.
-        let [is_rough, is_rounded] =
-            checked.far_field_errors().map(|error| error > AIM * TOLERANCE * checked.loglik.abs());
-        if self.attempt.request.product.is_none()
-            && (is_rounded || is_rough && !self.attempt.retries.is_empty())
-        {
-            let mut next = self.next(reason);
+        let allowed = TOLERANCE * checked.loglik.abs() - checked.other_rounding();
+        let for_product = |rounding: ProductRounding| rounding.tightening(FOR_PRODUCT * allowed);
+        let as_it_is = for_product(checked.product_rounding());
+        // The product by every entry is quadratic, so it is taken only where the far field's cannot pass and it can.
+        let is_at_its_floor =
+            !self.attempt.retries.is_empty() && checked.interpolation_error() > AIM * allowed;
+        let by_every_entry = checked.rounding_by_every_entry().map(for_product).filter(|&factor| {
+            let is_needed = is_at_its_floor || as_it_is * MOST_FOR_FAR_FIELD < factor;
+            self.attempt.request.product.is_none() && is_needed && factor * self.most_tightening() > 1.0
+        });
+        if let Some(factor) = by_every_entry {
+            let mut next = Attempt { budget: Budget::Given(self.budget * factor), ..self.next(reason) };
             next.request.product = Some(Product::EveryEntry);
             return Verdict::Again(next);
         }
-        let allowed = TOLERANCE * checked.loglik.abs() - checked.rounding_error;
         if self.attempt.method == Method::Multiscale && checked.squared_norm() > BEYOND_REACH * self.budget {
             let gain = GAIN_OF_DOUBLING.powf((Probes::MOST.count as f64 / self.probes.count as f64).log2());
             let is_worth_it = self.attempt.deflates && self.order.rows.len() >= FOR_MOST_PROBES[0];
@@ -95,7 +109,18 @@ impl Failed<'_> {
                 return Verdict::Again(Attempt { budget, probes: Probes::MOST, ..self.next(reason) });
             }
         }
-        self.tightened(AIM * allowed / checked.factor_error, reason, checked)
+        self.tightened([AIM * allowed / checked.factor_error, as_it_is], reason, checked)
+    }
+
+    /// Its first pass missed, as `checked`, and memory ran out after the second had begun. Better regressions take far less
+    /// memory than that pass, so the next attempt asks for more only if they cannot be had.
+    pub fn short_of_a_second_pass(self, checked: &Checked) -> Verdict {
+        let factor = AIM * (TOLERANCE * checked.loglik.abs() - checked.rounding_error) / checked.factor_error;
+        if factor * MOST_TIGHTENING_FOR_MEMORY > 1.0 && checked.squared_norm() <= BEYOND_REACH * self.budget {
+            let (budget, probes) = (Budget::Given(self.budget * factor), self.probes);
+            return Verdict::Again(Attempt { budget, probes, deflates: false, ..self.next(Reason::Memory) });
+        }
+        self.stopped(Failure::Memory)
     }
 
     /// The bound on a prediction's variance was `excess` times too wide.
@@ -103,7 +128,7 @@ impl Failed<'_> {
         if self.is_double() {
             return self.last_resort(Reason::Unpredictable, Refusal::Unpredictable);
         }
-        self.tightened(AIM / excess, Reason::Unpredictable, checked)
+        self.tightened([AIM / excess, 1.0], Reason::Unpredictable, checked)
     }
 
     /// A node's receive budget is too small for its tiles. Those of a second pass are the widest, and can be done without.
@@ -124,29 +149,34 @@ impl Failed<'_> {
         1 + earlier.filter(|retry| is_such(retry.reason)).count()
     }
 
-    /// The next attempt has its budget multiplied by `factor`, unless that is hopeless.
-    fn tightened(self, factor: f64, reason: Reason, checked: &Checked) -> Verdict {
+    /// The next attempt has its budget multiplied by `factor`, unless that is hopeless. More probes may make up for some of that,
+    /// but it is multiplied by no more than `most`.
+    fn tightened(self, [factor, most]: [f64; 2], reason: Reason, checked: &Checked) -> Verdict {
         let misses = self.count(|reason| matches!(reason, Reason::Inaccurate { .. } | Reason::Unpredictable));
         // More probes cost less than the more accurate regressions that they save. The terms of third order gain only about
         // the square root of what the margin does.
         let probes = self.probes.at_least_many();
         let factor = match self.attempt.method {
             Method::Multiscale => {
-                (factor * (self.probes.spread_margin / probes.spread_margin).sqrt()).min(1.0)
+                (factor * (self.probes.spread_margin / probes.spread_margin).sqrt()).min(most)
             }
-            _ => factor,
+            _ => factor.min(most),
         };
-        let most = match self.attempt.method {
-            Method::Multiscale => {
-                (self.order.rows.len() as f64 / SITES_A_TIGHTENING).powi(2).max(LEAST_TIGHTENING)
-            }
-            Method::Cholesky => self.budget / f64::EPSILON,
-        };
-        if misses < INACCURATE_ATTEMPTS && factor * most > 1.0 {
+        if misses < INACCURATE_ATTEMPTS && factor * self.most_tightening() > 1.0 {
             let budget = Budget::Given(self.budget * factor);
             return Verdict::Again(Attempt { budget, probes, ..self.next(reason) });
         }
         self.give_way(reason, Some(checked))
+    }
+
+    /// By how many times a smaller budget is quicker than the next method.
+    fn most_tightening(&self) -> f64 {
+        match self.attempt.method {
+            Method::Multiscale => {
+                (self.order.rows.len() as f64 / SITES_A_TIGHTENING).powi(2).max(LEAST_TIGHTENING)
+            }
+            Method::Cholesky => self.budget / f64::EPSILON,
+        }
     }
 
     /// The multiscale method gives way to the whole factor, and that to all double. Each has its own forecast of memory.
@@ -202,7 +232,7 @@ impl Failed<'_> {
         next.retries.push(Retry { method: next.method, reason });
         Attempt {
             spent: Tally {
-                strips: [0; 4],
+                columns: [0; 4],
                 regressed: Default::default(),
                 timeline: Vec::new(),
                 ..self.spent
@@ -213,12 +243,30 @@ impl Failed<'_> {
 }
 
 impl Attempt {
-    /// This follows an attempt that had lost a node. If that ran out of memory, the likely cause is the heir's double
-    /// share. A new gang has no heir, so this asks for no more than that did, which the survivors may not have.
-    pub fn follow_repair(&mut self, repaired: &Attempt) {
-        let grew = self.memory_factor > repaired.memory_factor;
-        if grew && self.method == repaired.method {
-            (self.memory_factor, self.deflates) = (repaired.memory_factor, repaired.deflates);
+    /// Whether a sparse factor may leave out the tiles behind its shields. Rounding seldom misses the tolerance by much,
+    /// so a wide miss is put down to them.
+    pub(crate) fn trusts_shields(&self) -> bool {
+        let is_wide =
+            |reason| matches!(reason, Reason::Inaccurate { bound } if bound > WIDE_MISS * TOLERANCE);
+        !self.retries.iter().any(|retry| retry.method == Method::Cholesky && is_wide(retry.reason))
+    }
+}
+
+impl Verdict {
+    /// The verdict on an attempt that was `repaired` after the loss of a node. If that ran out of memory, the likely cause is
+    /// the heir's double share. A new gang has no heir, so the next attempt asks for no more, which the survivors may not have.
+    /// But only a few times: after that the demand grows as usual, which brings the retries to an end.
+    pub fn after_repair(self, repaired: &Attempt) -> Self {
+        let &Attempt { method, memory_factor, deflates, restarts, .. } = repaired;
+        match self {
+            Self::Again(next)
+                if next.method == method
+                    && next.memory_factor > memory_factor
+                    && restarts < MOST_RESTARTS =>
+            {
+                Self::Again(Attempt { memory_factor, deflates, restarts: restarts + 1, ..next })
+            }
+            other => other,
         }
     }
 }
@@ -269,12 +317,37 @@ mod tests {
     }
 
     #[test]
-    fn a_repair_that_runs_out_of_memory_starts_over_without_asking_for_more() {
-        let repaired = Attempt::first(Request::at(Case::Medium.model()), 1);
-        let mut next = after(&repaired, |failed| failed.stopped(Failure::Memory));
-        assert_eq!(next.memory_factor, 2.0);
-        next.follow_repair(&repaired);
-        assert_eq!((next.memory_factor, next.retries.len()), (1.0, 1));
+    fn only_a_wide_miss_by_the_whole_factor_is_put_down_to_its_shields() {
+        let trusts = |method, bound| {
+            let retries = vec![Retry { method, reason: Reason::Inaccurate { bound } }];
+            Attempt { retries, ..Attempt::first(Request::at(Case::Medium.model()), 1) }.trusts_shields()
+        };
+        assert!(
+            trusts(Method::Cholesky, 7e-9)
+                && trusts(Method::Multiscale, 1e-6)
+                && !trusts(Method::Cholesky, 1e-6)
+        );
+    }
+
+    #[test]
+    fn a_small_map_keeps_its_regressions_when_the_multiscale_method_gives_way() {
+        let sites = geometry::Columns::from_csv(b"x,y\n0,1\n", &["x".into(), "y".into()]).unwrap();
+        let request = Request { predict: Some(sites.into()), ..Request::at(Case::Medium.model()) };
+        let first = |method| Attempt::first(Request { method: Some(method), ..request.clone() }, 1);
+        assert!(first(Method::Cholesky).sweeps_new_sites());
+        let whole = after(&first(Method::Multiscale), |failed| failed.stopped(Failure::Crowded));
+        assert!(whole.method == Method::Cholesky && whole.maps());
+        // Double-double, which may follow all double, can only sweep.
+        assert!(after(&whole, |failed| failed.stopped(Failure::Pivot { site: 0 })).sweeps_new_sites());
+    }
+
+    #[test]
+    fn a_repair_that_runs_out_of_memory_starts_over_without_asking_for_more_but_only_twice() {
+        let mut attempt = Attempt::first(Request::at(Case::Medium.model()), 1);
+        for (retries, memory_factor) in (1..).zip([1.0, 1.0, 2.0, 4.0]) {
+            attempt = after(&attempt, |failed| failed.stopped(Failure::Memory).after_repair(&attempt));
+            assert_eq!((attempt.memory_factor, attempt.retries.len()), (memory_factor, retries));
+        }
     }
 
     #[test]

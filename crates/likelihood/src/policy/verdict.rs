@@ -4,7 +4,9 @@ use covariance::MeanError;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
+use super::experience::Experience;
 use crate::graph::Interval;
+use crate::predictors::Predictors;
 use crate::queries::{Coefficients, Gradient, Prediction};
 use crate::report::{Report, Retry};
 
@@ -40,8 +42,20 @@ pub struct Answer {
     pub checksum: u64,
     /// Why each earlier attempt gave no answer.
     pub retries: Vec<Retry>,
+    /// The earlier evaluation of its fit that it [learnt from](Attempt::learning_from).
+    pub learned_from: Option<u64>,
+    /// The one that chose its predictors, if it did not choose its own.
+    pub predictors_from: Option<u64>,
+    /// What a later one can learn from it.
+    pub experience: Option<Experience>,
+    /// If later ones are to use them.
+    pub predictors: Option<Predictors>,
     /// What it cost.
     pub report: Report,
+    /// For each node, its part of the last attempt's work over the seconds that this took its workers. There are none
+    /// unless the method takes [shares](crate::Gang::shares).
+    #[serde(skip)]
+    pub rates: Vec<f64>,
     /// The timeline of the last attempt, if one was asked for.
     pub trace: Option<Vec<Interval>>,
 }

@@ -9,6 +9,7 @@
 use covariance::{Role, SmallFactor};
 use serde::{Deserialize, Serialize};
 
+use super::deviations::Deviations;
 use super::information::Probed;
 use crate::check::{Checked, DerivativeSums, Direction, Term, form};
 use crate::problem::Ordered;
@@ -57,8 +58,12 @@ impl Gradient {
         let (model, parameters) = (setup.covariance.model(), setup.gradient.clone());
         let roles: Vec<_> = model.parameters().map(|parameter| parameter.role).collect();
         // These are the relative derivatives, whose entries are all about as large as those of the covariance.
+        let nugget = setup.nugget_index();
         let terms = |index: usize| match roles[index] {
             _ if setup.is_generated(index) => vec![(Term::By(index), 1.0)],
+            Role::Variance if setup.is_generated(nugget) => {
+                vec![(Term::Covariance, 1.0), (Term::By(nugget), -model.nugget() / model.variance())]
+            }
             Role::Variance => vec![(Term::Covariance, 1.0), (Term::Identity, -model.nugget())],
             _ => vec![(Term::Identity, model.variance())],
         };
@@ -69,7 +74,12 @@ impl Gradient {
             }
             sum
         };
-        let forms: Vec<_> = parameters.iter().map(form_of).collect();
+        let mut forms: Vec<_> = parameters.iter().map(form_of).collect();
+        let within = parameters
+            .iter()
+            .position(|&index| index == nugget)
+            .and_then(|place| Deviations::new(setup, place));
+        within.iter().for_each(|within| within.add_forms(sums, &mut forms));
         let along = |direction: &Direction| -> Vec<f64> {
             let weights = padded(&direction.weights, sums.vectors());
             forms.iter().map(|matrix| form(matrix, &weights, &weights)).collect()
@@ -77,13 +87,14 @@ impl Gradient {
         let trace =
             |&index: &usize| terms(index).iter().map(|&(term, weight)| weight * sums.trace(term)).sum();
         let mut of_logdet: Vec<f64> = parameters.iter().map(trace).collect();
+        within.iter().for_each(|within| within.add_trace(&mut of_logdet));
         let removed = if restricted { &checked.basis[..] } else { &[] };
         for part in removed.iter().map(along) {
             of_logdet.iter_mut().zip(part).for_each(|(sum, part)| *sum -= part);
         }
         let of_quadratic = along(&checked.residual).iter().map(|form| -form).collect();
 
-        let probed = Probed::new(setup, order, sums, &forms);
+        let probed = Probed::new(setup, order, sums, &forms, within);
         let information = probed.information(removed);
         let (covariance, sites) = (&setup.covariance, &order.sites);
         let of_covariance = covariance.entry_error(sites) - covariance.placement_error(sites);
@@ -149,7 +160,9 @@ fn error_bound(
         // `x` is off by `U inv(I + F) z`, so `x'Dx / 2` is off by `z'Bw` and a square.
         let of_direction = |along: &Direction| {
             let z = checked.solution_error(along);
-            z * PROBE_MARGIN * probed.image(&combination, along) + z * z * (half_square / 2.0).sqrt()
+            z * PROBE_MARGIN * probed.image(&combination, along)
+                + z * z * (half_square / 2.0).sqrt()
+                + probed.coefficients_effect(checked, &combination, along)
         };
         let interpolated: f64 =
             removed.iter().chain([&checked.residual]).map(|along| sums.interpolation_error(along)).sum();

@@ -8,8 +8,9 @@
 use itertools::Itertools;
 use tile::{Dense, Original, dot};
 
+use super::deviations::Deviations;
 use super::gradient::padded;
-use crate::check::{DerivativeSums, Direction, Term, form};
+use crate::check::{Checked, DerivativeSums, Direction, Term, form};
 use crate::problem::Ordered;
 use crate::setup::Setup;
 
@@ -22,6 +23,9 @@ pub(super) struct Probed<'a> {
     vectors: usize,
     data: usize,
     landmarks: Option<Whitened>,
+    /// If rows are merged, and one of the derivatives is by the nugget.
+    within: Option<Deviations<'a>>,
+    sums: &'a DerivativeSums,
 }
 
 /// The model at the landmarks alone, whitened by the factor of their own covariance matrix.
@@ -33,7 +37,13 @@ struct Whitened {
 }
 
 impl<'a> Probed<'a> {
-    pub fn new(setup: &Setup, order: &Ordered, sums: &DerivativeSums, forms: &'a [Vec<f64>]) -> Self {
+    pub fn new(
+        setup: &Setup,
+        order: &Ordered,
+        sums: &'a DerivativeSums,
+        forms: &'a [Vec<f64>],
+        within: Option<Deviations<'a>>,
+    ) -> Self {
         let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors());
         Self {
             gram: sums.form(Term::Covariance),
@@ -41,6 +51,8 @@ impl<'a> Probed<'a> {
             vectors: sums.vectors(),
             data: setup.data_vectors(),
             landmarks,
+            within,
+            sums,
         }
     }
 
@@ -71,7 +83,17 @@ impl<'a> Probed<'a> {
             (known + dot(&products[a], &products[b]) / products[a].len() as f64) / 2.0
         };
         let all = || 0..self.forms.len();
-        all().map(|a| all().map(|b| entry(a.max(b), a.min(b))).collect()).collect()
+        let mut information =
+            Vec::from_iter(all().map(|a| all().map(|b| entry(a.max(b), a.min(b))).collect()));
+        self.within.iter().for_each(|within| within.add_information(self.sums, removed, &mut information));
+        information
+    }
+
+    /// What the errors of the mean's coefficients do to a direction's `x'Dx / 2` within stations, where no probe is.
+    pub fn coefficients_effect(&self, checked: &Checked, combination: &[f64], along: &Direction) -> f64 {
+        self.within
+            .as_ref()
+            .map_or(0.0, |within| within.coefficients_effect(checked, self.forms, combination, along))
     }
 
     /// An estimate of `|Bw|`, for a combination of the derivatives and a direction of the data.
@@ -94,7 +116,7 @@ impl<'a> Probed<'a> {
 impl Whitened {
     /// Nothing if their matrix cannot be factored.
     fn new(setup: &Setup, order: &Ordered, rows: &[(u32, Vec<f64>)], vectors: usize) -> Option<Self> {
-        let (sites, count) = (order.sites.select(&rows.iter().map(|row| row.0).collect_vec()), rows.len());
+        let (sites, count) = (setup.landmarks_at(order, rows.iter().map(|row| row.0))?, rows.len());
         let mut factor = setup.covariance.tile(&sites, 0..count, 0..count);
         factor.cholesky().ok()?;
         let factor = Original::from(factor);

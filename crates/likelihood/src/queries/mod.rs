@@ -1,6 +1,7 @@
 //! What is read off a checked factor besides the log-likelihood, in the units of the data.
 
 mod coefficients;
+mod deviations;
 mod gradient;
 mod information;
 mod kriging;

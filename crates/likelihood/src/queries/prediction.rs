@@ -72,6 +72,22 @@ impl Targets {
         trend
     }
 
+    /// For each new site, the first that is listed with the same place and the same covariates.
+    pub fn first_copies(&self) -> Vec<usize> {
+        let key = |site: usize| {
+            let place = self.sites.placed(site).into_iter().flat_map(|x| [x.hi, x.lo]);
+            // Adding zero turns -0 into 0.
+            place.chain(self.trend.iter().map(move |vector| vector[site])).map(|x| (x + 0.0).to_bits())
+        };
+        let mut firsts = Vec::from_iter(0..self.sites.len());
+        let mut sorted = firsts.clone();
+        sorted.sort_by(|&a, &b| key(a).cmp(key(b)));
+        for copies in sorted.chunk_by(|&a, &b| key(a).eq(key(b))) {
+            copies.iter().for_each(|&site| firsts[site] = copies[0]);
+        }
+        firsts
+    }
+
     /// The predictions, and the worst ratio of an error to what is allowed.
     pub fn predict(&self, setup: &Setup, checked: &Checked, sums: &Sums) -> (Prediction, f64) {
         let (unit, sill) = (setup.unit(), setup.covariance.at_squared_distance(0.0));

@@ -6,6 +6,10 @@ use super::tiling::{Arithmetic, Tiling};
 const MOST_BYTES_PER_ENTRY: f64 = 16.0;
 /// The size at which the power laws below are anchored.
 const ANCHOR: f64 = 50_000.0;
+/// The longest chain of columns in the finest level of a sparse factor, which stops growing with the sites.
+const SPARSE_CHAIN: f64 = 250.0;
+/// The busiest node of a sparse factor has about this many times the mean of the work.
+const UNEVEN_REGIONS: f64 = 1.4;
 /// What each transfer on the critical path takes besides its bytes.
 const LEG_SECONDS: f64 = 1e-3;
 
@@ -45,13 +49,14 @@ impl Tiling {
 
     /// What the factor takes, if it is `denser` times as dense as usual.
     pub(crate) fn factor_bytes(&self, denser: f64) -> f64 {
-        self.entries() * (self.per_entry(8.0, 5.0, 0.6) * denser).min(MOST_BYTES_PER_ENTRY)
+        self.entries() * (self.per_entry(8.0, (5.0, 0.6), (1.5, 0.7)) * denser).min(MOST_BYTES_PER_ENTRY)
     }
 
     /// In mixed precision a tile's readers want less of it the more they are.
     pub(crate) fn bytes_moved(&self) -> f64 {
         let readers = self.grid.readers() as f64;
-        self.entries() * self.per_entry(8.0 * readers, 2.0 * readers.powf(0.75), 0.45)
+        let wanted = readers.powf(0.75);
+        self.entries() * self.per_entry(8.0 * readers, (2.0 * wanted, 0.45), (0.25 * wanted, 0.92))
     }
 
     /// A node's share of the arithmetic and of the traffic, and then the chain of columns, which no number of
@@ -62,18 +67,30 @@ impl Tiling {
         let legs = legs * (self.grid.readers() as f64).powf(0.8);
         let arithmetic = if self.nodes * threads > 1 { 2.0 * tile.powi(3) / flops } else { 0.0 };
         let column = arithmetic + legs * (LEG_SECONDS + 8.0 * tile * tile / network);
-        let core_seconds =
-            self.entries() * (self.per_entry(0.57 * self.n as f64, 670.0, 0.35) + sweep_flops) / flops;
-        (core_seconds / threads as f64 + self.bytes_moved() / network) / working
-            + self.tiles() as f64 * column
+        let core_seconds = self.entries()
+            * (self.per_entry(0.57 * self.n as f64, (670.0, 0.35), (1_000.0, 0.5)) + sweep_flops)
+            / flops;
+        let uneven =
+            if self.arithmetic == Arithmetic::Sparse && self.nodes > 1 { UNEVEN_REGIONS } else { 1.0 };
+        uneven * (core_seconds / threads as f64 + self.bytes_moved() / network) / working
+            + self.chained_columns() * column
     }
 
-    /// A cost for each entry. In mixed precision it falls with size, as more of the factor vanishes.
-    fn per_entry(&self, double: f64, mixed: f64, power: f64) -> f64 {
-        match self.arithmetic {
-            Arithmetic::Double => double,
-            Arithmetic::Mixed => (mixed * (ANCHOR / self.n as f64).powf(power)).min(2.0 * double),
-        }
+    /// How many columns wait for each other in turn. In a large sparse factor most do not.
+    fn chained_columns(&self) -> f64 {
+        let tiles = self.tiles() as f64;
+        if self.arithmetic == Arithmetic::Sparse { tiles.min(SPARSE_CHAIN + tiles / 8.0) } else { tiles }
+    }
+
+    /// A cost for each entry. In mixed precision it falls with size, as more of the factor vanishes. So for `mixed` and
+    /// for `sparse` it is given at the [`ANCHOR`], with the power by which it falls.
+    fn per_entry(&self, double: f64, mixed: (f64, f64), sparse: (f64, f64)) -> f64 {
+        let (anchored, power) = match self.arithmetic {
+            Arithmetic::Double => return double,
+            Arithmetic::Mixed => mixed,
+            Arithmetic::Sparse => sparse,
+        };
+        (anchored * (ANCHOR / self.n as f64).powf(power)).min(2.0 * double)
     }
 }
 

@@ -89,7 +89,7 @@ impl TaskClass<2> for Inverse {
     }
 
     fn home(&self, [i, j]: [usize; 2]) -> Home {
-        self.tiling.grid.home(i, j)
+        self.tiling.home(i, j)
     }
 
     fn rank(&self, [i, j]: [usize; 2]) -> u64 {
@@ -107,6 +107,10 @@ impl TaskClass<2> for Inverse {
     fn inputs(&self, [i, j]: [usize; 2], step: usize) -> Inputs {
         let k = i + step;
         inputs((k < j).then(|| u(i, k)).into_iter().chain([Class::Factor.at([j, k])]))
+    }
+
+    fn needs_both(&self, _: [usize; 2], _: usize) -> bool {
+        true
     }
 
     fn plan(&self, [i, j]: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<InverseTask> {
@@ -133,7 +137,7 @@ impl TaskClass<2> for Inverse {
             InverseTask::Update(update) => Some((update, step.operands)),
             InverseTask::Solve(_) => None,
         });
-        subtract(node, open, [rows, cols], updates);
+        subtract(node, &self.rule, open, [rows, cols], updates);
         let last = steps.last().expect("a batch has a step");
         let InverseTask::Solve(norms) = last.task else { return Ok(None) };
         let tile = match open.take() {
@@ -141,21 +145,22 @@ impl TaskClass<2> for Inverse {
             None if i == j => Dense::from_fn(rows, cols, |r, c| f64::from(r == c)),
             None => return announce(Summary::Nothing),
         };
-        kernels::trsm(node, &self.rule, tile, last.operands, norms)
+        kernels::trsm(node, &self.rule, tile, &last.operands[0], norms)
     }
 }
 
 /// Takes some updates off a tile, which is opened as zeros by the first.
 fn subtract<'a>(
     node: &Node,
+    rule: &Rule,
     open: &mut Option<Accumulator>,
     [rows, cols]: [usize; 2],
     updates: impl Iterator<Item = (&'a Update, &'a [Held])>,
 ) {
-    let counted = updates.inspect(|(update, _)| update.count(node));
-    let terms: Vec<_> = counted.flat_map(|(update, operands)| update.terms(operands)).collect();
-    if !terms.is_empty() {
-        open.get_or_insert_with(|| Accumulator::new(Dense::zeros(rows, cols))).subtract(&terms);
+    let mut updates = updates.peekable();
+    if updates.peek().is_some() {
+        let tile = open.get_or_insert_with(|| Accumulator::new(Dense::zeros(rows, cols)));
+        kernels::subtract(node, rule, tile, updates);
     }
 }
 
@@ -310,6 +315,10 @@ impl<S: Differentiable> TaskClass<2> for Traces<S> {
         }
     }
 
+    fn needs_both(&self, at: [usize; 2], step: usize) -> bool {
+        matches!(self.part(at, step), Some((_, Part::Product { .. })))
+    }
+
     fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
         match self.part(at, step) {
             Some(([i, j], Part::Product { k })) => Update::plan(&self.rule, [u(i, k), u(j, k)], inputs, Some),
@@ -342,7 +351,7 @@ impl<S: Differentiable> TaskClass<2> for Traces<S> {
             match part {
                 Part::Product { .. } => {
                     let updates = batch.iter().filter_map(|step| Some((step.task.as_ref()?, step.operands)));
-                    subtract(node, &mut open.tile, size, updates);
+                    subtract(node, &self.rule, &mut open.tile, size, updates);
                 }
                 Part::Probe => {
                     open.inverse = open.tile.take().map(|tile| Original::from(negated(tile.finish())));

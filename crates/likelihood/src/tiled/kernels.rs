@@ -1,21 +1,34 @@
 //! The arithmetic of the factorization's tasks, each in the precisions that the [`Rule`] allows.
 
 use ptg::Form;
-use tile::{Cast, Dense, Original, Precision, Term};
+use tile::{Accumulator, Cast, Dense, Factors, Leading, Original, Precision, STRIP, Term};
 
-use super::rule::{Parts, Rule};
+use super::rule::{Need, Parts, Rule};
 use crate::graph::class::{Node, Plan, Ran, Reads, announce, finish};
 use crate::graph::{Failure, Held, Norms, Summary, Tile};
 
 /// The diagonal is near 1, so a smaller pivot is a zero that rounding happened to leave positive.
 const LEAST_PIVOT: f64 = 1e-14;
 
-/// One product `L_ik L_jk'` to subtract, each part of it in its own precision.
-#[derive(Clone, Debug, Default)]
-pub struct Update {
-    parts: Parts,
-    /// The first this many operands are forms of `L_ik`, and the rest of `L_jk`.
-    row_reads: usize,
+/// One product `L_ik L_jk'` to subtract.
+#[derive(Clone, Debug)]
+pub enum Update {
+    /// Of two dense tiles, each part of it in its own precision.
+    Dense {
+        /// Those that are not skipped.
+        parts: Parts,
+        /// The first this many operands are forms of `L_ik`, and the rest of `L_jk`.
+        row_reads: usize,
+    },
+    /// Of two tiles of which at least one has low rank. Each is one operand.
+    LowRank([Need; 2]),
+}
+
+impl Default for Update {
+    /// Subtracts nothing.
+    fn default() -> Self {
+        Self::Dense { parts: Parts::new(), row_reads: 0 }
+    }
 }
 
 impl Update {
@@ -27,6 +40,12 @@ impl Update {
         task: impl FnOnce(Self) -> T,
     ) -> Plan<T> {
         let [Summary::Factor(a), Summary::Factor(b)] = inputs else { return Plan::Skip };
+        if a.low_rank.or(b.low_rank).is_some() {
+            let Some(needs) = rule.needs(a, b) else { return Plan::Skip };
+            let read = |((tile, kept), Need { precision, .. })| (tile, form(precision, kept));
+            let reads = [(row, a.kept), (column, b.kept)].into_iter().zip(needs).map(read).collect();
+            return Plan::RunOn(task(Self::LowRank(needs)), reads);
+        }
         let parts = rule.split(a, b);
         if parts.is_empty() {
             return Plan::Skip;
@@ -34,24 +53,60 @@ impl Update {
         let mut reads: Reads = forms(&parts, a).map(|form| (row, form)).collect();
         let row_reads = reads.len();
         reads.extend(forms(&parts, b).map(|form| (column, form)));
-        Plan::RunOn(task(Self { parts, row_reads }), reads)
+        Plan::RunOn(task(Self::Dense { parts, row_reads }), reads)
     }
+}
 
-    /// What to subtract, given the copies that were planned.
-    pub(crate) fn terms<'a>(&'a self, operands: &'a [Held]) -> impl Iterator<Item = Term<'a>> {
-        let (row, column) = operands.split_at(self.row_reads);
-        // The last column of tiles may be narrower than the rule's.
-        let strips = row.first().map_or(0, |tile| tile.numbers().cols().div_ceil(tile::STRIP));
-        self.parts.iter().filter(move |part| part.strips.start < strips).map(move |part| Term {
-            a: operand(row, part.precision),
-            b: operand(column, part.precision),
-            strips: part.strips.start..part.strips.end.min(strips),
-        })
+/// Subtracts some updates from a tile, in order, given the copies that were planned for each.
+pub(super) fn subtract<'a>(
+    node: &Node,
+    rule: &Rule,
+    tile: &mut Accumulator,
+    updates: impl Iterator<Item = (&'a Update, &'a [Held])>,
+) {
+    // Dense terms go faster in long lists.
+    let mut terms = Vec::new();
+    for (update, operands) in updates {
+        match update {
+            Update::Dense { parts, row_reads } => {
+                parts.iter().for_each(|part| node.count_columns(part.precision, part.strips.len() * STRIP));
+                terms.extend(dense_terms(parts, operands.split_at(*row_reads)));
+            }
+            Update::LowRank(needs) => {
+                if !terms.is_empty() {
+                    tile.subtract(&std::mem::take(&mut terms));
+                }
+                let leading = |nth: usize| Leading {
+                    tile: operand(&operands[nth..=nth], needs[nth].precision),
+                    rank: needs[nth].rank,
+                };
+                tile.subtract_low_rank([0, 1].map(leading), rule.trimmed(), |norm| {
+                    let precision = rule.for_pair(norm);
+                    node.count_columns(precision, 1);
+                    precision
+                });
+            }
+        }
     }
+    tile.subtract(&terms);
+}
 
-    pub(super) fn count(&self, node: &Node) {
-        self.parts.iter().for_each(|part| node.count_strips(part.precision, part.strips.len()));
-    }
+fn dense_terms<'a>(
+    parts: &'a Parts,
+    (row, column): (&'a [Held], &'a [Held]),
+) -> impl Iterator<Item = Term<'a>> {
+    // The last column of tiles may be narrower than the rule's.
+    let strips = row.first().map_or(0, |tile| tile.numbers().cols().div_ceil(STRIP));
+    parts.iter().filter(move |part| part.strips.start < strips).map(move |part| Term {
+        a: operand(row, part.precision),
+        b: operand(column, part.precision),
+        strips: part.strips.start..part.strips.end.min(strips),
+    })
+}
+
+/// The form that gives just this precision of a tile.
+pub(super) fn form(precision: Precision, kept: Precision) -> Form<Precision> {
+    if precision == kept { Form::Whole } else { Form::Narrowed(precision) }
 }
 
 /// The forms in which an update needs a tile: just the precisions of its parts, or the whole tile if one of
@@ -70,7 +125,7 @@ fn operand(forms: &[Held], precision: Precision) -> &Cast {
 /// Factors a diagonal tile that starts at `first_row` of the matrix.
 pub(super) fn potrf(node: &Node, rule: &Rule, mut tile: Dense, first_row: usize) -> Ran {
     factor(&mut tile).map_err(|row| Failure::Pivot { site: first_row + row })?;
-    keep(node, rule, rule.measure(&tile.strip_squares()), Original::new(tile, Precision::F64))
+    keep(node, rule, rule.measure(&tile.strip_squares()), Original::lower(tile))
 }
 
 /// Replaces a tile by its Cholesky factor, or fails with the first row whose pivot is not clearly positive.
@@ -79,26 +134,76 @@ pub(crate) fn factor(tile: &mut Dense) -> Result<(), usize> {
     (0..tile.rows()).find(|&row| tile.get(row, row).powi(2) < LEAST_PIVOT).map_or(Ok(()), Err)
 }
 
-pub(super) fn trsm(node: &Node, rule: &Rule, mut tile: Dense, diagonal: &[Held], its_norms: &Norms) -> Ran {
-    let norm = norm(&tile);
-    if rule.vanishes(norm) {
-        return announce(Summary::Nothing);
+/// Solves an updated tile with the whole diagonal tile, whose norms these are.
+pub(super) fn trsm(node: &Node, rule: &Rule, tile: Dense, diagonal: &Held, its_norms: &Norms) -> Ran {
+    let Some((tile, first)) = Unsolved::new(rule, tile) else { return announce(Summary::Nothing) };
+    if first < Precision::F64
+        && let Some(finished) = tile.solve(node, rule, (diagonal, its_norms), Precision::F32)?
+    {
+        return Ok(Some(finished));
     }
-    // The solved tile times the diagonal one is this tile, unless there is cancellation.
-    if rule.single_will_do(norm) {
-        let solved = tile.solved_in_single(operand(diagonal, Precision::F32));
-        let norms = rule.keep(&solved.strip_squares(), its_norms);
-        if rule.single_has_done(&norms, its_norms) {
-            return keep(node, rule, norms, Original::from_singles(solved, norms.kept));
+    tile.solve(node, rule, (diagonal, its_norms), Precision::F64)
+}
+
+/// A panel tile that has had all its updates.
+pub(crate) enum Unsolved {
+    Dense(Dense),
+    LowRank(Factors),
+}
+
+impl Unsolved {
+    /// Also says in which precision the diagonal tile is likely to do. Nothing if the tile vanishes.
+    pub(super) fn new(rule: &Rule, tile: Dense) -> Option<(Self, Precision)> {
+        let norm = norm(&tile);
+        if rule.vanishes(norm) {
+            return None;
         }
+        // The solved tile times the diagonal one is this tile, unless there is cancellation.
+        Some(match rule.compress(&tile) {
+            Some(factors) => (Self::LowRank(factors), rule.for_diagonal(norm)),
+            None if rule.single_will_do(norm) => (Self::Dense(tile), Precision::F32),
+            None => (Self::Dense(tile), Precision::F64),
+        })
     }
-    tile.solve_transposed(operand(diagonal, Precision::F64));
-    let norms = rule.keep(&tile.strip_squares(), its_norms);
-    keep(node, rule, norms, Original::new(tile, norms.kept))
+
+    /// Finishes the tile, unless the result shows that this `precision` of the diagonal tile was too coarse.
+    pub(super) fn solve(
+        &self,
+        node: &Node,
+        rule: &Rule,
+        (diagonal, its_norms): (&Held, &Norms),
+        precision: Precision,
+    ) -> Ran {
+        let diagonal = operand(std::slice::from_ref(diagonal), precision);
+        let (norms, tile) = match self {
+            Self::LowRank(factors) => {
+                let (norms, tile) = rule.keep_factors(&factors.solved_transposed(diagonal), its_norms);
+                if !rule.diagonal_has_done(precision, &norms, its_norms) {
+                    return Ok(None);
+                }
+                (norms, tile)
+            }
+            Self::Dense(tile) if precision == Precision::F32 => {
+                let solved = tile.solved_in_single(diagonal);
+                let norms = rule.keep(&solved.strip_squares(), its_norms);
+                if !rule.single_has_done(&norms, its_norms) {
+                    return Ok(None);
+                }
+                (norms, Original::from_singles(solved, norms.kept))
+            }
+            Self::Dense(tile) => {
+                let mut solved = tile.clone();
+                solved.solve_transposed(diagonal);
+                let norms = rule.keep(&solved.strip_squares(), its_norms);
+                (norms, Original::new(solved, norms.kept))
+            }
+        };
+        keep(node, rule, norms, tile)
+    }
 }
 
 /// Finishes a tile of the factor, and takes the memory for it and for its narrowings.
-pub(crate) fn keep(node: &Node, rule: &Rule, norms: Norms, tile: Original) -> Ran {
+fn keep(node: &Node, rule: &Rule, norms: Norms, tile: Original) -> Ran {
     let (summary, size) = (Summary::Factor(norms), [tile.whole().rows(), tile.whole().cols()]);
     node.memory.take(copy_bytes(rule, size, Form::Whole, &summary))?;
     finish(summary, tile)
@@ -111,7 +216,12 @@ pub(crate) fn copy_bytes(
     form: Form<Precision>,
     summary: &Summary,
 ) -> u64 {
-    let size = |precision| Cast::size(rows, cols, precision) as u64;
+    let size = |precision| match summary {
+        // No reader asks for a low-rank tile in bfloat16.
+        Summary::Factor(Norms { low_rank: Some(_), .. }) if precision == Precision::Bf16 => 0,
+        Summary::Factor(Norms { low_rank: Some(profile), .. }) => profile.bytes(rows, cols, precision) as u64,
+        _ => Cast::size(rows, cols, precision) as u64,
+    };
     match (form, summary) {
         (Form::Narrowed(precision), _) => size(precision),
         (Form::Whole, Summary::Factor(norms)) => {
@@ -122,6 +232,6 @@ pub(crate) fn copy_bytes(
 }
 
 /// The Frobenius norm.
-pub(crate) fn norm(tile: &Dense) -> f64 {
+fn norm(tile: &Dense) -> f64 {
     tile.strip_squares().iter().sum::<f64>().sqrt()
 }

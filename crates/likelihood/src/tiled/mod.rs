@@ -12,7 +12,7 @@ mod tiling;
 
 pub(crate) use self::cholesky::Source;
 pub use self::forecast::Machine;
-pub(crate) use self::rule::{Rule, SAMPLE_BIAS};
+pub(crate) use self::rule::Rule;
 pub(crate) use self::sweep::Sweep;
 pub use self::tiling::Tiling;
-pub(crate) use self::tiling::{Arithmetic, grid};
+pub(crate) use self::tiling::{Arithmetic, grid, regions};

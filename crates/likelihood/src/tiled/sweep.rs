@@ -77,20 +77,28 @@ pub(crate) trait Sweep: Send + Sync + 'static {
 
 /// Adds a sweep's two task classes to a graph.
 pub(crate) fn add_to<S: Sweep>(graph: &mut LikelihoodGraph, tiling: Tiling, sweep: S) {
-    let lines = if S::IS_BACKWARD { tiling.grid.rows } else { tiling.grid.cols };
-    let layout = Arc::new(Layout { tiling, parts: lines, sweep });
+    let mut lines = vec![Vec::new(); if S::IS_BACKWARD { tiling.grid.rows } else { tiling.grid.cols }];
+    for k in 0..tiling.tiles() {
+        lines[Layout::<S>::line_of(&tiling, k)].push(k);
+    }
+    let layout = Arc::new(Layout { tiling, lines, sweep });
     graph.add(Parts(layout.clone()));
     graph.add(Blocks(layout));
 }
 
 struct Layout<S> {
     tiling: Tiling,
-    /// For each block: one for each column of the grid, or for each row if the sweep runs backward.
-    parts: usize,
+    /// The blocks that each column of the grid multiplies by, or each row if the sweep runs backward. A block has a part
+    /// for each such *line*.
+    lines: Vec<Vec<usize>>,
     sweep: S,
 }
 
 impl<S: Sweep> Layout<S> {
+    fn line_of(tiling: &Tiling, k: usize) -> usize {
+        if S::IS_BACKWARD { tiling.grid_row(k) } else { k % tiling.grid.cols }
+    }
+
     /// Each batch's blocks, in the order in which they are solved.
     fn blocks(&self) -> impl Iterator<Item = [usize; 2]> + Send + use<S> {
         let count = self.tiling.tiles();
@@ -160,16 +168,15 @@ enum PartTask {
 impl<S: Sweep> Parts<S> {
     /// How many products, and then how many eliminations, a part has.
     fn counts(&self, t: usize, line: usize) -> (usize, usize) {
-        let before = |end: usize| end.saturating_sub(line).div_ceil(self.0.parts);
-        let all = before(self.0.tiling.tiles());
+        let blocks = &self.0.lines[line];
+        let (all, before) = (blocks.len(), |end: usize| blocks.partition_point(|&k| k < end));
         (if S::MULTIPLIES { all } else { 0 }, if S::IS_BACKWARD { all - before(t + 1) } else { before(t) })
     }
 
     /// A chain takes its inputs in the order in which they are finished.
     fn task(&self, [t, line, _]: [usize; 3], step: usize) -> PartTask {
-        let ((products, eliminations), lines) = (self.counts(t, line), self.0.parts);
-        let upwards = |nth: usize| line + nth * lines;
-        let downwards = |nth: usize| upwards((self.0.tiling.tiles() - 1 - line) / lines - nth);
+        let ((products, eliminations), blocks) = (self.counts(t, line), &self.0.lines[line]);
+        let (upwards, downwards) = (|nth: usize| blocks[nth], |nth: usize| blocks[blocks.len() - 1 - nth]);
         match step.checked_sub(products) {
             None => PartTask::Multiply { k: downwards(step) },
             // The engine also asks for the priority of a chain that is planned to its end.
@@ -193,8 +200,8 @@ impl<S: Sweep> TaskClass<3> for Parts<S> {
     }
 
     fn home(&self, [t, line, _]: [usize; 3]) -> Home {
-        let grid = self.0.tiling.grid;
-        if S::IS_BACKWARD { Home { strand: t, ..grid.home(line, t) } } else { grid.home(t, line) }
+        let tiling = &self.0.tiling;
+        if S::IS_BACKWARD { Home { strand: t, ..tiling.grid.home(line, t) } } else { tiling.home(t, line) }
     }
 
     fn rank(&self, [t, line, batch]: [usize; 3]) -> u64 {
@@ -232,6 +239,10 @@ impl<S: Sweep> TaskClass<3> for Parts<S> {
             }
             PartTask::Close => Inputs::new(),
         }
+    }
+
+    fn needs_both(&self, at: [usize; 3], step: usize) -> bool {
+        matches!(self.task(at, step), PartTask::Eliminate { .. })
     }
 
     fn plan(&self, at: [usize; 3], step: usize, inputs: &[&Summary]) -> Plan<PartTask> {
@@ -298,7 +309,7 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
     }
 
     fn home(&self, [t, _]: [usize; 2]) -> Home {
-        self.0.tiling.grid.home(t, t)
+        self.0.tiling.home(t, t)
     }
 
     fn rank(&self, [t, batch]: [usize; 2]) -> u64 {
@@ -318,11 +329,11 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
     }
 
     fn steps(&self, [t, _]: [usize; 2]) -> usize {
-        self.0.parts + 2 + usize::from(self.0.sweep.measured_with(t).is_some())
+        self.0.lines.len() + 2 + usize::from(self.0.sweep.measured_with(t).is_some())
     }
 
     fn inputs(&self, [t, batch]: [usize; 2], step: usize) -> Inputs {
-        let parts = self.0.parts;
+        let parts = self.0.lines.len();
         match step {
             0 => inputs(self.0.sweep.right_hand_input(t)),
             // The part that holds the block solved last comes last.
@@ -343,8 +354,8 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
         };
         Plan::Run(match step {
             0 => BlockTask::Start,
-            _ if step <= self.0.parts => BlockTask::Gather { checksum },
-            _ if step == self.0.parts + 1 => BlockTask::Solve,
+            _ if step <= self.0.lines.len() => BlockTask::Gather { checksum },
+            _ if step == self.0.lines.len() + 1 => BlockTask::Solve,
             _ => BlockTask::Measure { checksum, seal: Seal::of_last(inputs) },
         })
     }

@@ -6,11 +6,15 @@
 
 use std::ops::Range;
 
-use ptg::{Grid, ROUTINE};
+use geometry::TileLevels;
+use ptg::{Grid, Home, ROUTINE};
 use tile::{Cast, Precision};
 
 use crate::graph::Stage;
+use crate::operator::Partition;
 
+/// The equal parts of the map that regions are made of.
+const DISTRICTS: usize = 4_096;
 /// What the tiles of a squad may take while they are open.
 const SQUAD_BYTES: usize = 256 << 20;
 /// What one stride of a squad may take of a node's receive budget.
@@ -20,6 +24,9 @@ const STRIDE_BYTES: usize = 64 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Arithmetic {
     Mixed,
+    /// Mixed, for a matrix of so many tiles that most vanish and the rest have low rank. Its tiles are in the
+    /// [scattered](TileLevels::scattered) order, and are placed by region.
+    Sparse,
     Double,
 }
 
@@ -43,6 +50,8 @@ pub struct Tiling {
     /// A column is finished this many steps ahead of the updates of later ones.
     pub look_ahead: usize,
     pub(crate) arithmetic: Arithmetic,
+    /// Which row of the grid has each of the [`DISTRICTS`], if the factor is sparse.
+    regions: Partition,
 }
 
 impl Tiling {
@@ -50,10 +59,10 @@ impl Tiling {
         let side = (SQUAD_BYTES / (12 * tile * tile)).isqrt().clamp(4, 8);
         let tiles = n.div_ceil(tile);
         let (squad_rows, squad_cols) = match arithmetic {
-            _ if grid.cols == 1 => (2 * side, 1),
+            Arithmetic::Mixed | Arithmetic::Double if grid.cols == 1 => (2 * side, 1),
             // In double an open tile is no larger than a finished one, so all may be open: right-looking.
             Arithmetic::Double => (tiles.div_ceil(grid.rows), tiles.div_ceil(grid.cols)),
-            Arithmetic::Mixed => (side, side),
+            Arithmetic::Mixed | Arithmetic::Sparse => (side, side),
         };
         let is_right_looking = arithmetic == Arithmetic::Double && grid.cols > 1;
         let (stride, look_ahead) = pace((squad_rows + squad_cols) * 8 * tile * tile, is_right_looking);
@@ -67,7 +76,13 @@ impl Tiling {
             stride,
             look_ahead,
             arithmetic,
+            regions: Partition::even(DISTRICTS, grid.rows),
         }
+    }
+
+    /// Makes the region of each row of the grid as large as its share.
+    pub(crate) fn weigh_regions(&mut self, shares: &[u16]) {
+        self.regions = self.regions.weighed(shares, &[1; DISTRICTS]);
     }
 
     /// Tiles along one side.
@@ -78,6 +93,26 @@ impl Tiling {
     /// The rows of the matrix that are in tile row `t`.
     pub fn rows(&self, t: usize) -> Range<usize> {
         t * self.tile..self.n.min((t + 1) * self.tile)
+    }
+
+    /// The row of the grid that has tile row `i`. In a sparse factor, tiles are read mostly by their neighbours in space. So
+    /// there each row of the grid has one region of the map, and in it the tile rows of every level.
+    pub(crate) fn grid_row(&self, i: usize) -> usize {
+        if self.arithmetic != Arithmetic::Sparse {
+            return i % self.grid.rows;
+        }
+        let (level, place) = TileLevels::new(self.n, self.tile).scattered(i);
+        self.regions.node_of((2 * place + 1) * DISTRICTS / (2 * level.len()))
+    }
+
+    /// Where tile `(i, j)` lives. Columns are always dealt in turn.
+    pub(crate) fn home(&self, i: usize, j: usize) -> Home {
+        Home { strand: i / self.grid.rows, ..self.grid.home(self.grid_row(i), j) }
+    }
+
+    /// The tile rows of one row of the grid, in order.
+    pub(crate) fn rows_of(&self, grid_row: usize) -> Vec<usize> {
+        (0..self.tiles()).filter(|&i| self.grid_row(i) == grid_row).collect()
     }
 
     /// How many tiles a node should have open: enough for its workers, and in a gang enough for one squad to
@@ -97,8 +132,9 @@ impl Tiling {
     pub(crate) fn lower_half(self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
         let (count, grid) = (self.tiles(), self.grid);
         grid.position(node).into_iter().flat_map(move |(r, c)| {
+            let rows = self.rows_of(r);
             (0..count).step_by(self.window).flat_map(move |first| {
-                cyclic(first..count, r, grid.rows).flat_map(move |i| {
+                rows.clone().into_iter().filter(move |&i| i >= first).flat_map(move |i| {
                     cyclic(first..(first + self.window).min(i + 1), c, grid.cols).map(move |j| [i, j])
                 })
             })
@@ -150,5 +186,16 @@ pub(crate) fn grid(nodes: usize) -> Grid {
     let cost =
         |grid: &Grid| (8 + grid.readers() + 2 * usize::from(grid.cols > 1)) as f64 / grid.nodes() as f64;
     let grids = (1..=nodes.isqrt()).map(|cols| Grid { rows: nodes / cols, cols });
+    grids.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("a gang has a node")
+}
+
+/// The same for a sparse factor, whose rows of nodes are regions. All columns of nodes read a tile of their own region, but
+/// only the near regions read much of another's, so a column counts for more than a row.
+///
+/// The number of columns is odd. The scattered order takes the halves of the map in turn, so with an even number each
+/// column of nodes would get the tile columns of only one half.
+pub(crate) fn regions(nodes: usize) -> Grid {
+    let cost = |grid: &Grid| (24 + grid.rows + 3 * grid.cols) as f64 / grid.nodes() as f64;
+    let grids = (1..=nodes.isqrt()).step_by(2).map(|cols| Grid { rows: nodes / cols, cols });
     grids.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("a gang has a node")
 }

@@ -28,6 +28,7 @@ pub const CLUSTER: Cluster = Cluster {
         open_tiles: 8,
         stint_length: 16,
         fan_out: 2,
+        borrowing_reach: 0,
     },
 };
 
@@ -140,6 +141,7 @@ impl<S: Spy> Kernel for Watched<S> {
         self.spy.after(self.node, tile, &mut outcome);
         match outcome {
             Outcome::Open(state) => Outcome::Open(state),
+            Outcome::Jump(state, step) => Outcome::Jump(state, step),
             Outcome::Finished(summary, data) => Outcome::Finished(summary, data),
         }
     }

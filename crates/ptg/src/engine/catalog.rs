@@ -51,6 +51,9 @@ impl<G: Graph> Catalog<G> {
     }
 
     pub fn wait(&mut self, input: G::Tile, reader: G::Tile) {
+        if self.finished.contains_key(&input) {
+            return;
+        }
         let unwatched = Awaited { is_critical: false, readers: Vec::new() };
         let readers = &mut self.awaited.entry(input).or_insert(unwatched).readers;
         if !readers.contains(&reader) {

@@ -24,6 +24,8 @@ impl<G: Graph> Lane<G> {
 /// A step that has its room, and waits for its copies or its turn.
 pub(super) struct Planned<G: Graph> {
     pub index: u32,
+    /// The step after it, or the length of the chain if it concludes that.
+    pub next: u32,
     pub task: G::Task,
     pub reads: Reads<G>,
     /// The reads that are copies of other nodes' tiles.
@@ -31,28 +33,32 @@ pub(super) struct Planned<G: Graph> {
 }
 
 pub(super) struct Chain<K: Kernel> {
-    pub lane: usize,
+    /// A borrowed tile is in none.
+    pub lane: Option<usize>,
     pub steps: u32,
     /// Every step before this one has been skipped or handed to a worker, and never is again.
     pub applied: u32,
     /// The next step to plan.
     pub next: u32,
+    /// A planned step that must have run before the next is planned.
+    pub branch: Option<u32>,
     pub planned: VecDeque<Planned<K::Graph>>,
     pub pins_in_use: Vec<Read<K::Graph>>,
     pub state: Option<K::State>,
     /// Queued to be planned.
     pub planning: bool,
-    /// Queued to run, or running.
+    /// Queued to run, running, or on loan.
     pub busy: bool,
 }
 
 impl<K: Kernel> Chain<K> {
-    pub fn new(lane: usize, steps: u32) -> Self {
+    pub fn new(lane: Option<usize>, steps: u32) -> Self {
         Self {
             lane,
             steps,
             applied: 0,
             next: 0,
+            branch: None,
             planned: VecDeque::new(),
             pins_in_use: Vec::new(),
             state: None,
@@ -64,6 +70,7 @@ impl<K: Kernel> Chain<K> {
     /// Takes back the steps that no worker has, and yields their pins.
     pub fn unplan(&mut self) -> impl Iterator<Item = Read<K::Graph>> {
         self.next = self.applied;
+        self.branch.take_if(|&mut step| step >= self.applied);
         self.planned.drain(..).flat_map(|planned| planned.pins)
     }
 }

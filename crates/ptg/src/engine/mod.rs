@@ -13,6 +13,7 @@
 mod catalog;
 mod chain;
 mod copies;
+mod loans;
 mod planning;
 mod store;
 
@@ -25,6 +26,7 @@ use rustc_hash::FxHashMap;
 use self::catalog::Catalog;
 use self::chain::{Chain, Lane};
 use self::copies::Copies;
+use self::loans::Loans;
 use self::store::Store;
 use crate::placement::Placement;
 use crate::protocol::{NoteOf, OrderOf};
@@ -50,6 +52,8 @@ pub struct Limits {
     pub stint_length: usize,
     /// Readers of one copy that any one node serves; further readers are served by earlier ones.
     pub fan_out: usize,
+    /// An idle node offers to [borrow](Graph::may_lend) from this many nodes on either side of it in the gang.
+    pub borrowing_reach: usize,
 }
 
 /// What an engine with nothing to run is waiting for.
@@ -75,6 +79,9 @@ pub struct Engine<K: Kernel> {
     catalog: Catalog<K::Graph>,
     copies: Copies<K>,
     store: Store<K>,
+    loans: Loans<Tile<K>>,
+    /// Stints that workers have.
+    running: usize,
     actions: Vec<Action<K>>,
     quiet_ticks: u32,
 }
@@ -86,6 +93,8 @@ impl<K: Kernel> Engine<K> {
             me,
             placement: Placement { nodes: graph.nodes(), lost: None },
             limits,
+            loans: Loans::new(me, graph.nodes(), limits.borrowing_reach),
+            running: 0,
             lanes: vec![Lane::new(graph.tiles(me))],
             graph,
             chains: FxHashMap::default(),
@@ -115,7 +124,9 @@ impl<K: Kernel> Engine<K> {
     /// Hands out the most urgent ready steps. The tile's state goes with them, so they can be applied only
     /// once, and the chain waits for [`Self::complete`].
     pub fn take_stint(&mut self) -> Option<Stint<K>> {
-        let Reverse((_, tile)) = self.to_run.pop()?;
+        let Reverse(entry @ (_, tile)) = self.to_run.pop()?;
+        self.loans.ready.remove(&entry);
+        self.running += 1;
         let chain = self.chains.get_mut(&tile).expect("only open tiles are queued");
         let mut steps = Vec::new();
         while let Some(planned) = chain.planned.pop_front_if(|planned| self.copies.have_come(&planned.pins)) {
@@ -124,7 +135,7 @@ impl<K: Kernel> Engine<K> {
                 operand(read).unwrap_or_else(|| panic!("{tile:?} reads {read:?}, which has no data"))
             });
             steps.push(Step { index: planned.index, task: planned.task, operands: operands.collect() });
-            chain.applied = planned.index + 1;
+            chain.applied = planned.next;
             chain.pins_in_use.extend(planned.pins);
         }
         Some(Stint { tile, state: chain.state.take(), steps })
@@ -132,11 +143,19 @@ impl<K: Kernel> Engine<K> {
 
     /// Takes back a tile from the worker that ran it.
     pub fn complete(&mut self, tile: Tile<K>, outcome: Outcome<K>) {
-        self.quiet_ticks = 0;
+        (self.quiet_ticks, self.running) = (0, self.running - 1);
         let chain = self.chains.get_mut(&tile).expect("a running tile is open");
         chain.pins_in_use.drain(..).for_each(|read| self.copies.unpin(read));
+        let has_branched = chain.branch.take_if(|&mut step| step < chain.applied).is_some();
+        if let Outcome::Jump(_, step) = outcome {
+            assert!(
+                has_branched && (chain.next..chain.steps).contains(&step),
+                "{tile:?} cannot jump to {step}"
+            );
+            (chain.applied, chain.next) = (step, step);
+        }
         match outcome {
-            Outcome::Open(state) => {
+            Outcome::Open(state) | Outcome::Jump(state, _) => {
                 chain.state = Some(state);
                 chain.busy = false;
                 self.queue_to_run(tile);
@@ -159,13 +178,26 @@ impl<K: Kernel> Engine<K> {
                 self.learn(tile, summary);
                 self.advance();
             }
-            Note::Finished(..) => {}
+            Note::Finished(tile, summary) => self.take_loaned(from, tile, summary, None),
             Note::Pull(order) if order.priority < ROUTINE => self.deliver(order),
             Note::Pull(order) => match self.store.relay_for(&order, self.limits.fan_out) {
                 Some(relay) if self.placement.is_member(relay) => self.tell(relay, Note::Deliver(order)),
                 _ => self.deliver(order),
             },
             Note::Deliver(order) => self.deliver(order),
+            Note::Idle => {
+                self.loans.idle.insert(from);
+                self.trade();
+            }
+            Note::Lend(tile) => {
+                self.borrow(from, tile);
+                self.advance();
+            }
+            Note::Decline(tile) if self.end_loan(tile, from) => {
+                self.take_back(tile);
+                self.trade();
+            }
+            Note::Decline(_) => {}
         }
     }
 
@@ -183,9 +215,12 @@ impl<K: Kernel> Engine<K> {
     }
 
     /// Takes in a tile that its owner has offered: the news that it is finished, and the copy if there is room.
+    /// A borrower returns a tile in the same way.
     pub fn accept(&mut self, from: Node, tile: Tile<K>, summary: Summary<K>, data: K::Data) {
-        if !self.placement.is_member(from) || self.owner(tile) != from {
+        if !self.placement.is_member(from) {
             return;
+        } else if self.owner(tile) != from {
+            return self.take_loaned(from, tile, summary, Some(data));
         }
         let read = (tile, Form::Whole);
         let (room, last_reader) = (self.graph.room(&read, &summary), self.graph.last_reader(tile));
@@ -203,6 +238,8 @@ impl<K: Kernel> Engine<K> {
         self.lanes.push(Lane::new(self.graph.tiles(node)));
         // Room held for a lost tile would never come back, so all planning starts over.
         self.catalog.forget(|tile| self.graph.home(tile).node == node);
+        self.recall_loans();
+        self.loans.ready.clear();
         self.to_run.drain().for_each(|Reverse((_, tile))| {
             self.chains.get_mut(&tile).expect("only open tiles are queued").busy = false;
         });
@@ -223,6 +260,9 @@ impl<K: Kernel> Engine<K> {
     pub fn tick(&mut self) {
         let quiet = self.quiet_ticks;
         self.quiet_ticks += 1;
+        if quiet > 0 && self.waits_for_loans() {
+            self.recall_loans();
+        }
         if quiet == 0 || !(quiet.is_power_of_two() || quiet.is_multiple_of(LONGEST_BACKOFF)) {
             return;
         }
@@ -252,7 +292,8 @@ impl<K: Kernel> Engine<K> {
 
     /// The oldest tile that this node has yet to finish.
     pub fn frontier(&self) -> Option<Tile<K>> {
-        self.chains.keys().copied().min_by_key(|&tile| self.graph.rank(tile))
+        let own = self.chains.iter().filter(|(_, chain)| chain.lane.is_some()).map(|(&tile, _)| tile);
+        own.min_by_key(|&tile| self.graph.rank(tile))
     }
 
     /// The oldest thing that this node awaits from another, if it has got nowhere for a whole tick.
@@ -281,7 +322,11 @@ impl<K: Kernel> Engine<K> {
     fn finish(&mut self, tile: Tile<K>, summary: Summary<K>, data: Option<K::Data>) {
         let mut chain = self.chains.remove(&tile).expect("a running tile is open");
         chain.unplan().for_each(|read| self.copies.unpin(read));
-        self.lanes[chain.lane].open -= 1;
+        let Some(lane) = chain.lane else {
+            self.stop_borrowing(tile);
+            return self.hand_back(tile, summary, data);
+        };
+        self.lanes[lane].open -= 1;
         self.open_ranks.remove(&self.graph.rank(tile));
         if self.graph.is_private(tile) {
             self.store.free_after(tile, self.graph.last_reader(tile));
@@ -293,6 +338,14 @@ impl<K: Kernel> Engine<K> {
             }
         }
         self.learn(tile, summary);
+    }
+
+    fn take_loaned(&mut self, from: Node, tile: Tile<K>, summary: Summary<K>, data: Option<K::Data>) {
+        if self.end_loan(tile, from) {
+            self.quiet_ticks = 0;
+            self.finish(tile, summary, data);
+            self.advance();
+        }
     }
 
     fn add_watcher(&mut self, tile: Tile<K>, watcher: Node, awaits: bool) {

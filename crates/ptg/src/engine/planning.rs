@@ -34,12 +34,18 @@ impl<K: Kernel> Engine<K> {
         while let Some(order) = self.copies.next_pull(self.limits.pull_bytes) {
             self.tell(self.owner(order.tile), Note::Pull(order));
         }
+        self.trade();
     }
 
     fn open(&mut self, tile: Tile<K>, lane: usize) {
         self.lanes[lane].open += 1;
         self.open_ranks.insert(self.graph.rank(tile));
-        self.chains.insert(tile, Chain::new(lane, self.graph.steps(tile)));
+        // An heir may have borrowed the tile from the node that was lost.
+        if self.stop_borrowing(tile) {
+            self.chains.get_mut(&tile).expect("a borrowed tile is open").lane = Some(lane);
+            return;
+        }
+        self.chains.insert(tile, Chain::new(Some(lane), self.graph.steps(tile)));
         self.watch_inputs(tile);
         self.queue_to_plan(tile);
     }
@@ -53,8 +59,12 @@ impl<K: Kernel> Engine<K> {
         let chain = &self.chains[&tile];
         let is_gated = chain.next == 0 && !self.graph.inputs(tile, 0).is_empty();
         for step in chain.next..if is_gated { 1 } else { chain.steps } {
+            let inputs = self.graph.inputs(tile, step);
+            if self.is_cancelled(tile, step, &inputs) {
+                continue;
+            }
             let is_critical = self.graph.priority(tile, step) < ROUTINE;
-            for input in self.graph.inputs(tile, step) {
+            for input in inputs {
                 if self.catalog.expect(input, is_critical) {
                     self.tell(
                         self.owner(input),
@@ -65,13 +75,22 @@ impl<K: Kernel> Engine<K> {
         }
     }
 
+    fn is_cancelled(&self, tile: Tile<K>, step: u32, inputs: &[Tile<K>]) -> bool {
+        let cancels =
+            |&input: &Tile<K>| self.catalog.get(input).is_some_and(|it| self.graph.cancels(tile, step, it));
+        step > 0 && inputs.len() > 1 && inputs.iter().any(cancels)
+    }
+
     /// Plans a chain as far as it goes at this priority. False if it stopped for want of room.
     fn plan(&mut self, tile: Tile<K>, priority: u64) -> bool {
         let mut has_had_turn = false;
         loop {
             let Some(chain) = self.chains.get_mut(&tile) else { return true };
             let index = chain.next;
-            if index == chain.steps || chain.planned.len() >= self.limits.stint_length {
+            if index == chain.steps
+                || chain.branch.is_some()
+                || chain.planned.len() >= self.limits.stint_length
+            {
                 chain.planning = false;
                 return true;
             }
@@ -81,26 +100,34 @@ impl<K: Kernel> Engine<K> {
                 return true;
             }
             let inputs = self.graph.inputs(tile, index);
+            let is_cancelled = self.is_cancelled(tile, index, &inputs);
+            let chain = self.chains.get_mut(&tile).expect("looked up above");
+            if is_cancelled {
+                chain.next += 1;
+                continue;
+            }
             let summaries: ArrayVec<_, 2> =
                 inputs.iter().map_while(|&input| self.catalog.get(input)).collect();
-            if let Some(&unfinished) = inputs.get(summaries.len()) {
+            if summaries.len() < inputs.len() {
                 drop(summaries);
-                self.catalog.wait(unfinished, tile);
+                // Whichever comes first may cancel the step.
+                inputs.into_iter().for_each(|input| self.catalog.wait(input, tile));
                 chain.planning = false;
                 return true;
             }
             let plan = self.graph.plan(tile, index, &summaries);
             drop(summaries);
+            let branch = matches!(plan, Plan::Branch(..)).then_some(index);
             let (task, next) = match plan {
                 Plan::Skip => (None, index + 1),
-                Plan::Run(task, reads) => (Some((task, reads)), index + 1),
+                Plan::Run(task, reads) | Plan::Branch(task, reads) => (Some((task, reads)), index + 1),
                 Plan::Conclude(task) => (Some((task, Reads::<K::Graph>::new())), chain.steps),
             };
             if let Some((task, reads)) = task {
                 let Some([reads, pins]) = self.reserve(tile, reads, priority) else { return false };
                 let chain = self.chains.get_mut(&tile).expect("looked up above");
-                chain.planned.push_back(Planned { index, task, reads, pins });
-                chain.next = next;
+                chain.planned.push_back(Planned { index, next, task, reads, pins });
+                (chain.next, chain.branch) = (next, branch);
                 has_had_turn = true;
             } else {
                 chain.next = next;
@@ -164,7 +191,11 @@ impl<K: Kernel> Engine<K> {
             && self.copies.have_come(&first.pins)
         {
             chain.busy = true;
-            self.to_run.push(Reverse((self.graph.priority(tile, first.index), tile)));
+            let entry = (self.graph.priority(tile, first.index), tile);
+            if self.limits.borrowing_reach > 0 && chain.lane.is_some() && self.graph.may_lend(tile) {
+                self.loans.ready.insert(entry);
+            }
+            self.to_run.push(Reverse(entry));
         }
     }
 }

@@ -79,6 +79,11 @@ impl Bordered {
         self.precision
     }
 
+    /// The variance of a predictor's variable, given those before it.
+    pub fn pivot(&self, variable: usize) -> f64 {
+        self.reciprocals.as_flattened()[variable].powi(-2)
+    }
+
     /// Takes in the rows that are new since the last call: at least one panel.
     pub fn extend(&mut self, quads: &Quads, rows: &[Vec<QuadId>]) -> Result<(), Pivot> {
         let panels = rows.len() / QUADS_IN_PANEL - TARGET_PANELS;

@@ -105,6 +105,18 @@ vectorized! {
     }
 }
 
+vectorized! {
+    /// Sets `wide` to `unit` times some binary16s.
+    fn widen_halves<'a>(isa, halves: &'a [[u16; PANEL]], unit: f64, wide: &'a mut [f64]) -> () {
+        for (entries, halves) in wide.as_chunks_mut::<PANEL>().0.iter_mut().zip(halves) {
+            for (entry, single) in entries.iter_mut().zip(isa.widen_f16(halves)) {
+                *entry = f64::from(single) * unit;
+            }
+            keep_lanes_together();
+        }
+    }
+}
+
 /// Rounds a tile of doubles.
 pub(crate) fn narrowed(doubles: &Buffer, precision: Precision) -> (Buffer, Scale) {
     let scale = if precision == Precision::F16 { scale_of(doubles) } else { Scale::default() };
@@ -131,14 +143,14 @@ vectorized! {
     /// Rounds a finished tile. Widening is exact, so this too rounds once.
     fn recast<'a>(isa, tile: &'a Cast, precision: Precision) -> (Buffer, Scale) {
         if tile.precision() == Precision::F64 {
-            return narrowed(&tile.buffer, precision);
+            return narrowed(tile.buffer(), precision);
         }
         let entries = tile.header.shape.entries();
         let mut buffer = Buffer::with_capacity::<u16>(entries);
         if precision == Precision::F16 {
-            let scale = Scale::fitting(largest_single(tile.buffer.entries()).into());
+            let scale = Scale::fitting(largest_single(tile.buffer().entries()).into());
             let inverse = scale.factor().recip() as f32;
-            for piece in tile.buffer.entries::<[[f32; PANEL]; STRIP]>() {
+            for piece in tile.buffer().entries::<[[f32; PANEL]; STRIP]>() {
                 for (halves, column) in buffer.grow(STRIP).iter_mut().zip(piece) {
                     let mut scaled = *column;
                     scaled.iter_mut().for_each(|single| *single *= inverse);
@@ -151,7 +163,7 @@ vectorized! {
         let mut widened = [0.0; PIECE];
         for start in (0..entries).step_by(PIECE) {
             let piece: &[f32] = if tile.precision() == Precision::F32 {
-                &tile.buffer.entries()[start..][..PIECE]
+                &tile.buffer().entries()[start..][..PIECE]
             } else {
                 widen(isa, tile, start, &mut widened);
                 &widened
@@ -224,7 +236,7 @@ fn append_narrowed(buffer: &mut Buffer, entries: &[f64; PIECE], precision: Preci
 /// Stops the compiler from vectorizing a loop over columns across the columns, with gathers, when its body
 /// is a whole vector already.
 #[inline(always)]
-fn keep_lanes_together() {
+pub(crate) fn keep_lanes_together() {
     std::hint::black_box(());
 }
 
@@ -236,14 +248,14 @@ fn widen<I: Isa, T: From<f32> + bytemuck::Pod>(isa: I, tile: &Cast, start: usize
         Precision::F64 => unreachable!("doubles are copied"),
         Precision::F32 => {
             for (entry, single) in
-                columns.as_flattened_mut().iter_mut().zip(&tile.buffer.entries::<f32>()[start..])
+                columns.as_flattened_mut().iter_mut().zip(&tile.buffer().entries::<f32>()[start..])
             {
                 *entry = T::from(*single);
             }
         }
         Precision::F16 => {
             let factor = tile.header.scale.factor() as f32;
-            for (column, halves) in columns.iter_mut().zip(&tile.buffer.entries()[start / PANEL..]) {
+            for (column, halves) in columns.iter_mut().zip(&tile.buffer().entries()[start / PANEL..]) {
                 for (entry, single) in column.iter_mut().zip(isa.widen_f16(halves)) {
                     *entry = T::from(single * factor);
                 }
@@ -251,7 +263,7 @@ fn widen<I: Isa, T: From<f32> + bytemuck::Pod>(isa: I, tile: &Cast, start: usize
             }
         }
         Precision::Bf16 => {
-            let stored = &tile.buffer.entries::<[u32; PANEL]>()[start / (2 * PANEL)..];
+            let stored = &tile.buffer().entries::<[u32; PANEL]>()[start / (2 * PANEL)..];
             for ([even, odd], &words) in columns.as_chunks_mut().0.iter_mut().zip(stored) {
                 for lane in 0..PANEL {
                     let pair = from_bf16_pair(words[lane]);
@@ -267,7 +279,7 @@ fn widen<I: Isa, T: From<f32> + bytemuck::Pod>(isa: I, tile: &Cast, start: usize
 #[inline(always)]
 pub(super) fn widen_to_doubles<I: Isa>(isa: I, tile: &Cast, start: usize, wide: &mut [f64]) {
     match tile.precision() {
-        Precision::F64 => wide.copy_from_slice(&tile.buffer.entries()[start..][..wide.len()]),
+        Precision::F64 => wide.copy_from_slice(&tile.buffer().entries()[start..][..wide.len()]),
         _ => widen(isa, tile, start, wide),
     }
 }

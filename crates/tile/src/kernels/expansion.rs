@@ -182,6 +182,11 @@ impl Polynomial {
         })
     }
 
+    /// Adds a number that was subtracted from all the values before the last fit.
+    pub fn add_constant(&mut self, constant: f64) {
+        self.constant += constant;
+    }
+
     /// Writes the covariances of two cells' variables as [`rotate`](super::quads::rotate) does, or if there is room
     /// for only one quad, the first of those with the same bits. The monomials are those of the fit.
     pub fn translate(

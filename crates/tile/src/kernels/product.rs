@@ -19,7 +19,9 @@ pub(crate) fn add<const TRANSPOSED: bool>(c: &mut Dense, alpha: f64, a: &Cast, b
     let (depth, cols) = if TRANSPOSED { (b.cols(), b.rows()) } else { (b.rows(), b.cols()) };
     assert_eq!(a.precision(), Precision::F64, "the left operand is double");
     assert_eq!((a.rows(), a.cols(), c.cols()), (c.rows(), depth, cols), "{a:?} and {b:?} must fit {c:?}");
-    if TRANSPOSED && c.rows() <= FEW_ROWS {
+    if b.is_low_rank() {
+        return crate::low_rank::add_product::<TRANSPOSED>(c, alpha, a, b);
+    } else if TRANSPOSED && c.rows() <= FEW_ROWS {
         return Family::current().run(RowByRow(Product { c, alpha, a, b }));
     }
     Family::current().run(Product::<TRANSPOSED> { c, alpha, a, b });
@@ -58,18 +60,18 @@ impl<const TRANSPOSED: bool> Job for Product<'_, TRANSPOSED> {
             if let Some((j, ks)) = steps.peek() {
                 for k in ks.clone() {
                     wanted.push(
-                        b.buffer.entries::<u8>()[square(*j, k) * square_bytes..].as_ptr(),
+                        b.buffer().entries::<u8>()[square(*j, k) * square_bytes..].as_ptr(),
                         square_bytes,
                     );
                 }
             }
             // The first steps of this cut fetch the next cut of A.
             if j < DEPTH && ks.end + j < depth {
-                for panel in a.buffer.entries::<[f64; SQUARE]>().chunks(a.header.shape.width() / PANEL) {
+                for panel in a.buffer().entries::<[f64; SQUARE]>().chunks(a.header.shape.width() / PANEL) {
                     wanted.push(panel[ks.end + j].as_ptr().cast(), SQUARE * size_of::<f64>());
                 }
             }
-            let start = a.buffer.entries::<f64>()[ks.start * SQUARE..].as_ptr().cast();
+            let start = a.buffer().entries::<f64>()[ks.start * SQUARE..].as_ptr().cast();
             let run = Run {
                 a: Operand { start, stride: a.header.shape.stride(Precision::F64) },
                 b: Operand { start: scratch.entries_mut().as_ptr(), stride: SQUARE * size_of::<f64>() },
@@ -95,8 +97,8 @@ impl Job for RowByRow<'_> {
     fn run<I: Isa>(self, isa: I) {
         let Product { c, alpha, a, b } = self.0;
         let (rows, width) = (c.rows(), b.header.shape.width());
-        let (a, mut wide) = (a.buffer.entries::<[f64; PANEL]>(), Scratch::zeros::<f64>(STRIP * PANEL));
-        let (bytes, strip_bytes) = (b.buffer.entries::<u8>(), STRIP * PANEL * b.precision().bytes());
+        let (a, mut wide) = (a.buffer().entries::<[f64; PANEL]>(), Scratch::zeros::<f64>(STRIP * PANEL));
+        let (bytes, strip_bytes) = (b.buffer().entries::<u8>(), STRIP * PANEL * b.precision().bytes());
         let squares = c.buffer.entries_mut::<[[f64; PANEL]; PANEL]>();
         for (j, square) in squares[..b.header.shape.panels()].iter_mut().enumerate() {
             let mut sums = [[[0.0; PANEL]; 2]; FEW_ROWS];
@@ -152,7 +154,7 @@ impl Job for Generated<'_> {
         let target = Target { start, stride, alpha: 1.0 };
         let mut scratch = Scratch::zeros::<f64>(depth * SQUARE);
         let mut wanted = Wanted::default();
-        if let Some(next) = next.map(|next| next.buffer.entries::<u8>()) {
+        if let Some(next) = next.map(Cast::body) {
             wanted.push(next.as_ptr(), next.len());
         }
         let mut ahead = wanted.ahead();
@@ -164,7 +166,7 @@ impl Job for Generated<'_> {
             }
             let target = Target { start: target.entry(0, j * PANEL), ..target };
             for k in (0..depth).step_by(DEPTH) {
-                let start = a.buffer.entries::<f64>()[k * SQUARE..].as_ptr().cast();
+                let start = a.buffer().entries::<f64>()[k * SQUARE..].as_ptr().cast();
                 let run = Run {
                     a: Operand { start, stride: a.header.shape.stride(Precision::F64) },
                     b: Operand {

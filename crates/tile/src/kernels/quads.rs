@@ -122,6 +122,13 @@ impl Quads {
         fetch(self.memory.entries::<u8>().as_ptr().cast::<Quad>().wrapping_add(id.index()));
     }
 
+    /// Overwrites a quad. The name must not be that of a transpose.
+    #[inline(always)]
+    pub fn set(&mut self, id: QuadId, quad: Quad) {
+        debug_assert!(!id.is_transposed());
+        self.memory.entries_mut()[id.index()] = quad;
+    }
+
     /// A copy of one quad.
     #[inline(always)]
     pub fn get(&self, id: QuadId) -> Quad {

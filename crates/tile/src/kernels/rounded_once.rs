@@ -7,7 +7,7 @@ use std::array::from_fn;
 
 use super::mixing::{BlockBasis, BlockSquares, MIXED_QUADS, Mixing, mix};
 use super::quads::{QUAD, QUADS_IN_PANEL, Quad};
-use crate::{PANEL, Square, TwofoldColumn};
+use crate::{PANEL, Square, Twofold, TwofoldColumn};
 
 type TwofoldSquare = [TwofoldColumn; PANEL];
 
@@ -28,6 +28,26 @@ pub fn rotate_blocks_exactly(quads: &mut [Quad], squares: &BlockSquares, [rows, 
     for (c, quads) in quads.chunks_mut(QUADS_IN_PANEL * each).enumerate() {
         let cells = mixed(from_fn(|r| transposed(&by_rows[r][c])), rows.mixing);
         quads.chunks_mut(each).zip(&cells).for_each(|(quads, cell)| cut(quads, &transposed(cell)));
+    }
+}
+
+impl BlockBasis<'_> {
+    /// As [`Self::analyse_vector`], in double-double.
+    pub fn analyse_exactly(self, cells: &[TwofoldColumn; QUADS_IN_PANEL]) -> [TwofoldColumn; QUADS_IN_PANEL] {
+        let combined = |rows: &[Square], weights: &[Twofold]| {
+            let mut sum = TwofoldColumn::default();
+            for (rows, weights) in rows.iter().zip(weights.chunks(PANEL)) {
+                sum.add_combination(&rows.map(|hi| TwofoldColumn { hi, lo: [0.0; PANEL] }), |k| weights[k]);
+            }
+            from_fn::<_, PANEL, _>(|v| sum.get(v))
+        };
+        let mut cells = from_fn(|nth| {
+            combined(&self.rotations[nth..=nth], &from_fn::<_, PANEL, _>(|r| cells[nth].get(r)))
+        });
+        if let Some(mixing) = self.mixing {
+            mix(&mut cells, |to, panel, given| *panel = combined(&mixing[to], given.as_flattened()));
+        }
+        cells.map(|cell| TwofoldColumn::from_fn(|v| cell[v]))
     }
 }
 

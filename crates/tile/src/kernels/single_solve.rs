@@ -39,7 +39,7 @@ impl Job for Solve<'_> {
         // Zeros keep the padding zero.
         let mut reciprocals = vec![[0.0; PANEL]; l.header.shape.panels()];
         (0..a.cols()).for_each(|c| reciprocals[c / PANEL][c % PANEL] = l.get(c, c).recip() as f32);
-        let l = l.buffer.entries::<Square>();
+        let l = l.buffer().entries::<Square>();
         let (mut solved, mut wanted) = (Buffer::with_capacity::<f32>(a.shape.entries()), Wanted::default());
         for doubles in a.buffer.entries::<f64>().chunks_exact(PANELS * across * SQUARE) {
             let singles = solved.grow::<f32>(doubles.len());

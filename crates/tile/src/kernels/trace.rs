@@ -18,8 +18,8 @@ pub struct Trace {
     /// The same but for rounding, added up in another order. It also takes on whatever the products miss of their
     /// checksums, times the most that this could move the trace. So no one fault spoils both alike.
     pub again: f64,
-    /// A bound on what the rounding of its sums did to the trace, if `A` is a covariance matrix.
-    pub rounding: f64,
+    /// The most roundings that a term of the trace has gone through.
+    pub roundings: usize,
     /// Of the squares of `A` that were read, which are those on and below the diagonal.
     pub fingerprint: Fingerprint,
 }
@@ -167,7 +167,7 @@ impl Job for Checked<'_> {
     fn run<I: Isa>(self, isa: I) -> Trace {
         let Self(form @ Form { u, quads, rows }) = self;
         let (panels, mut fingerprints) = (rows.len() / QUADS_IN_PANEL, [Fingerprint::default(); PANEL]);
-        let (mut by_lane, mut again, mut reaches) = ([0.0; PANEL], 0.0, [[0.0; PANEL]; TARGET_PANELS]);
+        let (mut by_lane, mut again) = ([0.0; PANEL], 0.0);
         let mut totals = vec![0.0; panels * PANEL];
         for (v, total) in totals.iter_mut().enumerate() {
             let mut lanes = [0.0; PANEL];
@@ -197,18 +197,12 @@ impl Job for Checked<'_> {
                     }
                 },
             );
-            let mut deviations = [0.0; PANEL];
-            for (v, deviation) in deviations.iter_mut().enumerate() {
-                let own = i * QUADS_IN_PANEL + v / QUAD;
-                *deviation = quads.stored(rows[own][own])[v % QUAD][v % QUAD].abs().sqrt();
-            }
             let Aligned([sums, dots, sizes]) = &mut Aligned([BLANK; 3]);
             let mut of_panel = [0.0; PANEL];
-            for ((product, u), reach) in products.iter().zip(u).zip(&mut reaches) {
+            for (product, u) in products.iter().zip(u) {
                 for (v, (product, u)) in product.iter().zip(&u[i * PANEL..]).enumerate() {
                     for lane in 0..PANEL {
                         of_panel[lane] += product[lane] * u[lane];
-                        reach[lane] += deviations[v] * u[lane].abs();
                     }
                     // Or the compiler would share the loads and the products between the two sums.
                     let (product, u) = std::hint::black_box((product, u));
@@ -225,15 +219,12 @@ impl Job for Checked<'_> {
                 again += folded(dots[v], |a, b| a + b) + 2.0 * missed * folded(sizes[v], larger);
             }
         }
-        // No entry exceeds the product of two deviations, and no term goes through more roundings than this: in its
-        // run, among the runs, among the panels of rows, and within one of those and among the lanes.
+        // A term is rounded in its run, among the runs, among the panels of rows, and within one of those and among the lanes.
         let in_run = (RUN * QUAD).min(PANEL * panels);
         let runs = (panels * QUADS_IN_PANEL).div_ceil(RUN) + 1;
-        let roundings = (in_run + runs + panels + PANEL * (TARGET_PANELS + 2)) as f64;
-        let rounding =
-            roundings * f64::EPSILON / 2.0 * crate::dot(reaches.as_flattened(), reaches.as_flattened());
+        let roundings = in_run + runs + panels + PANEL * (TARGET_PANELS + 2);
         let fingerprint = fingerprints.iter().sum();
-        Trace { value: 2.0 * by_lane.iter().sum::<f64>(), again: 2.0 * again, rounding, fingerprint }
+        Trace { value: 2.0 * by_lane.iter().sum::<f64>(), again: 2.0 * again, roundings, fingerprint }
     }
 }
 

@@ -39,7 +39,7 @@ impl<const TRANSPOSED: bool> Job for Solve<'_, TRANSPOSED> {
         // Zeros keep the padding zero.
         let mut reciprocals = vec![[0.0; PANEL]; squares];
         (0..shape.cols).for_each(|c| reciprocals[c / PANEL][c % PANEL] = 1.0 / l.get(c, c));
-        let l = l.buffer.entries::<Square>();
+        let l = l.buffer().entries::<Square>();
         let mut wanted = Wanted::default();
         for (i, panel) in
             x.buffer.entries_mut::<Square>().chunks_exact_mut(across).take(shape.panels()).enumerate()

@@ -183,7 +183,7 @@ impl<'a, T: Copy> Update<'a, T> {
 
 /// Where some strips of a tile lie.
 fn operand(tile: &Cast, strips: &Range<usize>) -> Operand {
-    let start = tile.buffer.entries::<u8>()[strips.start * strip_bytes(tile)..].as_ptr();
+    let start = tile.buffer().entries::<u8>()[strips.start * strip_bytes(tile)..].as_ptr();
     Operand { start, stride: tile.header.shape.stride(tile.precision()) }
 }
 

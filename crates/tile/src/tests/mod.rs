@@ -1,6 +1,7 @@
 //! Every family of kernels that this CPU can run, against plain loops.
 
 mod algebra;
+mod low_rank;
 mod ragged;
 mod regression;
 mod rounding;

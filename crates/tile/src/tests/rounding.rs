@@ -87,7 +87,7 @@ fn binary16_rounds_correctly_in_vectors() {
     let tile = tile_of(&cases);
     for_each_family(|| {
         let (shape, precision, scale) = (tile.shape, Precision::F16, Scale(0));
-        let header = crate::wire::Header { shape, precision, scale, whole: true };
+        let header = crate::wire::Header::dense(shape, precision, scale);
         let cast = Cast::new(header, narrowed_under(&tile.buffer, precision, scale));
         assert_holds(&cast, &cases, |code| BINARY16.decode(code));
     });

@@ -43,15 +43,6 @@ fn a_generated_operand_acts_like_a_stored_one_whatever_is_in_its_padding() {
     });
 }
 
-#[test]
-fn selected_rows_are_exact() {
-    for precision in Precision::ALL {
-        let tile = finished(random(70, 45, 1), precision);
-        let rows: Vec<_> = (0..19).map(|r| (r * 23 + 69) % 70).collect();
-        assert_close(&tile.select_rows(&rows), 0.0, |r, c| tile.get(rows[r], c));
-    }
-}
-
 /// The factor of an exponential covariance with a nugget, whose far entries decay past the floor.
 fn factor(order: usize) -> Cast {
     let mut l =

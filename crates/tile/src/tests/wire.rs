@@ -41,3 +41,18 @@ fn damaged_bytes_are_refused_or_change_the_checksum() {
         assert!(!Original::from_wire(&damaged).is_ok_and(|tile| tile.checksum() == original.checksum()));
     }
 }
+
+#[test]
+fn a_triangular_tile_travels_without_its_zeros() {
+    for side in [1, 31, 64, 100] {
+        let entries = random(side, side, 1);
+        let owner =
+            Original::lower(Dense::from_fn(side, side, |r, c| if c <= r { entries.get(r, c) } else { 0.0 }));
+        for precision in Precision::ALL {
+            let (sent, wire) = (owner.cast(precision).unwrap(), owner.cast(precision).unwrap().to_wire());
+            assert_eq!(Cast::from_wire(&wire).unwrap().checksum(), sent.checksum());
+            assert!(sent.bytes_by_precision().eq([(precision, wire.len())]));
+            assert_eq!(wire.len() < sent.bytes(), side > 32);
+        }
+    }
+}

@@ -5,14 +5,15 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use covariance::Mean;
-use geometry::Marks;
 use ledger::Digest;
-use likelihood::{Problem, Request};
+use likelihood::Problem;
 use parking_lot::Mutex;
 
 use super::files::File;
+use super::stored::Stored;
+use super::view::View;
 use crate::node::memory;
 
 /// Each keeps a file open.
@@ -20,34 +21,26 @@ const MOST_IDLE: usize = 64;
 /// What an entry takes beside its problem, such as a short file.
 const ENTRY_BYTES: u64 = 256 << 10;
 
-/// What a request makes of a dataset's columns.
-#[derive(Clone, PartialEq)]
-pub struct View {
-    mean: Mean,
-    marks: Marks,
-    is_euclidean: bool,
-}
-
-impl View {
-    pub fn of(request: &Request) -> Self {
-        let is_euclidean = request.model.metric().is_euclidean();
-        Self { mean: request.mean.clone(), marks: request.marks.clone(), is_euclidean }
-    }
-}
-
 pub struct Cache {
     /// Most recently used first.
     entries: Mutex<Vec<Entry>>,
     /// What idle entries may take beside the newest, even if the node has memory to spare.
     most_bytes: u64,
+    peak_sites: AtomicUsize,
+}
+
+/// Where an entry's problem came from. Its files are kept for the rest of the gang, even if this node's disk is full.
+#[derive(Clone)]
+pub enum Origin {
+    Parsed(File),
+    Stored(Arc<Stored>),
 }
 
 struct Entry {
     /// For whom it was parsed.
     owner: String,
-    /// Kept for the rest of the gang, even if this node's disk is full.
-    file: File,
-    /// Nothing until a run has used it.
+    origin: Origin,
+    /// Of a parsed one, once a run has used it.
     view: Option<View>,
     problem: Arc<Problem>,
     leases: usize,
@@ -59,12 +52,33 @@ struct Entry {
 pub struct Lease {
     cache: Arc<Cache>,
     pub problem: Arc<Problem>,
-    pub file: File,
 }
 
 impl Entry {
-    fn is_of(&self, hash: &Digest) -> bool {
-        self.file.verified.hash == *hash && !self.file.verified.content.is_damaged()
+    fn is_parsed(&self, hash: &Digest) -> bool {
+        matches!(&self.origin, Origin::Parsed(it) if it.verified.hash == *hash && !it.verified.content.is_damaged())
+    }
+
+    fn is_loaded_from(&self, stored: &Arc<Stored>) -> bool {
+        matches!(&self.origin, Origin::Stored(own) if Arc::ptr_eq(own, stored))
+    }
+
+    /// Of the uploaded file.
+    fn hash(&self) -> Digest {
+        match &self.origin {
+            Origin::Parsed(file) => file.verified.hash,
+            Origin::Stored(stored) => stored.dataset,
+        }
+    }
+
+    /// Evicting an entry must free all that it holds, but a file that is in memory has a reservation of its own.
+    fn may_idle(&self) -> bool {
+        let may_idle =
+            |File { verified: it, .. }: &File| !it.content.is_damaged() && !it.content.holds_a_reservation();
+        match &self.origin {
+            Origin::Parsed(file) => may_idle(file),
+            Origin::Stored(stored) => stored.files().all(may_idle),
+        }
     }
 
     fn idle_bytes(&self) -> u64 {
@@ -74,44 +88,69 @@ impl Entry {
 
 impl Cache {
     pub fn new(most_bytes: u64) -> Self {
-        Self { entries: Mutex::default(), most_bytes }
+        Self { entries: Mutex::default(), most_bytes, peak_sites: AtomicUsize::new(0) }
     }
 
-    /// The dataset with its file, under any view.
-    pub fn find(&self, hash: &Digest) -> Option<(Arc<Problem>, File)> {
-        self.entries
-            .lock()
-            .iter()
-            .find(|entry| entry.is_of(hash))
-            .map(|it| (it.problem.clone(), it.file.clone()))
+    /// The whole dataset, under any view.
+    pub fn find(&self, hash: &Digest) -> Option<Arc<Problem>> {
+        self.entries.lock().iter().find(|entry| entry.is_parsed(hash)).map(|entry| entry.problem.clone())
     }
 
     pub fn lease(self: &Arc<Self>, hash: &Digest, view: &View) -> Option<Lease> {
+        self.lease_any(view, |entry| {
+            entry.is_parsed(hash) && entry.view.as_ref().is_none_or(|own| own == view)
+        })
+    }
+
+    pub fn lease_stored(self: &Arc<Self>, stored: &Arc<Stored>) -> Option<Lease> {
+        self.lease_any(&stored.view, |entry| entry.is_loaded_from(stored))
+    }
+
+    fn lease_any(self: &Arc<Self>, view: &View, serves: impl Fn(&Entry) -> bool) -> Option<Lease> {
         let mut entries = self.entries.lock();
-        let serves = |entry: &Entry| entry.is_of(hash) && entry.view.as_ref().is_none_or(|own| own == view);
         let place = entries.iter().position(serves)?;
         entries[..=place].rotate_right(1);
         let entry = &mut entries[0];
         entry.view.get_or_insert_with(|| view.clone());
         entry.leases += 1;
-        Some(Lease { cache: self.clone(), problem: entry.problem.clone(), file: entry.file.clone() })
+        Some(Lease { cache: self.clone(), problem: entry.problem.clone() })
     }
 
-    pub fn insert(self: &Arc<Self>, owner: &str, file: File, view: Option<View>, problem: Problem) -> Lease {
-        let lease = Lease { cache: self.clone(), problem: Arc::new(problem), file: file.clone() };
+    pub fn insert(
+        self: &Arc<Self>,
+        owner: &str,
+        origin: Origin,
+        view: Option<View>,
+        problem: Problem,
+    ) -> Lease {
+        let lease = Lease { cache: self.clone(), problem: Arc::new(problem) };
         let entry =
-            Entry { owner: owner.into(), file, view, problem: lease.problem.clone(), leases: 1, bytes: 0 };
+            Entry { owner: owner.into(), origin, view, problem: lease.problem.clone(), leases: 1, bytes: 0 };
         self.entries.lock().insert(0, entry);
         lease
     }
 
     pub fn hashes(&self) -> Vec<Digest> {
-        self.entries.lock().iter().map(|entry| entry.file.verified.hash).collect()
+        self.entries.lock().iter().map(Entry::hash).collect()
     }
 
     pub fn forget(&self, hashes: &[Digest]) {
-        let is_named = |entry: &mut Entry| hashes.contains(&entry.file.verified.hash);
-        let forgotten = Vec::from_iter(self.entries.lock().extract_if(.., is_named));
+        self.forget_each(|entry| hashes.contains(&entry.hash()));
+    }
+
+    pub fn forget_stored(&self, stored: &Arc<Stored>) {
+        self.forget_each(|entry| entry.is_loaded_from(stored));
+    }
+
+    /// The most sites that one problem has held for runs.
+    pub fn peak_sites(&self) -> usize {
+        let entries = self.entries.lock();
+        let used = entries.iter().filter(|entry| entry.view.is_some());
+        used.map(|entry| entry.problem.sites_held()).fold(self.peak_sites.load(Relaxed), usize::max)
+    }
+
+    fn forget_each(&self, is_named: impl Fn(&Entry) -> bool) {
+        let forgotten = Vec::from_iter(self.entries.lock().extract_if(.., |entry| is_named(entry)));
         drop(forgotten);
     }
 
@@ -148,14 +187,15 @@ impl Drop for Lease {
             return;
         };
         let entry = &mut entries[place];
+        self.cache
+            .peak_sites
+            .fetch_max(entry.view.as_ref().map_or(0, |_| self.problem.sites_held()), Relaxed);
         entry.leases -= 1;
         if entry.leases > 0 {
             return;
         }
         entry.bytes = ENTRY_BYTES + entry.problem.heap_bytes() as u64;
-        // Evicting an entry must free all that it holds, but a file that is in memory has a reservation of its own.
-        let content = &entry.file.verified.content;
-        if content.is_damaged() || content.holds_a_reservation() {
+        if !entry.may_idle() {
             entries.remove(place);
         }
         drop(entries);

@@ -8,6 +8,7 @@ use likelihood::Problem;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::cache::Origin;
 use super::library::parse;
 use super::{Allotment, Datasets};
 use crate::api;
@@ -20,16 +21,17 @@ const GLANCE: Duration = Duration::from_millis(250);
 
 impl Datasets {
     /// Runs a chore on a parsed dataset. `need` has the most bytes that it takes, and what a refusal calls it.
+    /// With a `thinning` above 1 it gets a [sample](geometry::Dataset::sample).
     /// It may be interrupted and run again. Any threads that it starts must watch the token that it is given.
     pub async fn examine<T: Send + 'static>(
         &self,
         caller: &Caller,
-        dataset: &Dataset,
+        (dataset, thinning): (&Dataset, usize),
         need: (u64, &str),
         chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
     ) -> Result<T, api::Error> {
         tokio::select! {
-            outcome = self.examine_to_the_end(caller, dataset, need, chore) => outcome,
+            outcome = self.examine_to_the_end(caller, (dataset, thinning), need, chore) => outcome,
             gone = self.deletion_of(dataset) => Err(gone.into()),
         }
     }
@@ -48,7 +50,7 @@ impl Datasets {
     async fn examine_to_the_end<T: Send + 'static>(
         &self,
         caller: &Caller,
-        dataset: &Dataset,
+        (dataset, thinning): (&Dataset, usize),
         (bytes, what): (u64, &str),
         chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
     ) -> Result<T, api::Error> {
@@ -64,10 +66,14 @@ impl Datasets {
             let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.clone());
             let (file, chore) = (file.clone(), chore.clone());
             let work = move || {
-                let dataset = parse(&cache, &files, &file)?;
+                let sample = || geometry::Dataset::sample(Arc::new(file.verified.clone()), thinning as u64);
+                let dataset = match thinning {
+                    1 => parse(&cache, &files, &file)?,
+                    _ => sample().map_err(|error| files.blame(&file.verified, api::invalid(error)))?,
+                };
                 let outcome = chore(&dataset, &stop).map_err(|error| files.blame(&file.verified, error));
-                if cache.find(&file.verified.hash).is_none() {
-                    cache.insert(&name, file, None, Problem::new(dataset));
+                if thinning == 1 && cache.find(&file.verified.hash).is_none() {
+                    cache.insert(&name, Origin::Parsed(file), None, Problem::new(dataset));
                 }
                 outcome
             };

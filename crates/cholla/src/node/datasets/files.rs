@@ -26,6 +26,8 @@ use crate::node::{blocking, interruptible};
 
 /// The most bytes in a dataset's file.
 pub const LARGEST_FILE: u64 = 4 << 30;
+/// The most bytes in any file that is fetched. The stored form of a dataset can be larger than its text.
+const LARGEST_FETCHED: u64 = 4 * LARGEST_FILE;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a parent holds a request for a file that it does not have yet.
 const HOLD: Duration = Duration::from_secs(1);
@@ -201,6 +203,11 @@ impl Files {
         saved.inspect_err(|error| tracing::warn!(%error, "cannot save a dataset"))
     }
 
+    /// The bytes of a file, if it is whole and something here holds it.
+    pub fn in_use(&self, hash: &Digest) -> Option<Content> {
+        Some(self.slots.lock().get(hash)?.upgrade()?.whole.get()?.content.clone())
+    }
+
     fn slot(&self, hash: Digest) -> Arc<Slot> {
         let mut slots = self.slots.lock();
         let usable = |slot: &Arc<Slot>| !slot.whole.get().is_some_and(|file| file.content.is_damaged());
@@ -247,7 +254,7 @@ impl Files {
         answered: &Notify,
     ) -> Option<Verified> {
         let (slot, mut draft, mut progressed) = (self.slot(next.hash), self.draft(), Instant::now());
-        while next.offset < size.min(LARGEST_FILE) {
+        while next.offset < size.min(LARGEST_FETCHED) {
             // A source takes a turn only once it has answered, or silent ones could hold them all.
             let _turn =
                 if next.expected || next.offset == 0 { None } else { self.chunks.acquire().await.ok() };

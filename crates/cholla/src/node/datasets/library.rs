@@ -12,11 +12,13 @@ use tokio::sync::{Semaphore, mpsc};
 use transport::{Endpoint, Peer};
 
 use super::Allotment;
-use super::cache::{Cache, Lease, View};
+use super::cache::{Cache, Lease, Origin};
 use super::content::Verified;
 use super::disk::Disk;
 use super::files::{File, Files};
+use super::keeping::Keeping;
 use super::spread::Sources;
+use super::view::View;
 use crate::api::{self, Code};
 use crate::node::blocking;
 use crate::node::memory::Account;
@@ -35,6 +37,7 @@ pub struct Datasets {
     pub(super) endpoint: Endpoint,
     pub(super) files: Arc<Files>,
     pub(super) cache: Arc<Cache>,
+    pub(super) keeping: Keeping,
     /// For the scrub, which takes it.
     pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
     pub(super) damage_found: AtomicU64,
@@ -58,7 +61,9 @@ impl Datasets {
             Files::start(endpoint.clone(), Disk::open(folder), ledger.disk(), account.clone());
         let cache = Arc::new(Cache::new(account.budget.work / 4));
         account.add_cache(&cache);
+        super::stored::serve(&endpoint, files.clone());
         Self {
+            keeping: Keeping::start(&endpoint),
             ledger,
             endpoint,
             files,
@@ -73,7 +78,12 @@ impl Datasets {
     }
 
     pub fn is_cached(&self, hash: &Digest) -> bool {
-        self.cache.find(hash).is_some()
+        self.cache.hashes().contains(hash)
+    }
+
+    /// The most sites of any one dataset that have been in this node's memory for evaluations.
+    pub fn peak_sites(&self) -> usize {
+        self.cache.peak_sites()
     }
 
     /// The dataset's file, fetched if need be along with the rest of `gang`.
@@ -105,7 +115,7 @@ impl Datasets {
             Some(lease) => Ok(lease),
             None => {
                 let dataset = parse(&cache, &files, &file)?;
-                Ok(cache.insert(&name, file, Some(view), Problem::new(dataset)))
+                Ok(cache.insert(&name, Origin::Parsed(file), Some(view), Problem::new(dataset)))
             }
         };
         self.scan_within(allotment, load).await?
@@ -158,7 +168,7 @@ impl Datasets {
 
 /// Copies the dataset from the cache, or else parses it. It blocks.
 pub(super) fn parse(cache: &Cache, files: &Arc<Files>, file: &File) -> Result<geometry::Dataset, api::Error> {
-    if let Some((problem, _)) = cache.find(&file.verified.hash) {
+    if let Some(problem) = cache.find(&file.verified.hash) {
         return Ok(problem.dataset().clone());
     }
     let blame = |error: DataError| files.blame(&file.verified, api::invalid(error));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use geometry::Census;
 use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Upload};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -105,8 +106,8 @@ impl Datasets {
         let (hash, source) = (csv.hash, csv.clone());
         // Its bytes have been charged, but the number of datasets has a quota too.
         self.ledger.may_upload(caller, hash, 0).await?;
-        let n = match rows {
-            Some(rows) => rows,
+        let Census { rows: n, repeats } = match rows {
+            Some(rows) => Census { rows, repeats: 0 },
             None => self
                 .transfers
                 .take(&caller.owner, 1)
@@ -118,7 +119,8 @@ impl Datasets {
         let file = self.files.adopt(csv).await;
         let era = arrival.begin_copies(hash).await?;
         let holders = self.replicate(&file).await?;
-        let upload = Upload { hash, n, size, holders, era, arrival: Some(arrival.id()), result_of: None };
+        let upload =
+            Upload { hash, n, repeats, size, holders, era, arrival: Some(arrival.id()), result_of: None };
         Ok(Received::New(upload, arrival))
     }
 

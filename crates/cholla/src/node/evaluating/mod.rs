@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use executor::{Malformed, Observation, Place, Program};
-use likelihood::graph::{LikelihoodGraph, Summary, Tile};
+use likelihood::graph::{LikelihoodGraph, Progress, Summary, Tile};
 use likelihood::{Evaluation, Held, Kernels, Refusal, Verdict};
+use parking_lot::Mutex;
 use ptg::{Engine, Form};
 use tile::{Cast, Original, Precision};
 
@@ -19,12 +20,18 @@ pub use self::tile_map::{Cell, TileMap};
 pub use self::trace::chrome_trace;
 use super::prepared::{Holdings, Prepared, Stopwatch};
 
+/// A borrowed task may read a whole patch of regressions, which can take 20 MB.
+const LEAST_BUDGET_TO_BORROW: u64 = 32 << 20;
+
 pub struct Evaluating {
     evaluation: Evaluation,
     graph: Arc<LikelihoodGraph>,
     kernels: Kernels,
+    may_borrow: bool,
     meter: Arc<Meter>,
     stopwatch: Arc<Stopwatch>,
+    /// What was last shown.
+    shown: Mutex<Option<Progress>>,
     /// Last, so that its memory is given back after it has been freed.
     _holdings: Holdings,
 }
@@ -32,14 +39,34 @@ pub struct Evaluating {
 impl Evaluating {
     /// Quick, since all the slow work has been done.
     pub fn new(prepared: Prepared, place: Place) -> Result<Self, Box<Verdict>> {
-        let Prepared { evaluation, graph, is_traced, allowance, stopwatch, stop, holdings } = prepared;
+        let Prepared { evaluation, graph, is_traced, may_borrow, allowance, stopwatch, stop, holdings } =
+            prepared;
         let meter = Arc::new(Meter::new(place.busy, place.me, is_traced));
         if place.nodes > 1 && place.receive_budget < evaluation.least_receive_bytes() {
             return Err(evaluation.short_of_room(place.receive_budget).into());
         }
+        let may_borrow = may_borrow && place.receive_budget >= LEAST_BUDGET_TO_BORROW;
         let counters = meter.clone();
         let kernels = Kernels::new(graph.clone(), allowance, move || counters.take()).stopped_by(stop);
-        Ok(Self { evaluation, graph, kernels, meter, stopwatch, _holdings: holdings })
+        Ok(Self {
+            evaluation,
+            graph,
+            kernels,
+            may_borrow,
+            meter,
+            stopwatch,
+            shown: Mutex::default(),
+            _holdings: holdings,
+        })
+    }
+
+    /// How far this node has come. Not every class of tile knows its share, so one that has been shown is not taken back.
+    pub fn progress(&self, engine: &Engine<Kernels>) -> Progress {
+        let (mut now, mut shown) = (self.graph.progress(engine.frontier()), self.shown.lock());
+        if let Some(before) = shown.filter(|before| before.detour == now.detour) {
+            now.share = now.share.max(before.share);
+        }
+        *shown.insert(now)
     }
 
     /// What this node knows of the factor. Nothing is recorded for this: it reads the engine's catalog.
@@ -75,7 +102,9 @@ impl Program for Evaluating {
             Held::Whole(original) => original.to_wire(),
             Held::Narrowed(cast) | Held::Sliced(cast) => cast.to_wire(),
         };
-        self.meter.sent_copy(tile, copy.numbers().precision(), bytes.len());
+        for (precision, bytes) in copy.numbers().bytes_by_precision() {
+            self.meter.sent_copy(tile, precision, bytes);
+        }
         Some(bytes)
     }
 
@@ -96,8 +125,8 @@ impl Program for Evaluating {
         self.evaluation.open_tiles(workers)
     }
 
-    fn progress(&self, frontier: Tile) -> f64 {
-        self.graph.progress(frontier)
+    fn borrowing_reach(&self) -> usize {
+        if self.may_borrow { self.evaluation.borrowing_reach() } else { 0 }
     }
 
     fn observe(&self, observation: Observation<Tile>) {

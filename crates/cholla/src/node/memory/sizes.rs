@@ -2,22 +2,39 @@
 //! evaluation. These are counted from the arrays that are made, for sites on the sphere, which take most.
 
 use geometry::Marks;
-use likelihood::{Places, Request};
+use likelihood::{Attempt, Method, Places, Request};
 
 /// The buffers of a parser, which holds a row of up to 1 MiB.
 const PARSER: u64 = 3 << 20;
 /// A row's coordinates and value, while they are collected and then turned into sites.
 const ROW: u64 = 104;
+/// What the multiscale method adds to a row: the site again in the hierarchy's order, its cells, and the pilot's order.
+const ORDERED: u64 = 130;
+/// A row at the peak of making a stored form, without the mean's basis. In a plane we measured 104, and the sphere adds 96.
+const ORDERING: u64 = 200;
+/// What a node has for each site of a stored dataset, whether it holds the site or not: the head, and the empty slots of tables.
+const OUTLINED: u64 = 10;
+/// A site of a stored dataset that a node holds, beside the mean's vectors: as it was fetched, as it is used, and in the far field.
+const HELD: u64 = 240;
+/// Sites that a node holds beyond its share: round it, and in the pilot's samples.
+const MOST_SURROUNDING: usize = 400_000;
+/// In a smaller dataset they are at most about this many times the root of its sites.
+const SURROUNDING: usize = 260;
 /// One copy of a site, with its noise, time and replicate.
 const SITE: u64 = 88;
+/// A row while its station is sought: a copy of its site, and the keys that are sorted.
+const MERGED: u64 = SITE + 48;
 /// A row that has a label of its own, in a table that has just grown.
 const LABEL: u64 = 160;
 /// A new site beside its covariates: its coordinates as read, as placed and as ordered, and its results.
 const NEW_SITE: u64 = 240;
 /// What a group of new sites takes while it is predicted. Maps were measured at up to 33 MiB beyond their forecasts.
 const REGRESSION: u64 = 48 << 20;
-/// The warm start keeps 144 sites for each block of 32, and has at most 8,192 blocks.
-const VECCHIA_ROWS: u64 = 32 * 8192;
+/// The warm start keeps the indices of 176 sites for each block of 32, and has at most 32,768 blocks.
+const VECCHIA_ROW: u64 = 24;
+const VECCHIA_ROWS: u64 = 32 * 32_768;
+/// A search for a starting point looks at a sample of a dataset that has more rows than this.
+const MOST_SEARCHED: usize = 1 << 21;
 /// The sums of the warm start's terms that are held at once.
 const VECCHIA_SUMS: u64 = 9 << 20;
 /// What one thread of the warm start has in hand.
@@ -41,8 +58,21 @@ fn labels(n: usize, marks: &Marks) -> u64 {
     marks.replicate.as_ref().map_or(0, |_| LABEL * n as u64)
 }
 
-/// What an evaluation's nodes each hold of its inputs.
-pub fn inputs(n: usize, request: &Request) -> u64 {
+/// Making the stored form of a dataset, on one node.
+pub fn ordering(n: usize, request: &Request) -> u64 {
+    let (rows, terms) = (n as u64, request.mean.terms());
+    (dataset(n) + design(n, terms)).max(PARSER + (ORDERING + 8 * terms as u64) * rows)
+}
+
+/// What a gang holds of an attempt's inputs: spread over its nodes, and on each besides.
+pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
+    let request = attempt.request();
+    let timeline = if request.trace { TIMELINE } else { 0 };
+    let ordered = match attempt.stations() {
+        Some(stations) => MERGED * n as u64 + (ORDERED + 2 * SITE) * stations as u64,
+        None if attempt.method() == Method::Multiscale => ORDERED * n as u64,
+        None => 0,
+    };
     let is_placed = request.marks != Marks::default() || !request.model.metric().is_euclidean();
     let placed = if is_placed { 3 * SITE * n as u64 + labels(n, &request.marks) } else { 0 };
     let new_sites = (NEW_SITE + 24 * request.mean.terms() as u64) * new_sites(request);
@@ -50,13 +80,24 @@ pub fn inputs(n: usize, request: &Request) -> u64 {
         REGRESSION.min((16 << 10) * self::new_sites(request) + (4 << 10) * request.draws.count as u64);
     // Beyond the tiles that the forecast counts, the node with the verdict gathers the draws, and then copies them out.
     let draws = 2 * 8 * request.draws.count as u64 * self::new_sites(request);
-    let timeline = if request.trace { TIMELINE } else { 0 };
-    dataset(n) + design(n, request.mean.terms()) + placed + new_sites + regressions + draws + timeline
+    let besides = new_sites + regressions + draws + timeline;
+    if attempt.suits_stored_form(n) {
+        let held = |sites: usize| HELD * sites as u64 + design(sites, request.mean.terms());
+        let surrounding = (SURROUNDING * n.isqrt()).min(MOST_SURROUNDING).min(n / 2);
+        return [held(n), OUTLINED * n as u64 + held(surrounding) + besides];
+    }
+    let whole = dataset(n) + design(n, request.mean.terms()) + ordered + placed;
+    [0, whole + besides]
 }
 
 /// The milliseconds that each of those nodes spends on the mean's basis, which grow with the square of its terms.
 pub fn milliseconds_for_mean(n: usize, request: &Request) -> u64 {
     (5 * n as u64 + new_sites(request)) * request.mean.terms().pow(2) as u64 / PRODUCTS_A_MILLISECOND
+}
+
+/// A fit's options are checked, and its start is sought, on about one of these rows in so many.
+pub fn thinning(n: usize) -> usize {
+    n.div_ceil(MOST_SEARCHED)
 }
 
 /// Checking a fit's options against its data: one copy of the sites, and a table that finds repeated ones.
@@ -70,7 +111,7 @@ pub fn search(n: usize, terms: usize, marks: &Marks, threads: usize) -> u64 {
     let sums = VECCHIA_SUMS.min(rows * 8 * (terms as u64 + 1).pow(2));
     check(n, terms, marks)
         + 2 * SITE * rows
-        + 5 * SITE * rows.min(VECCHIA_ROWS)
+        + VECCHIA_ROW * rows.min(VECCHIA_ROWS)
         + sums
         + VECCHIA_THREAD * threads
 }

@@ -8,11 +8,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use covariance::{Covariance, Design, Extension, Model, Role, SmallFactor};
-use geometry::{Bounds, DataError, MarkedSites, Metric, Sites};
+use geometry::{Bounds, DataError, MarkedSites, Metric};
 use itertools::{Itertools, iproduct};
 use likelihood::Gradient;
 use rayon::prelude::*;
-use tile::{Dense, Original};
+use tile::{Dense, Original, PANEL};
 use tokio_util::sync::CancellationToken;
 
 use crate::api::{Code, Error};
@@ -22,28 +22,40 @@ use crate::optimizer::Value;
 pub const BLOCK: usize = 32;
 /// The sites that a block is conditioned on: the nearest of all earlier ones, then the nearest of ever coarser
 /// ones. Those carry the long scales, which noise hides from close neighbours.
-const GIVEN: [usize; 3] = [64, 32, 16];
+const GIVEN: [usize; 3] = [96, 32, 16];
+/// With more blocks than this, it is fewer. More would hardly better the start there, and a whole gang waits for it.
+const GIVEN_OF_MANY: (usize, [usize; 3]) = (8_192, [64, 32, 16]);
 /// How much sparser each coarser set of sites is.
 const COARSER: usize = 16;
 /// Neighbours are sought in this many of the nearest blocks.
-const SEARCHED: usize = 8;
+const SEARCHED: usize = 16;
+/// Those are sought in this many of the nearest groups, each of so many consecutive blocks.
+const SEARCHED_GROUPS: usize = 24;
+const GROUP: usize = 16;
 /// Each term's sums grow with the square of the covariates, so only this many are held at once.
 const TERMS_AT_ONCE: usize = 256;
 /// And fewer, if theirs would take more numbers than this.
 const NUMBERS_AT_ONCE: usize = 1 << 20;
 
+/// The coordinates of a block's sites, axis by axis. A short block repeats its last site.
+type Points = [[f64; BLOCK]; 4];
+
 /// The sites in blocks, coarse to fine.
 pub struct Blocks {
-    rows: Vec<u32>,
-    marked: MarkedSites,
+    rows: Arc<[u32]>,
+    marked: Arc<MarkedSites>,
     /// As they were placed for one model.
-    sites: Sites,
+    points: Vec<Points>,
     bounds: Vec<Bounds>,
+    group_bounds: Vec<Bounds>,
     design: Arc<Design>,
 }
 
 pub struct Vecchia {
     terms: Vec<Term>,
+    /// The sites in blocks, and the row of each in the dataset.
+    marked: Arc<MarkedSites>,
+    rows: Arc<[u32]>,
     design: Arc<Design>,
     /// Those that the gradient is by.
     parameters: Vec<usize>,
@@ -57,10 +69,8 @@ pub struct Vecchia {
 /// One block's density, given its neighbours.
 struct Term {
     /// The neighbours, then the block.
-    sites: MarkedSites,
+    sites: Vec<u32>,
     given: usize,
-    /// Their rows in the dataset.
-    rows: Vec<u32>,
     /// How many blocks it stands for.
     weight: f64,
 }
@@ -70,11 +80,20 @@ impl Blocks {
     pub fn new(marked: &MarkedSites, model: &Model, design: &Arc<Design>) -> Result<Self, DataError> {
         let sites = marked.place(&model.metric())?;
         let rows = geometry::tile_order(&sites, BLOCK);
-        let (marked, sites) = (marked.select(&rows), sites.select(&rows));
-        let mut blocks = Self { rows, marked, sites, bounds: Vec::new(), design: design.clone() };
-        let bounds = |block| Bounds::of(blocks.members(block).map(|site| blocks.sites.point(site)));
-        blocks.bounds = (0..blocks.rows.len().div_ceil(BLOCK)).map(bounds).collect();
-        Ok(blocks)
+        let (marked, sites) = (Arc::new(marked.select(&rows)), sites.select(&rows));
+        let [bounds, group_bounds] = [BLOCK, GROUP * BLOCK].map(|size| {
+            let from = |first: usize| {
+                Bounds::of((first..rows.len().min(first + size)).map(|site| sites.point(site)))
+            };
+            (0..rows.len()).step_by(size).map(from).collect()
+        });
+        let of_block = |first: usize| {
+            let placed: [_; BLOCK] =
+                std::array::from_fn(|nth| sites.placed((first + nth).min(rows.len() - 1)));
+            std::array::from_fn(|axis| placed.map(|point| point[axis].hi))
+        };
+        let points = (0..rows.len()).step_by(BLOCK).map(of_block).collect();
+        Ok(Self { rows: rows.into(), marked, points, bounds, group_bounds, design: design.clone() })
     }
 
     pub fn count(&self) -> usize {
@@ -104,6 +123,8 @@ impl Blocks {
         let coefficients = if restricted { width - 1 } else { 0 };
         Vecchia {
             terms,
+            marked: self.marked.clone(),
+            rows: self.rows.clone(),
             design: self.design.clone(),
             parameters,
             restricted,
@@ -118,27 +139,61 @@ impl Blocks {
 
     fn term(&self, block: usize, weight: f64) -> Term {
         let (mut chosen, mut among) = (Vec::new(), self.count());
-        for count in GIVEN {
+        for count in if self.count() > GIVEN_OF_MANY.0 { GIVEN_OF_MANY.1 } else { GIVEN } {
             chosen.extend(self.nearest(block, among.min(block), count, &chosen));
             among = (among / COARSER).max(1);
         }
         let given = chosen.len();
         chosen.extend(self.members(block).map(|site| site as u32));
-        let rows = chosen.iter().map(|&site| self.rows[site as usize]).collect();
-        Term { sites: self.marked.select(&chosen), given, rows, weight }
+        chosen.shrink_to_fit();
+        Term { sites: chosen, given, weight }
     }
 
     /// The `count` sites of the first `among` blocks that are nearest to `block`, and not `taken`.
     fn nearest(&self, block: usize, among: usize, count: usize, taken: &[u32]) -> Vec<u32> {
-        let gap = |other: usize| (self.bounds[block].squared_gap(&self.bounds[other]), other);
-        let distance = |site: usize| {
-            let distances = self.members(block).map(|member| self.sites.squared_distance(site, member));
-            (distances.fold(f64::INFINITY, f64::min), site)
-        };
-        let candidates = least(SEARCHED, (0..among).map(gap)).flat_map(|other| self.members(other));
-        let candidates = candidates.filter(|&site| !taken.contains(&(site as u32)));
-        least(count, candidates.map(distance)).map(|site| site as u32).collect()
+        let own = &self.points[block];
+        let mut candidates = Vec::with_capacity(SEARCHED * BLOCK);
+        for other in self.nearest_blocks(block, among) {
+            let (mut squares, members) = (nearest_squares(&self.points[other], own), self.members(other));
+            let within = taken.iter().map(|&site| site as usize).filter(|site| members.contains(site));
+            within.for_each(|site| squares[site % BLOCK] = f64::NAN);
+            candidates.extend(squares.into_iter().zip(members).filter(|pair| !pair.0.is_nan()));
+        }
+        least(count, candidates.into_iter()).map(|site| site as u32).collect()
     }
+
+    /// The [`SEARCHED`] of the first `among` blocks that are nearest to `block`. They are sought in the nearest groups.
+    fn nearest_blocks(&self, block: usize, among: usize) -> impl Iterator<Item = usize> {
+        let own = &self.bounds[block];
+        let groups = self.group_bounds[..among.div_ceil(GROUP)].iter().map(|group| own.squared_gap(group));
+        let others = least(SEARCHED_GROUPS, groups.zip(0..))
+            .flat_map(move |group| group * GROUP..among.min((group + 1) * GROUP));
+        least(SEARCHED, others.map(|other| (own.squared_gap(&self.bounds[other]), other)))
+    }
+}
+
+/// For each site of a block, the squared distance to the nearest site of an `other`.
+fn nearest_squares(block: &Points, other: &Points) -> [f64; BLOCK] {
+    tile::vectorized(
+        #[inline(always)]
+        || {
+            let mut least = [f64::INFINITY; BLOCK];
+            for site in 0..BLOCK {
+                let mut squares = [0.0; BLOCK];
+                for (lanes, at) in block.iter().zip(other.iter().map(|axis| axis[site])) {
+                    squares
+                        .iter_mut()
+                        .zip(lanes)
+                        .for_each(|(square, lane)| *square += (lane - at) * (lane - at));
+                }
+                least
+                    .iter_mut()
+                    .zip(squares)
+                    .for_each(|(least, square)| *least = if square < *least { square } else { *least });
+            }
+            least
+        },
+    )
 }
 
 /// The indices with the least keys, in a total order.
@@ -149,7 +204,7 @@ fn least(count: usize, keyed: impl Iterator<Item = (f64, usize)>) -> impl Iterat
         keyed.select_nth_unstable_by(count, order);
         keyed.truncate(count);
     }
-    keyed.sort_by(order);
+    keyed.sort_unstable_by(order);
     keyed.into_iter().map(|(_, index)| index)
 }
 
@@ -184,47 +239,54 @@ impl Term {
     /// derivative `D`, that leaves the block's rows of `B`, in which the neighbours' columns count twice.
     fn sums(
         &self,
-        design: &Design,
+        Vecchia { marked, rows, design, .. }: &Vecchia,
         metric: &Metric,
         covariance: &Covariance,
         derivatives: &[(Role, Covariance)],
     ) -> Option<Sums> {
-        let sites = self.sites.place(metric).ok()?;
+        let sites = marked.select(&self.sites).place(metric).ok()?;
         let (size, given, model) = (sites.len(), self.given, covariance.model());
         let has_more_terms = model.has(Extension::Nested) || sites.noise().is_some();
-        let mut factor = covariance.tile(&sites, 0..size, 0..size);
+        let mut factor = Dense::from_panels(size, size, |p, panel| {
+            // The factorization reads only the lower half.
+            let end = size.min((p + 1) * PANEL);
+            covariance.panels(&sites, 0..size, 0..end)(p, &mut panel[..end]);
+        });
         factor.cholesky().ok()?;
         let logdet = (given..size).map(|d| 2.0 * factor.get(d, d).ln()).sum();
         let (factor, all) = (Original::from(factor), design.vectors());
         // A vector to a row: the mean's basis, and then the residual.
-        let mut whitened =
-            Dense::from_fn(all.len(), size, |r, c| all[(r + 1) % all.len()][self.rows[c] as usize]);
+        let rows: Vec<_> = self.sites.iter().map(|&site| rows[site as usize] as usize).collect();
+        let mut whitened = Dense::from_fn(all.len(), size, |r, c| all[(r + 1) % all.len()][rows[c]]);
         whitened.solve_transposed(factor.whole());
-        let identity = Dense::from_fn(size - given, size, |r, c| f64::from(given + r == c));
+        let mut identity = Dense::zeros(size - given, size);
+        (given..size).for_each(|c| identity.set(c - given, c, 1.0));
         let mut inverse = identity.clone();
         inverse.solve(factor.whole());
         let mut by_nugget = inverse.clone();
         by_nugget.solve_transposed(factor.whole());
         let inverse = Original::from(inverse);
         let rows_of_b = |(role, derivative): &(Role, Covariance)| {
-            let mut rows = by_nugget.clone();
-            match role {
-                Role::Nugget => {}
+            self.doubled(match role {
+                Role::Nugget => by_nugget.clone(),
                 Role::Variance if !has_more_terms => {
-                    let entries =
-                        rows.panels_mut().flatten().flatten().zip(identity.panels().flatten().flatten());
-                    entries
-                        .for_each(|(entry, one)| *entry = (one - model.nugget() * *entry) / model.variance());
+                    let (mut rows, nugget, scale) =
+                        (by_nugget.clone(), model.nugget(), model.variance().recip());
+                    for (panel, ones) in rows.panels_mut().zip(identity.panels()) {
+                        let entries = panel.as_flattened_mut().iter_mut().zip(ones.as_flattened());
+                        entries.for_each(|(entry, one)| *entry = (one - nugget * *entry) * scale);
+                    }
+                    rows
                 }
                 _ => {
-                    rows = Dense::product_transposed(
+                    let mut rows = Dense::product_transposed(
                         inverse.whole(),
                         Original::from(derivative.tile(&sites, 0..size, 0..size)).whole(),
                     );
                     rows.solve_transposed(factor.whole());
+                    rows
                 }
-            }
-            self.doubled(rows)
+            })
         };
         let all: Vec<_> = derivatives.iter().map(rows_of_b).collect();
         let (width, weighted) = (whitened.rows(), self.doubled(whitened.clone()));
@@ -235,6 +297,11 @@ impl Term {
             iproduct!(0..width, 0..width).map(entry).collect()
         };
         let trace = |rows: &Original| (0..size - given).map(|r| rows.whole().get(r, given + r)).sum();
+        let mut information = vec![0.0; all.len().pow(2)];
+        for (a, b) in (0..all.len()).flat_map(|a| (0..=a).map(move |b| (a, b))) {
+            let entry = all[a].whole().inner_product(all[b].whole()) / 2.0;
+            (information[a * all.len() + b], information[b * all.len() + a]) = (entry, entry);
+        }
         Some(Sums {
             logdet,
             gram: with_block(&whitened, given),
@@ -244,18 +311,15 @@ impl Term {
                     (trace(rows), with_block(&Dense::product_transposed(weighted.whole(), rows.whole()), 0))
                 })
                 .collect(),
-            information: iproduct!(&all, &all)
-                .map(|(a, b)| a.whole().inner_product(b.whole()) / 2.0)
-                .collect(),
+            information,
         })
     }
 
     /// Makes the neighbours' columns count twice in a product of two such tiles.
     fn doubled(&self, mut tile: Dense) -> Original {
-        tile.panels_mut()
-            .flat_map(|panel| &mut panel[..self.given])
-            .flatten()
-            .for_each(|entry| *entry *= SQRT_2);
+        for panel in tile.panels_mut() {
+            panel[..self.given].as_flattened_mut().iter_mut().for_each(|entry| *entry *= SQRT_2);
+        }
         Original::from(tile)
     }
 }
@@ -300,11 +364,7 @@ impl Vecchia {
             self.parameters.iter().map(|&index| (roles[index], covariance.derivative(index))).collect_vec();
         let metric = model.metric();
         let of_term = |term: &Term| {
-            if self.stop.is_cancelled() {
-                None
-            } else {
-                term.sums(&self.design, &metric, &covariance, &derivatives)
-            }
+            if self.stop.is_cancelled() { None } else { term.sums(self, &metric, &covariance, &derivatives) }
         };
         let numbers = self.design.vectors().len().pow(2) * (1 + derivatives.len());
         let mut total: Option<Sums> = None;

@@ -16,6 +16,14 @@ const STEP: f64 = 1.0 / (1_u64 << 31) as f64;
 pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<Octave> {
     let descent = |smoothness| Descent::to(smoothness, start);
     match profile.curve {
+        Curve::Correlation if profile.is_centred => {
+            let descent = descent(smoothness);
+            Octave::from_groups(|group| {
+                let f: [_; GROUP_TERMS] = descent.series(group_middle(group));
+                let Twofold { hi: value, lo: remainder } = f[0] - 1.0;
+                Some(pieces(profile.factor, value, from_fn(|k| if k == 0 { remainder } else { f[k].hi })))
+            })
+        }
         Curve::Correlation => {
             let (descent, start) = (descent(smoothness), start.hi);
             Octave::from_groups(|group| {

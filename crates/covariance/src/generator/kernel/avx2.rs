@@ -20,12 +20,55 @@ pub(super) fn fill<const USED: usize>(
     unsafe { in_blocks::<Avx2, USED>(covariance, rows, columns, panel) }
 }
 
+#[target_feature(enable = "avx2,fma")]
+pub(super) fn at_squares(covariance: &Covariance, panel: &mut [Column]) {
+    // SAFETY: this function has the features.
+    unsafe { super::at_squares::<Avx2>(covariance, panel) }
+}
+
+/// The least and the most among the upper halves of some squared distances, lane by lane.
+struct Ends(__m256i, __m256i);
+
+impl Ends {
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn new() -> Self {
+        Self(_mm256_set1_epi32(-1), _mm256_setzero_si256())
+    }
+
+    /// Takes in one column, and writes its offsets.
+    /// Of each eight entries, the offsets are written in the order 0 1 4 5 2 3 6 7, which one shuffle gives.
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn note(&mut self, squares: [__m256d; 4], offsets: &mut Offsets) {
+        let mut offset = |a, b| {
+            let upper = _mm256_shuffle_ps::<0b11_01_11_01>(_mm256_castpd_ps(a), _mm256_castpd_ps(b));
+            let upper = _mm256_castps_si256(upper);
+            *self = Self(_mm256_min_epu32(self.0, upper), _mm256_max_epu32(self.1, upper));
+            let shifted = _mm256_srli_epi32::<{ OFFSET_SHIFT as i32 }>(upper);
+            _mm256_and_si256(shifted, _mm256_set1_epi32(OFFSET_MASK as i32))
+        };
+        offsets.write(bytemuck::cast([offset(squares[0], squares[1]), offset(squares[2], squares[3])]));
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn reduced(self) -> (u32, u32) {
+        let Self(least, most) = self;
+        // The least is the complement of the most among the complements, so one reduction finds both.
+        let least = _mm256_xor_si256(least, _mm256_set1_epi32(-1));
+        let both = _mm256_max_epu32(_mm256_unpacklo_epi32(least, most), _mm256_unpackhi_epi32(least, most));
+        let both = _mm_max_epu32(_mm256_castsi256_si128(both), _mm256_extracti128_si256::<1>(both));
+        let both = _mm_cvtsi128_si64(_mm_max_epu32(both, _mm_unpackhi_epi64(both, both)));
+        (!(both as u32), (both >> 32) as u32)
+    }
+}
+
 struct Avx2;
 
 impl Passes for Avx2 {
     type Vectors = [__m256d; 4];
 
-    /// Of each eight entries, the offsets are written in the order 0 1 4 5 2 3 6 7, which one shuffle gives.
     #[inline]
     #[target_feature(enable = "avx2,fma")]
     unsafe fn measure<const USED: usize>(
@@ -34,7 +77,7 @@ impl Passes for Avx2 {
         block: &mut [Column],
         offsets: &mut [Offsets],
     ) -> (u32, u32) {
-        let (mut least, mut most) = (_mm256_set1_epi32(-1), _mm256_setzero_si256());
+        let mut ends = Ends::new();
         for (index, (column, offsets)) in block.iter_mut().zip(offsets).enumerate() {
             let square = |quarter: usize| {
                 let apart =
@@ -46,22 +89,20 @@ impl Passes for Avx2 {
                 if USED == 2 { sum } else { _mm256_fmadd_pd(gap(2), gap(2), sum) }
             };
             let squares = [square(0), square(1), square(2), square(3)];
-            let mut offset = |a, b| {
-                let upper = _mm256_shuffle_ps::<0b11_01_11_01>(_mm256_castpd_ps(a), _mm256_castpd_ps(b));
-                let upper = _mm256_castps_si256(upper);
-                (least, most) = (_mm256_min_epu32(least, upper), _mm256_max_epu32(most, upper));
-                let shifted = _mm256_srli_epi32::<{ OFFSET_SHIFT as i32 }>(upper);
-                _mm256_and_si256(shifted, _mm256_set1_epi32(OFFSET_MASK as i32))
-            };
-            offsets.write(bytemuck::cast([offset(squares[0], squares[1]), offset(squares[2], squares[3])]));
+            ends.note(squares, offsets);
             *column = bytemuck::cast(squares);
         }
-        // The least is the complement of the most among the complements, so one reduction finds both.
-        let least = _mm256_xor_si256(least, _mm256_set1_epi32(-1));
-        let both = _mm256_max_epu32(_mm256_unpacklo_epi32(least, most), _mm256_unpackhi_epi32(least, most));
-        let both = _mm_max_epu32(_mm256_castsi256_si128(both), _mm256_extracti128_si256::<1>(both));
-        let both = _mm_cvtsi128_si64(_mm_max_epu32(both, _mm_unpackhi_epi64(both, both)));
-        (!(both as u32), (both >> 32) as u32)
+        ends.reduced()
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    unsafe fn locate(block: &[Column], offsets: &mut [Offsets]) -> (u32, u32) {
+        let mut ends = Ends::new();
+        for (column, offsets) in block.iter().zip(offsets) {
+            ends.note(bytemuck::cast(*column), offsets);
+        }
+        ends.reduced()
     }
 
     #[inline]

@@ -47,6 +47,41 @@ fn powers(piece: impl Fn(usize) -> __m256d) -> [__m512d; 4] {
     [low(even), low(odd), high(even), high(odd)]
 }
 
+#[target_feature(enable = "avx512f")]
+pub(super) fn at_squares(covariance: &Covariance, panel: &mut [Column]) {
+    // SAFETY: this function has the features.
+    unsafe { super::at_squares::<Avx512>(covariance, panel) }
+}
+
+/// The least and the most among the upper halves of some squared distances, lane by lane.
+struct Ends(__m512i, __m512i);
+
+impl Ends {
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn new() -> Self {
+        Self(_mm512_set1_epi32(-1), _mm512_setzero_si512())
+    }
+
+    /// Takes in one column, and writes its offsets.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn note(&mut self, squares: [__m512d; 2], offsets: &mut Offsets) {
+        let odd = _mm512_setr_epi32(1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31);
+        let upper =
+            _mm512_permutex2var_epi32(_mm512_castpd_si512(squares[0]), odd, _mm512_castpd_si512(squares[1]));
+        *self = Self(_mm512_min_epu32(self.0, upper), _mm512_max_epu32(self.1, upper));
+        let shifted = _mm512_srli_epi32::<OFFSET_SHIFT>(upper);
+        offsets.write(bytemuck::cast(_mm512_and_si512(shifted, _mm512_set1_epi32(OFFSET_MASK as i32))));
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn reduced(self) -> (u32, u32) {
+        (_mm512_reduce_min_epu32(self.0), _mm512_reduce_max_epu32(self.1))
+    }
+}
+
 struct Avx512;
 
 impl Passes for Avx512 {
@@ -60,8 +95,7 @@ impl Passes for Avx512 {
         block: &mut [Column],
         offsets: &mut [Offsets],
     ) -> (u32, u32) {
-        let odd = _mm512_setr_epi32(1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31);
-        let (mut least, mut most) = (_mm512_set1_epi32(-1), _mm512_setzero_si512());
+        let mut ends = Ends::new();
         for (index, (column, offsets)) in block.iter_mut().zip(offsets).enumerate() {
             let square = |half: usize| {
                 let apart =
@@ -73,17 +107,20 @@ impl Passes for Avx512 {
                 if USED == 2 { sum } else { _mm512_fmadd_pd(gap(2), gap(2), sum) }
             };
             let squares = [square(0), square(1)];
-            let upper = _mm512_permutex2var_epi32(
-                _mm512_castpd_si512(squares[0]),
-                odd,
-                _mm512_castpd_si512(squares[1]),
-            );
-            (least, most) = (_mm512_min_epu32(least, upper), _mm512_max_epu32(most, upper));
-            let shifted = _mm512_srli_epi32::<OFFSET_SHIFT>(upper);
-            offsets.write(bytemuck::cast(_mm512_and_si512(shifted, _mm512_set1_epi32(OFFSET_MASK as i32))));
+            ends.note(squares, offsets);
             *column = bytemuck::cast(squares);
         }
-        (_mm512_reduce_min_epu32(least), _mm512_reduce_max_epu32(most))
+        ends.reduced()
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    unsafe fn locate(block: &[Column], offsets: &mut [Offsets]) -> (u32, u32) {
+        let mut ends = Ends::new();
+        for (column, offsets) in block.iter().zip(offsets) {
+            ends.note(bytemuck::cast(*column), offsets);
+        }
+        ends.reduced()
     }
 
     #[inline]

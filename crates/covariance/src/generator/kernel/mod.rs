@@ -46,8 +46,7 @@ impl Kernel {
 
     fn with<const USED: usize>(_family: &str) -> Self {
         #[cfg(target_arch = "x86_64")]
-        if _family != "portable" && is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
-            let is_wide = _family != "avx2" && is_x86_feature_detected!("avx512f");
+        if let Some(is_wide) = has_wide_vectors(_family) {
             return Self(if is_wide { avx512::fill::<USED> } else { avx2::fill::<USED> });
         }
         Self(one_by_one)
@@ -58,6 +57,34 @@ impl Kernel {
         // SAFETY: the function's features were detected when `self` was made.
         unsafe { self.0(covariance, rows, columns, panel) }
     }
+}
+
+/// A way to replace squared distances by covariances. Holding one proves that this CPU can run it.
+#[derive(Clone, Copy)]
+pub(super) struct Evaluator(unsafe fn(&Covariance, &mut [Column]));
+
+impl Evaluator {
+    /// For the [family](tile::arithmetic) of that name.
+    pub fn new(_family: &str) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(is_wide) = has_wide_vectors(_family) {
+            return Self(if is_wide { avx512::at_squares } else { avx2::at_squares });
+        }
+        Self(each_entry)
+    }
+
+    #[inline(always)]
+    pub fn at_squares(self, covariance: &Covariance, panel: &mut [Column]) {
+        // SAFETY: the function's features were detected when `self` was made.
+        unsafe { self.0(covariance, panel) }
+    }
+}
+
+/// Whether a family has AVX-512 or else AVX2, on this CPU. `None` if it has neither.
+#[cfg(target_arch = "x86_64")]
+fn has_wide_vectors(family: &str) -> Option<bool> {
+    (family != "portable" && is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma"))
+        .then(|| family != "avx2" && is_x86_feature_detected!("avx512f"))
 }
 
 /// The two passes of a vector kernel over a block. Each needs the CPU features of the implementing type.
@@ -72,6 +99,9 @@ trait Passes {
         block: &mut [Column],
         offsets: &mut [Offsets],
     ) -> (u32, u32);
+
+    /// The same for squared distances that are given.
+    unsafe fn locate(block: &[Column], offsets: &mut [Offsets]) -> (u32, u32);
 
     /// Replaces squared distances by covariances. The offsets must be written, each that of a piece from `table`.
     unsafe fn evaluate(table: *const u8, block: &mut [Column], offsets: &[Offsets]);
@@ -92,18 +122,53 @@ unsafe fn in_blocks<P: Passes, const USED: usize>(
     for (index, block) in panel.chunks_mut(BLOCK_COLUMNS).enumerate() {
         let offsets = &mut offsets[..block.len()];
         let (rows, columns) = parts::<P::Vectors, USED>(rows, columns, index * BLOCK_COLUMNS, block.len());
-        // SAFETY: the caller vouches for the features.
-        let (least, most) = unsafe { P::measure(rows, columns, block, offsets) };
-        match covariance.table.source(least, most, |exponent| covariance.octave(exponent)) {
-            // SAFETY: likewise. `measure` wrote the offsets, and the table has every piece from `least` to `most`.
-            Source::Pieces(table) => unsafe { P::evaluate(table, block, offsets) },
-            Source::Zeros => block.fill([0.0; PANEL]),
-            Source::Elsewhere => {
-                for entry in block.as_flattened_mut() {
-                    *entry = covariance.at_squared_distance(*entry);
-                }
-            }
+        // SAFETY: the caller vouches for the features, and `measure` writes the offsets.
+        unsafe {
+            let ends = P::measure(rows, columns, block, offsets);
+            look_up::<P>(covariance, ends, block, offsets);
         }
+    }
+}
+
+/// The same for a panel that holds its squared distances.
+///
+/// # Safety
+/// The CPU has the features of `P`.
+#[inline(always)]
+unsafe fn at_squares<P: Passes>(covariance: &Covariance, panel: &mut [Column]) {
+    let mut offsets = [Offsets::uninit(); BLOCK_COLUMNS];
+    for block in panel.chunks_mut(BLOCK_COLUMNS) {
+        // SAFETY: the caller vouches for the features, and `locate` writes the offsets.
+        unsafe {
+            let ends = P::locate(block, &mut offsets);
+            look_up::<P>(covariance, ends, block, &offsets);
+        }
+    }
+}
+
+/// The second pass.
+///
+/// # Safety
+/// The CPU has the features of `P`, whose first pass wrote the block's offsets and returned `least` and `most`.
+#[inline(always)]
+unsafe fn look_up<P: Passes>(
+    covariance: &Covariance,
+    (least, most): (u32, u32),
+    block: &mut [Column],
+    offsets: &[Offsets],
+) {
+    match covariance.table.source(least, most, |exponent| covariance.octave(exponent)) {
+        // SAFETY: the table has every piece from `least` to `most`, and the caller vouches for the rest.
+        Source::Pieces(table) => unsafe { P::evaluate(table, block, offsets) },
+        Source::FarAway => block.fill([covariance.far_away; PANEL]),
+        Source::Elsewhere => each_entry(covariance, block),
+    }
+}
+
+#[inline(always)]
+fn each_entry(covariance: &Covariance, panel: &mut [Column]) {
+    for entry in panel.as_flattened_mut() {
+        *entry = covariance.at_squared_distance(*entry);
     }
 }
 
@@ -176,6 +241,13 @@ mod tests {
             let [portable, narrow, wide] = ["portable", "avx2", "avx512"].map(|family| {
                 let mut panel = vec![[f64::NAN; PANEL]; columns[0].len()];
                 Kernel::new(family, used).fill(&covariance, &rows, &columns, &mut panel);
+                let square = |column: usize, lane: usize| {
+                    precise_squared_distance(rows.map(|part| part[lane]), columns.map(|part| part[column]))
+                };
+                let mut again: Vec<Column> =
+                    (0..panel.len()).map(|column| std::array::from_fn(|lane| square(column, lane))).collect();
+                Evaluator::new(family).at_squares(&covariance, &mut again);
+                assert_eq!(again, panel);
                 panel.as_flattened().iter().map(|entry| entry.to_bits()).collect::<Vec<_>>()
             });
             prop_assert!(portable == narrow && portable == wide);

@@ -22,7 +22,7 @@ pub(in crate::generator) struct Table {
     /// Bit `k` says that the octave `first + k` is in its slot.
     ready: AtomicU64,
     first: usize,
-    /// From this octave on, every covariance is zero.
+    /// From this octave on, every correlation is zero.
     vanishing: usize,
 }
 
@@ -33,7 +33,8 @@ unsafe impl Sync for Table {}
 pub(super) enum Source {
     /// Offsets from this address, which is good for as long as the table.
     Pieces(*const u8),
-    Zeros,
+    /// Every correlation is zero.
+    FarAway,
     /// Some sites coincide, or are very close or very far apart, or an octave has no table.
     Elsewhere,
 }
@@ -61,7 +62,7 @@ impl Table {
     ) -> Source {
         let [least, most] = [least, most].map(|half| (half >> (OCTAVE_SHIFT - 32)) as usize);
         if least >= self.vanishing {
-            return Source::Zeros;
+            return Source::FarAway;
         } else if least < self.first || most >= self.first + SLOTS {
             return Source::Elsewhere;
         }

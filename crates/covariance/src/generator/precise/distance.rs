@@ -8,9 +8,10 @@ use super::Points;
 /// Writes the squared distances of up to [`PANEL`] `rows` from each of `cols`, each to a share of 2^-101.
 pub(super) fn squared((row_sites, rows): Points, (col_sites, cols): Points, panel: &mut [TwofoldColumn]) {
     assert!((1..=PANEL).contains(&rows.len()) && cols.len() == panel.len());
-    let lanes =
-        row_sites.parts().map(|part| std::array::from_fn(|lane| part[(rows.start + lane).min(rows.end - 1)]));
-    let columns = col_sites.parts().map(|part| &part[cols.clone()]);
+    let lanes = row_sites
+        .parts_in(rows.clone())
+        .map(|part| std::array::from_fn(|lane| part[lane.min(part.len() - 1)]));
+    let columns = col_sites.parts_in(cols.clone());
     match row_sites.parts_used().max(col_sites.parts_used()) {
         2 => with::<2>(&lanes, columns, panel),
         3 => with::<3>(&lanes, columns, panel),

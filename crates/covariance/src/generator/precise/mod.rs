@@ -72,9 +72,9 @@ impl Precise {
         })
     }
 
-    /// The variance of a measurement, with the nugget but without any known noise.
-    pub fn diagonal(&self) -> Twofold {
-        self.profiles.iter().map(|it| Twofold::sum_of(it.model.variance(), it.model.nugget())).sum()
+    /// The variance of the fields together, without any noise.
+    pub fn sill(&self) -> Twofold {
+        self.profiles.iter().map(|it| it.model.variance()).sum()
     }
 
     /// Writes the covariances of up to [`PANEL`] `rows` with each of `cols`. Rows beyond those repeat the last.
@@ -83,8 +83,8 @@ impl Precise {
         self.at_squared_distances(panel);
     }
 
-    /// Replaces squared distances by their covariances.
-    fn at_squared_distances(&self, panel: &mut [TwofoldColumn]) {
+    /// Replaces squared distances by their covariances, as accurately as [`Self::panel`] does.
+    pub fn at_squared_distances(&self, panel: &mut [TwofoldColumn]) {
         vectorized(
             #[inline(always)]
             || {

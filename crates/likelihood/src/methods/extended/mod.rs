@@ -111,7 +111,7 @@ impl Extended {
             if row >= rows.len() {
                 panel.iter_mut().for_each(|column| column.set(row, 0.0.into()));
             }
-            let own = || self.precise.diagonal() + self.setup.covariance.known_noise(sites, first + row);
+            let own = || self.precise.sill() + self.setup.covariance.noise(sites, first + row);
             panel[first + row].set(row, if row < rows.len() { own() } else { 1.0.into() });
         }
     }
@@ -154,6 +154,11 @@ impl Factor for Extended {
     fn complete(&self, setting: Setting) -> Setting {
         Setting {
             entry_error: Precise::FULL_ACCURACY * setting.diagonal + setting.placement_error,
+            noise_error: setting.noise_error.min(if setting.within.is_some() {
+                1.0
+            } else {
+                Precise::FULL_ACCURACY
+            }),
             longest_sum: 0,
             measurable: Parts::NONE,
             ..setting

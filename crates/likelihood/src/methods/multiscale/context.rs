@@ -13,7 +13,7 @@ use super::shape::Shape;
 use crate::check::Term;
 use crate::graph::Failure;
 use crate::operator::Entries;
-use crate::policy::budget::allowed;
+use crate::policy::budget::Aims;
 use crate::setup::{DERIVATIVE_SLACK, Setup};
 
 pub(super) struct Context {
@@ -25,13 +25,11 @@ pub(super) struct Context {
     /// How many such budgets they may leave before the method gives up.
     pub hopeless: f64,
     /// The error that this stands for. All matrices of one covariance must be given the same, to expand alike.
-    allowed: f64,
+    pub allowed: f64,
     pub matrix: Matrix,
     /// Those of the setup's derivatives that are generated.
     pub derivatives: Vec<(Term, Matrix)>,
-    identity: OnceLock<Matrix>,
     exact_matrix: OnceLock<Matrix>,
-    unexpanded: OnceLock<Matrix>,
     /// By level and block.
     pub data: Lazy<BlockData>,
     /// By node. After a loss a node stands in for another.
@@ -44,17 +42,19 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64) -> Self {
-        let allowed = allowed(&setup, shape.n, budget);
+        let Aims { expansions: allowed, far_field } = Aims::of(&setup, shape.n, budget);
+        // The errors of a derivative's expansions are not measured, so those are not loosened with the covariance's.
+        let for_derivatives = DERIVATIVE_SLACK * allowed.min(far_field);
         let matrix_of = |covariance: &Arc<covariance::Covariance>, allowed| {
             let entries = Entries { order: basis.order.clone(), covariance: covariance.clone() };
-            Matrix::new(basis.clone(), entries, &shape, allowed)
+            Matrix::new(basis.clone(), entries, &shape, [allowed, setup.noise.usual])
         };
-        let matrix = matrix_of(&setup.covariance, allowed);
+        let matrix = matrix_of(setup.centred(), allowed);
         let derivatives = setup
             .derivatives()
-            .map(|(term, by)| (term, matrix_of(by, DERIVATIVE_SLACK * allowed).unaudited()))
+            .map(|(term, by)| (term, matrix_of(by, for_derivatives).unaudited()))
             .collect();
-        let (identity, exact_matrix, unexpanded, has_given_up) = Default::default();
+        let (exact_matrix, has_given_up) = Default::default();
         Self {
             hopeless: hopeless(&basis.order.sites),
             setup,
@@ -64,9 +64,7 @@ impl Context {
             allowed,
             matrix,
             derivatives,
-            identity,
             exact_matrix,
-            unexpanded,
             data: Lazy::new((0..shape.levels).map(|level| shape.blocks_in(level))),
             chosen: Chosen::new(&shape),
             reaches: (0..shape.nodes).map(|_| OnceLock::new()).collect(),
@@ -87,33 +85,14 @@ impl Context {
 
     /// The matrix with far less rounding, for measuring again.
     pub fn exact_matrix(&self) -> &Matrix {
-        self.exact_matrix.get_or_init(|| self.made_exactly())
-    }
-
-    /// What the coarse matrix is measured against.
-    pub fn exact_coarse(&self) -> &Matrix {
-        match measures_expansions(&self.setup, self.shape.n) {
-            true => self.unexpanded.get_or_init(|| self.made_exactly().without_expansions()),
-            false => self.exact_matrix(),
-        }
-    }
-
-    fn made_exactly(&self) -> Matrix {
-        Matrix::new(self.basis.clone(), self.matrix.entries.clone(), &self.shape, self.allowed)
-            .made_exactly(self.setup.precise().cloned())
-    }
-
-    /// The derivative by the nugget: the identity, but for the padding.
-    pub fn identity(&self) -> &Matrix {
-        self.identity.get_or_init(|| {
-            let (Self { setup, basis, shape, allowed, .. }, model) = (self, self.setup.covariance.model());
-            let by_nugget = setup.covariance.derivative(model.index("nugget").expect("every model has one"));
+        self.exact_matrix.get_or_init(|| {
             Matrix::new(
-                basis.clone(),
-                Entries { order: basis.order.clone(), covariance: by_nugget.into() },
-                shape,
-                *allowed,
+                self.basis.clone(),
+                self.matrix.entries.clone(),
+                &self.shape,
+                [self.allowed, self.setup.noise.usual],
             )
+            .made_exactly(self.setup.precise().cloned())
         })
     }
 
@@ -136,11 +115,4 @@ impl Context {
     pub fn is_worth_going_on(&self) -> Result<(), Failure> {
         if self.has_given_up.load(Relaxed) { Err(Failure::Crowded) } else { Ok(()) }
     }
-}
-
-/// Whether the coarse matrix is measured against one made from every entry, which shows the error of its expansions
-/// too. That error has a floor that no retry lowers. But it takes 10 ns or more for each pair of sites.
-pub(super) fn measures_expansions(setup: &Setup, sites: usize) -> bool {
-    const MOST_SITES: usize = 200_000;
-    setup.is_retry && sites <= MOST_SITES
 }

@@ -24,8 +24,9 @@ pub(super) const POWER: f64 = 2.5;
 /// The least and the most of [`hopeless`], which between them is the square of the sites over the next constant.
 const HOPELESS: [f64; 2] = [4.0, 64.0];
 const SITES_A_BUDGET: f64 = 12_000.0;
-/// The same in a solid cloud of sites.
-const HOPELESS_IN_A_CLOUD: f64 = 2.9;
+/// The same in a solid cloud of sites, where between them it is the sites over the next constant.
+const HOPELESS_IN_A_CLOUD: [f64; 2] = [2.9, 12.0];
+const SITES_A_BUDGET_IN_A_CLOUD: f64 = 17_000.0;
 
 /// The method gives up if blocks that are as large as they may be leave this many times their budget.
 ///
@@ -33,25 +34,35 @@ const HOPELESS_IN_A_CLOUD: f64 = 2.9;
 /// solid cloud they do not. And on few sites the whole factor is quicker than that pass.
 pub(super) fn hopeless(sites: &Sites) -> f64 {
     match Extent::of(sites) {
-        Extent::Cloud => HOPELESS_IN_A_CLOUD,
-        _ if sites.has_fourth() => HOPELESS[0],
+        Extent::Cloud | Extent::Layer { is_thin: false, .. } => (sites.len() as f64
+            / SITES_A_BUDGET_IN_A_CLOUD)
+            .clamp(HOPELESS_IN_A_CLOUD[0], HOPELESS_IN_A_CLOUD[1]),
         _ => (sites.len() as f64 / SITES_A_BUDGET).powi(2).clamp(HOPELESS[0], HOPELESS[1]),
     }
 }
 
-/// How many times the usual number of predictors a block needs, at each level.
+/// How a point of a dataset differs from the benchmark cases, in what it costs.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Difficulty(pub(super) [f64; Shape::MOST_LEVELS]);
+pub struct Difficulty {
+    /// How many times the usual number of predictors a block needs, at each level.
+    pub(super) sizes: [f64; Shape::MOST_LEVELS],
+    /// Whether the sites have three coordinates or more, as on the sphere. Expansions then have more terms.
+    pub(super) is_in_space: bool,
+    /// How many probes its pilot asks for, if one has run.
+    pub(crate) probes: Option<usize>,
+}
 
 impl Difficulty {
     /// That of the benchmark cases, which admission assumes.
-    pub const USUAL: Self = Self([1.0; Shape::MOST_LEVELS]);
+    pub const USUAL: Self = Self { sizes: [1.0; Shape::MOST_LEVELS], is_in_space: false, probes: None };
 
     pub(super) fn of(
-        Context { shape, matrix, budget: whole_budget, hopeless, .. }: &Context,
+        Context { setup, basis, shape, matrix, budget: whole_budget, hopeless, .. }: &Context,
     ) -> Option<Self> {
         let budget = whole_budget / shape.blocks() as f64;
-        let (mut workspace, mut difficulty, mut unexplained) = (Workspace::default(), Self::USUAL, 0.0);
+        let (is_in_space, probes) = (basis.order.sites.parts_used() > 2, Some(setup.probes.count));
+        let mut difficulty = Self { is_in_space, probes, ..Self::USUAL };
+        let (mut workspace, mut unexplained) = (Workspace::default(), 0.0);
         for level in 0..shape.levels.min(LEVELS) {
             let (blocks, mut cost) = (shape.blocks_in(level), 0.0);
             let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
@@ -61,7 +72,7 @@ impl Difficulty {
                 cost += (dearer * (regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
                 unexplained += regression.unexplained * blocks as f64 / tried as f64;
             }
-            difficulty.0[level..].fill((cost / tried as f64).powf(POWER.recip()));
+            difficulty.sizes[level..].fill((cost / tried as f64).powf(POWER.recip()));
         }
         (unexplained < hopeless * whole_budget).then_some(difficulty)
     }

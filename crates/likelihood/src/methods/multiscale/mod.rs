@@ -14,25 +14,31 @@ mod context;
 mod data;
 mod difficulty;
 pub(crate) mod forecast;
+mod influence;
 mod lazy;
 mod matrix;
+mod padding;
 mod placement;
 mod reach;
 mod regress;
+mod scales;
 mod shape;
 mod tiers;
 mod wavelets;
 
 use std::sync::Arc;
 
+use geometry::Level;
+
 use self::basis::Basis;
+pub(crate) use self::basis::Kept;
 use self::context::Context;
 pub use self::difficulty::Difficulty;
 pub(crate) use self::shape::Shape;
 use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::class::doubles;
-use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
+use crate::graph::{Class, Detour, LikelihoodGraph, Stage, Tile};
 use crate::operator::{Aim, Entries, EveryEntry, FarField, Operator, Products, Solution};
 use crate::policy::Attempt;
 use crate::policy::budget::{Extent, for_rounding};
@@ -43,8 +49,14 @@ use crate::tiled::Tiling;
 /// From here on the precise forms, at 10 ns for each pair of sites, take longer than a whole attempt.
 const SITES_FOR_DEAR_FORMS: usize = 40_000;
 
+/// With this many sites, a product by every entry takes about as long as a usual attempt.
+const SITES_FOR_EQUAL_PRODUCT: f64 = 30_000.0;
+
 /// An open tile takes no memory to speak of until its first task has run.
 const LOOK_AHEAD: usize = 2_048;
+
+/// A borrower must load the sites round what it borrows, so it keeps to its neighbours.
+const BORROWING_REACH: usize = 3;
 
 /// One attempt by this method.
 pub(crate) struct Multiscale {
@@ -62,7 +74,7 @@ pub(crate) struct Multiscale {
 impl Multiscale {
     pub fn new(problem: &Problem, setup: Arc<Setup>, shape: Shape, budget: f64) -> Self {
         Self {
-            basis: Basis::of(problem, &setup.covariance, shape.levels),
+            basis: Basis::of(problem, &setup, shape.levels),
             setup,
             shape,
             budget,
@@ -101,6 +113,11 @@ impl Multiscale {
         Difficulty::of(&self.context())
     }
 
+    /// The time of a product by every entry, where that of a usual attempt is 1.
+    fn products_by_every_entry(&self) -> f64 {
+        self.shape.n as f64 / SITES_FOR_EQUAL_PRODUCT
+    }
+
     fn operator(&self) -> Box<dyn Operator> {
         let Self { setup, basis, shape, .. } = self;
         let entries = Entries { order: basis.order.clone(), covariance: setup.covariance.clone() };
@@ -131,9 +148,13 @@ impl Factor for Multiscale {
             (Stage::Regress, 0.2),
             (Stage::UpperPatches, 0.05),
             (Stage::FinestPatches, 0.32),
-            (Stage::Product, 0.35),
+            (Stage::Product, if self.far_field.is_some() { 0.35 } else { self.products_by_every_entry() }),
             (Stage::PatchCheck, 0.05),
+            (Stage::Audit, 0.05),
         ]);
+        if self.far_field.is_none() && self.products_by_every_entry() > 4.0 {
+            graph.schedule.detour = Some(Detour::EveryEntry);
+        }
         if let Some(second) = self.second_pass() {
             classes::add_second_pass(
                 graph,
@@ -154,24 +175,38 @@ impl Factor for Multiscale {
         (0..spans.count()).flat_map(of_span).collect()
     }
 
-    /// No task has more variables than it reads sites. The traces can be measured again in any family.
+    /// No task has more variables than it reads sites. The regressions' traces can be measured again in any family.
     fn complete(&self, setting: Setting) -> Setting {
-        let traces = (0..self.shape.levels).map(Parts::level).fold(Parts::FACTOR, Parts::with);
+        let traces = (0..self.shape.levels).map(Parts::level).fold(Parts::NONE, Parts::with);
         let traces = if self.deflates { traces.with(Parts::DEFLATED) } else { traces };
         let longest_sum = self.shape.most_read().min(setting.padded);
         let forms_are_dear = setting.sites > SITES_FOR_DEAR_FORMS;
-        let measures_expansions = context::measures_expansions(&self.setup, setting.sites);
+        let (scaling, sites) =
+            (self.basis.scales.as_ref().map(|scales| scales.scaling), setting.padded as f64);
         Setting {
+            scaling,
+            large_logarithms: scaling.map_or(0.0, |scaling| sites * libm::log(scaling.mass / sites)),
             longest_sum,
             forms_are_dear,
-            measures_expansions,
             measurable: setting.measurable.with(traces),
             ..setting
         }
     }
 
+    fn parts(&self) -> Vec<f64> {
+        self.shape.parts(&self.basis)
+    }
+
     fn order(&self) -> &Arc<Ordered> {
         &self.basis.order
+    }
+
+    fn grains(&self) -> Vec<f64> {
+        self.basis.levels.iter().map(Level::widest_mixed_grain).collect()
+    }
+
+    fn influence(&self) -> Option<covariance::Model> {
+        self.basis.influence.as_ref().map(|influence| *influence.model())
     }
 
     fn tiling(&self) -> Tiling {
@@ -180,13 +215,18 @@ impl Factor for Multiscale {
 
     /// Sites on a plane or on the sphere are not tried, as they never are.
     fn is_hopeless(&self) -> bool {
-        Extent::of(&self.basis.order.sites) != Extent::Surface
+        !self.setup.predictors.is_kept()
+            && Extent::of(&self.basis.order.sites) != Extent::Surface
             && difficulty::most_blocks_fail(&self.context())
     }
 
     /// A node goes on with its finest patches while its upper levels wait for other nodes, so it must see both.
     fn open_tiles(&self, workers: usize) -> usize {
         self.shape.tiling.open_tiles(workers) + LOOK_AHEAD
+    }
+
+    fn borrowing_reach(&self) -> usize {
+        BORROWING_REACH
     }
 
     fn least_receive_bytes(&self) -> u64 {

@@ -62,6 +62,18 @@ impl Shape {
         Self { spans: self.spans.weighed(&shares, &self.costs(basis)), ..self }
     }
 
+    /// Each node's part of the work, by the same estimate.
+    pub(super) fn parts(&self, basis: &Basis) -> Vec<f64> {
+        let sum = |costs: &[u16]| costs.iter().map(|&cost| f64::from(cost)).sum::<f64>();
+        let costs = self.costs(basis);
+        let of_node = |node| {
+            let has_top = self.levels > FIRST_TOP && !self.patches_of_node(FIRST_TOP, node).is_empty();
+            let top = if has_top { SHARE_OF_TOP / self.hosts_of(FIRST_TOP) as f64 } else { 0.0 };
+            (1.0 - SHARE_OF_TOP) * sum(&costs[self.spans.of_node(node)]) / sum(&costs) + top
+        };
+        (0..self.nodes).map(of_node).collect()
+    }
+
     /// About what each span costs, in thousandths of the mean. A wide cell between clusters is near very many others.
     fn costs(&self, basis: &Basis) -> Vec<u16> {
         let mut near = vec![0; self.spans.count()];

@@ -14,6 +14,7 @@ use super::basis::Basis;
 use super::matrix::Extent;
 use super::placement::FIRST_TOP;
 use super::shape::Shape;
+use crate::predictors::Source;
 
 /// Below this level a node makes all that it reads, which takes about as long as receiving it would.
 pub(super) const FIRST_SHARED: usize = 2;
@@ -130,6 +131,23 @@ impl Chosen {
                 .map(|level| (0..shape.cells_in(level)).map(|_| 0.into()).collect())
                 .collect(),
         )
+    }
+
+    /// What a node's regressions will have, if their predictors are kept from an earlier evaluation.
+    pub fn beforehand(shape: &Shape, predictors: &Source, node: usize) -> Option<Self> {
+        let chosen = predictors.is_kept().then(|| Self::new(shape))?;
+        for level in FIRST_SHARED..shape.levels {
+            for block in shape.blocks_of_node(level, node) {
+                let (kept, spare) = predictors.kept(level, block)?;
+                let own = (0..(SIBLINGS * QUADS_IN_PANEL) as u32)
+                    .map(|quad| (block * SIBLINGS * QUADS_IN_PANEL) as u32 + quad);
+                chosen.add(
+                    level,
+                    &Vec::from_iter(own.chain(kept.pruned(spare, block, shape.cells_in(level))?)),
+                );
+            }
+        }
+        Some(chosen)
     }
 
     pub fn add(&self, level: usize, quads: &[u32]) {

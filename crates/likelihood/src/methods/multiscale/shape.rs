@@ -168,7 +168,7 @@ mod tests {
 
     #[test]
     fn every_block_is_taken_once() {
-        for (n, nodes) in iproduct!([1, 700, 5_001, 33_000, 210_000, 25_000_000], [1, 3, 21, 300]) {
+        for (n, nodes) in iproduct!([1, 700, 5_001, 33_000, 210_000, geometry::MAX_ROWS], [1, 3, 21, 300]) {
             let shape = Shape::choose(n, nodes, None, None);
             let patches: Vec<_> = (0..shape.patches()).map(|patch| shape.patch(patch)).collect();
             assert!(patches.len().max(shape.all_spans()) <= crate::graph::Index::MAX.into());

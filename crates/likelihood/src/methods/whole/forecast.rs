@@ -8,13 +8,20 @@ const USUAL_RECEIVE_BUDGET: f64 = (512 << 20) as f64;
 const ALLOCATOR_WASTE: f64 = 0.25;
 /// In all double a node has so much arithmetic in hand that it seldom waits for the chain of columns.
 const DENSE_LEGS: f64 = 0.08;
+/// In a sparse factor a column waits for tiles that are a fraction of a dense one.
+const SPARSE_LEGS: f64 = 0.2;
 
 /// With this many `vectors` and `new_sites`, if the factor is `denser` times as dense as usual.
 pub(crate) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites: usize, denser: f64) -> Cost {
-    let legs = if tiling.arithmetic == Arithmetic::Double { DENSE_LEGS } else { USUAL_LEGS };
+    // The transfers that a column waits for, and the bytes of the open tiles for each entry of one.
+    let (legs, open_bytes) = match tiling.arithmetic {
+        Arithmetic::Double => (DENSE_LEGS, 64 * 12),
+        Arithmetic::Mixed => (USUAL_LEGS, 64 * 12),
+        Arithmetic::Sparse => (SPARSE_LEGS, 128 * 15),
+    };
     let vector_bytes = (tiling.n * vectors * 8) as f64;
     let kriging = (3 * tiling.n * new_sites * 8) as f64 * denser;
-    let open_tiles = (64 * 12 * tiling.tile * tiling.tile) as f64;
+    let open_tiles = (open_bytes * tiling.tile * tiling.tile) as f64;
     Cost {
         seconds: tiling.seconds(machine, sweep_flops(vectors) + 2.0 * new_sites as f64, legs),
         bytes_moved: tiling.bytes_moved(),

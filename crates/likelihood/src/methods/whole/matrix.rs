@@ -2,42 +2,49 @@
 
 use std::sync::Arc;
 
+use geometry::TileLevels;
 use tile::{Cast, Dense, PANEL, TwofoldColumn};
 
-use super::sample::Sample;
-use super::scouting::Scouting;
+use super::shields::Shields;
 use crate::check::Sums;
-use crate::graph::{Failure, Summary, Tile};
+use crate::graph::class::{Inputs, inputs};
+use crate::graph::{Class, Failure, Summary, Tile};
 use crate::problem::{Cached, Ordered, Problem};
 use crate::remeasure::Exactly;
 use crate::setup::Setup;
 use crate::tiled::probing::System;
-use crate::tiled::{Source, Tiling};
+use crate::tiled::{Arithmetic, Source, Tiling};
 
 /// The sites from coarse to fine, in tiles of one size.
 pub(super) struct TileOrder {
     tile: usize,
     pub order: Arc<Ordered>,
-    /// For each tile row.
-    pub samples: Arc<[Sample]>,
+    /// If the factor is sparse. The tiles of each level are then scattered.
+    shields: Option<Shields>,
 }
 
 impl Cached for TileOrder {
     fn heap_bytes(&self) -> usize {
-        self.order.heap_bytes() + size_of_val(&*self.samples)
+        self.order.heap_bytes() + self.shields.as_ref().map_or(0, Shields::heap_bytes)
     }
 }
 
 impl TileOrder {
-    pub fn of(problem: &Problem, tile: usize) -> Arc<Self> {
+    pub fn of(problem: &Problem, tiling: &Tiling) -> Arc<Self> {
+        let (tile, is_sparse) = (tiling.tile, tiling.arithmetic == Arithmetic::Sparse);
         let make = || {
-            let order =
-                Ordered::new(problem.dataset(), geometry::tile_order(problem.dataset().sites(), tile));
-            let n = order.rows.len();
-            let sample = |start: usize| Sample::choose(&order.sites, start..n.min(start + tile));
-            Self { tile, samples: (0..n).step_by(tile).map(sample).collect(), order: Arc::new(order) }
+            let mut rows = geometry::tile_order(problem.dataset().sites(), tile);
+            if is_sparse {
+                let levels = TileLevels::new(tiling.n, tile);
+                let tiles = (0..tiling.tiles())
+                    .map(|t| levels.scattered(t))
+                    .map(|(level, place)| level.start + place);
+                rows = tiles.flat_map(|t| &rows[tiling.rows(t)]).copied().collect();
+            }
+            let order = Arc::new(Ordered::new(problem.dataset(), rows));
+            Self { tile, shields: is_sparse.then(|| Shields::new(&order.sites, tiling)), order }
         };
-        problem.cached(|kept: &Self| kept.tile == tile, make)
+        problem.cached(|kept: &Self| kept.tile == tile && kept.shields.is_some() == is_sparse, make)
     }
 }
 
@@ -46,14 +53,16 @@ pub(super) struct Generated {
     pub setup: Arc<Setup>,
     pub sites: Arc<TileOrder>,
     pub tiling: Tiling,
-    pub scouting: Option<Scouting>,
+    pub is_shielded: bool,
 }
 
 impl Source for Generated {
     const READS_INPUT: bool = false;
 
-    fn input(&self, at: [usize; 2]) -> Option<Tile> {
-        self.scouting?.scout_of(at)
+    fn inputs(&self, at @ [i, _]: [usize; 2]) -> Inputs {
+        let shields =
+            self.sites.shields.as_ref().filter(|_| self.is_shielded).and_then(|shields| shields.of(at));
+        inputs(shields.into_iter().flatten().map(|k| Class::Factor.at([i, k])))
     }
 
     fn load(&self, [i, j]: [usize; 2], _: Option<(&Summary, &Cast)>) -> Result<Dense, Failure> {
@@ -93,8 +102,8 @@ impl Exactly for Generated {
             precise.panel((sites, first..rows.end.min(first + PANEL)), (sites, cols.clone()), panel);
         }
         for d in (0..cols.len()).filter(|_| i == k) {
-            let noise = self.setup.covariance.known_noise(sites, cols.start + d);
-            tile[d / PANEL * cols.len() + d].set(d % PANEL, precise.diagonal() + noise);
+            let noise = self.setup.covariance.precise_noise(sites, cols.start + d);
+            tile[d / PANEL * cols.len() + d].set(d % PANEL, precise.sill() + noise);
         }
         tile
     }

@@ -1,18 +1,19 @@
 //! The whole factor: a tile Cholesky factorization of the covariance matrix itself, in mixed precision.
 //!
-//! Sites are ordered coarse to fine, so that far tiles of the factor vanish. The check is of first order: its sweeps
+//! Sites are ordered coarse to fine, so that far tiles of the factor vanish and the rest have low rank. The check is of first order: its sweeps
 //! generate every tile of the matrix afresh.
 
 mod derivatives;
 pub(crate) mod forecast;
 mod matrix;
-mod sample;
-mod scouting;
+mod shields;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use self::matrix::{Generated, TileOrder};
-use self::scouting::Scouting;
 use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
@@ -20,12 +21,14 @@ use crate::operator::Solution;
 use crate::problem::{Ordered, Problem};
 use crate::remeasure::{EntryErrors, Forms};
 use crate::setup::Setup;
-use crate::tiled::{Arithmetic, Rule, Tiling, grid, inverse, probing};
+use crate::tiled::{Arithmetic, Rule, Tiling, grid, inverse, probing, regions};
 
 /// Tile indices are 16 bits wide. No cluster could hold this many tiles anyway.
 const MOST_TILES: usize = 30_000;
+/// With fewer tiles a side, few of them vanish, and compressing the rest costs more than it saves.
+const FEWEST_SPARSE: usize = 64;
 
-/// The tiling of `n` sites. The size of a tile does not depend on the gang, so that neither do the factor's bits.
+/// The tiling of `n` sites. It is sparse only if it has enough tiles. The size of a tile does not depend on the gang, so that neither do the factor's bits.
 pub(crate) fn tiling(n: usize, nodes: usize, tile: Option<usize>, arithmetic: Arithmetic) -> Tiling {
     // Smaller tiles need fewer flops, and more bookkeeping and messages.
     let automatic = match n {
@@ -34,34 +37,57 @@ pub(crate) fn tiling(n: usize, nodes: usize, tile: Option<usize>, arithmetic: Ar
         120_000..200_000 => 384,
         _ => 512,
     };
-    Tiling::new(n, tile.unwrap_or(automatic).clamp(n.div_ceil(MOST_TILES), n), nodes, grid(nodes), arithmetic)
+    let tile = tile.unwrap_or(automatic).clamp(n.div_ceil(MOST_TILES), n);
+    match arithmetic {
+        Arithmetic::Sparse if n.div_ceil(tile) >= FEWEST_SPARSE => {
+            Tiling::new(n, tile, nodes, regions(nodes), arithmetic)
+        }
+        Arithmetic::Sparse => Tiling::new(n, tile, nodes, grid(nodes), Arithmetic::Mixed),
+        _ => Tiling::new(n, tile, nodes, grid(nodes), arithmetic),
+    }
 }
 
 /// One attempt by this method.
 pub(crate) struct Whole {
     matrix: Generated,
     rule: Rule,
+    /// The node in each place of the grid, unless they are in their own order.
+    seats: Vec<usize>,
 }
 
 impl Whole {
     pub fn new(problem: &Problem, setup: Arc<Setup>, tiling: Tiling, rule: Rule) -> Self {
-        let (sites, scouting) = (TileOrder::of(problem, tiling.tile), Scouting::choose(&tiling));
-        Self { matrix: Generated { setup, sites, tiling, scouting }, rule }
+        let rule = if tiling.arithmetic == Arithmetic::Sparse { rule.compressing() } else { rule };
+        Self {
+            matrix: Generated { setup, sites: TileOrder::of(problem, &tiling), tiling, is_shielded: true },
+            rule,
+            seats: Vec::new(),
+        }
     }
 
-    /// Computes every tile, without looking first whether it will vanish.
-    pub fn without_scouts(self) -> Self {
-        Self { matrix: Generated { scouting: None, ..self.matrix }, ..self }
+    /// With work for the nodes by their shares, if there are any and the factor is sparse. Nodes of like speed share a row
+    /// of the grid, and its region is as large as the slowest of them can manage. The slowest of all may sit out.
+    pub fn shared_out(mut self, shares: &[u16]) -> Self {
+        let tiling = &mut self.matrix.tiling;
+        if tiling.arithmetic == Arithmetic::Sparse && shares.len() == tiling.nodes {
+            self.seats = (0..shares.len()).sorted_by_key(|&node| Reverse(shares[node])).collect();
+            let rows = self.seats.chunks_exact(tiling.grid.cols).take(tiling.grid.rows);
+            tiling.weigh_regions(&rows.map(|row| shares[row[row.len() - 1]]).collect_vec());
+        }
+        self
+    }
+
+    /// With `false`, every tile is computed, even if its shields have vanished.
+    pub fn shielded(self, is_shielded: bool) -> Self {
+        Self { matrix: Generated { is_shielded, ..self.matrix }, ..self }
     }
 }
 
 impl Factor for Whole {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
-        let Generated { setup, sites, tiling, scouting } = &self.matrix;
+        let Generated { setup, sites, tiling, .. } = &self.matrix;
         probing::add_to(graph, *tiling, self.rule.clone(), setup, self.matrix.clone());
-        if let Some(scouting) = scouting {
-            scouting.add_to(graph, &self.rule, &setup.covariance, &sites.samples);
-        }
+        graph.seat(self.seats.clone());
         let (order, block, nodes) = (sites.order.clone(), tiling.tile, tiling.nodes);
         graph.add_after_total(Forms { setup: setup.clone(), order, solution: Class::Back, block, nodes });
         graph.add_after_total(EntryErrors { tiling: *tiling, system: self.matrix.clone() });
@@ -104,6 +130,15 @@ impl Factor for Whole {
         Setting { longest_sum, measurable: setting.measurable.with(trace), ..setting }
     }
 
+    fn parts(&self) -> Vec<f64> {
+        let tiling = &self.matrix.tiling;
+        let part = |node| {
+            let place = self.seats.iter().position(|&seated| seated == node).unwrap_or(node);
+            tiling.grid.position(place).map_or(0.0, |(row, _)| tiling.rows_of(row).len() as f64)
+        };
+        (0..tiling.nodes).filter(|_| tiling.arithmetic == Arithmetic::Sparse).map(part).collect()
+    }
+
     fn order(&self) -> &Arc<Ordered> {
         &self.matrix.sites.order
     }
@@ -112,9 +147,8 @@ impl Factor for Whole {
         self.matrix.tiling
     }
 
-    /// A scouted tile comes with its scout and its sample.
     fn open_tiles(&self, workers: usize) -> usize {
-        self.tiling().open_tiles(workers) * if self.matrix.scouting.is_some() { 3 } else { 1 }
+        self.tiling().open_tiles(workers)
     }
 
     fn least_receive_bytes(&self) -> u64 {

@@ -41,7 +41,7 @@ impl Matrix {
         let setup = &field.setup;
         let derivatives =
             setup.derivatives().map(|(term, derivative)| (Some(term), derivative, setup.vectors_in_forms()));
-        let all = [(None, &setup.covariance, setup.vectors())].into_iter().chain(derivatives).enumerate();
+        let all = [(None, &field.covariance, setup.vectors())].into_iter().chain(derivatives).enumerate();
         let matrix = |(index, (derivative, covariance, vectors))| Self {
             field: field.clone(),
             index,
@@ -58,11 +58,15 @@ impl Matrix {
         self.vectors.map(Operator::width)
     }
 
-    /// The rank of one of its tiles. A derivative's come after all of the check's, and so fill idle time.
+    /// The rank of one of its tiles. A derivative's come after all of the check's, and so fill idle time. In a gang, those
+    /// that other nodes wait for go before the traces. A lone node takes the derivatives in turn, which needs less memory.
     pub fn rank(&self, phase: Phase, part: usize, least: usize) -> u64 {
         match (self.index, phase) {
             (0, Phase::Product) => Stage::Product.rank(0, part, least),
             (0, _) => Stage::Packages.rank(FIRST_PHASE + phase as usize, part, least),
+            (index, Phase::Packages | Phase::Distant) if self.field.spans.nodes > 1 => {
+                Stage::DerivativePackages.rank(PHASES * index + phase as usize, part, least)
+            }
             (index, _) => Stage::DerivativeForm.rank(PHASES * index + phase as usize, part, least),
         }
     }
@@ -72,11 +76,20 @@ impl Matrix {
         self.rank(Phase::Product, self.field.tree().regions(), 0)
     }
 
+    /// What the sill adds to each vector's product at every site, from the summary of the `Tolerances`.
+    pub fn of_sill(&self, tolerances: &[f64]) -> Vec<f64> {
+        // The sill of two fields is not a double. Rounding it first would be a symmetric error, which the check cannot see.
+        let sill = self.covariance.subtracted();
+        tolerances[2..][..self.vectors[0]].iter().map(|&total| (sill * total).hi).collect()
+    }
+
     /// The rough and the fine, from the summary of the `Tolerances`.
     pub fn operators(&self, tolerances: &[f64]) -> &[Operator; 2] {
         self.operators.get_or_init(|| {
             let of_sigma = [tolerances[0], tolerances[1]];
-            let sampling = tolerances[2..].split_first().filter(|_| self.derivative.is_none());
+            let sampling = tolerances[2 + self.field.setup.vectors()..]
+                .split_first()
+                .filter(|_| self.derivative.is_none());
             let tolerances = if self.derivative.is_some() { for_a_derivative(of_sigma) } else { of_sigma };
             let tree = &self.field.regions.tree;
             let trees = [Arc::new(tree.loosened()), tree.clone()];

@@ -10,7 +10,7 @@
 //!
 //! | class          | a step for each | reads                                 | holds                                     |
 //! |----------------|-----------------|---------------------------------------|-------------------------------------------|
-//! | `SolutionSize` |                 | its `Probes`                          | the size of the data's solution on a span |
+//! | `SolutionSize` |                 | its `Probes`                          | the solution's size, and the vectors' sums |
 //! | `Tolerances`   | span            | that size                             | what each operator may be off by          |
 //! | `Package`      | source          | its `Probes`, or its halves' packages | the moments of a part's larger clusters   |
 //! | `Export`       | source          | its `Package` and its `Probes`        | what one other node reads of a part       |
@@ -27,13 +27,15 @@ mod tolerances;
 use std::ops::Range;
 use std::sync::Arc;
 
+use covariance::Covariance;
 use farfield::Tree;
 use ptg::Home;
 use tile::{Dense, STRIP};
 
 use self::matrix::Matrix;
 pub(super) use self::regions::FEWEST_SITES;
-use self::regions::Regions;
+pub(crate) use self::regions::Regions;
+use self::sources::Collecting;
 pub(crate) use self::tolerances::Aim;
 use super::{Operator, Spans, mean_fit, numbers};
 use crate::graph::class::{Node, Ran, doubles, finish};
@@ -41,6 +43,10 @@ use crate::graph::{Class, LikelihoodGraph, Summary, Tile};
 use crate::problem::{Ordered, Problem};
 use crate::request::Product;
 use crate::setup::Setup;
+
+/// The covariance is centred if the sites are at most this many ranges across. Beyond that most entries are nearer to
+/// zero than to the sill, and many can be dropped.
+const MOST_RANGES: f64 = 16.0;
 
 /// The product by the far field, for one attempt.
 #[derive(Clone)]
@@ -51,6 +57,8 @@ pub(crate) struct FarField {
     aim: Aim,
     /// Whether any tile but the residuals reads the [terms](Operator::terms).
     keeps_terms: bool,
+    /// What both operators of `Sigma` multiply by. If it is centred, the sill's part is added to their products.
+    covariance: Arc<Covariance>,
 }
 
 /// `Sigma`, and then each derivative. One node's classes share these.
@@ -65,8 +73,12 @@ impl FarField {
         asked: Option<Product>,
         aim: Aim,
     ) -> Option<Self> {
-        let regions = Regions::if_chosen(problem, &setup, (order, spans.size), asked)?;
-        Some(Self { setup, regions, spans, aim, keeps_terms: false })
+        let tolerances = aim.expected_tolerances(&setup, order.rows.len());
+        let regions = Regions::if_chosen(problem, &setup, (order, spans.size), asked, tolerances)?;
+        let longest = setup.covariance.model().fields().map(|field| field.range()).fold(0.0, f64::max);
+        let is_long = regions.tree.diameter() <= MOST_RANGES * longest;
+        let covariance = if is_long { setup.centred() } else { &setup.covariance }.clone();
+        Some(Self { setup, covariance, regions, spans, aim, keeps_terms: false })
     }
 
     /// For a graph in which a map reads the [terms](Operator::terms) too, so that they must be kept.
@@ -109,10 +121,10 @@ impl Operator for FarField {
         mean_fit::add_to(graph, &self.setup, &self.regions.order, self.spans);
         graph.add(tolerances::SolutionSizes(self.clone()));
         graph.add(tolerances::Tolerances(self.clone()));
-        graph.add(packages::Packages(matrices.clone()));
-        graph.add(packages::Exports(matrices.clone()));
-        graph.add(products::Distant(matrices.clone()));
-        graph.add(products::Products(matrices));
+        graph.add(Collecting(packages::Packages(matrices.clone())));
+        graph.add(Collecting(packages::Exports(matrices.clone())));
+        graph.add(Collecting(products::Distant(matrices.clone())));
+        graph.add(Collecting(products::Products(matrices)));
         (0..self.tree().regions()).map(|span| Class::SpanProduct.at([0, span])).collect()
     }
 

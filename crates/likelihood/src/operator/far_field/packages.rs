@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use farfield::{Operator, Packing};
 use itertools::{Itertools, iproduct};
-use ptg::{Form, Home};
-use tile::Precision;
 
 use super::matrix::Phase;
-use super::sources::{Chain, Kept, Source, Task, listing};
+use super::sources::{Chain, Collector, Kept, Source, listing};
 use super::{Matrices, Matrix, bytes, carry};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass};
+use crate::graph::class::{Node, Ran};
 use crate::graph::{Class, Summary};
 
 fn pack(node: &Node, [rough, fine]: [Packing; 2]) -> Ran {
@@ -53,64 +51,36 @@ impl Chain for Preparing<'_> {
     }
 }
 
-impl Packages {
-    fn chain(&self, [matrix, part]: [usize; 2]) -> Preparing<'_> {
+impl Collector<2> for Packages {
+    const CLASS: Class = Class::Package;
+
+    fn matrices(&self) -> &Matrices {
+        &self.0
+    }
+
+    fn chain(&self, [matrix, part]: [usize; 2]) -> impl Chain {
         Preparing { matrix: &self.0[matrix], part }
     }
-}
-
-impl TaskClass<2> for Packages {
-    type Task = Task;
-    type State = Kept;
-
-    const CLASS: Class = Class::Package;
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
         iproduct!(0..self.0.len(), 0..self.0[0].field.tree().parts()).map(Into::into)
-    }
-
-    fn home(&self, [matrix, part]: [usize; 2]) -> Home {
-        self.0[matrix].field.home(part)
     }
 
     fn rank(&self, [matrix, part]: [usize; 2]) -> u64 {
         self.0[matrix].rank(Phase::Packages, part, 0)
     }
 
-    fn last_reader(&self, [matrix, _]: [usize; 2]) -> u64 {
-        self.0[matrix].end()
-    }
-
-    fn is_private(&self, _: [usize; 2]) -> bool {
-        true
-    }
-
-    fn steps(&self, at: [usize; 2]) -> usize {
-        self.chain(at).steps()
-    }
-
-    fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
-        self.chain(at).inputs(step)
-    }
-
-    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Task> {
-        self.chain(at).plan(step, inputs)
-    }
-
     /// It never travels.
-    fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, _: [usize; 2], _: &Summary) -> u64 {
         0
     }
 
-    fn run(
-        &self,
-        node: &Node,
-        at @ [matrix, part]: [usize; 2],
-        kept: &mut Kept,
-        steps: &[Step<Task>],
-    ) -> Ran {
-        let chain = self.chain(at);
-        let Some(operators) = chain.collect(kept, steps)? else { return Ok(None) };
+    fn is_private(&self) -> bool {
+        true
+    }
+
+    fn finish(&self, node: &Node, [matrix, part]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
+        let operators = self.0[matrix].operators(tolerances);
         pack(node, [0, 1].map(|nth| operators[nth].prepare(part, &kept.vectors(&self.0[matrix], nth))))
     }
 }
@@ -156,17 +126,16 @@ impl Chain for Exporting<'_> {
     }
 }
 
-impl Exports {
-    fn chain(&self, [matrix, part, reader]: [usize; 3]) -> Exporting<'_> {
+impl Collector<3> for Exports {
+    const CLASS: Class = Class::Export;
+
+    fn matrices(&self) -> &Matrices {
+        &self.0
+    }
+
+    fn chain(&self, [matrix, part, reader]: [usize; 3]) -> impl Chain {
         Exporting { matrix: &self.0[matrix], part, reader }
     }
-}
-
-impl TaskClass<3> for Exports {
-    type Task = Task;
-    type State = Kept;
-
-    const CLASS: Class = Class::Export;
 
     fn range(&self, node: usize) -> impl Iterator<Item = [usize; 3]> + Send + 'static {
         let field = &self.0[0].field;
@@ -176,40 +145,26 @@ impl TaskClass<3> for Exports {
         iproduct!(0..self.0.len(), own.collect_vec(), readers.collect_vec()).map(Into::into)
     }
 
-    fn home(&self, [matrix, part, _]: [usize; 3]) -> Home {
-        self.0[matrix].field.home(part)
-    }
-
     fn rank(&self, [matrix, part, reader]: [usize; 3]) -> u64 {
         self.0[matrix].rank(Phase::Packages, part, 1 + reader)
     }
 
-    fn last_reader(&self, [matrix, ..]: [usize; 3]) -> u64 {
-        self.0[matrix].end()
-    }
-
-    fn steps(&self, at: [usize; 3]) -> usize {
-        self.chain(at).steps()
-    }
-
-    fn inputs(&self, at: [usize; 3], step: usize) -> Inputs {
-        self.chain(at).inputs(step)
-    }
-
-    fn plan(&self, at: [usize; 3], step: usize, inputs: &[&Summary]) -> Plan<Task> {
-        self.chain(at).plan(step, inputs)
-    }
-
-    fn bytes(&self, [matrix, ..]: [usize; 3], _: Form<Precision>, summary: &Summary) -> u64 {
+    fn bytes(&self, [matrix, ..]: [usize; 3], summary: &Summary) -> u64 {
         let widths = self.0[matrix].widths();
         bytes(listing(summary).iter().zip(widths).map(|(contents, width)| contents.rows() * width).sum())
     }
 
-    fn run(&self, node: &Node, at: [usize; 3], kept: &mut Kept, steps: &[Step<Task>]) -> Ran {
-        let chain = self.chain(at);
-        let Some(operators) = chain.collect(kept, steps)? else { return Ok(None) };
+    fn finish(
+        &self,
+        node: &Node,
+        [matrix, part, reader]: [usize; 3],
+        tolerances: &[f64],
+        kept: &Kept,
+    ) -> Ran {
+        let chain = Exporting { matrix: &self.0[matrix], part, reader };
+        let operators = chain.matrix.operators(tolerances);
         let export = |nth: usize| {
-            operators[nth].export(chain.part, &kept.vectors(chain.matrix, nth), |part| chain.is_reader(part))
+            operators[nth].export(part, &kept.vectors(chain.matrix, nth), |it| chain.is_reader(it))
         };
         pack(node, [0, 1].map(export))
     }

@@ -2,16 +2,16 @@
 
 use farfield::{Operator, Product, Watched};
 use itertools::iproduct;
-use ptg::{Form, Home};
-use tile::{Dense, PANEL, Precision};
+use tile::{Dense, PANEL};
 
 use super::matrix::Phase;
-use super::sources::{Chain, Kept, Source, Task};
-use super::{Matrices, Matrix, bytes, carry, numbers};
+use super::sources::{Chain, Collector, Kept, Source};
+use super::{FarField, Matrices, Matrix, bytes, carry, numbers};
 use crate::check::{DerivativeSums, FarFieldSums, Sums};
 use crate::faults::{self, Place};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish};
+use crate::graph::class::{Node, Ran, announce, doubles, finish};
 use crate::graph::{Class, Failure, Stage, Summary};
+use crate::operator::add;
 
 fn watch(watched: Watched, numbers: &mut [f64]) {
     match watched {
@@ -79,56 +79,34 @@ impl Chain for Multiplying<'_> {
 /// how many numbers there are.
 pub(super) struct Distant(pub Matrices);
 
-impl Distant {
-    fn chain(&self, [matrix, part]: [usize; 2]) -> Multiplying<'_> {
+impl Collector<2> for Distant {
+    const CLASS: Class = Class::Distant;
+
+    fn matrices(&self) -> &Matrices {
+        &self.0
+    }
+
+    fn chain(&self, [matrix, part]: [usize; 2]) -> impl Chain {
         Multiplying { matrix: &self.0[matrix], part }
     }
-}
-
-impl TaskClass<2> for Distant {
-    type Task = Task;
-    type State = Kept;
-
-    const CLASS: Class = Class::Distant;
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
         let tree = self.0[0].field.tree();
         iproduct!(0..self.0.len(), tree.regions()..tree.parts()).map(Into::into)
     }
 
-    fn home(&self, [matrix, union]: [usize; 2]) -> Home {
-        self.0[matrix].field.home(union)
-    }
-
     fn rank(&self, [matrix, union]: [usize; 2]) -> u64 {
         self.0[matrix].rank(Phase::Distant, union, 0)
     }
 
-    fn last_reader(&self, [matrix, _]: [usize; 2]) -> u64 {
-        self.0[matrix].end()
-    }
-
-    fn steps(&self, at: [usize; 2]) -> usize {
-        self.chain(at).steps()
-    }
-
-    fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
-        self.chain(at).inputs(step)
-    }
-
-    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Task> {
-        self.chain(at).plan(step, inputs)
-    }
-
-    fn bytes(&self, _: [usize; 2], _: Form<Precision>, summary: &Summary) -> u64 {
+    fn bytes(&self, _: [usize; 2], summary: &Summary) -> u64 {
         bytes(numbers(summary)[0] as usize)
     }
 
-    fn run(&self, node: &Node, at: [usize; 2], kept: &mut Kept, steps: &[Step<Task>]) -> Ran {
-        let chain = self.chain(at);
-        let Some(operators) = chain.collect(kept, steps)? else { return Ok(None) };
+    fn finish(&self, node: &Node, [matrix, union]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
+        let operators = self.0[matrix].operators(tolerances);
         let [rough, fine] =
-            [0, 1].map(|nth| operators[nth].distant(chain.part, &kept.vectors(chain.matrix, nth), &watch));
+            [0, 1].map(|nth| operators[nth].distant(union, &kept.vectors(&self.0[matrix], nth), &watch));
         carry(node, Summary::Numbers([(rough.len() + fine.len()) as f64].into()), &[&rough, &fine])
     }
 }
@@ -137,10 +115,6 @@ impl TaskClass<2> for Distant {
 pub(super) struct Products(pub Matrices);
 
 impl Products {
-    fn chain(&self, [matrix, part]: [usize; 2]) -> Multiplying<'_> {
-        Multiplying { matrix: &self.0[matrix], part }
-    }
-
     /// From the tree's order and layout to those of `X`.
     fn lay_out(&self, span: usize, y: &[f64], kept: &Kept) -> Dense {
         let (field, width) = (&self.0[0].field, self.0[0].widths()[0]);
@@ -160,56 +134,40 @@ impl Products {
     }
 }
 
-impl TaskClass<2> for Products {
-    type Task = Task;
-    type State = Kept;
-
+impl Collector<2> for Products {
     const CLASS: Class = Class::SpanProduct;
+
+    fn matrices(&self) -> &Matrices {
+        &self.0
+    }
+
+    fn chain(&self, [matrix, part]: [usize; 2]) -> impl Chain {
+        Multiplying { matrix: &self.0[matrix], part }
+    }
 
     fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
         iproduct!(0..self.0.len(), self.0[0].field.regions_of(node)).map(Into::into)
-    }
-
-    fn home(&self, [matrix, span]: [usize; 2]) -> Home {
-        self.0[matrix].field.home(span)
     }
 
     fn rank(&self, [matrix, span]: [usize; 2]) -> u64 {
         self.0[matrix].rank(Phase::Product, span, 0)
     }
 
+    fn bytes(&self, _: [usize; 2], _: &Summary) -> u64 {
+        doubles(self.0[0].vectors[0], self.0[0].field.spans.size)
+    }
+
     fn last_reader(&self, [_, span]: [usize; 2]) -> u64 {
         Stage::Residual.rank(span, 0, 0)
     }
 
-    fn is_private(&self, _: [usize; 2]) -> bool {
+    fn is_private(&self) -> bool {
         !self.0[0].field.keeps_terms
     }
 
-    fn progress(&self, [matrix, span]: [usize; 2]) -> f64 {
-        let own = self.0[matrix].field.regions_of(self.0[matrix].field.home(span).node);
-        (span - own.start) as f64 / own.len() as f64
-    }
-
-    fn steps(&self, at: [usize; 2]) -> usize {
-        self.chain(at).steps()
-    }
-
-    fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
-        self.chain(at).inputs(step)
-    }
-
-    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Task> {
-        self.chain(at).plan(step, inputs)
-    }
-
-    fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
-        doubles(self.0[0].vectors[0], self.0[0].field.spans.size)
-    }
-
-    fn run(&self, node: &Node, at: [usize; 2], kept: &mut Kept, steps: &[Step<Task>]) -> Ran {
-        let chain @ Multiplying { matrix, part: span } = self.chain(at);
-        let Some(operators) = chain.collect(kept, steps)? else { return Ok(None) };
+    fn finish(&self, node: &Node, [matrix, span]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
+        let matrix = &self.0[matrix];
+        let operators = matrix.operators(tolerances);
         let products = [0, 1].map(|nth| {
             let distant = |union| {
                 let first = nth * operators[0].distant_numbers(union);
@@ -224,12 +182,23 @@ impl TaskClass<2> for Products {
             let pairs = rough.iter_mut().zip(&fine[..data]);
             differences.extend(pairs.map(|(rough, &fine)| fine - std::mem::replace(rough, fine)));
         }
+        if matrix.derivative.is_none() {
+            let of_sill = matrix.of_sill(tolerances);
+            y.chunks_mut(widths[0]).for_each(|row| add(row, &of_sill));
+        }
         let x = (&x[..], widths[0]);
         if let Some(term) = matrix.derivative {
             let derivatives = DerivativeSums::of_region(term, x, &y, matrix.vectors, fine.errors.norms);
             return announce(Summary::of_sums(Sums { derivatives, ..Sums::default() }));
         }
-        let sums = FarFieldSums::measure(x, matrix.vectors[0] - data, &differences, [errors, fine.errors]);
+        let (FarField { setup, regions, .. }, probes) = (&matrix.field, matrix.vectors[0] - data);
+        let first = regions.tree.run(span).start;
+        let large_noises = regions
+            .tree
+            .rows(span)
+            .iter()
+            .map(|&place| setup.large_noise(&regions.order, first + place as usize));
+        let sums = FarFieldSums::measure(x, probes, (&differences, large_noises), [errors, fine.errors]);
         let sums = Summary::of_sums(Sums { far_field: Some(sums), ..Sums::default() });
         finish(sums, node.keep(self.lay_out(span, &y, kept))?)
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use farfield::{ErrorBound, Operator, Tree};
+use farfield::{ErrorBound, Operator, Outline, Tree};
 
 use crate::problem::{Cached, Ordered, Problem};
 use crate::request::Product;
@@ -10,11 +10,14 @@ use crate::setup::Setup;
 
 /// Below this many sites every entry is the cheaper, and nothing is counted.
 pub(crate) const FEWEST_SITES: usize = 10_000;
-/// The usual tolerances of the two operators, and what an entry of each costs beside one of the product by every entry.
-const USUAL: [(f64, f64); 2] = [(1e-6, 1.6), (1e-12, 0.3)];
+/// From this many sites on a surface the far field is the cheaper, whatever the model. A count would make every node
+/// fetch sites from all over the dataset.
+const MOST_COUNTED: usize = 100_000;
+/// What an entry of each operator costs, beside one of the product by every entry.
+const COSTS: [f64; 2] = [1.6, 0.3];
 
 /// The tree whose regions are the spans of one order, less its padding. It does not depend on the gang.
-pub(super) struct Regions {
+pub(crate) struct Regions {
     pub order: Arc<Ordered>,
     span: usize,
     pub tree: Arc<Tree>,
@@ -27,23 +30,33 @@ impl Cached for Regions {
 }
 
 impl Regions {
-    /// For spans of this many sites, if the far field was asked for or takes less by a count of entries. A covariance
+    /// For spans of this many sites, which have that outline.
+    pub fn new(order: Arc<Ordered>, span: usize, outline: Outline) -> Self {
+        Self { tree: Arc::new(Tree::new(order.clone(), outline)), order, span }
+    }
+
+    /// For spans of this many sites, if the far field was asked for or takes less by a count of entries at these
+    /// `tolerances`. A covariance
     /// without an error bound, or among sites with four coordinates, is always multiplied by every entry.
     pub fn if_chosen(
         problem: &Problem,
         setup: &Setup,
         (order, span): (&Arc<Ordered>, usize),
         asked: Option<Product>,
+        tolerances: [f64; 2],
     ) -> Option<Arc<Self>> {
         let n = order.rows.len();
         let is_possible = asked.map_or(n >= FEWEST_SITES, |asked| asked == Product::FarField)
             && !order.sites.has_fourth()
             && setup.derivatives().all(|(_, derivative)| ErrorBound::new(derivative).is_some());
         let bound = is_possible.then(|| ErrorBound::new(&setup.covariance))??;
-        let make = || Self { order: order.clone(), span, tree: Arc::new(Tree::new(order.clone(), n, span)) };
+        let make = || Self::new(order.clone(), span, Outline::new(&order.sites, n, span));
         let regions =
             problem.cached(|kept: &Self| Arc::ptr_eq(&kept.order, order) && kept.span == span, make);
         let cost = |(tolerance, cost)| cost * Operator::entries_for_a_site(&regions.tree, &bound, tolerance);
-        (asked.is_some() || USUAL.map(cost).iter().sum::<f64>() < n as f64 / 2.0).then_some(regions)
+        let is_surface = order.sites.parts_used() <= 2 || order.sites.degrees().is_some();
+        let is_plain = asked.is_some() || is_surface && n >= MOST_COUNTED;
+        (is_plain || tolerances.into_iter().zip(COSTS).map(cost).sum::<f64>() < n as f64 / 2.0)
+            .then_some(regions)
     }
 }

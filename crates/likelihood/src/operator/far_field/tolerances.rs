@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::Precision;
+use tile::{PANEL, Precision};
 
 use super::{FarField, numbers};
 use crate::check::INVERSE_MARGIN;
@@ -14,7 +14,10 @@ use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, annou
 use crate::graph::{Class, Stage, Summary};
 use crate::operator::sampling::draws;
 use crate::operator::{add, mean_fit};
+use crate::setup::Setup;
 
+/// The usual tolerances of the two operators.
+const USUAL: [f64; 2] = [1e-6, 1e-12];
 /// The norms of the blocks of the error that a site is in add up to about this many tolerances.
 const BLOCKS_A_SITE: f64 = 40.0;
 /// The bound on the Frobenius norm of the error is about this many tolerances, times the root of the sites.
@@ -25,6 +28,8 @@ const WITNESS: f64 = 2e-5;
 const FINEST: f64 = 2e-17;
 /// The two tolerances differ by at least this factor, so that the operators have different nodes.
 const APART: f64 = 16.0;
+/// With less noise than this, beside a variance of about 1, the closest sites may decide the norm of the inverse.
+const LITTLE_NOISE: f64 = 1e-5;
 /// Nothing is gained above this.
 const ROUGHEST: f64 = 1e-4;
 /// At its worst, the rounding of entries moves `x' Sigma x` by about this many times `|x|^2` and the error of one entry.
@@ -37,6 +42,9 @@ pub(crate) struct Aim {
     pub error: f64,
     /// What is then left for `|F|^2`.
     pub squared_norm: f64,
+    /// A guess at the mean diagonal entry of the inverse, if the sites are in space. The cost there grows so fast with the
+    /// accuracy that the usual tolerances would not tell which product is the cheaper.
+    pub precision: Option<f64>,
 }
 
 /// A derivative's tolerances, from those of `Sigma`. Its rough product gives only the information, and its fine one a
@@ -45,12 +53,32 @@ pub(super) fn for_a_derivative([rough, fine]: [f64; 2]) -> [f64; 2] {
     [1_000.0 * rough, 100.0 * fine]
 }
 
-/// Sums over sites of `v x`, `x^2` and `x^4`.
+/// Sums over sites of `v x`, `x^2`, `x^4` and what that is [expected](SolutionSizes::expected_fourths) to be; and then of each vector.
 #[derive(Default)]
-pub(super) struct Sizes([f64; 3]);
+pub(super) struct Sizes([f64; 4], Vec<f64>);
 
 /// Announces the [`Sizes`] on one span.
 pub(super) struct SolutionSizes(pub FarField);
+
+impl SolutionSizes {
+    /// About the mean of the sum of `x^4` on a span, from each site's nearest neighbour in its cell.
+    ///
+    /// With little noise, that sum is mostly the closest pair's. The data's own is then one draw, and often far too small.
+    fn expected_fourths(&self, span: usize) -> f64 {
+        let FarField { setup, regions, .. } = &self.0;
+        if setup.noise.least > LITTLE_NOISE {
+            return 0.0;
+        }
+        let (sites, run) = (&regions.order.sites, regions.tree.run(span));
+        let of_site = |site: usize| {
+            let cell = (site - site % PANEL..run.end).take(PANEL).filter(|&other| other != site);
+            let nearest = cell.map(|other| sites.squared_distance(site, other)).reduce(f64::min)?;
+            let variogram = setup.centred().at_squared_distance(nearest).abs();
+            Some(3.0 / (2.0 * (variogram + setup.covariance.noise(sites, site).hi)).powi(2))
+        };
+        run.clone().filter_map(of_site).sum()
+    }
+}
 
 impl TaskClass<1> for SolutionSizes {
     type Task = ();
@@ -91,29 +119,51 @@ impl TaskClass<1> for SolutionSizes {
         for (site, &[x, ..]) in regions.tree.run(span).zip(steps[0].operand(0).squares(0).as_flattened()) {
             add(&mut sizes.0, &[setup.value(&regions.order, 0, site) * x, x * x, x.powi(4)]);
         }
-        announce(Summary::Numbers(sizes.0.into()))
+        sizes.0[3] = self.expected_fourths(span);
+        for panel in 0..setup.panels() {
+            let mut totals = [0.0; PANEL];
+            let columns = &steps[0].operand(0).squares(panel).as_flattened()[..regions.tree.run(span).len()];
+            columns.iter().for_each(|column| add(&mut totals, column));
+            sizes.1.extend(totals);
+        }
+        announce(Summary::Numbers([&sizes.0, &sizes.1[..setup.vectors()]].concat().into()))
     }
 }
 
-/// A step for each span, and one for any [mean](mean_fit). It announces the rough tolerance and the fine one; and then, if
+/// A step for each span, and one for any [mean](mean_fit). It announces the rough tolerance and the fine one; each vector's sum; and then, if
 /// entries are to be sampled, the quantum and the combination.
 pub(super) struct Tolerances(pub FarField);
 
-impl Tolerances {
+impl Aim {
     /// Each of the three terms of the error gets a third of what is allowed.
-    fn choose(&self, Sizes([quadratic, squares, fourths]): &Sizes) -> [f64; 2] {
-        let (n, share) = (self.0.regions.order.rows.len() as f64, self.0.aim.error / 3.0);
+    fn tolerances(
+        &self,
+        setup: &Setup,
+        sites: usize,
+        [quadratic, squares, fourths, expected]: [f64; 4],
+    ) -> [f64; 2] {
+        let (n, share) = (sites as f64, self.error / 3.0);
         // If the model fits, `x^2` at a site is about the diagonal of the inverse there.
-        let inverse_norm = INVERSE_MARGIN * fourths.sqrt() * n / quadratic.abs();
-        let by_nugget = FROBENIUS * n.sqrt() / self.0.setup.least_noise;
+        let inverse_norm = INVERSE_MARGIN * (fourths.sqrt() * n / quadratic.abs()).max(expected.sqrt());
+        let by_nugget = FROBENIUS * n.sqrt() / setup.noise.least;
         // An error in `F` counts as its product with `|F|`.
-        let for_probes = share / self.0.aim.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
+        let for_probes = share / self.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
         let rough = ROUGHEST.min(for_probes).min(share / (WITNESS * squares)).max(APART * FINEST);
         [rough, (rough / APART).min(share / (BLOCKS_A_SITE * squares)).max(FINEST)]
     }
 
+    /// What those are likely to be, before there is a solution.
+    pub(super) fn expected_tolerances(&self, setup: &Setup, sites: usize) -> [f64; 2] {
+        let of_normal = |precision: f64| {
+            [1.0, precision, 3.0 * precision * precision, 0.0].map(|each| each * sites as f64)
+        };
+        self.precision.map_or(USUAL, |precision| self.tolerances(setup, sites, of_normal(precision)))
+    }
+}
+
+impl Tolerances {
     /// The quantum with which the fine operator samples its entries. Nothing if their worst case will hardly count.
-    fn quantum(&self, Sizes([_, squares, _]): &Sizes) -> Option<f64> {
+    fn quantum(&self, Sizes([_, squares, ..], _): &Sizes) -> Option<f64> {
         let entry_error = self.0.setup.covariance.entry_error(&self.0.regions.order.sites);
         let worst = ENTRIES_A_SITE * entry_error * squares;
         Some(worst / draws(worst, self.0.aim.error / 3.0)?)
@@ -159,14 +209,19 @@ impl TaskClass<0> for Tolerances {
         for step in steps {
             let is_size = step.index < self.0.tree().regions();
             if is_size {
-                add(&mut sizes.0, step.task);
+                let (own, totals) = step.task.split_at(sizes.0.len());
+                sizes.1.resize(totals.len(), 0.0);
+                add(&mut sizes.0, own);
+                add(&mut sizes.1, totals);
             }
             if step.index + 1 == self.steps([]) {
-                let mut chosen = self.choose(sizes).to_vec();
+                let FarField { aim, setup, regions, .. } = &self.0;
+                let mut chosen =
+                    [&aim.tolerances(setup, regions.order.rows.len(), sizes.0), &sizes.1[..]].concat();
                 if let Some(quantum) = self.quantum(sizes) {
                     chosen.extend([quantum].iter().chain(if is_size { &[1.0] } else { &step.task[..] }));
                 }
-                return announce(Summary::Numbers(chosen.into()));
+                return announce(Summary::Tolerances(chosen.into()));
             }
         }
         Ok(None)

@@ -2,35 +2,48 @@
 
 use std::sync::{Arc, OnceLock};
 
-use farfield::{Sources, Treecode};
+use farfield::{Rows, Sources, Treecode};
 use geometry::Half;
 use ptg::{Form, Home};
 use tile::{Dense, Precision};
 
-use super::Mapping;
 use super::group::{Groups, Measured};
+use super::parcels::{Gathered, Layout, Parcels};
 use super::regression::Errors;
 use super::stations::Stations;
+use super::{Mapping, surroundings};
 use crate::check::{Checked, Estimate, Judge, Regressed};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
 use crate::graph::{Class, Failure, Seal, Stage, Summary};
-
-/// The treecode aims to move a mean by at most this share of a standard error, for each box.
-const INTERPOLATED: f64 = 1e-5;
+use crate::operator::add;
 
 pub(super) struct Batches {
     mapping: Arc<Mapping>,
-    treecode: Treecode,
-    sizes: OnceLock<Sizes>,
-    stations: OnceLock<Stations>,
+    collection: Collection,
 }
 
-/// What is taken once from all of `X`.
-struct Sizes {
-    /// The largest 1-norm of a probe's column.
-    absolute: f64,
-    /// For the treecode. It does not depend on the probes.
-    tolerance: f64,
+/// What a node's `Solutions` has, and what is worked out from that once for all its batches.
+enum Collection {
+    AllSites {
+        treecode: Box<Treecode>,
+        norms: OnceLock<Vec<f64>>,
+        stations: OnceLock<Box<Stations>>,
+    },
+    /// With a layout for each node, since one may stand in for another.
+    Parcels(Arc<Parcels>, Vec<OnceLock<Layout>>),
+}
+
+/// What a batch reads of that.
+struct Collected<'a> {
+    treecode: &'a Treecode,
+    x: &'a dyn Sources,
+    /// The 1-norm of each column of `X`.
+    norms: &'a [f64],
+    stations: &'a Stations,
+    /// `Sigma X - [v 0]` at the stations' sites.
+    residuals: &'a [f64],
+    /// See [`Mapping::simulated`].
+    simulated: &'a [f64],
 }
 
 /// One batch under way.
@@ -49,33 +62,73 @@ struct Batch<'a> {
 }
 
 impl Batches {
-    pub fn new(mapping: Arc<Mapping>) -> Self {
-        let treecode = Treecode::new(mapping.data.sites.clone(), mapping.setup.covariance.clone());
-        Self { mapping, treecode, sizes: OnceLock::new(), stations: OnceLock::new() }
+    pub fn on_all_sites(mapping: Arc<Mapping>) -> Self {
+        let treecode = Box::new(Treecode::new(mapping.data.sites.clone(), mapping.setup.covariance.clone()));
+        let (norms, stations) = Default::default();
+        Self { mapping, collection: Collection::AllSites { treecode, norms, stations } }
     }
 
-    fn stations(&self) -> &Stations {
-        self.stations.get_or_init(|| {
-            let Mapping { setup, data, new, .. } = &*self.mapping;
-            let noise = Vec::from_iter(
-                (0..data.rows.len()).map(|site| setup.covariance.precise_noise(&data.sites, site).hi),
-            );
-            // A site that is left out must be a predictor by itself.
-            Stations::new(data.sites.clone(), &noise, new.is_some())
-        })
+    pub fn by_parcels(parcels: Arc<Parcels>) -> Self {
+        let layouts = (0..parcels.mapping.nodes).map(|_| OnceLock::new()).collect();
+        Self { mapping: parcels.mapping.clone(), collection: Collection::Parcels(parcels, layouts) }
     }
 
-    fn sizes(&self, x: &[f64], checked: &Checked) -> &Sizes {
-        self.sizes.get_or_init(|| {
-            let (Mapping { setup, setting, .. }, width) = (&*self.mapping, self.mapping.width());
-            let mut norms = vec![0.0; width];
-            x.chunks(width).for_each(|row| norms.iter_mut().zip(row).for_each(|(sum, x)| *sum += x.abs()));
-            // If the model fits, this is about the diagonal of the inverse.
-            let precision = checked.residual.solution.powi(2) / checked.residual.quadratic.hi;
-            let tolerance = INTERPOLATED / (precision.max(1.0) * (setting.sites as f64).sqrt());
-            let absolute = norms[setup.data_vectors()..].iter().copied().fold(0.0, f64::max);
-            Sizes { absolute, tolerance: tolerance.max(1e-13) }
-        })
+    /// The rows of a batch, and the checksum that the node's `solutions` have afterwards.
+    fn rows(&self, index: usize, checked: &Checked, solutions: &[f64]) -> Result<(Vec<f64>, u64), Failure> {
+        let (mapping, width) = (&*self.mapping, self.mapping.width());
+        match &self.collection {
+            Collection::AllSites { treecode, norms, stations } => {
+                let (both, simulated) = solutions.split_at(2 * mapping.setting.sites * width);
+                let (x, residuals) = both.split_at(both.len() / 2);
+                let collected = Collected {
+                    treecode,
+                    x: &Rows { numbers: x, first: 0, width },
+                    norms: norms.get_or_init(|| mapping.norms(x)),
+                    stations: stations.get_or_init(|| Box::new(mapping.stations(mapping.data.sites.clone()))),
+                    residuals,
+                    simulated,
+                };
+                Ok((self.predict(index, checked, collected)?, mapping.checksum(both)))
+            }
+            Collection::Parcels(parcels, layouts) => {
+                let node = parcels.homes[index];
+                let layout = layouts[node].get_or_init(|| parcels.layout(&parcels.reads(node, checked)));
+                let gathered = Gathered { parcels, layout, solutions };
+                let (mut norms, (stations, residuals)) = (vec![0.0; width], gathered.stations(index));
+                (0..parcels.count()).for_each(|parcel| add(&mut norms, gathered.digest(parcel).norms));
+                let collected = Collected {
+                    treecode: &parcels.treecode,
+                    x: &gathered,
+                    norms: &norms,
+                    stations: &stations,
+                    residuals: &residuals,
+                    simulated: &[0.0],
+                };
+                let mut rows = self.predict(index, checked, collected)?;
+                for (row, site) in rows.chunks_mut(mapping.columns()).zip(mapping.batch(index).range()) {
+                    row[0] += if mapping.new.is_none() { mapping.values[site] } else { 0.0 };
+                }
+                Ok((rows, surroundings::checksum(mapping, layout, solutions)))
+            }
+        }
+    }
+
+    fn predict(&self, index: usize, checked: &Checked, collected: Collected) -> Result<Vec<f64>, Failure> {
+        let (mapping, Collected { treecode, x, norms, stations, residuals, simulated }) =
+            (&*self.mapping, collected);
+        let (Mapping { setup, setting, .. }, part) = (mapping, mapping.batch(index));
+        let (unsettled, simulated) = (simulated[0], bytemuck::cast_slice(&simulated[1..]));
+        let (products, slip) = match mapping.new_sites() {
+            Some(sites) => treecode.multiply((x, mapping.accuracy(checked)), sites, part, index),
+            None => (x.rows(part.range()).to_vec(), 0.0),
+        };
+        let absolute = norms[setup.data_vectors()..].iter().copied().fold(0.0, f64::max);
+        let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
+        let mut rows = Vec::with_capacity(part.count() * mapping.columns());
+        let groups = Groups { mapping, stations, judge, residuals };
+        Batch { mapping, groups, judge, part, simulated, unsettled, products: &products, slip }
+            .predict(part, &mut rows)?;
+        Ok(rows)
     }
 }
 
@@ -90,7 +143,10 @@ impl TaskClass<1> for Batches {
     }
 
     fn home(&self, [batch]: [usize; 1]) -> Home {
-        Mapping::home_on(batch % self.mapping.working_nodes())
+        Mapping::home_on(match &self.collection {
+            Collection::AllSites { .. } => batch % self.mapping.working_nodes(),
+            Collection::Parcels(parcels, _) => parcels.homes[batch],
+        })
     }
 
     fn rank(&self, [batch]: [usize; 1]) -> u64 {
@@ -125,25 +181,9 @@ impl TaskClass<1> for Batches {
     }
 
     fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
-        let (mapping, (checked, seal)) = (&*self.mapping, steps[0].task);
-        let (Mapping { setup, setting, .. }, width, part) = (mapping, mapping.width(), mapping.batch(index));
-        let (x, rest) = steps[0].operand(0).carried().split_at(setting.sites * width);
-        let (residuals, simulated) = rest.split_at(x.len());
-        let (unsettled, simulated) = (simulated[0], bytemuck::cast_slice(&simulated[1..]));
-        let &Sizes { absolute, tolerance } = self.sizes(x, checked);
-        let (products, slip) = match mapping.new_sites() {
-            Some(sites) => {
-                let sources = Sources { x, width, tolerance, entry_error: mapping.entry_error };
-                self.treecode.multiply(sources, sites, part, index)
-            }
-            None => (x[part.range().start * width..part.range().end * width].to_vec(), 0.0),
-        };
-        let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
-        let mut rows = Vec::with_capacity(part.count() * mapping.columns());
-        let groups = Groups { mapping, stations: self.stations(), judge, residuals };
-        Batch { mapping, groups, judge, part, simulated, unsettled, products: &products, slip }
-            .predict(part, &mut rows)?;
-        seal.check_with(|| mapping.checksum(steps[0].operand(0).carried()))?;
+        let (checked, seal) = steps[0].task;
+        let (rows, checksum) = self.rows(index, checked, steps[0].operand(0).carried())?;
+        seal.check_with(|| checksum)?;
         Seal::finish(node.keep(Dense::carrying_numbers(&[&rows]))?)
     }
 }
@@ -170,24 +210,33 @@ impl Batch<'_> {
                 length: regression.length[nth],
                 absolute: regression.absolute[nth],
             };
+            if let Some(merged) = self.mapping.left_out_stations() {
+                let members = merged.members(&setup.design, self.mapping.targets.rows[target] as usize);
+                rows.extend(members.iter().flat_map(|row| self.row_of(self.judge.row_left_out(&site, row))));
+                continue;
+            }
             let trend = self.mapping.trend(target);
             let estimate = match &trend {
                 Some(trend) => Some(self.judge.new_site(&site, trend, self.mapping.sill())),
                 None => self.judge.left_out(&site),
             };
-            let unit = setup.unit();
-            rows.extend(estimate.map_or(super::UNDETERMINED, |it| {
-                let Estimate { mean, variance, mean_error, variance_error } = it;
-                [mean * unit, variance * unit * unit, mean_error * unit, variance_error * unit * unit]
-            }));
+            rows.extend(self.row_of(estimate));
             if let Some((estimate, trend)) = estimate.zip(trend).filter(|_| draws.count > 0) {
                 let errors =
                     self.errors(target, &kriged[nth * draws.count..], self.judge.doubts(gaps, &trend));
-                rows.extend(errors.into_iter().map(|error| (estimate.mean + error) * unit));
+                rows.extend(errors.into_iter().map(|error| (estimate.mean + error) * setup.unit()));
                 rows.push(self.unsettled);
             }
         }
         Ok(())
+    }
+
+    /// In the data's units.
+    fn row_of(&self, estimate: Option<Estimate>) -> [f64; super::ESTIMATES] {
+        let unit = self.mapping.setup.unit();
+        estimate.map_or(super::UNDETERMINED, |Estimate { mean, variance, mean_error, variance_error }| {
+            [mean * unit, variance * unit * unit, mean_error * unit, variance_error * unit * unit]
+        })
     }
 
     /// Draws of a prediction's error: the simulated field less its regression on the simulated data, which gave `kriged`,

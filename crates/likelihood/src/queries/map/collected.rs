@@ -57,11 +57,11 @@ impl TaskClass<0> for Collected {
     }
 
     fn run(&self, node: &Node, []: [usize; 0], open: &mut Self::State, steps: &[Step<Seal>]) -> Ran {
-        let (columns, rows) = (self.0.columns(), &self.0.targets.rows);
-        let mut tile = open.take().unwrap_or_else(|| Dense::carrying_zeros(rows.len() * columns));
+        let columns = self.0.columns();
+        let mut tile = open.take().unwrap_or_else(|| Dense::carrying_zeros(self.0.results() * columns));
         for step in steps {
-            let (all, batch) = (tile.carried_mut(), &rows[self.0.batch(step.index).range()]);
-            for (&row, numbers) in batch.iter().zip(step.operand(0).carried().chunks(columns)) {
+            let (all, batch) = (tile.carried_mut(), self.0.results_of(self.0.batch(step.index)));
+            for (row, numbers) in batch.zip(step.operand(0).carried().chunks(columns)) {
                 all[row as usize * columns..][..columns].copy_from_slice(numbers);
             }
             step.task.check(step.operand(0))?;

@@ -81,7 +81,7 @@ impl<'a> Groups<'a> {
                 continue;
             }
             (spent, rounds) = (spent + flops, rounds + 1);
-            let Some(regression) = Regression::new(field, setting.diagonal, predictors, group) else { break };
+            let Some(regression) = Regression::new(field, setting, predictors, group) else { break };
             let measured = self.measure(regression, products);
             let is_needed = spent < allowed && !best.iter().chain([&measured]).any(Measured::will_do);
             let has_room = cover.predictors() < MOST_PREDICTORS;

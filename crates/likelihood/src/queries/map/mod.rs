@@ -10,29 +10,40 @@
 //! | `MapBatch`  |                            | its node's `Solutions`          | a row of numbers for each target    |
 //! | `Map`       | batch                      | that batch                      | all rows, for the graph's last tile |
 //!
+//! On a stored problem a node collects only the [`parcels`] round its targets. `MapReads` lists those, and each parcel has a
+//! `Digest` for the nodes that are far from it.
+//!
 //! Within a batch, `group` refines a `cover` of the `stations` by boxes. That gives `predictors`, with `quadrature` for
 //! their covariances, and a `regression` on them, whose `uses` say what to refine next.
 
 mod batch;
 mod collected;
 mod cover;
+mod digest;
 mod draws;
 mod group;
 mod loose;
+mod parcels;
 mod predictors;
 mod quadrature;
 mod regression;
 mod solutions;
 mod stations;
+mod surroundings;
 mod uses;
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use geometry::{Dataset, Half, Sites, halving_order};
-use ptg::Home;
+use farfield::{Accuracy, Frame, Treecode};
+use geometry::{Dataset, Half, Paged, Sites, halving_order};
+use itertools::Itertools;
+use ptg::{Graph, Home};
 use tile::STRIP;
 
 use self::loose::Loose;
+use self::parcels::Parcels;
+use self::stations::Stations;
 use super::prediction::{Prediction, Targets};
 use crate::check::{Checked, Setting};
 use crate::graph::class::doubles;
@@ -41,6 +52,7 @@ use crate::operator::Solution;
 use crate::problem::{Cached, Ordered, Problem};
 use crate::request::Draws;
 use crate::setup::Setup;
+use crate::stations::Merged;
 use crate::tiled::Machine;
 use crate::tiled::forecast::Cost;
 
@@ -56,19 +68,26 @@ const MOST_IN_BATCH: usize = 4_096;
 /// A target takes about as long as this many flops.
 const FLOPS_A_TARGET: f64 = 6e6;
 
+/// The treecode aims to move a mean by at most this share of a standard error, for each box.
+const INTERPOLATED: f64 = 1e-5;
+/// Beside its share, a node of a stored problem collects about this many rows round its targets,
+const SURROUNDING_ROWS: f64 = 130_000.0;
+/// and digests with this many for each site.
+const DIGEST_ROWS: f64 = 0.14;
+
 /// What a site takes while it is simulated, beside its draws.
 const SIMULATED_BYTES: usize = 200;
 
-/// Sites in halving order.
+/// Sites in halving order. Those of a stored problem are so within each parcel.
 struct Boxes {
     /// The original index of each site.
-    rows: Vec<u32>,
+    rows: Paged<u32>,
     sites: Arc<Sites>,
 }
 
 impl Cached for Boxes {
     fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.rows) + self.sites.heap_bytes()
+        self.rows.heap_bytes() + self.sites.heap_bytes()
     }
 }
 
@@ -79,7 +98,7 @@ impl Boxes {
 
     fn new(sites: &Sites) -> Self {
         let rows = halving_order(sites);
-        Self { sites: Arc::new(sites.select(&rows)), rows }
+        Self { sites: Arc::new(sites.select(&rows)), rows: rows.into() }
     }
 
     fn whole(&self) -> Half {
@@ -97,50 +116,142 @@ pub(crate) struct Mapping {
     targets: Arc<Boxes>,
     /// Unless the targets are the data's own sites.
     new: Option<Arc<Targets>>,
-    /// The data's values, if they are the targets.
-    values: Vec<f64>,
+    /// The data's values, if they are the targets: in the order of the file, or of a stored problem.
+    values: Paged<f64>,
+    /// The sites and the frame of each parcel. There are none unless the problem is stored.
+    frames: Vec<(Range<usize>, Frame)>,
     /// The most by which a covariance of any two sites is off, new or old.
     entry_error: f64,
+    /// The most results that a batch has.
+    most_in_batch: usize,
 }
 
 impl Mapping {
-    /// Without `new` sites, each site of the data is left out in turn.
+    /// Without `new` sites, each of the `rows` from which the `problem` was placed is left out in turn.
     pub fn new(
-        problem: &Problem,
+        [rows, problem]: [&Problem; 2],
         setup: Arc<Setup>,
         setting: Setting,
         nodes: usize,
         new: Option<Arc<Targets>>,
         draws: Draws,
     ) -> Self {
-        let data = Boxes::of_data(problem);
+        let (data, values, frames) = match problem.stored() {
+            Some(stored) => {
+                let (rows, sites) = (stored.rows.clone(), Arc::new(problem.dataset().sites().clone()));
+                (Arc::new(Boxes { rows, sites }), stored.values.clone(), stored.frames.clone())
+            }
+            None => {
+                let values = if new.is_none() { rows.dataset().values() } else { &[] };
+                (Boxes::of_data(problem), values.to_vec().into(), Vec::new())
+            }
+        };
         let targets = new.as_ref().map_or_else(|| data.clone(), |new| Arc::new(Boxes::new(&new.sites)));
         let entry_error = setting.entry_error.max(setup.covariance.entry_error(&targets.sites));
-        let values = if new.is_none() { problem.dataset().values().to_vec() } else { Vec::new() };
-        Self { setup, setting, nodes, draws, data, targets, new, values, entry_error }
+        let mapping = Self {
+            setup,
+            setting,
+            nodes,
+            draws,
+            data,
+            targets,
+            new,
+            values,
+            frames,
+            entry_error,
+            most_in_batch: 0,
+        };
+        let count = |part: Half| {
+            mapping.left_out_stations().map_or(part.count(), |_| mapping.results_of(part).count())
+        };
+        let counts = (0..mapping.batches()).map(|index| count(mapping.batch(index)));
+        Self { most_in_batch: counts.max().unwrap_or(0), ..mapping }
     }
 
     /// For a factor that takes the sites in this `order`, and has these `parts` of its solutions.
     pub fn add_to(self: &Arc<Self>, graph: &mut LikelihoodGraph, order: &Ordered, parts: Vec<Solution>) {
+        graph.add(collected::Collected(self.clone()));
+        graph.expect([(Stage::Map, self.targets.rows.len() as f64 / self.data.rows.len() as f64)]);
+        if self.has_parcels() {
+            return self.add_by_parcels(graph, parts);
+        }
         let mut of_row = vec![0; self.data.rows.len()];
         self.data.rows.iter().zip(0..).for_each(|(&row, place)| of_row[row as usize] = place);
         let places = order.rows.iter().map(|&row| of_row[row as usize]).collect();
         graph.add(solutions::Solutions { mapping: self.clone(), parts, places });
-        graph.add(batch::Batches::new(self.clone()));
-        graph.add(collected::Collected(self.clone()));
-        graph.expect([(Stage::Map, self.targets.rows.len() as f64 / self.data.rows.len() as f64)]);
+        graph.add(batch::Batches::on_all_sites(self.clone()));
+    }
+
+    /// Sites that are left out stay with their parcel. New sites are dealt in runs, which have much the same surroundings.
+    fn add_by_parcels(self: &Arc<Self>, graph: &mut LikelihoodGraph, parts: Vec<Solution>) {
+        let by_span = parts.into_iter().chunk_by(|part| part.sites.start);
+        let parts =
+            by_span.into_iter().map(|(_, parts)| parts.collect_vec()).take(self.frames.len()).collect_vec();
+        let of_solution = |parts: &Vec<Solution>| graph.home(parts[parts.len() - 1].tile);
+        let homes = parts.iter().map(of_solution).collect_vec();
+        let node_of = |batch: usize| match self.new {
+            Some(_) => batch * self.working_nodes() / self.batches(),
+            None => homes[batch].node,
+        };
+        let parcels = Arc::new(Parcels {
+            mapping: self.clone(),
+            treecode: Treecode::with_roots(
+                self.data.sites.clone(),
+                self.setup.covariance.clone(),
+                &self.frames,
+            ),
+            parts,
+            homes: (0..self.batches()).map(node_of).collect(),
+        });
+        graph.add(digest::Digests { parcels: parcels.clone(), homes });
+        graph.add(surroundings::MapReads(parcels.clone()));
+        graph.add(surroundings::Surroundings::new(parcels.clone()));
+        graph.add(batch::Batches::by_parcels(parcels));
+    }
+
+    fn has_parcels(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    /// What the treecode aims at. It does not depend on the probes.
+    fn accuracy(&self, checked: &Checked) -> Accuracy {
+        // If the model fits, this is about the diagonal of the inverse.
+        let precision = checked.residual.solution.powi(2) / checked.residual.quadratic.hi;
+        let tolerance = INTERPOLATED / (precision.max(1.0) * (self.setting.sites as f64).sqrt());
+        Accuracy { tolerance: tolerance.max(1e-13), entry_error: self.entry_error }
+    }
+
+    /// The 1-norm of each column of some rows of `X`.
+    fn norms(&self, x: &[f64]) -> Vec<f64> {
+        let mut norms = vec![0.0; self.width()];
+        x.chunks(self.width()).for_each(|row| norms.iter_mut().zip(row).for_each(|(sum, x)| *sum += x.abs()));
+        norms
+    }
+
+    /// Those at some of the data's sites.
+    fn stations(&self, sites: Arc<Sites>) -> Stations {
+        let noise = |site| self.setup.covariance.precise_noise(&sites, site).hi;
+        let noise = Vec::from_iter((0..sites.len()).map(noise));
+        // A site that is left out must be a predictor by itself.
+        Stations::new(sites, &noise, self.setup.diagonal, self.new.is_some())
     }
 
     /// From the numbers of the `Map` tile. Nothing unless they are all numbers.
     pub fn prediction(&self, rows: &[f64]) -> Option<Prediction> {
         let (mut all, mut loose) =
             (Prediction::default(), Loose::new(self.sill() * self.setup.unit().powi(2)));
-        for (index, row) in rows.chunks(self.columns()).take(self.targets.rows.len()).enumerate() {
+        // Copies of a new site may fall into two groups, whose regressions differ. Their draws must still be equal.
+        let firsts = self.new.as_ref().filter(|_| self.draws.count > 0).map(|new| new.first_copies());
+        for index in 0..self.results() {
+            let source = firsts.as_ref().map_or(index, |firsts| firsts[index]);
+            let row = rows.chunks(self.columns()).nth(source)?;
             let (&[mean, variance, mean_error, variance_error], draws) = row.split_first_chunk()?;
             if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
                 return None;
             }
-            let mean = if self.new.is_some() { mean } else { self.values[index] + mean };
+            // A parcel's batch has added the values itself.
+            let mean =
+                if self.new.is_some() || self.has_parcels() { mean } else { self.values[index] + mean };
             all.push(mean, variance, [mean_error + f64::EPSILON * mean.abs(), variance_error]);
             all.draws.extend(&draws[..self.draws.count]);
             loose.add(variance, variance_error);
@@ -161,6 +272,25 @@ impl Mapping {
 
     fn new_sites(&self) -> Option<&Sites> {
         self.new.as_ref().map(|_| &*self.targets.sites)
+    }
+
+    /// If the targets are stations, each of whose rows is left out in turn.
+    fn left_out_stations(&self) -> Option<&Merged> {
+        self.setup.merged.as_ref().filter(|_| self.new.is_none())
+    }
+
+    /// How many results there are: one for each new site, or for each row of the data.
+    fn results(&self) -> usize {
+        if self.new.is_some() { self.targets.rows.len() } else { self.values.len() }
+    }
+
+    /// The places of some targets' results among all.
+    fn results_of<'a>(&'a self, part: Half) -> impl Iterator<Item = u32> {
+        let of_target = |row: &'a u32| match self.left_out_stations() {
+            Some(merged) => merged.stations.rows(*row as usize),
+            None => std::slice::from_ref(row),
+        };
+        part.range().map(|target| &self.targets.rows[target]).flat_map(of_target).copied()
     }
 
     /// See [`Targets::trend`].
@@ -184,11 +314,10 @@ impl Mapping {
         1 + (rows * self.draws.count).div_ceil(2)
     }
 
-    /// A checksum of the data's vectors in a `Solutions` tile, from which the means are made. It leaves out the probes,
+    /// A checksum of the data's vectors in some rows of a `Solutions` tile, from which the means are made. It leaves out the probes,
     /// which are most of the tile and enter only the bounds.
-    fn checksum(&self, solutions: &[f64]) -> u64 {
-        let rows = solutions.chunks(self.width()).take(2 * self.setting.sites);
-        let entries = rows.flat_map(|row| &row[..self.setup.data_vectors()]);
+    fn checksum(&self, rows: &[f64]) -> u64 {
+        let entries = rows.chunks(self.width()).flat_map(|row| &row[..self.setup.data_vectors()]);
         entries.fold(0, |sum, entry| sum.rotate_left(1) ^ entry.to_bits())
     }
 
@@ -199,16 +328,24 @@ impl Mapping {
 
     fn batches(&self) -> usize {
         let count = self.targets.rows.len();
-        count.div_ceil(2 * (count / BATCHES).clamp(FEWEST_IN_BATCH, MOST_IN_BATCH / 2)).next_power_of_two()
+        let usual = count.div_ceil(2 * (count / BATCHES).clamp(FEWEST_IN_BATCH, MOST_IN_BATCH / 2));
+        match self.new {
+            None if self.has_parcels() => self.frames.len(),
+            // A few targets that lie all over the data would otherwise make one node collect every parcel.
+            _ => usual.next_power_of_two().max(1 << self.frames.len().clamp(1, count).ilog2()),
+        }
     }
 
     fn batch(&self, index: usize) -> Half {
-        self.targets.whole().part(self.batches().ilog2(), index)
+        match self.new {
+            None if self.has_parcels() => Half::root(self.frames[index].0.clone(), 0, 1),
+            _ => self.targets.whole().part(self.batches().ilog2(), index),
+        }
     }
 
     /// The most that a batch's tile takes.
     pub fn batch_bytes(&self) -> u64 {
-        let numbers = self.columns() * self.targets.rows.len().div_ceil(self.batches());
+        let numbers = self.columns() * self.most_in_batch;
         doubles(STRIP, numbers.div_ceil(STRIP))
     }
 
@@ -226,18 +363,20 @@ impl Mapping {
 pub(crate) fn with_map(
     cost: Cost,
     [sites, targets, vectors, draws, fields]: [usize; 5],
-    nodes: usize,
+    (nodes, is_stored): (usize, bool),
     machine: Machine,
 ) -> Cost {
     let (copy, rows) = ((16 * sites * (vectors + 8)) as f64, (8 * (ESTIMATES + draws) * targets) as f64);
     // Each node simulates all the sites, and holds each of the model's fields in single.
     let simulated =
         if draws > 0 { ((sites + targets) * (4 * fields * draws + SIMULATED_BYTES)) as f64 } else { 0.0 };
+    let around = (SURROUNDING_ROWS / sites as f64 + DIGEST_ROWS).min(2.0) * copy / 2.0;
+    let (spread, on_each) = if is_stored { (1.5 * copy, around) } else { (0.0, copy) };
     Cost {
         seconds: cost.seconds
             + FLOPS_A_TARGET * targets as f64 / (machine.flops * (nodes * machine.threads) as f64),
-        bytes_moved: cost.bytes_moved + copy * (nodes - 1) as f64,
-        bytes: cost.bytes + rows,
-        bytes_per_node: cost.bytes_per_node + copy + 2.0 * rows + simulated,
+        bytes_moved: cost.bytes_moved + (on_each + spread / nodes as f64) * (nodes - 1) as f64,
+        bytes: cost.bytes + rows + spread,
+        bytes_per_node: cost.bytes_per_node + on_each + 2.0 * rows + simulated,
     }
 }

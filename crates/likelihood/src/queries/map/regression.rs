@@ -5,6 +5,7 @@ use geometry::{Half, Sites};
 use tile::{Dense, Original, PANEL};
 
 use super::predictors::Predictors;
+use crate::check::Setting;
 
 /// A group of targets.
 #[derive(Clone, Copy)]
@@ -39,15 +40,17 @@ pub(super) struct Errors {
 }
 
 impl<'a> Regression<'a> {
-    /// Nothing if the predictors' covariance matrix has no Cholesky factor in double. No entry is above the `diagonal`.
+    /// Nothing if the predictors' covariance matrix has no Cholesky factor in double. No entry is above the `diagonal`, but for
+    /// sites with more than the usual noise.
     pub fn new(
         (covariance, entry_error): (&Covariance, f64),
-        diagonal: f64,
+        &Setting { diagonal, noise_error, .. }: &Setting,
         predictors: Predictors<'a>,
         group: Group,
     ) -> Option<Self> {
         let (count, targets) = (predictors.count(), group.part.count());
         let mut factor = predictors.among(covariance);
+        let deviations = Vec::from_iter((0..count).map(|c| factor.get(c, c).sqrt()));
         factor.cholesky().ok()?;
         let factor = Original::from(factor);
         let mut weights = match group.new_sites {
@@ -68,20 +71,23 @@ impl<'a> Regression<'a> {
         let squares = row_sums(&weights, |c, entry| entry * entry * lengths[c]);
         let length = squares.into_iter().map(f64::sqrt).collect();
         // The backward errors of the factor, the solves and the predictors' sums.
-        let roundings = (4 * count + 4 * predictors.longest() + 12) as f64 * f64::EPSILON / 2.0;
-        let of_entry = entry_error + roundings * diagonal.max(1.0);
+        let roundings = (4 * count + 4 * predictors.longest() + 12) as f64 * f64::EPSILON / 2.0 + noise_error;
+        // They are in proportion to the two predictors' sizes, so a very noisy one counts only with its own small weight.
+        let (root, of_target) = (diagonal.max(1.0).sqrt(), f64::from(group.new_sites.is_some()));
+        let sizes = row_sums(&weights, |c, entry| entry.abs() * deviations[c].max(root * norms[c]));
         let on_nodes = row_sums(&weights, |c, entry| entry.abs() * norms[c]);
         let missed = row_sums(&weights, |c, entry| entry.abs() * predictors.misses[c]);
         let sill = covariance.at_squared_distance(0.0);
-        let bounds = |(&explained, on_nodes, missed): (&f64, f64, f64)| {
-            let rounding = of_entry * (1.0 + on_nodes).powi(2);
+        let bounds = |(&explained, on_nodes, size, missed): (&f64, f64, f64, f64)| {
+            let rounding =
+                entry_error * (of_target + on_nodes).powi(2) + roundings * (of_target * root + size).powi(2);
             // The variance of the prediction's error, or of `w'y` if a site is left out. By the triangle inequality,
             // the quadratures change its root by no more than they miss.
             let variance = group.new_sites.map_or(explained, |_| sill - explained).max(0.0) + rounding;
             let quadrature = missed * (2.0 * variance.sqrt() + missed);
             Errors { rounding, quadrature, deviation: (explained + rounding).sqrt() + missed }
         };
-        let errors = itertools::izip!(&explained, on_nodes, missed).map(bounds).collect();
+        let errors = itertools::izip!(&explained, on_nodes, sizes, missed).map(bounds).collect();
         Some(Self { predictors, weights, explained, absolute, length, errors })
     }
 

@@ -76,7 +76,7 @@ impl TaskClass<1> for Solutions {
             let (x, rest) = tile.carried_mut().split_at_mut(half);
             let (residuals, simulated) = rest.split_at_mut(half);
             let Some(part) = self.parts.get(step.index - 1) else {
-                for (residuals, &row) in residuals.chunks_mut(width).zip(&data.rows) {
+                for (residuals, &row) in residuals.chunks_mut(width).zip(data.rows.iter()) {
                     (0..setup.data_vectors()).for_each(|nth| residuals[nth] -= setup.value_in_row(nth, row));
                 }
                 if draws.count > 0 {
@@ -92,7 +92,10 @@ impl TaskClass<1> for Solutions {
                         bytemuck::cast_slice_mut(singles),
                     );
                 }
-                return Seal::finish_with(self.mapping.checksum(tile.carried_mut()), tile.into());
+                return Seal::finish_with(
+                    self.mapping.checksum(&tile.carried_mut()[..2 * half]),
+                    tile.into(),
+                );
             };
             self.add(part, step.operand(0), if part.is_image { residuals } else { x });
             step.task.check(step.operand(0))?;

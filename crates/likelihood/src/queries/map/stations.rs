@@ -67,18 +67,23 @@ pub(super) struct Stations {
     bounds: HashMap<Cell, Bounds<AXES>>,
     /// The station of each site.
     of_site: Vec<u32>,
+    /// The number by which [`Self::of_site`] knows the first site.
+    first_site: usize,
 }
 
 impl Stations {
-    /// `noise` is the error variance of each site. Unless they `merge`, sites at one place are stations of their own.
-    pub fn new(sites: Arc<Sites>, noise: &[f64], merge: bool) -> Self {
+    /// `noise` is the error variance of each site, which is unusual if above `diagonal`. Unless they `merge`, sites at one
+    /// place are stations of their own.
+    pub fn new(sites: Arc<Sites>, noise: &[f64], diagonal: f64, merge: bool) -> Self {
         let place = |site: u32| sites.placed(site as usize).map(|it| [it.hi, it.lo].map(f64::to_bits));
-        let by_place = (0..sites.len() as u32).sorted_by_key(|&site| place(site)).collect_vec();
+        let by_place = (0..sites.len() as u32).sorted_by_cached_key(|&site| place(site)).collect_vec();
         let mut all = (by_place.chunk_by(|&a, &b| merge && place(a) == place(b)))
             .map(|members| (point(&sites, members[0] as usize), members))
             .collect_vec();
         let bounds = arrange(&mut all);
-        let least_noise = (LEAST_NOISE * noise.iter().sum::<f64>() / noise.len() as f64).max(1e-30);
+        let least_noise = (LEAST_NOISE * noise.iter().map(|it| it.min(diagonal)).sum::<f64>()
+            / noise.len() as f64)
+            .max(1e-30);
         let mut it = Self {
             members: Vec::with_capacity(sites.len()),
             starts: vec![0],
@@ -87,6 +92,7 @@ impl Stations {
             precision_before: vec![0.0],
             bounds,
             of_site: vec![0; sites.len()],
+            first_site: 0,
             sites: sites.clone(),
         };
         all.into_iter().for_each(|(_, members)| it.push(members, noise));
@@ -112,8 +118,13 @@ impl Stations {
         Cell { start: 0, end: self.noise.len() as u32 }
     }
 
+    /// For a part of the data, whose first sites are those from this one on.
+    pub fn numbered_from(self, first_site: usize) -> Self {
+        Self { first_site, ..self }
+    }
+
     pub fn of_site(&self, site: usize) -> usize {
-        self.of_site[site] as usize
+        self.of_site[site - self.first_site] as usize
     }
 
     pub fn members(&self, station: usize) -> &[Member] {

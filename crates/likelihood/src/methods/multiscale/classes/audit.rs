@@ -1,5 +1,5 @@
-//! Another generation of what a patch's trace was taken from, to cancel its fingerprint in the total, and the error
-//! of the expansions among that.
+//! Another generation of what a patch's trace was taken from, to cancel its fingerprint in the total, and how far
+//! the errors in that can have moved the trace.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use ptg::{Form, Home};
 use tile::Precision;
 
 use super::columns::{Block, announced, blocks};
+use super::patch::is_finest;
 use crate::check::{Group, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
 use crate::graph::{Class, Patch, Stage, Summary};
@@ -34,6 +35,14 @@ impl TaskClass<1> for Audits {
         Stage::Audit.rank(patch, 0, 0)
     }
 
+    fn progress(&self, [patch]: [usize; 1]) -> f64 {
+        patch as f64 / self.0.shape.patches() as f64
+    }
+
+    fn may_lend(&self, [patch]: [usize; 1]) -> bool {
+        is_finest(&self.0.shape, patch)
+    }
+
     fn steps(&self, _: [usize; 1]) -> usize {
         1
     }
@@ -54,12 +63,13 @@ impl TaskClass<1> for Audits {
         let (Context { setup, basis, shape, matrix, .. }, patch) = (&*self.0, steps[0].task);
         let level = shape.patch(nth).0;
         let weigh = |(Block { places, weights, .. }, quads): (Block, &Vec<u32>)| {
-            // The finest level has no expansions to weigh.
-            (places, if level == 0 { Vec::new() } else { Group::all(&basis.levels[level], quads, &weights) })
+            (places, Group::all(&basis.levels[level], quads, &weights))
         };
         let weighed = blocks(patch, steps[0].operand(0), setup.panels())?.zip(&patch.quads).map(weigh);
-        let Audit { sources, error } = matrix.audit(level, &patch.cells, weighed);
+        let Audit { sources, expansions, rounding } = matrix.audit(level, &patch.cells, weighed);
         matrix.check_what_was_used()?;
-        announce(Summary::of_sums(Sums { unmatched: -sources, expanded: error, ..Sums::default() }))
+        let mut sums = Sums { unmatched: -sources, expanded: expansions, ..Sums::default() };
+        sums.sensitivity.add_rounding_of_matrix(level, rounding);
+        announce(Summary::of_sums(sums))
     }
 }

@@ -18,7 +18,7 @@ use crate::graph::{Class, Records, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::matrix::band::Smooth;
 use crate::methods::multiscale::matrix::{Extent, Pair};
-use crate::methods::multiscale::reach::{FIRST_SHARED, extent_of_pair};
+use crate::methods::multiscale::reach::{Chosen, FIRST_SHARED, extent_of_pair};
 use crate::methods::multiscale::shape::Shape;
 
 /// The most pairs that a band's tile carries, which is several times the usual.
@@ -139,11 +139,16 @@ pub(super) struct Bands {
     context: Arc<Context>,
     /// By node and level: the patches below whose bands it makes or may read.
     bands: Vec<[OnceLock<Vec<usize>>; Shape::MOST_LEVELS + 1]>,
+    /// By node: its predictors, if they are known beforehand. It is then sent only their pairs.
+    known: Vec<OnceLock<Option<Chosen>>>,
 }
 
 impl Bands {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { bands: (0..context.shape.nodes).map(|_| Default::default()).collect(), context }
+        let nodes = || 0..context.shape.nodes;
+        let (bands, known) =
+            (nodes().map(|_| Default::default()).collect(), nodes().map(|_| OnceLock::new()).collect());
+        Self { context, bands, known }
     }
 
     fn bands(&self, level: usize, node: usize) -> &[usize] {
@@ -176,10 +181,15 @@ impl Bands {
 
     /// How much of each of a band's pairs the node is to be sent.
     fn extents(&self, [matrix, level, node]: [usize; 3], pairs: &[[u32; 2]]) -> Vec<Option<Extent>> {
-        let (Context { shape, basis, chosen, .. }, reach) = (&*self.context, self.context.reach(node));
+        let (Context { setup, shape, basis, chosen, .. }, reach) = (&*self.context, self.context.reach(node));
         let blocks = if level < shape.levels { shape.blocks_of_node(level, node) } else { 0..0 };
         let rows = blocks.start * SIBLINGS..blocks.end * SIBLINGS;
-        let of_cell = |cell| if matrix == 0 { reach.predictor(level, cell) } else { chosen.get(level, cell) };
+        let known = self.known[node].get_or_init(|| Chosen::beforehand(shape, &setup.predictors, node));
+        let of_cell = |cell| match known {
+            _ if matrix > 0 => chosen.get(level, cell),
+            Some(known) if level < shape.levels => known.get(level, cell),
+            _ => reach.predictor(level, cell),
+        };
         let of_pair = |pair: &[u32; 2]| {
             extent_of_pair(basis.levels.get(level), pair.map(|cell| cell as usize), &rows, of_cell)
         };

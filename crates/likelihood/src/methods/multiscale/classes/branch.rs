@@ -9,7 +9,7 @@ use std::sync::Arc;
 use farfield::{Cuboid, Multipole};
 use geometry::{Hierarchy, Rotations, SIBLINGS};
 use ptg::{Form, Home, Slice};
-use tile::{Lanes, Mixing, PANEL, Precision, Square};
+use tile::{Lanes, Mixing, PANEL, Precision, Square, TwofoldColumn};
 
 use crate::graph::class::{
     Inputs, Node, Plan, Ran, Step, TaskClass, announce, columns_in, finish, inputs, sliced,
@@ -28,8 +28,11 @@ pub(super) enum Part {
     Moments(usize, usize),
 }
 
-/// The numbers before a cell's moments: its box, its steps and its checksum.
+/// The numbers before a cell's moments: its box, its counts of roundings and its checksum.
 type Head = ([[f64; 3]; 2], [u64; 2]);
+
+/// A block's totals, which come before their checksum and its rotations.
+type Totals = [TwofoldColumn; SIBLINGS];
 
 impl Part {
     /// Those of a branch, in their order in its tile.
@@ -49,7 +52,10 @@ impl Part {
         match self {
             Self::Rotations(level, block) => {
                 let is_mixed = basis.levels[level].is_mixed(block * SIBLINGS);
-                size_of::<[Square; SIBLINGS]>() + usize::from(is_mixed) * size_of::<Mixing>()
+                size_of::<Totals>()
+                    + size_of::<u64>()
+                    + size_of::<[Square; SIBLINGS]>()
+                    + usize::from(is_mixed) * size_of::<Mixing>()
             }
             Self::Data(..) => setup.data_vectors() * size_of::<[[f64; PANEL]; SIBLINGS]>(),
             Self::Moments(level, _) => size_of::<Head>() + basis.moments().terms(level) * size_of::<Lanes>(),
@@ -60,12 +66,15 @@ impl Part {
     fn is_in_reach(self, context: &Context, node: usize) -> bool {
         let reach = context.reach(node);
         let cells = |block: usize| (block * SIBLINGS..).take(SIBLINGS);
+        // The coarse variables' data and totals are the smooth part of the top level's.
+        let is_coarse =
+            |level, block| level + 1 == context.shape.levels && reach.predictor(level + 1, block).is_some();
         match self {
-            Self::Rotations(level, block) => cells(block).any(|cell| reach.has_rotation(level, cell)),
-            // The coarse variables' data is the smooth part of the top level's.
+            Self::Rotations(level, block) => {
+                cells(block).any(|cell| reach.has_rotation(level, cell)) || is_coarse(level, block)
+            }
             Self::Data(level, block) => {
-                cells(block).any(|cell| reach.predictor(level, cell).is_some())
-                    || level + 1 == context.shape.levels && reach.predictor(level + 1, block).is_some()
+                cells(block).any(|cell| reach.predictor(level, cell).is_some()) || is_coarse(level, block)
             }
             Self::Moments(level, cell) => reach.has_moments(&context.basis, level, cell),
         }
@@ -83,14 +92,17 @@ impl Part {
     fn write(self, context: &Context) -> Vec<u8> {
         match self {
             Self::Rotations(level, block) => {
-                let Rotations { cells, mixing } = context.basis.rotations(level, block);
-                [bytemuck::bytes_of(cells), mixing.as_deref().map_or(&[], bytemuck::bytes_of)].concat()
+                let Rotations { cells, mixing, totals, checksum } = context.basis.rotations(level, block);
+                let mixing = mixing.as_deref().map_or(&[][..], bytemuck::bytes_of);
+                [bytemuck::bytes_of(totals), bytemuck::bytes_of(checksum), bytemuck::bytes_of(cells), mixing]
+                    .concat()
             }
             Self::Data(level, block) => bytemuck::cast_slice(&context.data_of(level, block).0).to_vec(),
             Self::Moments(level, cell) => {
-                let OfCell { multipole: Multipole { cuboid, moments, steps }, checksum } =
+                let OfCell { multipole: Multipole { cuboid, moments, roundings, .. }, checksum } =
                     context.basis.moments_of(level, cell);
-                let head: Head = ([cuboid.centre, cuboid.half], [(*steps).into(), *checksum]);
+                let head: Head =
+                    ([cuboid.centre, cuboid.half], [bytemuck::cast(roundings.map(u32::from)), *checksum]);
                 [bytemuck::bytes_of(&head.0), bytemuck::bytes_of(&head.1), bytemuck::cast_slice(moments)]
                     .concat()
             }
@@ -100,29 +112,32 @@ impl Part {
     fn adopt(self, Context { basis, data, .. }: &Context, record: &[u8]) {
         match self {
             Self::Rotations(level, block) => {
-                let (cells, mixing) = record.split_at(size_of::<[Square; SIBLINGS]>());
-                let mixing = (!mixing.is_empty()).then(|| Box::new(bytemuck::pod_read_unaligned(mixing)));
-                basis.rotations.offer(
-                    level,
-                    block,
-                    Rotations { cells: bytemuck::pod_read_unaligned(cells), mixing },
-                );
+                let rest = &mut &*record;
+                let (totals, checksum, cells) = (read_next(rest), read_next(rest), read_next(rest));
+                let mixing = (!rest.is_empty()).then(|| Box::new(read_next(rest)));
+                basis.rotations.offer(level, block, Rotations { cells, mixing, totals, checksum });
             }
             Self::Data(level, block) => data.offer(level, block, BlockData(read_all(record))),
             Self::Moments(level, cell) => {
                 let (head, moments) = record.split_at(size_of::<Head>());
                 let (cuboid, rest) = head.split_at(size_of::<[[f64; 3]; 2]>());
-                let ([centre, half], [steps, checksum]): Head =
+                let ([centre, half], [roundings, checksum]): Head =
                     (bytemuck::pod_read_unaligned(cuboid), bytemuck::pod_read_unaligned(rest));
                 let multipole = Multipole {
                     cuboid: Cuboid { centre, half },
                     moments: read_all(moments),
-                    steps: steps as u32,
+                    // Only moments that are being made from the sites need these.
+                    remainders: [0.0; PANEL],
+                    roundings: bytemuck::cast::<_, [u32; 2]>(roundings).map(|count| count as u16),
                 };
                 basis.moments().cells.offer(level, cell, OfCell { multipole, checksum });
             }
         }
     }
+}
+
+fn read_next<T: bytemuck::Pod>(bytes: &mut &[u8]) -> T {
+    bytemuck::pod_read_unaligned(bytes.split_off(..size_of::<T>()).expect("the record is whole"))
 }
 
 fn read_all<T: bytemuck::Pod>(bytes: &[u8]) -> Vec<T> {

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision, TwofoldColumn};
+use tile::{BLANK, Cast, Dense, Fingerprint, Original, PANEL, Precision, Square};
 
 use super::band::gathered;
-use crate::check::{Grams, Sensitivity, Sums};
+use crate::check::{CoarseError, Grams, Sensitivity, Sums};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
 use crate::graph::{Class, Failure, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::matrix::transposed;
-use crate::remeasure::Exactly;
 use crate::tiled::probing::System;
 use crate::tiled::{Source, Tiling};
 
@@ -75,17 +74,29 @@ impl TaskClass<2> for Coarse {
         let [rows, columns] = [i, j].map(|t| shape.coarse_cells(t));
         let places = itertools::iproduct!(0..rows.len(), 0..columns.len()).filter(|&(r, c)| i != j || r >= c);
         let mut tile = Dense::zeros(rows.len() * PANEL, columns.len() * PANEL);
-        let (mut square, mut entries, mut expanded_coarse) = (BLANK, Fingerprint::default(), 0.0);
+        let (mut square, mut entries, mut coarse_errors) = (BLANK, Fingerprint::default(), Vec::new());
         for (r, c) in places.clone() {
             let cells @ [a, b] = [rows.start + r, columns.start + c];
             entries += matrix.coarse(cells, &mut square);
             let witness = matrix.witness(shape.levels, cells);
             entries -= witness.whole();
-            expanded_coarse += witness.error * witness.error * if a == b { 1.0 } else { 2.0 };
-            tile.squares_mut(r)[c] = square;
+            let totals = || cells.map(|cell| matrix.totals(shape.levels, cell));
+            let whole = with_sill(&square, matrix.sill, totals());
+            tile.squares_mut(r)[c] = whole;
             if i == j {
-                tile.squares_mut(c)[r] = transposed(&square);
+                tile.squares_mut(c)[r] = transposed(&whole);
             }
+            // The balance is for the centred square. A second addition of the sill takes it over to the tile's.
+            let again = with_sill(std::hint::black_box(&square), matrix.sill, totals());
+            entries += tile::fingerprint(square.as_flattened()) - tile::fingerprint(again.as_flattened());
+            let [of_a, of_b] = totals().map(|totals| tile::dot(&totals, &totals).sqrt());
+            let rounding = witness.errors.with_sill(matrix.sill * of_a * of_b).rounding;
+            coarse_errors.push(CoarseError {
+                cells: [a as u16, b as u16],
+                expansions: witness.errors.expansions,
+                rounding,
+                density: self.0.basis.density(shape.levels, cells),
+            });
         }
         matrix.check_what_was_used()?;
         let tile = node.keep(tile)?;
@@ -95,16 +106,25 @@ impl TaskClass<2> for Coarse {
             // A square's mirror image counts for nothing, unless it differs.
             entries += if i == j { of(r, c) + of(r, c) - of(c, r) } else { of(r, c) };
         }
-        let sums = Arc::new(Sums { unmatched: entries, expanded_coarse, ..Sums::default() });
+        let sums = Arc::new(Sums { unmatched: entries, coarse_errors, ..Sums::default() });
         finish(Summary::Checksummed { checksum, sums }, tile)
     }
+}
+
+/// Puts the sill back into a square of a centred matrix, given the totals of its rows and of its columns.
+///
+/// The result has the bits that the finished tile will, or its fingerprint would raise a false alarm.
+fn with_sill(square: &Square, sill: f64, [rows, columns]: [[f64; PANEL]; 2]) -> Square {
+    std::array::from_fn(|c| {
+        std::array::from_fn(|r| tile::as_kept(square[c][r] + sill * (rows[r] * columns[c])))
+    })
 }
 
 impl Source for Coarse {
     const READS_INPUT: bool = true;
 
-    fn input(&self, at: [usize; 2]) -> Option<Tile> {
-        Some(Class::Coarse.at(at))
+    fn inputs(&self, at: [usize; 2]) -> Inputs {
+        inputs([Class::Coarse.at(at)])
     }
 
     /// The check takes these tiles on trust, so the factor must not.
@@ -140,22 +160,28 @@ impl System for Coarse {
     }
 
     /// Of the coarse matrix only the trace is wanted. The rest is measured on the whole.
-    fn measure(&self, _: usize, g: &Dense, x: &Cast, z: &Dense) -> Sums {
-        let sensitivity = Sensitivity::of_probes(x, self.0.setup.probes.count);
+    fn measure(&self, t: usize, g: &Dense, x: &Cast, z: &Dense) -> Sums {
+        let Context { setup, basis, shape, .. } = &*self.0;
+        // Scales magnify the errors of a cell's covariances. We count that with the factor, cell by cell (Lemma 25).
+        let root =
+            |c: usize| basis.density(shape.levels, [shape.coarse_cells(t).start + c / PANEL; 2]).sqrt();
+        let weighted = Original::from(Dense::from_fn(x.rows(), x.cols(), |r, c| root(c) * x.get(r, c)));
+        let sensitivity = Sensitivity::of_probes(weighted.whole(), setup.probes.count);
         Sums { sensitivity, ..Sums::of_probes(Grams::default(), g, x, z) }
     }
 }
 
-/// It is rounded at each level, and may have the same expansions as before. The check allows for both.
-impl Exactly for Coarse {
-    fn exact(&self, [i, k]: [usize; 2]) -> Vec<TwofoldColumn> {
-        let [rows, columns] = [i, k].map(|t| self.0.shape.coarse_cells(t));
-        let square = |(a, b): (usize, usize)| {
-            let mut square = BLANK;
-            _ = self.0.exact_coarse().coarse([a.max(b), a.min(b)], &mut square);
-            if a < b { transposed(&square) } else { square }
-        };
-        let columns = itertools::iproduct!(rows, columns).flat_map(square);
-        columns.map(|hi| TwofoldColumn { hi, lo: [0.0; PANEL] }).collect()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Cells that are many ranges apart give such entries.
+    #[test]
+    fn a_tile_keeps_the_bits_of_a_square_that_cancels() {
+        let square = with_sill(&[[-0.0; PANEL]; PANEL], 1.0, [[-0.0; PANEL], [1e-300; PANEL]]);
+        let mut tile = Dense::zeros(PANEL, PANEL);
+        tile.squares_mut(0)[0] = square;
+        let kept = Original::from(tile).whole().squares(0)[0];
+        assert_eq!(tile::fingerprint(kept.as_flattened()), tile::fingerprint(square.as_flattened()));
     }
 }

@@ -9,12 +9,15 @@
 //! | `Band`           |                     |                               | the near pairs of cells above a patch      |
 //! | `Bands`          | band of a level     | the slice that the node wants | nothing: the node keeps their pairs        |
 //! | `Coarse`         |                     |                               | a tile of the coarse matrix                |
+//! | `CoarseErrors`   | tile, coarse block  | their sums                    | its errors, if their first bound is large  |
+//! | `CoarseInverse`  | tile, coarse block  | the factor, the Back sweep    | those errors, weighed by its inverse       |
 //! | `Probes`         | patch, coarse block | `PatchProbes`, the Back sweep | `X = U [w G]` on a span                    |
 //! | `Residual`       | term of the product | that term                     | `Sigma X - [v 0]` on a span, in wavelets   |
 //! | `SpanSums`       |                     |                               | the sums that its `Residual` has taken     |
 //! | `CoarseResidual` | span                | its `Residual`                | the coarse variables, for the Defect sweep |
 //! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
 //! | `Audit`          |                     | its `Patch`                   | its sources' fingerprint, and their error  |
+//! | `Choice`         |                     | its `Patch`                   | its predictors, if they are to be kept     |
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
 //!
@@ -25,8 +28,10 @@
 mod audit;
 pub(super) mod band;
 pub(super) mod branch;
+mod choice;
 mod coarse;
 mod coarse_check;
+mod coarse_inverse;
 mod columns;
 mod images;
 mod patch;
@@ -44,7 +49,8 @@ use super::context::Context;
 use super::shape::Shape;
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
 use crate::operator::Operator;
-use crate::remeasure::{EntryErrors, Forms};
+use crate::predictors::Source;
+use crate::remeasure::Forms;
 use crate::tiled::{Rule, inverse, probing, sweep};
 
 /// Returns the tiles that have a part of the check's sums.
@@ -64,11 +70,18 @@ pub(super) fn add_to(
     probing::add_to(graph, tiling, all_double.clone(), &context.setup, matrix.clone());
     let of_pass = add_pass(graph, context, operator);
     graph.add(audit::Audits(context.clone()));
+    graph.add(coarse_inverse::CoarseErrors(context.clone()));
+    graph.add(coarse_inverse::CoarseInverse(context.clone()));
     add_remeasuring(graph, context);
 
     let patches = patches_in_order(&shape);
+    if matches!(context.setup.predictors, Source::ChosenToKeep) {
+        graph.add(choice::Choices(context.clone()));
+        graph.choices.extend(patches.iter().map(|&patch| Class::Choice.at([patch])));
+    }
     if !context.setup.gradient.is_empty() {
-        graph.expect([(Stage::Traces, 0.7)]);
+        let derivatives = context.derivatives.len() as f64;
+        graph.expect([(Stage::Traces, 0.25 * derivatives), (Stage::DerivativeForm, 0.12 * derivatives)]);
         graph.add(traces::PatchTraces(context.clone()));
         let traces = itertools::iproduct!(&patches, 0..context.matrices());
         let traces = traces.map(|(&patch, matrix)| Class::PatchTrace.at([matrix, patch]));
@@ -78,6 +91,7 @@ pub(super) fn add_to(
     }
 
     (probing::measured(&tiling).chain(coarse::all(&tiling).map(|at| Class::Coarse.at(at))))
+        .chain([Class::CoarseInverse.at([])])
         .chain(of_pass)
         .chain(patches.iter().map(|&patch| Class::Audit.at([patch])))
         .collect()
@@ -134,6 +148,5 @@ fn add_remeasuring(graph: &mut LikelihoodGraph, context: &Arc<Context>) {
         block: shape.spans.size,
         nodes: shape.nodes,
     });
-    graph.add_after_total(EntryErrors { tiling: shape.tiling, system: coarse::Coarse(context.clone()) });
     graph.add_after_total(retrace::Retraces(context.clone()));
 }

@@ -7,13 +7,14 @@ use ptg::{Form, Home};
 use tile::{BLANK, Original, PANEL, Precision, QUADS_IN_PANEL, Singles, Square, TARGET_PANELS};
 
 use super::band::{self, gathered};
-use super::columns::packed;
+use super::columns::{announced, packed};
 use crate::check::Sums;
-use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, doubles, finish, inputs};
+use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, finish, inputs};
 use crate::graph::{Class, Patch, Stage, Summary};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::regress::{Regression, Regressor, Workspace};
 use crate::methods::multiscale::shape::Shape;
+use crate::predictors::{Choice, Source};
 
 pub(super) struct Patches(pub Arc<Context>);
 
@@ -32,6 +33,11 @@ pub(super) fn rank(shape: &Shape, patch: usize, least: usize) -> u64 {
         1 => band::rank(0, 0, patch, least),
         _ => Stage::UpperPatches.rank(0, patch, least),
     }
+}
+
+/// A task on such a patch needs no near pairs, so another node can do it as quickly as the patch's own.
+pub(super) fn is_finest(shape: &Shape, patch: usize) -> bool {
+    shape.level_of(patch).0 == 0
 }
 
 /// The share of its node's patches of its level that come before a patch.
@@ -75,21 +81,33 @@ impl TaskClass<1> for Patches {
         Plan::RunOn((), Reads::new())
     }
 
-    /// A patch never travels: its readers live where it does.
-    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
-        doubles(self.0.setup.vectors(), self.0.shape.spans.size)
+    fn may_lend(&self, [patch]: [usize; 1]) -> bool {
+        is_finest(&self.0.shape, patch)
+    }
+
+    /// Its readers live where it does, so it travels only to a node that has borrowed one of them.
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, summary: &Summary) -> u64 {
+        announced(summary).bytes
     }
 
     fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
-        let Context { shape, budget, matrix, .. } = &*self.0;
+        let Context { setup, shape, budget, matrix, .. } = &*self.0;
         let (level, blocks) = shape.patch(patch);
         let (mut squares, mut quads, mut is_single, mut sums) =
             (Vec::new(), Vec::new(), Vec::new(), Sums::default());
+        let mut choice = Choice { level, first_block: blocks.start, blocks: Vec::new() };
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             let (mut regressor, mut unexplained) = (Regressor::new(matrix, level, workspace), 0.0);
+            let each = budget / shape.blocks() as f64;
             for block in blocks {
-                let regression =
-                    regressor.regress(block, budget / shape.blocks() as f64).map_err(|_| self.0.give_up())?;
+                let regression = match setup.predictors.kept(level, block) {
+                    Some(kept) => regressor.regress_on(kept, block, each),
+                    None => regressor.regress(block, each),
+                };
+                let regression = regression.map_err(|_| self.0.give_up())?;
+                if matches!(setup.predictors, Source::ChosenToKeep) {
+                    choice.blocks.push(regressor.to_keep(&regression, each));
+                }
                 unexplained += regression.unexplained;
                 if unexplained > self.0.hopeless * budget {
                     return Err(self.0.give_up());
@@ -105,12 +123,14 @@ impl TaskClass<1> for Patches {
                 sums.moments.add_known_trace(regression.trace);
                 sums.by_weights += regression.logdet;
                 sums.by_checksums += regression.logdet_again;
-                sums.sensitivity.add_rounding_of_trace(level, regression.rounding);
+                sums.sensitivity.add_rounding_of_sums(level, regression.rounding);
                 sums.unmatched += regression.fingerprint;
                 quads.push(regression.quads);
             }
             Ok(())
         })?;
+        // A node that has borrowed the patch has no later task that would.
+        matrix.check_what_was_used()?;
         let reached: Arc<[u32]> = quads.iter().flatten().copied().sorted_unstable().dedup().collect();
         self.0.chosen.add(level, &reached);
         let cells = reached.iter().map(|quad| quad / QUADS_IN_PANEL as u32).dedup().collect();
@@ -123,6 +143,8 @@ impl TaskClass<1> for Patches {
                 reached,
                 cells,
                 sums,
+                bytes: tile.bytes() as u64,
+                choice: Arc::new(choice),
                 checksum: tile.whole().checksum(),
             })),
             tile,

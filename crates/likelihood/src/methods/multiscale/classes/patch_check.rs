@@ -14,7 +14,7 @@ use crate::graph::{Class, Failure, Held, Patch, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::setup::Setup;
 
-/// A step for each span of the patch's tier, and one to finish.
+/// A step to see what the patch reaches, one for each span of its tier, and one to finish.
 ///
 /// With `IMAGES` it belongs to the second pass, whose setup it then has. It repeats the first pass's work, and keeps the
 /// [vectors](super::images) instead of their sums.
@@ -49,24 +49,34 @@ impl<const IMAGES: bool> TaskClass<1> for PatchChecks<IMAGES> {
     }
 
     fn steps(&self, [patch]: [usize; 1]) -> usize {
-        self.spans(patch).len() + 1
+        self.spans(patch).len() + 2
     }
 
     fn inputs(&self, at: [usize; 1], step: usize) -> Inputs {
-        match self.spans(at[0]).nth(step) {
-            Some(span) => inputs([Self::residual(span), Class::Patch.at(at)]),
-            None => inputs_of_pass(&self.0.setup, at),
+        match step.checked_sub(1).map(|nth| self.spans(at[0]).nth(nth)) {
+            None => inputs([Class::Patch.at(at)]),
+            Some(Some(span)) => inputs([Self::residual(span), Class::Patch.at(at)]),
+            Some(None) => inputs_of_pass(&self.0.setup, at),
         }
     }
 
+    /// So a patch waits only for the spans that it reaches.
+    fn cancels(&self, [patch]: [usize; 1], step: usize, input: &Summary) -> bool {
+        let (Summary::Patch(regressed), Some(span)) = (input, self.spans(patch).nth(step - 1)) else {
+            return false;
+        };
+        self.reached_in(patch, regressed, span).is_empty()
+    }
+
     fn plan(&self, [patch]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
+        let Some(nth) = step.checked_sub(1) else { return Plan::Skip };
         let [_, Summary::Patch(regressed)] = inputs else {
             return Plan::Run(Task::Measure(announced(inputs[0])));
         };
-        let (shape, span) = (&self.0.shape, self.spans(patch).start + step);
+        let (shape, span) = (&self.0.shape, self.spans(patch).start + nth);
         let level = shape.level_of(patch).0;
         let (cells, first) = (shape.cells(level, span), shape.places(level, span).start * PANEL);
-        let own = within(&regressed.reached, cells.start * QUADS_IN_PANEL..cells.end * QUADS_IN_PANEL);
+        let own = self.reached_in(patch, regressed, span);
         if own.is_empty() {
             return Plan::Skip;
         }
@@ -122,6 +132,12 @@ impl<const IMAGES: bool> PatchChecks<IMAGES> {
         self.0.shape.spans_with(self.0.shape.level_of(patch).0)
     }
 
+    /// Where the quads of a span are among those that a patch reaches.
+    fn reached_in(&self, patch: usize, regressed: &Patch, span: usize) -> Range<usize> {
+        let cells = self.0.shape.cells(self.0.shape.level_of(patch).0, span);
+        within(&regressed.reached, cells.start * QUADS_IN_PANEL..cells.end * QUADS_IN_PANEL)
+    }
+
     /// The patch's own sums, and its part of `[w G]` and of `U'` times the residuals.
     fn measure(
         &self,
@@ -143,7 +159,12 @@ impl<const IMAGES: bool> PatchChecks<IMAGES> {
         let (mut g, mut z, mut gathered) = (setup.zeros(cells), setup.zeros(cells), Vec::new());
         for (nth, Block { weights, probes, .. }) in blocks_of_pass(setup, patch, operands)?.enumerate() {
             sums.checksum = sums.checksum.wrapping_add(tile::checksum(&weights));
-            sums.sensitivity.add_regressions(&basis.levels[..=level], &patch.quads[nth], &weights);
+            sums.sensitivity.add_regressions(
+                &basis.levels[..=level],
+                |cell| basis.mass(level, [cell; 2]),
+                &patch.quads[nth],
+                &weights,
+            );
             let places = patch.places_among_reached(nth);
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let quads = residuals.squares(panel).as_flattened().as_chunks::<QUAD>().0;

@@ -112,7 +112,28 @@ fn trace(matrix: &Matrix, level: usize, quads: &[Vec<u32>], weights: &[&[Square]
             }
         }
     }
-    (0..PANEL).map(|lane| sums.get(lane)).sum()
+    let of_sill =
+        quads.iter().zip(weights).map(|(quads, weights)| squared_totals(matrix, level, quads, weights));
+    (0..PANEL).map(|lane| sums.get(lane)).sum::<Twofold>() + of_sill.sum::<Twofold>() * matrix.sill
+}
+
+/// The sum over a block's regressions of the square of each one's total.
+fn squared_totals(matrix: &Matrix, level: usize, quads: &[u32], weights: &[Square]) -> Twofold {
+    let of_quad = |&quad: &u32| {
+        matrix.totals(level, quad as usize / QUADS_IN_PANEL).as_chunks::<QUAD>().0
+            [quad as usize % QUADS_IN_PANEL]
+    };
+    let totals = quads.iter().flat_map(of_quad).collect_vec();
+    let of_panel = |panel: &[[f64; PANEL]]| {
+        let mut sums = TwofoldColumn::default();
+        tile::vectorized(
+            #[inline(always)]
+            || panel.iter().zip(&totals).for_each(|(weights, &total)| sums.add_doubles(weights, total)),
+        );
+        sums.fold();
+        (0..PANEL).map(move |lane| sums.get(lane) * sums.get(lane))
+    };
+    weights.as_flattened().chunks(totals.len()).flat_map(of_panel).sum()
 }
 
 /// Where the covariance of two quads is among those between their blocks, as [`tile::rotate_blocks`] orders them.

@@ -2,12 +2,12 @@
 //!
 //! A patch's share takes the derivative `D` only where its blocks have rows. The coarse variables' share takes the
 //! inverse of the coarse matrix. The padding is independent of all and has variance 1, so it is taken off the trace
-//! against the covariance matrix.
+//! against the covariance matrix. The trace against the identity holds only for an orthogonal basis, and is not used otherwise.
 
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{BLANK, Cast, Dense, Original, PANEL, Precision, TARGET_PANELS, dot};
+use tile::{Cast, Dense, Original, PANEL, Precision, TARGET_PANELS, dot};
 
 use super::band::{self, LAST_TURN};
 use super::coarse::Coarse;
@@ -59,6 +59,10 @@ impl TaskClass<2> for PatchTraces {
         matrix.checked_sub(1).map_or(0.0, |done| (done as f64 + of_matrix) / self.0.derivatives.len() as f64)
     }
 
+    fn may_lend(&self, [matrix, patch]: [usize; 2]) -> bool {
+        matrix > 0 && patch::is_finest(&self.0.shape, patch)
+    }
+
     fn steps(&self, _: [usize; 2]) -> usize {
         1
     }
@@ -94,16 +98,12 @@ impl TaskClass<2> for PatchTraces {
             for (quads, Block { weights, .. }) in blocks {
                 let panels = weights.chunks(weights.len() / TARGET_PANELS).enumerate();
                 let pivots = panels.flat_map(|(t, panel)| (0..PANEL).map(move |d| panel[t][d][d]));
-                let squares =
+                let squares: f64 =
                     weights.iter().map(|square| dot(square.as_flattened(), square.as_flattened())).sum();
-                let has_padding = |&quad: &u32| context.shape.has_padding(level + 1, quad as usize / PANEL);
-                let on_sites = match quads.iter().any(has_padding) {
-                    true => Tracer::new(context.identity(), level, workspace).trace(quads, &weights),
-                    false => squares,
-                };
+                let on_padding = context.on_padding(level, quads, &weights);
                 let from_pivots: f64 = pivots.map(|pivot| 2.0 * pivot.ln() + 1.0).sum();
-                sums.add_trace(Term::Covariance, from_pivots - (squares - on_sites));
-                sums.add_trace(Term::Identity, on_sites);
+                sums.add_trace(Term::Covariance, from_pivots - on_padding);
+                sums.add_trace(Term::Identity, squares - on_padding);
             }
         });
         announce(Summary::of_sums(Sums { derivatives: sums, ..Sums::default() }))
@@ -132,15 +132,10 @@ impl Differentiable for Coarse {
         sums.add_trace(Term::Covariance, weight * q.inner_product(stored[0].numbers()));
         for (r, cell) in rows.clone().enumerate().filter(|_| i == j) {
             let square = &q.squares(r)[r];
-            let whole = (0..PANEL).map(|d| square[d][d]).sum();
-            let mut on_sites = whole;
-            if shape.has_padding(shape.levels, cell) {
-                let mut identity = BLANK;
-                _ = self.0.identity().coarse([cell, cell], &mut identity);
-                on_sites = dot(square.as_flattened(), identity.as_flattened());
-            }
-            sums.add_trace(Term::Covariance, on_sites - whole);
-            sums.add_trace(Term::Identity, on_sites);
+            let whole: f64 = (0..PANEL).map(|d| square[d][d]).sum();
+            let on_padding = dot(square.as_flattened(), self.0.coarse_padding(cell).as_flattened());
+            sums.add_trace(Term::Covariance, -on_padding);
+            sums.add_trace(Term::Identity, whole - on_padding);
         }
         for (term, matrix) in derivatives {
             let mut tile = Dense::zeros(q.rows(), q.cols());

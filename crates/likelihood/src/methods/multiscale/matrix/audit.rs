@@ -10,16 +10,17 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Mutex, PoisonError};
 
 use bytemuck::{Pod, Zeroable};
-use geometry::{Hierarchy, SIBLINGS};
+use geometry::SIBLINGS;
 use rustc_hash::FxHashMap;
 use tile::{Aligned, BLANK, BlockBasis, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, Square};
 
-use super::mixed::UNDOING_ERROR;
+use super::errors::norm;
 use super::store::tables;
 use super::table::Table;
-use super::{Extent, Matrix, Purpose};
+use super::{Errors, Extent, Matrix, Purpose};
 use crate::check::{Group, ORTHOGONALITY};
 use crate::graph::Failure;
+use crate::methods::multiscale::scales::BLOCK;
 use crate::methods::multiscale::shape::Shape;
 
 /// What a second generation says of a pair of cells.
@@ -28,18 +29,17 @@ use crate::methods::multiscale::shape::Shape;
 pub(crate) struct Witness {
     /// The fingerprint of the sources of its smooth quad, and of those of each other quad.
     sources: [Fingerprint; 2],
-    /// A bound on the Frobenius norm of the error of all expansions in it.
-    pub error: f64,
+    pub errors: Errors,
 }
 
 impl Witness {
     /// From the fingerprints of its quads. The smooth one is its own source, as it can be made alone.
-    pub(super) fn of_expansion(quads: &[Fingerprint; PANEL], error: f64) -> Self {
-        Self { sources: [quads[0], quads.iter().sum()], error }
+    pub(super) fn of_expansion(quads: &[Fingerprint; PANEL], errors: Errors) -> Self {
+        Self { sources: [quads[0], quads.iter().sum()], errors }
     }
 
-    fn of_all(sources: Fingerprint, error: f64) -> Self {
-        Self { sources: [sources; 2], error }
+    fn of_all(sources: Fingerprint, errors: Errors) -> Self {
+        Self { sources: [sources; 2], errors }
     }
 
     /// The fingerprint of one quad's sources.
@@ -53,12 +53,15 @@ impl Witness {
     }
 }
 
+/// The fingerprint and the Frobenius norm of the entries between two cells. The norm is taken with the sites' scales.
+type Generated = (Fingerprint, f64);
+
 /// What a node has generated a second time, and what it has yet to check.
 pub(super) struct Witnessed {
     /// By level from 1. The flag says that it does not rest on one first generation alone.
     pairs: Vec<Table<(Witness, bool)>>,
-    /// For pairs of blocks of the finest level, the fingerprint of the entries between each two of their cells.
-    entries: Table<Box<[Fingerprint; PANEL]>>,
+    /// For pairs of blocks of the finest level, the fingerprint and the norm of the entries between each two of their cells.
+    entries: Table<Box<[Generated; PANEL]>>,
     /// By level from 1, for near pairs of mixed blocks below it. A band's may be from a node that rounds otherwise.
     unrotated: Vec<Table<Witness>>,
     /// By level and block: whether its basis or its moments were used since they were last checked.
@@ -98,7 +101,9 @@ pub(crate) struct Audit {
     /// What their [fingerprints](crate::methods::multiscale::regress::Regression::fingerprint) should add up to.
     pub sources: Fingerprint,
     /// The most by which the errors of expansions can have moved their traces.
-    pub error: f64,
+    pub expansions: f64,
+    /// Likewise for the rounding of entries and of rotations.
+    pub rounding: f64,
 }
 
 /// The witnesses to the pairs among a patch's cells, each found when it is first wanted.
@@ -138,8 +143,8 @@ impl<'a> OfPatch<'a> {
         if places[at] > 0 {
             let details = matrix.of_blocks(level, blocks, Purpose::Own);
             let (witness, quads) = &mut found[places[at] as usize];
-            (witness.sources[1], witness.error, *quads) =
-                (details.of(1), witness.error + details.error, PANEL);
+            (witness.sources[1], witness.errors, *quads) =
+                (details.of(1), witness.errors.beside(details.errors), PANEL);
             return;
         }
         let mut add = |witness, quads| {
@@ -176,13 +181,16 @@ impl Matrix {
                         + mark(pair.map(|at| cells[at] as usize), quad, is_transposed);
                 }
             }
-            // Between two groups of variables, `|tr(V' E W)|` is at most `|E|` times the two groups' norms (Lemma 15).
+            // Between two groups of variables, `|tr(V' E W)|` is at most `|E|` times the two groups' norms (Lemma 28).
             let groups: Vec<_> =
                 groups.iter().map(|group| (places[group.first] / QUADS_IN_PANEL, group.norm)).collect();
-            for (nth, &(a, norm)) in groups.iter().enumerate() {
-                let earlier: f64 =
-                    groups[..nth].iter().map(|&(b, norm)| witnesses.to([a, b], 0).error * norm).sum();
-                audit.error += norm * (2.0 * earlier + witnesses.to([a, a], 0).error * norm);
+            for (nth, &(a, of_a)) in groups.iter().enumerate() {
+                for &(b, of_b) in &groups[..=nth] {
+                    let (errors, weight) =
+                        (witnesses.to([a, b], 0).errors, of_a * of_b * if a == b { 1.0 } else { 2.0 });
+                    audit.expansions += weight * errors.expansions;
+                    audit.rounding += weight * errors.rounding;
+                }
             }
         }
         audit
@@ -208,7 +216,8 @@ impl Matrix {
                 .witnessed()
                 .entries
                 .with(cells.map(|cell| cell / SIBLINGS), |all| all[a % SIBLINGS * SIBLINGS + b % SIBLINGS]);
-            return Witness::of_all(seen.unwrap_or_else(|| self.generated::<1>(a, b, 1)[0]), 0.0);
+            let (sources, size) = seen.unwrap_or_else(|| self.generated::<1>(a, b, 1)[0]);
+            return Witness::of_all(sources, self.of_entries(cells, size));
         }
         let known = || {
             self.witnessed().pairs[level - 1]
@@ -226,9 +235,18 @@ impl Matrix {
             let Aligned(quads) = &mut Aligned([Quad::default(); PANEL]);
             let (error, _) = far.expand(level, cells, &plan, &mut quads[..extent as usize]);
             self.note_use(level, cells);
-            Witness::of_expansion(&tile::fingerprints(quads), error)
+            Witness::of_expansion(
+                &tile::fingerprints(quads),
+                Errors::of_expansion(&quads[..extent as usize], error),
+            )
         } else {
-            self.of_blocks(level - 1, cells, Purpose::NextLevel)
+            let below = self.of_blocks(level - 1, cells, Purpose::NextLevel);
+            // The coarse variables are not rotated.
+            if level == self.levels().len() {
+                below
+            } else {
+                Witness { errors: below.errors.rotated(a == b), ..below }
+            }
         };
         if is_near || purpose == Purpose::Own {
             self.witnessed().confirm(level, cells, witness);
@@ -242,53 +260,82 @@ impl Matrix {
             return self.of_blocks(level, blocks, Purpose::NextLevel);
         }
         let above = self.witness(level + 1, blocks);
-        Witness::of_all(
-            above.whole(),
-            above.error + UNDOING_ERROR * Hierarchy::sites_in_cell(level + 1) as f64,
-        )
+        Witness::of_all(above.whole(), above.errors.undone())
     }
 
     /// To all that is made of two blocks together: the next level's pair, or their own quads if they are mixed.
     fn of_blocks(&self, level: usize, blocks @ [a, b]: [usize; 2], purpose: Purpose) -> Witness {
-        if level == 0 {
-            return Witness::of_all(self.entries_between(blocks), 0.0);
-        }
         let extent = if self.is_mixed(level, blocks) { Extent::All } else { Extent::Smooth };
+        let together = |child: &dyn Fn([usize; 2]) -> (Fingerprint, Errors)| {
+            let pairs = itertools::iproduct!(0..SIBLINGS, 0..SIBLINGS).filter(|&(r, c)| a != b || r >= c);
+            let mut sources = Wrapping(0);
+            let children = pairs.map(|(r, c)| {
+                let (more, errors) = child([r, c]);
+                sources += more;
+                ([r, c], errors)
+            });
+            let errors = Errors::of_block(children, a == b);
+            Witness::of_all(sources, if extent == Extent::All { errors.mixed(a == b) } else { errors })
+        };
+        if level == 0 {
+            let all = self.entries_between(blocks);
+            return together(&|[r, c]| {
+                let (sources, size) = all[r * SIBLINGS + c];
+                (sources, self.of_entries([a * SIBLINGS + r, b * SIBLINGS + c], size))
+            });
+        }
         let kept = (extent == Extent::All && purpose == Purpose::NextLevel)
             .then(|| &self.witnessed().unrotated[level]);
         if let Some(witness) = kept.and_then(|kept| kept.with(blocks, |witness| *witness)) {
             return witness;
         }
-        let (mut sources, mut squares) = (Wrapping(0), 0.0);
-        for (r, c) in itertools::iproduct!(0..SIBLINGS, 0..SIBLINGS).filter(|&(r, c)| a != b || r >= c) {
+        let witness = together(&|[r, c]| {
             let child = self.witness_for(level, [a * SIBLINGS + r, b * SIBLINGS + c], (extent, purpose));
-            sources += if extent == Extent::All { child.whole() } else { child.of(0) };
-            // On the diagonal a child stands for its mirror image too. One on the diagonal is itself made symmetric.
-            squares += child.error * child.error * if a == b { 2.0 } else { 1.0 };
-        }
-        let witness = Witness::of_all(sources, squares.sqrt());
+            (if extent == Extent::All { child.whole() } else { child.of(0) }, child.errors)
+        });
         kept.inspect(|kept| _ = kept.add(blocks, witness, |_, _| ()));
         witness
     }
 
-    /// The fingerprint of the entries between two blocks of the finest level.
-    fn entries_between(&self, blocks @ [a, b]: [usize; 2]) -> Fingerprint {
-        self.witnessed().entries.with(blocks, |all| all.iter().sum()).unwrap_or_else(|| {
+    /// For each pair of cells of two blocks of the finest level, row after row.
+    fn entries_between(&self, blocks @ [a, b]: [usize; 2]) -> [Generated; PANEL] {
+        self.witnessed().entries.with(blocks, |all| **all).unwrap_or_else(|| {
             let row = |r: usize| {
-                self.generated(a * SIBLINGS + r, b * SIBLINGS, if a == b { r + 1 } else { SIBLINGS })
+                self.generated::<SIBLINGS>(
+                    a * SIBLINGS + r,
+                    b * SIBLINGS,
+                    if a == b { r + 1 } else { SIBLINGS },
+                )
             };
-            let all: [Fingerprint; PANEL] =
-                bytemuck::cast::<[[_; SIBLINGS]; SIBLINGS], _>(std::array::from_fn(row));
+            let rows: [_; SIBLINGS] = std::array::from_fn(row);
+            let all = *rows.as_flattened().first_chunk().expect("two blocks have a panel of pairs");
             self.witnessed().entries.add(blocks, Box::new(all), |_, _| ());
-            all.iter().sum()
+            all
         })
     }
 
-    /// The fingerprints of the entries between cell `a` and `count` cells from `first` on, and then zeros.
-    fn generated<const MOST: usize>(&self, a: usize, first: usize, count: usize) -> [Fingerprint; MOST] {
+    /// Of the entries between cell `a` and `count` cells from `first` on, and then zeros.
+    fn generated<const MOST: usize>(&self, a: usize, first: usize, count: usize) -> [Generated; MOST] {
         let Aligned(squares) = &mut Aligned([BLANK; MOST]);
         self.entries.generate(a, first, &mut squares[..count]);
-        squares.each_ref().map(|square| tile::fingerprint(square.as_flattened()))
+        let mut generated = [Generated::default(); MOST];
+        for (b, generated, square) in itertools::izip!(first..first + count, &mut generated, squares) {
+            generated.0 = tile::fingerprint(square.as_flattened());
+            if self.basis.scales.is_some() {
+                let [rows, columns] = [a, b].map(|cell| {
+                    self.basis.scales_of(cell / SIBLINGS).as_chunks::<PANEL>().0[cell % SIBLINGS]
+                });
+                *square =
+                    std::array::from_fn(|c| std::array::from_fn(|r| rows[r] * square[c][r] * columns[c]));
+            }
+            generated.1 = norm(square.as_flattened());
+        }
+        generated
+    }
+
+    /// The errors of a rotated pair of the finest level, whose scaled entries have this norm.
+    fn of_entries(&self, cells @ [a, b]: [usize; 2], size: f64) -> Errors {
+        Errors::of_entries(size, self.basis.mass(0, cells), self.accuracy).rotated(a == b)
     }
 
     /// Must follow every use of the rotations, the mixings or the moments of these cells.
@@ -309,8 +356,14 @@ impl Matrix {
         let used = std::mem::take(&mut *self.witnessed().used.lock().unwrap_or_else(PoisonError::into_inner));
         for (level, block) in used {
             self.witnessed().is_used[level][block].store(false, SeqCst);
+            let scales =
+                self.basis.scales.as_ref().filter(|_| level == 0).map(|_| self.basis.scales_of(block));
             let is_sound = (level == self.levels().len()
-                || self.basis.rotations.get(level, block).is_none_or(|block| is_orthogonal(block.basis())))
+                || self
+                    .basis
+                    .rotations
+                    .get(level, block)
+                    .is_none_or(|it| is_orthogonal(it.basis(), scales) && it.has_sound_totals()))
                 && (level == 0 || self.far.is_none() || self.basis.moments().are_intact(level, block));
             self.witnessed().is_damaged.fetch_or(!is_sound, SeqCst);
         }
@@ -325,7 +378,15 @@ pub(crate) fn mark([a, b]: [usize; 2], quad: usize, is_transposed: bool) -> Fing
     Wrapping(2 * quad as u64 + u64::from(is_transposed)) * Wrapping(0x9e37_79b9_7f4a_7c15)
 }
 
-fn is_orthogonal(BlockBasis { rotations, mixing }: BlockBasis) -> bool {
+/// Whether a block's basis is orthogonal, once any `scales` of its sites are divided out.
+fn is_orthogonal(BlockBasis { rotations, mixing }: BlockBasis, scales: Option<&[f64; BLOCK]>) -> bool {
+    let unscaled = scales.map(|scales| {
+        let mut unscaled = Aligned(*rotations);
+        let rows = unscaled.0.as_flattened_mut().iter_mut().zip(scales);
+        rows.for_each(|(row, scale)| *row = row.map(|entry| entry / scale));
+        unscaled
+    });
+    let rotations = unscaled.as_ref().map_or(rotations, |it| &it.0);
     let is_near = |a: &[Square], b: &[Square], diagonal: f64| {
         let Aligned(excess) = &mut Aligned(BLANK);
         (0..PANEL).for_each(|d| excess[d][d] = -diagonal);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use farfield::{Expander, Plan};
+use farfield::{Aim, Expander, Plan};
 use geometry::{Hierarchy, SIBLINGS};
 use tile::{PANEL, QUAD, Quad};
 
@@ -29,11 +29,15 @@ const MOST_GROWTH: f64 = 1e3;
 /// For the next level, where both may be in the block itself.
 const HANDED_UP: f64 = 2e-3;
 
-/// The coarse matrix's inverse is known only by a loose bound on its norm, so all its entries have one tolerance: this
+/// The coarse matrix's inverse is at first known only by a loose bound on its norm, so all its entries have one tolerance: this
 /// share of that error, over a guess at that norm.
 const COARSE: f64 = 2e-4;
 /// The pairs that a level hands up cover a quarter as much of the coarse matrix as those of the level above.
 const COARSE_GROWTH: f64 = 2.0;
+
+/// With an [influence](crate::methods::multiscale::influence) most variables of upper levels are slopes. Their variance is
+/// taken to fall behind that of the field's details by this factor at each level.
+const SLOPES: f64 = 0.4;
 
 /// Whatever is allowed, errors stay below this share of the variance of a detail, or they would spoil the regressions.
 const MOST_ERROR: f64 = 1e-4;
@@ -64,19 +68,26 @@ struct Cells {
 
 impl Far {
     /// Nothing if the covariance has no proved bound among these sites.
-    pub fn new(basis: &Arc<Basis>, Entries { order, covariance }: &Entries, allowed: f64) -> Option<Self> {
+    pub fn new(
+        basis: &Arc<Basis>,
+        Entries { order, covariance }: &Entries,
+        allowed: f64,
+        noise: f64,
+    ) -> Option<Self> {
         if order.sites.has_fourth() {
             return None;
         }
-        let noise = covariance.usual_noise(&order.sites);
-        let expander = Expander::new(covariance.clone(), covariance.entry_error(&order.sites))?;
+        let expander = Expander::new(covariance.clone(), covariance.accuracy(&order.sites))?;
         let moments = basis.moments();
         let (allowed, top) = (allowed / order.rows.len() as f64, basis.levels.len());
         let cells = |level: usize| 0..order.sites.len() / Hierarchy::sites_in_cell(level);
         let variance = |level: usize, cell: usize| {
             let side = 2.0 * moments.cuboid(level, cell).half.into_iter().fold(0.0, f64::max);
             let each = (Hierarchy::sites_in_cell(level) / PANEL) as f64;
-            noise + each * detail_variance(covariance, side / QUAD as f64).abs()
+            let of_slopes = basis.influence.as_ref().map_or(1.0, |_| SLOPES.powi(level as i32));
+            of_slopes
+                * (noise / basis.density(level, [cell; 2])
+                    + each * detail_variance(covariance, side / QUAD as f64).abs())
         };
         // Each coarse variable of the padding has variance 1.
         let each = Hierarchy::sites_in_cell(top);
@@ -112,14 +123,15 @@ impl Far {
         let cuboids = [a, b].map(|cell| moments.cuboid(level, cell));
         let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
         let of_details = |share: f64| (share * self.allowed).min(most) * deviations[a] * deviations[b];
-        let tolerance = match purpose {
+        let aim = match purpose {
             Purpose::Own if level < self.levels.len() => {
                 let growth = (self.remoteness(level, [a, b]) / 8.0).powi(2).min(MOST_GROWTH);
-                of_details(REGRESSED * growth * allowances[a].min(allowances[b]))
+                let wished = of_details(REGRESSED * growth * allowances[a].min(allowances[b]));
+                Aim { wished, needed: wished }
             }
-            _ => of_details(HANDED_UP).min(*coarse),
+            _ => Aim { wished: of_details(HANDED_UP).min(*coarse), needed: of_details(HANDED_UP) },
         };
-        self.expander.plan(moments.expansion(), cuboids, tolerance, most_orders[purpose as usize])
+        self.expander.plan(moments.expansion(), cuboids, aim, most_orders[purpose as usize])
     }
 
     /// About how many cells lie as near to one as the other does: 8 for cells that are three sides apart. Two
@@ -139,6 +151,6 @@ impl Far {
         let multipoles = cells.map(|cell| &self.basis.moments_of(level, cell).multipole);
         let (error, cost) = self.expander.expand(self.basis.moments().expansion(), plan, multipoles, quads);
         faults::expose(Place::Expanded, quads.as_flattened_mut().as_flattened_mut());
-        (error * Hierarchy::sites_in_cell(level) as f64, cost)
+        (error * self.basis.mass(level, cells), cost)
     }
 }

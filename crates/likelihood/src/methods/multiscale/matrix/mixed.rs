@@ -6,18 +6,14 @@
 use std::array::from_fn;
 use std::num::Wrapping;
 
-use geometry::{Hierarchy, SIBLINGS};
+use geometry::SIBLINGS;
 use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, PANEL, Quad, Square};
 
 use super::{Extent, Matrix, Pair, Purpose, ROTATION_SLACK, SPOILT, UNROTATED};
-use crate::check::ORTHOGONALITY;
 use crate::faults::{self, Place};
 
 /// As for a rotation, for the sites in a block, which has four times as many sums to miss.
 const MIXING_SLACK: f64 = 2.0 * ROTATION_SLACK;
-/// What undoing a rotation on both sides adds to the error of an entry of at most 2. On each side the arithmetic adds
-/// 64 roundoffs, and the rotation is orthogonal to sixteen times what the audit allows in one of its entries.
-pub(super) const UNDOING_ERROR: f64 = 4.0 * (32.0 * f64::EPSILON + PANEL as f64 * ORTHOGONALITY);
 
 impl Matrix {
     /// Writes the quads between blocks `a >= b`, as [`tile::rotate_blocks`] does, and returns the balance of each.
@@ -109,7 +105,7 @@ impl Matrix {
         }
         let review = tile::review_blocks(quads, squares, bases);
         self.note_use(level, blocks.map(|block| block * SIBLINGS));
-        let is_right = review.gap <= MIXING_SLACK * Hierarchy::sites_in_cell(level + 1) as f64;
+        let is_right = review.gap <= MIXING_SLACK * self.basis.mass(level + 1, blocks);
         (balance + review.square + if is_right { Wrapping(0) } else { SPOILT }, review.quads)
     }
 }

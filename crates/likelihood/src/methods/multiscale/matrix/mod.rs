@@ -4,12 +4,16 @@
 //! expanded from their [moments](moments), and two that are near are put together from the pairs of their children.
 //! A cell has only so many near ones, so the work is linear in the number of sites.
 //!
+//! If the entries are [centred](covariance::Covariance::centred), so is all that is made here: it lacks the [sill](Matrix::sill)
+//! times the product of the two variables' [totals](Matrix::totals). Rounding errors are in proportion to what is left.
+//!
 //! The check must know that what is made here is right. So each quad comes with a *balance*: its fingerprint plus
 //! its balance is the fingerprint of its *sources*, the entries and expansions that it was made from. A reader takes
 //! that sum after its last use of the quad, and in the end it is held against a second generation. See [`audit`].
 
 pub(crate) mod audit;
 pub(crate) mod band;
+mod errors;
 mod far;
 mod mixed;
 mod moments;
@@ -22,22 +26,24 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
-use covariance::Precise;
-use geometry::{Hierarchy, Level, SIBLINGS};
+use covariance::{Accuracy, Precise};
+use geometry::{Level, SIBLINGS};
 use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
 
 use self::audit::{Witness, Witnessed};
+pub(crate) use self::errors::Errors;
 use self::far::{DEAR, Far};
 pub(crate) use self::mixed::transposed;
 pub(crate) use self::moments::{Cuboids, Moments, OfCell};
 use self::store::Store;
 use super::basis::Basis;
 use super::placement::FIRST_TOP;
+use super::reach::FIRST_SHARED;
 use super::shape::Shape;
 use crate::faults::{self, Place};
 use crate::operator::Entries;
 
-/// A rotation is wrong if it misses its sums by more than this many times the sites in its cell. In practice
+/// A rotation is wrong if it misses its sums by more than this many times the [mass](Basis::mass) of its cells. In practice
 /// rounding does under a quarter of that.
 const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
 /// Added to the balance of what is known to be wrong.
@@ -91,6 +97,9 @@ pub(crate) struct Matrix {
     pub identity: u64,
     basis: Arc<Basis>,
     pub entries: Entries,
+    accuracy: Accuracy,
+    /// What was subtracted from the entries between real sites. Zero unless they are centred.
+    pub sill: f64,
     /// Without it all cells are near.
     far: Option<Far>,
     store: Store,
@@ -105,12 +114,20 @@ pub(crate) struct Matrix {
 }
 
 impl Matrix {
-    /// The expansions aim to add about a tenth of the error that is `allowed` in the log-determinant.
-    pub(crate) fn new(basis: Arc<Basis>, entries: Entries, shape: &Shape, allowed: f64) -> Self {
-        let far = Far::new(&basis, &entries, allowed);
+    /// The expansions aim to add about a tenth of the error that is `allowed` in the log-determinant, where a
+    /// scaled site has this `noise`.
+    pub(crate) fn new(
+        basis: Arc<Basis>,
+        entries: Entries,
+        shape: &Shape,
+        [allowed, noise]: [f64; 2],
+    ) -> Self {
+        let far = Far::new(&basis, &entries, allowed, noise);
         Self {
             identity: new_identity(),
             basis,
+            accuracy: entries.covariance.accuracy(&entries.order.sites),
+            sill: entries.covariance.subtracted().hi,
             entries,
             far,
             store: Store::new(shape),
@@ -136,11 +153,6 @@ impl Matrix {
         self.witnessed.is_some()
     }
 
-    /// The same with every pair made from its entries.
-    pub(crate) fn without_expansions(self) -> Self {
-        Self { far: None, ..self }
-    }
-
     /// About what is kept of some of its levels over a whole gang, and on each node besides.
     pub(crate) fn bytes(shape: &Shape, levels: RangeInclusive<usize>) -> [f64; 2] {
         Store::bytes(shape, levels)
@@ -152,6 +164,11 @@ impl Matrix {
         self.unrotated.forget(level);
     }
 
+    /// Whether it has been sent the smooth quad of a pair, and not the rest.
+    pub(crate) fn has_only_smooth(&self, level: usize, cells: [usize; 2]) -> bool {
+        level >= FIRST_SHARED && self.store.has_only_smooth(level, cells)
+    }
+
     /// Whether far pairs are expanded from their moments.
     pub(crate) fn has_expansions(&self) -> bool {
         self.far.is_some()
@@ -159,6 +176,19 @@ impl Matrix {
 
     pub fn levels(&self) -> &[Level] {
         &self.basis.levels
+    }
+
+    /// The sum of the weights of each variable of a cell, or of a cell of the coarse matrix. Zeros unless the matrix is centred.
+    #[inline]
+    pub(crate) fn totals(&self, level: usize, cell: usize) -> [f64; PANEL] {
+        if self.sill == 0.0 {
+            return [0.0; PANEL];
+        } else if level == self.levels().len() {
+            let totals = self.basis.rotations(level - 1, cell).smooth_totals().hi;
+            self.note_use(level - 1, [cell * SIBLINGS]);
+            return totals;
+        }
+        self.basis.rotations(level, cell / SIBLINGS).totals[cell % SIBLINGS].hi
     }
 
     /// Writes at least that much of the pair of cells `a >= b`. Its bits do not depend on what was asked before.
@@ -190,7 +220,7 @@ impl Matrix {
             if extent == Extent::All {
                 if let Some(witnessed) = &self.witnessed {
                     let own = tile::fingerprints(&pair.quads);
-                    let witness = Witness::of_expansion(&own, error);
+                    let witness = Witness::of_expansion(&own, Errors::of_expansion(&pair.quads, error));
                     (1..PANEL).for_each(|quad| pair.balances[quad] = witness.of(quad) - own[quad]);
                     if purpose == Purpose::Own {
                         witnessed.note(level, cells, witness);
@@ -315,7 +345,7 @@ impl Matrix {
         Pair { quads, balances }: &mut Pair,
     ) {
         let mut settle = |gap: f64, source: Fingerprint, own: &[Fingerprint]| {
-            let is_right = gap <= ROTATION_SLACK * Hierarchy::sites_in_cell(level) as f64;
+            let is_right = gap <= ROTATION_SLACK * self.basis.mass(level, cells);
             let sources = balance + source + if is_right { Wrapping(0) } else { SPOILT };
             balances.iter_mut().zip(own).for_each(|(balance, own)| *balance = sources - own);
         };

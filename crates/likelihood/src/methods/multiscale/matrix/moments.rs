@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use farfield::{Cuboid, Expansion, Multipole};
 use geometry::{Hierarchy, SIBLINGS};
+use serde::{Deserialize, Serialize};
 use tile::{MOST_ORDER, PANEL};
 
 use crate::faults::{self, Place};
@@ -15,6 +16,7 @@ use crate::problem::{Cached, Ordered};
 const ENTRIES_WORTH: usize = 9_000;
 
 /// The box round every cell, which is all that it takes to plan an expansion. They depend on the sites alone.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Cuboids {
     /// The second is for computing each moment again.
     expansions: [Expansion; 2],

@@ -96,6 +96,10 @@ impl Store {
         self.levels[level - 1].with(cells, copy).unwrap_or(false)
     }
 
+    pub fn has_only_smooth(&self, level: usize, cells: [usize; 2]) -> bool {
+        self.levels[level - 1].with(cells, |kept| kept.whole.is_none()).unwrap_or(false)
+    }
+
     /// Keeps the smooth quad of a near pair, with its balance.
     pub fn keep_smooth(&self, level: usize, cells: [usize; 2], smooth: (Quad, Fingerprint)) {
         self.levels[level - 1].add(cells, Kept { smooth, whole: None, is_near: true }, |_, _| ());

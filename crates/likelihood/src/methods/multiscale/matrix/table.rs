@@ -4,17 +4,24 @@ use std::collections::hash_map::Entry;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use geometry::Paged;
 use rustc_hash::FxHashMap;
+
+/// Rows are made this many at a time, since a node uses few of them.
+const ROWS_A_PAGE: usize = 256;
 
 /// A value for each of some pairs of cells of one level. When it is full it takes no more.
 pub(super) struct Table<T> {
-    rows: Vec<Mutex<FxHashMap<u32, T>>>,
+    rows: Paged<Mutex<FxHashMap<u32, T>>>,
     room: AtomicUsize,
 }
 
 impl<T> Table<T> {
     pub fn new(cells: usize, room: usize) -> Self {
-        Self { rows: (0..cells).map(|_| Mutex::default()).collect(), room: room.into() }
+        Self {
+            rows: Paged::lazy(cells, ROWS_A_PAGE, |rows| rows.map(|_| Mutex::default()).collect()),
+            room: room.into(),
+        }
     }
 
     /// Looks at a pair's value, if it has one.
@@ -38,8 +45,9 @@ impl<T> Table<T> {
 
     /// Gives back its memory.
     pub fn clear(&self) {
-        for a in 0..self.rows.len() {
-            self.room.fetch_add(std::mem::take(&mut *self.row(a)).len(), Relaxed);
+        for row in self.rows.held().flatten() {
+            let pairs = std::mem::take(&mut *row.lock().unwrap_or_else(PoisonError::into_inner));
+            self.room.fetch_add(pairs.len(), Relaxed);
         }
     }
 

@@ -3,6 +3,7 @@
 mod nearby;
 mod regression;
 mod selection;
+mod trace;
 mod tracer;
 mod workspace;
 

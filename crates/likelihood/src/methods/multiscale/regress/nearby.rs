@@ -1,5 +1,8 @@
 //! The rotated covariances that nearby blocks share, each made when it is first wanted.
 
+use std::array::from_fn;
+
+use arrayvec::ArrayVec;
 use geometry::{Level, SIBLINGS};
 use rustc_hash::FxHashMap;
 use tile::{BLOCK_QUADS, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads};
@@ -8,6 +11,9 @@ use super::workspace::Workspace;
 use crate::faults::{self, Place};
 use crate::methods::multiscale::matrix::audit::mark;
 use crate::methods::multiscale::matrix::{Extent, Matrix, Pair};
+
+/// A variable with a smaller total is blind to the sill, as far as choosing weights goes.
+const NEGLIGIBLE_TOTAL: f64 = 1e-11;
 
 /// Four variables of a cell: its smooth ones, or a third of its details.
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +92,11 @@ pub(super) struct Made {
     quads: Quads,
     /// For each quad of an audited matrix, with its [`mark`].
     balances: Vec<Fingerprint>,
+    /// For each quad of a centred matrix, the index of a copy that was taken before the sill was put into it, or else its own.
+    originals: Vec<u32>,
     slots: FxHashMap<u32, u32>,
+    /// By slot.
+    totals: Vec<[f64; PANEL]>,
     /// By the slots of the row and of the column.
     known: Vec<Vec<Known>>,
     foresight: Foresight,
@@ -98,18 +108,24 @@ impl Made {
         let mut made = Self::default();
         made.quads.reserve(bytes);
         made.balances.reserve_exact(bytes / size_of::<Quad>());
+        made.originals.reserve_exact(bytes / size_of::<Quad>());
         made
     }
 
     fn forget(&mut self) {
         self.quads.clear();
         self.balances.clear();
+        self.originals.clear();
         self.slots.clear();
+        self.totals.clear();
         self.known.clear();
     }
 }
 
 /// One level's matrix, by quads.
+///
+/// A regression needs covariances, so the sill is put back into a centred matrix. With polynomials for smooth variables, that
+/// changes only the smooth quads, since no detail has a total to speak of. A trace is taken [without it](Self::centred).
 pub(super) struct Nearby<'a> {
     matrix: &'a Matrix,
     level: usize,
@@ -142,8 +158,10 @@ impl<'a> Nearby<'a> {
     }
 
     pub fn member(&mut self, cell: u32, quad: u8) -> Member {
-        let Made { slots, known, .. } = self.made;
+        let Made { slots, known, totals, .. } = self.made;
         let slot = *slots.entry(cell).or_insert_with(|| {
+            // This comes first, since it unwinds if a chunk of the sites cannot be had.
+            totals.push(self.matrix.totals(self.level, cell as usize));
             known.push(Vec::new());
             known.len() as u32 - 1
         });
@@ -181,7 +199,67 @@ impl<'a> Nearby<'a> {
     /// The diagonal of a quad.
     pub fn variances(&self, id: QuadId) -> [f64; tile::QUAD] {
         let quad = self.made.quads.get(id);
-        std::array::from_fn(|v| quad[v][v])
+        from_fn(|v| quad[v][v])
+    }
+
+    /// The [totals](Matrix::totals) of a member's variables.
+    pub fn totals(&self, of: Member) -> [f64; tile::QUAD] {
+        self.made.totals[of.slot as usize].as_chunks().0[usize::from(of.quad)]
+    }
+
+    /// The same, read from the basis again.
+    pub fn fresh_totals(&self, of: Member) -> [f64; tile::QUAD] {
+        self.matrix.totals(self.level, of.cell as usize).as_chunks().0[usize::from(of.quad)]
+    }
+
+    pub fn sill(&self) -> f64 {
+        self.matrix.sill
+    }
+
+    /// The same quad as it was made, without the sill.
+    #[inline]
+    pub fn centred(&self, id: QuadId) -> QuadId {
+        self.made
+            .originals
+            .get(id.index())
+            .map_or(id, |&index| QuadId::new(index as usize, id.is_transposed()))
+    }
+
+    /// Whether any of a member's totals is more than rounding.
+    #[inline]
+    pub fn has_total(&self, member: Member) -> bool {
+        self.totals(member).iter().any(|total| total.abs() > NEGLIGIBLE_TOTAL)
+    }
+
+    /// Keeps new quads, and returns the first.
+    fn keep(&mut self, count: usize) -> QuadId {
+        let first = self.made.quads.keep(count);
+        if self.matrix.sill > 0.0 {
+            self.made.originals.extend((first.index() as u32..).take(count));
+        }
+        first
+    }
+
+    /// Takes note of the new quads of two cells, and puts the sill into those that need it.
+    fn adopt(&mut self, a: Member, b: Member, first: QuadId, extent: u32) {
+        let quads = if extent == Known::SMOOTH { 1 } else { QUADS_IN_PANEL as u8 };
+        let with_totals = |cell: Member| {
+            let members = (0..quads).map(|quad| Member { quad, ..cell });
+            members.filter(|&member| self.has_total(member)).collect::<ArrayVec<_, QUADS_IN_PANEL>>()
+        };
+        for (row, column) in itertools::iproduct!(with_totals(a), with_totals(b)) {
+            let (id, [rows, columns]) =
+                (first.at(row.quad.into(), column.quad.into()), [row, column].map(|it| self.totals(it)));
+            let original = self.made.quads.get(id);
+            *self.made.quads.spare() = original;
+            self.made.originals[id.index()] = self.keep(1).index() as u32;
+            if self.matrix.is_audited() {
+                self.made.balances.push(Fingerprint::default());
+            }
+            let sill = self.matrix.sill;
+            self.made.quads.set(id, from_fn(|c| from_fn(|r| original[c][r] + sill * (rows[r] * columns[c]))));
+        }
+        self.note(a, b, first, extent);
     }
 
     /// What a quad's fingerprint lacks of that of its entries and its [`mark`].
@@ -204,6 +282,9 @@ impl<'a> Nearby<'a> {
             f64::from(*detailed) > Foresight::LIKELY[self.level.min(1)] * f64::from(*made)
                 && self.made.quads.bytes() < Workspace::MOST_QUAD_BYTES
         };
+        // A pair of which only the smooth quad was sent would have to be made again from the sites.
+        let is_likely =
+            is_likely && !self.matrix.has_only_smooth(self.level, [a.cell as usize, b.cell as usize]);
         let extent = if is_likely { wanted.max(Known::UNASKED) } else { wanted };
         let blocks = [a, b].map(|member| member.cell as usize / SIBLINGS);
         match (known.first(Known::UNASKED), is_mixed, extent) {
@@ -228,10 +309,10 @@ impl<'a> Nearby<'a> {
     /// The pairs of cells of two blocks, column after column.
     fn pairs(&mut self, blocks: [usize; 2]) -> [(Member, Member); PANEL] {
         let mut cells = |block: usize| -> [_; SIBLINGS] {
-            std::array::from_fn(|nth| self.member((block * SIBLINGS + nth) as u32, 0))
+            from_fn(|nth| self.member((block * SIBLINGS + nth) as u32, 0))
         };
         let (rows, columns) = (cells(blocks[0]), cells(blocks[1]));
-        std::array::from_fn(|nth| (rows[nth % SIBLINGS], columns[nth / SIBLINGS]))
+        from_fn(|nth| (rows[nth % SIBLINGS], columns[nth / SIBLINGS]))
     }
 
     fn make(&mut self, a: Member, b: Member, extent: u32) {
@@ -243,8 +324,8 @@ impl<'a> Nearby<'a> {
             balances.extend((0..count).map(|quad| pair.balances[quad] + mark(cells, quad, false)));
         }
         faults::expose(Place::Kept, pair.quads[..count].as_flattened_mut().as_flattened_mut());
-        let first = quads.keep(count);
-        self.note(a, b, first, extent);
+        let first = self.keep(count);
+        self.adopt(a, b, first, extent);
     }
 
     /// A mixed variable has weight in all of its block, so the pairs of cells of two blocks are made together.
@@ -262,9 +343,9 @@ impl<'a> Nearby<'a> {
                 faults::expose(Place::Kept, made.as_flattened_mut().as_flattened_mut());
             }
         }
-        let first = quads.keep(N).index();
+        let first = self.keep(N).index();
         for (nth, (a, b)) in pairs.into_iter().enumerate().filter(|(_, (a, b))| a.cell >= b.cell) {
-            self.note(a, b, QuadId::new(first + nth * each, false), extent);
+            self.adopt(a, b, QuadId::new(first + nth * each, false), extent);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Regressing a block on its predictors.
 
 use std::num::Wrapping;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use geometry::SIBLINGS;
 use itertools::Itertools;
@@ -12,16 +12,21 @@ use tile::{
 
 use super::nearby::{Member, Nearby};
 use super::selection::select;
-use super::workspace::Workspace;
+use super::trace;
+use super::workspace::{MOST_PREDICTORS, Workspace};
+use crate::check::SumRounding;
 use crate::faults::{self, Place};
 use crate::graph::{ByPrecision, Regressed};
 use crate::methods::multiscale::matrix::Matrix;
 use crate::pace::Pace;
+use crate::predictors::OfBlock;
 
 /// The quads of a block.
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
 /// The share of a block's budget that rounding to single may take, in the factor and again in the weights.
 const ROUNDING_SHARE: f64 = 0.03;
+/// A regression that chooses its predictors takes about this many times as long as one that is given as many.
+const CHOOSING: f64 = 1.5;
 
 /// A block's columns of the inverse factor.
 pub(crate) struct Regression {
@@ -39,10 +44,10 @@ pub(crate) struct Regression {
     /// The same but for rounding, from the trace's [second witness](tile::Trace::again).
     pub logdet_again: f64,
     /// The most by which the rounding of its own sums has moved the trace.
-    pub rounding: f64,
+    pub rounding: SumRounding,
     /// Of the entries behind each quad that the trace read, if nothing has gone wrong since they were generated.
     pub fingerprint: Fingerprint,
-    /// A guess at its share of `|F|^2`.
+    /// A guess at its share of `|F|^2`. It is zero if the predictors were given.
     pub unexplained: f64,
 }
 
@@ -85,17 +90,59 @@ impl<'a> Regressor<'a> {
     /// Aims to add no more than `budget` to `|F|^2`.
     pub fn regress(&mut self, block: usize, budget: f64) -> Result<Regression, Pivot> {
         let began = Instant::now();
-        let regression = self.regress_untimed(block, budget)?;
-        if self.level == 0 {
-            let ByPrecision { f64, f32, .. } = regression.cost.flops;
-            Pace::record(f64 + f32 / 2, began.elapsed());
-        }
+        self.begin(block);
+        let unexplained = select(self, block, budget)?;
+        let regression = self.finish(block, budget, unexplained);
+        self.record_pace(&regression, began.elapsed());
         Ok(regression)
     }
 
-    fn regress_untimed(&mut self, block: usize, budget: f64) -> Result<Regression, Pivot> {
+    fn record_pace(&self, regression: &Regression, took: Duration) {
+        if self.level == 0 {
+            let ByPrecision { f64, f32, .. } = regression.cost.flops;
+            Pace::record(f64 + f32 / 2, took);
+        }
+    }
+
+    /// On predictors that were chosen before, less those whose losses add up to `spare`. If they are not valid here, it
+    /// chooses its own.
+    pub fn regress_on(
+        &mut self,
+        (kept, spare): (&OfBlock, f64),
+        block: usize,
+        budget: f64,
+    ) -> Result<Regression, Pivot> {
+        let (began, each) = (Instant::now(), QUADS_IN_PANEL as u32);
+        let quads = kept.pruned(spare, block, self.nearby.cells().count());
+        let Some(quads) = quads.filter(|quads| SIBLINGS + quads.len() <= MOST_PREDICTORS) else {
+            return self.regress(block, budget);
+        };
         self.begin(block);
-        let unexplained = select(self, block, budget)?;
+        let own = (block * SIBLINGS..(block + 1) * SIBLINGS).map(|cell| cell as u32 * each);
+        for quad in own.chain(quads) {
+            let member = self.nearby.member(quad / each, (quad % each) as u8);
+            self.push(member, Vec::new());
+        }
+        self.factor(budget)?;
+        let regression = self.finish(block, budget, 0.0);
+        self.record_pace(&regression, began.elapsed().mul_f64(CHOOSING));
+        Ok(regression)
+    }
+
+    /// The predictors of the latest `regression`, which had this `budget`, for later evaluations.
+    pub fn to_keep(&self, regression: &Regression, budget: f64) -> OfBlock {
+        let (weights, variables) = (regression.weights.as_flattened(), regression.quads.len() * QUAD);
+        // Without a variable, the targets' residuals would gain its weights times its own residual.
+        let loss = |variable: usize| {
+            let squares = weights[variable..].iter().step_by(variables).map(|lanes| tile::dot(lanes, lanes));
+            2.0 * squares.sum::<f64>() * self.bordered.pivot(variable) / budget
+        };
+        let others = regression.quads.iter().enumerate().skip(TARGETS + SIBLINGS);
+        OfBlock::new(others.map(|(nth, &quad)| (quad, (nth * QUAD..(nth + 1) * QUAD).map(loss).sum())))
+    }
+
+    /// The weights and the trace, once all predictors are in the factor.
+    fn finish(&mut self, block: usize, budget: f64, unexplained: f64) -> Regression {
         // Or `U` would not be triangular, and its diagonal would say nothing of its determinant.
         let is_earlier = |member: &Member| member.quad == 0 || (member.cell as usize) < block * SIBLINGS;
         assert!(self.members[TARGETS..].iter().all(is_earlier));
@@ -104,12 +151,7 @@ impl<'a> Regressor<'a> {
         self.bordered.weights(&mut weights);
         faults::expose(Place::Regressed, weights.as_flattened_mut().as_flattened_mut());
         let kept_in = self.round(&mut weights, ROUNDING_SHARE * budget);
-        // From the weights and the matrix alone, so that the factorization is not trusted.
-        let mut trace = tile::trace_of_form(&weights, self.nearby.quads(), &self.rows);
-        for (nth, row) in self.rows.iter().enumerate() {
-            let read = &row[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)];
-            trace.fingerprint += read.iter().map(|&id| self.nearby.balance(id)).sum::<Fingerprint>();
-        }
+        let (mut trace, rounding) = trace::of_block(&self.nearby, &self.members, &self.rows, &weights);
         trace.fingerprint += Wrapping(strays(&weights, panels));
         let diagonal =
             || (0..TARGETS * QUAD).map(|v| weights[v / PANEL * (panels + 1)][v % PANEL][v % PANEL]);
@@ -117,7 +159,7 @@ impl<'a> Regressor<'a> {
         let mut logdet = (trace.value - order) - 2.0 * diagonal().map(f64::ln).sum::<f64>();
         faults::expose(Place::Trace, std::slice::from_mut(&mut logdet));
         let logdet_again = (trace.again - order) - 2.0 * of_pairs.sum::<f64>();
-        Ok(Regression {
+        Regression {
             quads: self.members.iter().map(Member::number).collect(),
             weights,
             kept_in,
@@ -125,10 +167,10 @@ impl<'a> Regressor<'a> {
             trace: trace.value - order,
             logdet,
             logdet_again,
-            rounding: trace.rounding,
+            rounding,
             fingerprint: trace.fingerprint,
             unexplained,
-        })
+        }
     }
 
     /// Rounds the weights to single, if that is expected to add no more than `allowed` to `|F|^2`, and otherwise to

@@ -1,0 +1,20 @@
+//! The parts of a request that decide how its dataset is read. Requests that agree on them can share what was read.
+
+use covariance::Mean;
+use geometry::Marks;
+use likelihood::Request;
+
+/// What a request makes of a dataset's columns.
+#[derive(Clone, PartialEq)]
+pub struct View {
+    mean: Mean,
+    marks: Marks,
+    is_euclidean: bool,
+}
+
+impl View {
+    pub fn of(request: &Request) -> Self {
+        let is_euclidean = request.model.metric().is_euclidean();
+        Self { mean: request.mean.clone(), marks: request.marks.clone(), is_euclidean }
+    }
+}

@@ -1,0 +1,107 @@
+//! Finding the rows that were measured at one place. A *station* is all the rows with one site, time and replicate.
+
+use std::collections::HashSet;
+
+use super::MarkedSites;
+use crate::Sites;
+
+/// Estimates how many different sites there are among some, in one pass and little memory. It keeps only the hashes that
+/// begin with `zeros` zero bits, so each stands for `2^zeros` sites.
+#[derive(Default)]
+pub(crate) struct Distinct {
+    kept: HashSet<u64>,
+    zeros: u32,
+}
+
+impl Distinct {
+    /// Up to this many are counted exactly. Beyond that the estimate is good to about 1%.
+    const MOST_KEPT: usize = 32_768;
+
+    pub fn add(&mut self, coordinates: impl Iterator<Item = f64>) {
+        let hash = hash(coordinates.map(bits));
+        if hash.leading_zeros() >= self.zeros && self.kept.insert(hash) && self.kept.len() > Self::MOST_KEPT {
+            self.zeros += 1;
+            self.kept.retain(|hash| hash.leading_zeros() >= self.zeros);
+        }
+    }
+
+    pub fn estimate(&self) -> usize {
+        self.kept.len() << self.zeros
+    }
+}
+
+impl Sites {
+    /// An estimate of how many different sites there are. It takes one pass, and little memory.
+    pub fn estimate_distinct(&self) -> usize {
+        let mut distinct = Distinct::default();
+        (0..self.len()).for_each(|site| distinct.add(self.coordinates(site)));
+        distinct.estimate()
+    }
+
+    fn coordinates(&self, site: usize) -> impl Iterator<Item = f64> {
+        self.parts().into_iter().take(self.parts_used()).map(move |part| part[site])
+    }
+}
+
+impl MarkedSites {
+    /// For each row, the first row of its station. Rows are compared as they were given, so no metric changes this.
+    pub fn first_repeats(&self) -> Vec<u32> {
+        let key = |row: u32| {
+            let time = self.times.iter().map(move |times| bits(times[row as usize]));
+            let replicate = self.replicates.iter().map(move |all| u64::from(all[row as usize]));
+            self.sites.coordinates(row as usize).map(bits).chain(time).chain(replicate)
+        };
+        let mut rows: Vec<_> = (0..self.sites.len() as u32).map(|row| (hash(key(row)), row)).collect();
+        rows.sort_unstable();
+        // Two keys with one hash may cut a station in two. Each part is then a station of its own, and the likelihood is
+        // still exact.
+        let mut first = vec![0; rows.len()];
+        for station in rows.chunk_by(|a, b| a.0 == b.0 && key(a.1).eq(key(b.1))) {
+            station.iter().for_each(|&(_, row)| first[row as usize] = station[0].1);
+        }
+        first
+    }
+
+    /// These rows, each of which stands for a [station](Sites::station).
+    pub fn as_stations(&self, rows: &[u32]) -> Self {
+        let selected = self.select(rows);
+        Self { sites: selected.sites.numbered(), ..selected }
+    }
+}
+
+/// The bits of a number. Adding zero turns -0 into +0, so that the two compare equal.
+fn bits(number: f64) -> u64 {
+    (number + 0.0).to_bits()
+}
+
+/// A hash that is the same on every machine. Each step is the finalizer of SplitMix64.
+fn hash(words: impl Iterator<Item = u64>) -> u64 {
+    words.fold(0x9e37_79b9_7f4a_7c15, |hash, word| {
+        let mixed = hash ^ word;
+        let mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ mixed >> 31
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_station_has_one_site_and_one_time() {
+        let sites = Sites::from_points([0.0, 1.0, -0.0, 0.0, 1.0 + f64::EPSILON].map(|x| [x, 2.0, 0.0]));
+        let first = |times| MarkedSites::at_times(sites.clone(), times).first_repeats();
+        assert_eq!(first(None), [0, 1, 0, 0, 4]);
+        assert_eq!(first(Some(vec![5.0, 5.0, 6.0, 5.0, 5.0])), [0, 1, 2, 0, 4]);
+    }
+
+    #[test]
+    fn the_sites_of_a_grid_are_counted_well() {
+        for distinct in [200_000, 150_000] {
+            let at = |nth: u32| [f64::from(nth % distinct % 500), f64::from(nth % distinct / 500), 0.0];
+            let estimate = Sites::from_points((0..200_000).map(at)).estimate_distinct();
+            assert!((estimate as f64 / f64::from(distinct) - 1.0).abs() < 0.04, "{estimate}");
+        }
+    }
+}

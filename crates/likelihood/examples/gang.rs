@@ -1,0 +1,312 @@
+//! Runs one evaluation by the whole factor on a modelled gang of one-core machines, in one thread.
+//!
+//!     cargo run --release --example gang -- DATA.csv NODES [TILE [RANGE SMOOTHNESS NUGGET]]
+//!
+//! The engines and kernels are the real ones, so the answer, the bytes and the notes are exact. The seconds are
+//! modelled: a task takes the processor time that it takes here, and traffic is paid for from the same core.
+//! The machines get shares by their speeds, unless `EQUAL_SHARES` is set.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::sync::Arc;
+
+use covariance::simulate::Case;
+use geometry::Dataset;
+use likelihood::graph::{Class, LikelihoodGraph, Summary, Tile};
+use likelihood::{
+    Allowance, Attempt, Ceiling, Evaluation, Gang, Held, Kernels, Method, Pool, Problem, Request, Tally,
+    Verdict,
+};
+use ptg::{Action, Engine, Form, Kernel, Limits, Note, Outcome, ROUTINE, Read};
+use rustix::time::{ClockId, clock_gettime};
+use tile::Precision;
+
+/// What a byte and a parcel cost each end, and the delay between the ends. All times are in nanoseconds.
+const BYTE: f64 = 6.7;
+const PARCEL: u64 = 20_000;
+const LATENCY: u64 = 500_000;
+const NOTE_BYTES: usize = 40;
+/// The sender, the receiver and the worker take turns of at most this long.
+const TURN: u64 = 1_000_000;
+/// The slowest machine takes this many times as long as the fastest.
+const SLOWEST: f64 = 3.0;
+
+enum Message {
+    Notes(Vec<Note<Tile, Summary, Precision>>),
+    Copy(Read<LikelihoodGraph>, Held),
+    Offer(Tile, Summary, Held),
+}
+
+/// What happens when a turn ends. Only the last piece of a parcel has its message.
+enum Effect {
+    Sent { to: usize, urgency: u8, cost: u64, message: Option<Message> },
+    Received { from: usize, message: Option<Message> },
+    Ran(Option<(Tile, Outcome<Kernels>)>),
+}
+
+enum Event {
+    TurnEnds(Effect),
+    Arrives(u8, u64, Effect),
+}
+
+/// Pieces of work with their costs, by urgency and then by age.
+type Queue = BTreeMap<(u8, u64), (u64, Effect)>;
+
+struct Machine {
+    engine: Engine<Kernels>,
+    kernels: Kernels,
+    slowness: f64,
+    /// Of the worker, the sender and the receiver.
+    queues: [Queue; 3],
+    next_queue: usize,
+    is_busy: bool,
+    /// The engine's time that is yet to be paid.
+    debt: u64,
+    /// The time that tasks took, and traffic.
+    spent: [u64; 2],
+}
+
+#[derive(Default)]
+struct Counts {
+    seconds: BTreeMap<Class, f64>,
+    bytes: BTreeMap<(Class, Precision), usize>,
+    ends: BTreeMap<Class, f64>,
+    /// Tiles of the factor that were kept, and their bytes.
+    kept: [usize; 2],
+    notes: usize,
+    parcels: usize,
+    engine_seconds: f64,
+    peak_receive: u64,
+}
+
+#[derive(Default)]
+struct Model {
+    machines: Vec<Machine>,
+    agenda: BinaryHeap<Reverse<(u64, u64)>>,
+    events: HashMap<u64, (usize, Event)>,
+    now: u64,
+    sequence: u64,
+    counts: Counts,
+}
+
+/// How many times as long as the fastest a machine takes. Most are near the fastest.
+fn slowness(node: usize) -> f64 {
+    1.0 + (SLOWEST - 1.0) * (node as f64 * 0.618_034).fract().powi(6)
+}
+
+fn timed<T>(work: impl FnOnce() -> T) -> (T, u64) {
+    let clock = || clock_gettime(ClockId::ThreadCPUTime);
+    let (start, result, end) = (clock(), work(), clock());
+    (result, ((end.tv_sec - start.tv_sec) * 1_000_000_000 + end.tv_nsec - start.tv_nsec) as u64)
+}
+
+impl Model {
+    fn run(&mut self) -> Summary {
+        (0..self.machines.len()).for_each(|node| self.carry_on(node));
+        while let Some(Reverse((at, id))) = self.agenda.pop() {
+            self.now = at;
+            let (node, event) = self.events.remove(&id).expect("it was scheduled");
+            match event {
+                Event::Arrives(urgency, cost, effect) => self.queue(node, 2, urgency, cost, effect),
+                Event::TurnEnds(Effect::Ran(Some((
+                    _,
+                    Outcome::Finished(ending @ Summary::Ending(_), _),
+                )))) => {
+                    return ending;
+                }
+                Event::TurnEnds(effect) => self.end_turn(node, effect),
+            }
+            self.carry_on(node);
+        }
+        panic!("the gang is stuck");
+    }
+
+    fn end_turn(&mut self, node: usize, effect: Effect) {
+        let machine = &mut self.machines[node];
+        machine.is_busy = false;
+        let (engine, started) = (&mut machine.engine, std::time::Instant::now());
+        match effect {
+            Effect::Sent { to, urgency, cost, message } => {
+                let arrives = Event::Arrives(urgency, cost, Effect::Received { from: node, message });
+                return self.schedule(LATENCY, to, arrives);
+            }
+            Effect::Received { from, message: Some(message) } => match message {
+                Message::Notes(notes) => notes.into_iter().for_each(|note| engine.hear(from, note)),
+                Message::Copy(read, data) => engine.receive(from, read, data),
+                Message::Offer(tile, summary, data) => engine.accept(from, tile, summary, data),
+            },
+            Effect::Ran(Some((tile, outcome))) => {
+                if let (Class::Factor, Outcome::Finished(_, Some(data))) = (tile.class, &outcome) {
+                    self.counts.kept =
+                        [self.counts.kept[0] + 1, self.counts.kept[1] + data.numbers().bytes()];
+                }
+                self.counts.ends.insert(tile.class, self.now as f64 / 1e9);
+                engine.complete(tile, outcome);
+            }
+            Effect::Received { .. } | Effect::Ran(None) => {}
+        }
+        let took = (started.elapsed().as_nanos() as u64).min(5 * TURN);
+        machine.debt += took;
+        self.counts.engine_seconds += took as f64 / 1e9;
+        self.counts.peak_receive = self.counts.peak_receive.max(machine.engine.received_bytes());
+    }
+
+    /// Posts what the engine wants sent, and gives the core its next turn.
+    fn carry_on(&mut self, node: usize) {
+        self.post_actions(node);
+        let machine = &mut self.machines[node];
+        if machine.is_busy {
+            return;
+        }
+        if machine.queues[0].is_empty()
+            && let Some(stint) = machine.engine.take_stint()
+        {
+            let (tile, (outcome, took)) = (stint.tile, timed(|| machine.kernels.run(stint)));
+            *self.counts.seconds.entry(tile.class).or_default() += took as f64 / 1e9;
+            (0..took / TURN).for_each(|_| self.queue(node, 0, 0, TURN, Effect::Ran(None)));
+            self.queue(node, 0, 0, took % TURN, Effect::Ran(Some((tile, outcome))));
+        }
+        let machine = &mut self.machines[node];
+        let mut in_turn = (0..3).map(|nth| (machine.next_queue + nth) % 3);
+        let Some(queue) = in_turn.find(|&queue| !machine.queues[queue].is_empty()) else { return };
+        let (_, (cost, effect)) = machine.queues[queue].pop_first().expect("it is not empty");
+        let cost = ((cost + std::mem::take(&mut machine.debt)) as f64 * machine.slowness) as u64;
+        (machine.is_busy, machine.next_queue) = (true, queue + 1);
+        machine.spent[queue.min(1)] += cost;
+        self.schedule(cost, node, Event::TurnEnds(effect));
+    }
+
+    fn post_actions(&mut self, node: usize) {
+        let mut notes = BTreeMap::<usize, Vec<_>>::new();
+        for action in self.machines[node].engine.actions().collect::<Vec<_>>() {
+            match action {
+                Action::Tell(to, note) => notes.entry(to).or_default().push(note),
+                Action::Offer(to, tile, summary, data) => {
+                    let (data, bytes) = self.copy((tile, Form::Whole), &data);
+                    self.post([node, to], 1, bytes, Message::Offer(tile, summary, data));
+                }
+                Action::Send(order, data) => {
+                    let (data, bytes) = self.copy(order.read(), &data);
+                    let urgency = if order.priority < ROUTINE { 1 } else { 2 };
+                    self.post([node, order.reader], urgency, bytes, Message::Copy(order.read(), data));
+                }
+            }
+        }
+        for (to, notes) in notes {
+            self.counts.notes += notes.len();
+            self.post([node, to], 0, NOTE_BYTES * notes.len(), Message::Notes(notes));
+        }
+    }
+
+    fn copy(&mut self, (tile, form): Read<LikelihoodGraph>, data: &Held) -> (Held, usize) {
+        let copy = data.in_form(form).expect("a copy is relayed only in its own form");
+        for (precision, bytes) in copy.numbers().bytes_by_precision() {
+            *self.counts.bytes.entry((tile.class, precision)).or_default() += bytes;
+        }
+        let bytes = copy.numbers().bytes_by_precision().map(|it| it.1).sum();
+        (copy, bytes)
+    }
+
+    fn post(&mut self, [from, to]: [usize; 2], urgency: u8, bytes: usize, message: Message) {
+        self.counts.parcels += 1;
+        let cost = PARCEL + (bytes as f64 * BYTE) as u64;
+        let mut piece = |cost, message| {
+            self.queue(from, 1, urgency, cost, Effect::Sent { to, urgency, cost, message });
+        };
+        (0..cost / TURN).for_each(|_| piece(TURN, None));
+        piece(cost % TURN, Some(message));
+    }
+
+    fn queue(&mut self, node: usize, queue: usize, urgency: u8, cost: u64, effect: Effect) {
+        self.sequence += 1;
+        self.machines[node].queues[queue].insert((urgency, self.sequence), (cost, effect));
+    }
+
+    fn schedule(&mut self, after: u64, node: usize, event: Event) {
+        self.sequence += 1;
+        self.events.insert(self.sequence, (node, event));
+        self.agenda.push(Reverse((self.now + after, self.sequence)));
+    }
+
+    fn print(&self) {
+        let Counts { seconds, bytes, ends, kept, notes, parcels, engine_seconds, peak_receive } =
+            &self.counts;
+        let (elapsed, nodes) = (self.now as f64 / 1e9, self.machines.len() as f64);
+        let gigabytes = |is_counted: &dyn Fn(Class, Precision) -> bool| {
+            let counted = bytes.iter().filter(|((class, precision), _)| is_counted(*class, *precision));
+            counted.map(|(_, &bytes)| bytes as f64 / 1e9).sum::<f64>()
+        };
+        let spent = |machine: &Machine| machine.spent.map(|time| time as f64 / 1e9);
+        let [tasks, traffic] =
+            [0, 1].map(|nth| self.machines.iter().map(|it| spent(it)[nth]).sum::<f64>() / nodes);
+        let busiest = self.machines.iter().map(|it| spent(it).iter().sum()).fold(0.0, f64::max);
+        println!(
+            "{elapsed:.1} s; a node: {tasks:.1} s of tasks, {traffic:.1} of traffic; the busiest {busiest:.1}"
+        );
+        let [bf16, f16, f32, f64] = Precision::ALL.map(|wanted| gigabytes(&|_, it| it == wanted));
+        let (all, halves) = (gigabytes(&|_, _| true), bf16 + f16);
+        println!(
+            "{all:.2} GB: {f64:.2} double, {f32:.2} single, {halves:.2} half; {notes} notes, {parcels} parcels"
+        );
+        let (factor, most) = (kept[1] as f64 / 1e9, peak_receive >> 20);
+        println!(
+            "{} tiles of {factor:.2} GB; copies at most {most} MiB; engines {engine_seconds:.1} s",
+            kept[0]
+        );
+        for (class, seconds) in seconds.iter().filter(|(_, seconds)| **seconds > 0.1) {
+            let moved = gigabytes(&|it, _| it == *class);
+            println!("  {class:?}: {seconds:.1} core-s, {moved:.2} GB, ends at {:.1} s", ends[class]);
+        }
+    }
+}
+
+fn main() {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let numbers: Vec<f64> = arguments[1..].iter().map(|it| it.parse().expect("a number")).collect();
+    let problem = Problem::new(Dataset::from_csv(&std::fs::read(&arguments[0]).unwrap()).unwrap());
+    let (nodes, tile) = (numbers[0] as usize, numbers.get(1).map(|&tile| tile as usize).filter(|&it| it > 0));
+    let model = match numbers[..] {
+        [_, _, range, smoothness, nugget] => covariance::Model::matern(1.0, range, smoothness, nugget),
+        _ => Case::Medium.model(),
+    };
+    let request = Request { method: Some(Method::Cholesky), tile, ..Request::at(model) };
+    let shares: Vec<_> = (0..nodes).map(|node| (1_000.0 / slowness(node)) as u16).collect();
+    let shares = if std::env::var_os("EQUAL_SHARES").is_some() { &[] } else { &shares[..] };
+    let gang = Gang { nodes, fast_bf16: tile::has_fast_bf16(), shares };
+    let evaluation = Evaluation::new(&problem, Attempt::first(request, 0), gang).unwrap();
+    let graph = evaluation.graph();
+    let open_tiles = evaluation.open_tiles(1);
+    let limits = Limits {
+        receive_bytes: 512 << 20,
+        pull_bytes: 64 << 20,
+        open_tiles,
+        stint_length: 64,
+        fan_out: 4,
+        borrowing_reach: 0,
+    };
+    let machine = |node: usize| Machine {
+        engine: Engine::new(Arc::clone(&graph), node, limits),
+        kernels: Kernels::new(
+            graph.clone(),
+            Allowance::new(Pool::new(u64::MAX, 1, Ceiling::NONE), 0),
+            Tally::default,
+        ),
+        slowness: slowness(node),
+        queues: Default::default(),
+        next_queue: 0,
+        is_busy: false,
+        debt: 0,
+        spent: [0; 2],
+    };
+    let mut model = Model { machines: (0..nodes).map(machine).collect(), ..Model::default() };
+    let Summary::Ending(ending) = model.run() else { unreachable!("a run ends with its ending") };
+    println!("{arguments:?}: tiles of {}, {:?}", evaluation.tiling().tile, evaluation.tiling().grid);
+    model.print();
+    match evaluation.verdict(&ending) {
+        Verdict::Answer(it) => {
+            println!("{} within {:.1e}; {:?}", it.loglik, it.error_bound, it.report.updates)
+        }
+        Verdict::Again(next) => println!("MISSED: {:?}", next.retries()),
+        Verdict::Refused(why) => println!("REFUSED: {why}"),
+    }
+}

@@ -1,0 +1,284 @@
+//! What one evaluation of a fit hands on to the next.
+//!
+//! An answer comes with an [`Experience`], which the ledger saves with it. Whoever submits the fit's next point gives that
+//! to the first attempt, and the attempt is in the ledger too. So no bit of an answer depends on what a node remembers.
+
+use covariance::Model;
+use serde::{Deserialize, Serialize};
+
+use super::anchor::Anchoring;
+use super::attempt::{Attempt, Budget};
+use super::distance::distance;
+use super::tuning::{Passed, Tuning};
+use super::verdict::Verdict;
+use crate::check::{Checked, Probes, Setting, Spending, Sums};
+use crate::graph::Tally;
+use crate::predictors::Predictors;
+use crate::report::Reason;
+use crate::request::{Method, Product, Request};
+use crate::setup::Setup;
+
+/// Beyond this [`distance`], a point has nothing to learn from another.
+const FARTHEST: f64 = 1.5;
+/// A [`Detour`] is taken at the first attempt only within this distance of the point that needed it.
+const FARTHEST_DETOUR: f64 = 0.35;
+/// And only this many times in a row. Then the usual way is tried again.
+const MOST_DETOURS: u8 = 7;
+/// If an evaluation needed more memory than usual by some factor, the next asks for that factor to this power.
+const MEMORY_KEPT: f64 = 0.95;
+
+/// What an evaluation has found out about its dataset, near its point.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Experience {
+    model: Model,
+    sites: usize,
+    /// For each level that had mixed blocks, the widest spacing of their variables.
+    grains: Vec<f64>,
+    /// A hash of the request's options, which must be the same for the experience to hold.
+    options: u64,
+    /// What the evaluation itself began with. The same point begins with that again, and so gives the same bits.
+    followed: Advice,
+    advice: Advice,
+}
+
+/// How a first attempt should differ from the usual one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Advice {
+    pub tuning: Option<Tuning>,
+    pub anchoring: Anchoring,
+    pub detour: Option<Detour>,
+    /// How many times the usual memory to ask for, if more.
+    memory_factor: Option<f64>,
+    /// Whether more probes than usual have run out of memory in this fit.
+    is_short_of_memory: bool,
+}
+
+/// A slower method or product, which an earlier evaluation came to only after its usual attempts had failed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Detour {
+    way: Way,
+    /// Why the last of those failed.
+    pub reason: Reason,
+    /// How far the fit has moved since, at most.
+    moved: f64,
+    times: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Way {
+    EveryEntry,
+    WholeFactor,
+    AllDouble,
+}
+
+/// What an attempt was told by an earlier evaluation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lesson {
+    /// That evaluation's place in the fit.
+    pub seq: u64,
+    /// The advice as it was given.
+    given: Advice,
+    /// What is left of it after the attempts that have failed.
+    pub advice: Advice,
+}
+
+impl Experience {
+    /// With fewer sites an evaluation takes about a second, and its bits are left to depend on its request alone.
+    pub const FEWEST_SITES: usize = 20_000;
+
+    /// The experience of an attempt that has passed its check with this `budget`. Its basis had these `grains`, and it may
+    /// have `chosen` predictors to keep.
+    pub(crate) fn of(
+        (attempt, budget): (&Attempt, f64),
+        (setup, setting): (&Setup, &Setting),
+        (sums, checked): (&Sums, &Checked),
+        spent: &Tally,
+        (grains, chosen): (&[f64], Option<&Predictors>),
+    ) -> Option<Self> {
+        let (request, sites) = (&attempt.request, setting.sites);
+        if !attempt.teaches(sites) {
+            return None;
+        }
+        let (followed, last) = attempt.lesson.map(|it| (it.given, it.advice)).unwrap_or_default();
+        let most_probes = if last.is_short_of_memory { setup.probes } else { Probes::MOST };
+        let tuning = || {
+            let (spending, flops) = (Spending::of(checked, sums, setting), spent.regressed.flops);
+            let passed = Passed {
+                setup,
+                sites,
+                budget,
+                checked,
+                spending,
+                flops,
+                age: last.tuning.map_or(0, |it| it.age),
+            };
+            Tuning::after(&passed, most_probes.count.max(Probes::USUAL.count))
+        };
+        let tuning = (attempt.method == Method::Multiscale).then(tuning).flatten();
+        let (anchoring, tuning) =
+            last.anchoring.after((request.model, setup), (budget, checked.squared_norm()), tuning, chosen);
+        let advice = Advice {
+            tuning,
+            anchoring,
+            detour: Detour::taken_by(attempt).or(last.detour),
+            memory_factor: Some(attempt.memory_factor.powf(MEMORY_KEPT)).filter(|&factor| factor > 1.1),
+            is_short_of_memory: last.is_short_of_memory,
+        };
+        let grains = grains.iter().copied().filter(|&grain| grain > 0.0).collect();
+        Some(Self { model: request.model, sites, grains, options: options(request), followed, advice })
+    }
+
+    /// What this experience, which is that of evaluation `seq`, advises for a request. Returns `None` if it does not apply.
+    fn advice_for(&self, seq: u64, request: &Request) -> Option<Advice> {
+        if self.options != options(request) || request.targets(1) > 0 {
+            return None;
+        } else if self.model == request.model {
+            return Some(self.followed);
+        }
+        let (distance, advice) = (distance(&self.model, &request.model), self.advice);
+        let detour = advice.detour.and_then(|detour| detour.again(distance));
+        // What was learnt on a detour does not hold on the usual way.
+        let holds = distance <= FARTHEST && detour.is_some() == advice.detour.is_some();
+        let towards = |tuning| {
+            advice.anchoring.towards((seq, &self.model, &self.grains), (&request.model, self.sites), tuning)
+        };
+        let (anchoring, tuning) = advice.tuning.filter(|_| holds).map(towards).unzip();
+        let anchoring = anchoring.unwrap_or_default();
+        Some(Advice {
+            tuning,
+            anchoring,
+            detour,
+            memory_factor: advice.memory_factor.filter(|_| holds),
+            ..advice
+        })
+    }
+}
+
+impl Detour {
+    /// The detour that this attempt's retries have led to, if any.
+    fn taken_by(attempt: &Attempt) -> Option<Self> {
+        let is_of_the_numbers =
+            |reason: &Reason| !matches!(reason, Reason::Memory | Reason::Squeezed | Reason::Damaged);
+        let reason = attempt.retries.iter().map(|retry| retry.reason).rfind(is_of_the_numbers)?;
+        let way = match (attempt.method, attempt.budget) {
+            (Method::Multiscale, _) if attempt.request.product == Some(Product::EveryEntry) => {
+                Way::EveryEntry
+            }
+            (Method::Multiscale, _) => return None,
+            (Method::Cholesky, Budget::AllDouble | Budget::Extended) => Way::AllDouble,
+            (Method::Cholesky, _) => Way::WholeFactor,
+        };
+        Some(Self { way, reason, moved: 0.0, times: 0 })
+    }
+
+    /// The same detour for a point at this distance from the last. Returns `None` if it is time to try the usual way.
+    fn again(self, distance: f64) -> Option<Self> {
+        Some(Self { moved: self.moved + distance, times: self.times + 1, ..self })
+            .filter(|next| next.moved <= FARTHEST_DETOUR && next.times <= MOST_DETOURS)
+    }
+}
+
+impl Attempt {
+    /// A first attempt that makes use of what evaluation `seq` of the same fit has found out.
+    pub fn learning_from(mut self, seq: u64, experience: &Experience) -> Self {
+        let Some(advice) = experience.advice_for(seq, &self.request).filter(|it| *it != Advice::default())
+        else {
+            return self;
+        };
+        match advice.detour.map(|detour| detour.way) {
+            Some(Way::EveryEntry) => _ = self.request.product.get_or_insert(Product::EveryEntry),
+            Some(Way::WholeFactor) => self.method = Method::Cholesky,
+            Some(Way::AllDouble) => (self.method, self.budget) = (Method::Cholesky, Budget::AllDouble),
+            None => {}
+        }
+        let memory_factor = advice.memory_factor.unwrap_or(self.memory_factor);
+        Self { memory_factor, lesson: Some(Lesson { seq, given: advice, advice }), ..self }
+    }
+
+    /// Whether its answer on this many sites will come with an [`Experience`].
+    pub(super) fn teaches(&self, sites: usize) -> bool {
+        sites >= Experience::FEWEST_SITES && self.request.targets(sites) == 0
+    }
+
+    /// What it was told to aim at, if anything.
+    pub(crate) fn tuning(&self) -> Option<Tuning> {
+        self.lesson?.advice.tuning
+    }
+
+    /// The tuning of an earlier attempt, if this one does without. Its budget may still follow from that tuning.
+    pub(super) fn dropped_tuning(&self) -> Option<Tuning> {
+        self.lesson?.given.tuning.filter(|_| self.tuning().is_none())
+    }
+
+    /// Amends the verdict on this attempt if it was tuned and has failed. A bad tuning must not lead to a dearer method, or
+    /// to a demand for more memory, so what follows is then the usual first attempt.
+    pub(crate) fn unlearning(&self, setup: &Setup, verdict: Verdict) -> Verdict {
+        let (Verdict::Again(next), Some(tuning), Some(mut lesson)) = (&verdict, self.tuning(), self.lesson)
+        else {
+            return verdict;
+        };
+        let is_blamed = match next.retries.last().map(|retry| retry.reason) {
+            Some(Reason::Memory | Reason::Squeezed) if tuning.probes.count > Probes::USUAL.count => {
+                lesson.advice.is_short_of_memory = true;
+                true
+            }
+            Some(Reason::Memory | Reason::Squeezed | Reason::Damaged) => return verdict,
+            _ if next.method != Method::Multiscale => true,
+            // An attempt with its own predictors and a tighter budget than usual has done all that the usual one would, so
+            // its tuning is not to blame.
+            _ => tuning.stretch > 1.0 || tuning.probes == Probes::FEWEST || setup.predictors.is_kept(),
+        };
+        lesson.advice.tuning = None;
+        let (retries, spent) = (next.retries.clone(), next.spent.clone());
+        let next = if is_blamed { self } else { next };
+        Verdict::Again(Self { retries, spent, lesson: Some(lesson), ..next.clone() })
+    }
+}
+
+/// A hash of a request's options. The product is left out, since a retry may change it.
+fn options(Request { model, marks, precision, method, tile, mean, restricted, .. }: &Request) -> u64 {
+    tile::checksum(
+        format!("{:?}", (model.name(), marks, precision, method, tile, mean, restricted)).as_bytes(),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SITES: usize = 100_000;
+
+    fn first(range: f64) -> Attempt {
+        Attempt::first(Request::at(Model::matern(1.0, range, 0.5, 0.1)), SITES)
+    }
+
+    /// What an attempt hands on if it passes by the whole factor.
+    fn on_a_detour(attempt: &Attempt) -> Experience {
+        let (followed, last) = attempt.lesson.map(|it| (it.given, it.advice)).unwrap_or_default();
+        let found = Detour { way: Way::WholeFactor, reason: Reason::Crowded, moved: 0.0, times: 0 };
+        let advice = Advice { detour: last.detour.or(Some(found)), ..Advice::default() };
+        let (model, options) = (attempt.request.model, options(&attempt.request));
+        Experience { model, sites: SITES, grains: Vec::new(), options, followed, advice }
+    }
+
+    /// How many points in a row go straight to the whole factor, if the range grows by this factor at each.
+    fn detours(step: f64) -> usize {
+        let next = |last: &Attempt| {
+            Some(first(last.request.model.range() * step).learning_from(0, &on_a_detour(last)))
+        };
+        let later = std::iter::successors(Some(first(0.1)), next).skip(1).take(100);
+        later.take_while(|attempt| attempt.method == Method::Cholesky).count()
+    }
+
+    #[test]
+    fn a_detour_ends_when_the_fit_has_moved_or_has_taken_it_often() {
+        assert_eq!([1.0001, 1.1, 2.0].map(detours), [MOST_DETOURS.into(), 3, 0]);
+    }
+
+    #[test]
+    fn a_request_with_other_options_learns_nothing() {
+        let mut other = first(0.1001);
+        other.request.restricted = true;
+        assert!(other.learning_from(0, &on_a_detour(&first(0.1))).lesson.is_none());
+    }
+}

@@ -1,0 +1,119 @@
+//! A large problem in its [stored form](geometry::stored), from which a node fetches only its own sites and those round them.
+//!
+//! Whatever takes a pass over all the sites is done once, by whoever stores the problem: the order, the cells and their
+//! neighbours, the mean's basis, and the samples that come from all over the dataset. A loaded problem has these in its cache,
+//! and gives the same bits as the problem that was stored. Its rows are numbered in the hierarchy's order.
+
+use std::io;
+use std::sync::Arc;
+
+use farfield::Outline;
+use geometry::stored::{Body, CHUNK, Reader, Writer};
+use geometry::{Dataset, Marks, Paged, Sites};
+
+use crate::landmarks::Landmarks;
+use crate::methods::multiscale::Kept;
+use crate::operator::Regions;
+use crate::policy::pilot::Samples;
+use crate::policy::repeats::Repeat;
+use crate::policy::{Attempt, Layout};
+use crate::problem::{Cached, Ordered, Problem, Stored};
+use crate::request::{Method, Product};
+
+/// With fewer sites, reading and ordering them all takes a node a fraction of a second and a few megabytes.
+const FEWEST_SITES: usize = 80_000;
+/// With a larger share of repeated sites, the rows may be worth merging, and merging needs all of them on each node.
+const MOST_REPEATS: f64 = 0.1;
+
+/// Why a problem was not stored.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message is the documentation")]
+pub enum NotStored {
+    #[error("too many of its sites are repeated")]
+    Repeats,
+    #[error(transparent)]
+    Mean(#[from] covariance::MeanError),
+    #[error("a node has no room for the ordered dataset ({0})")]
+    Disk(#[from] io::Error),
+}
+
+impl Attempt {
+    /// Whether the attempt runs on the stored form of a dataset of `n` sites. It does not if its model places the sites,
+    /// which gives them another order. Nor does it for the whole factor, the product by every entry or draws, which read
+    /// all the sites on every node.
+    pub fn suits_stored_form(&self, n: usize) -> bool {
+        let request = &self.request;
+        n >= FEWEST_SITES
+            && !self.holds_all_sites
+            && self.stations.is_none()
+            && self.method == Method::Multiscale
+            && request.product != Some(Product::EveryEntry)
+            && request.marks == Marks::default()
+            && request.model.metric().is_euclidean()
+            && request.draws.count == 0
+    }
+
+    /// The same attempt, with the whole dataset on every node. It must be admitted again, as that takes more memory.
+    pub fn holding_all_sites(mut self) -> Self {
+        self.holds_all_sites = true;
+        self
+    }
+}
+
+impl Problem {
+    /// Writes the stored form for attempts like this one, which must be by the multiscale method and place no sites. It
+    /// gives `append` the body, and returns the head. Both have the same bits on every CPU.
+    pub fn store(
+        &self,
+        attempt: &Attempt,
+        append: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<Vec<u8>, NotStored> {
+        let (n, design) = (self.dataset().len(), self.design(&attempt.request.mean, &attempt.request.marks)?);
+        let Layout::Multiscale(shape) = attempt.layout(n, 1) else { unreachable!("it has a hierarchy") };
+        // What takes memory only for a moment comes first.
+        let repeat = Repeat::of(self);
+        if repeat.count as f64 > MOST_REPEATS * n as f64 {
+            return Err(NotStored::Repeats);
+        }
+        let (landmarks, samples) = (Landmarks::of(self), Samples::of(self));
+        let kept = Kept::of(self, shape.levels);
+        let (Ordered { rows, sites }, span) = (&*kept.order, shape.spans.size);
+        let mut to = Writer::new(sites.len());
+        to.value(&(n, repeat, landmarks.reordered(rows), span, Outline::new(sites, n, span)));
+        to.value(&self.dataset().axes());
+        // One node reads all the rows, to put results in the file's order.
+        to.apart(n, 16 * CHUNK, |site| rows[site]);
+        to.apart(n, CHUNK, |site| self.dataset().values()[rows[site] as usize]);
+        sites.store(&mut to);
+        design.store(rows, &mut to);
+        samples.store(self.dataset(), &design, &mut to);
+        kept.store(&mut to);
+        Ok(to.finish(append)?)
+    }
+
+    /// Reads the head, and nothing of the body yet. Returns `None` if the head cannot be decoded.
+    ///
+    /// Whatever works on the problem must do so within [`geometry::stored::reading`].
+    pub fn load(head: &[u8], body: Arc<dyn Body>) -> Option<Self> {
+        let mut from = Reader::new(head, body)?;
+        let (n, repeat, landmarks, span, outline): (usize, Repeat, Landmarks, _, _) = from.value()?;
+        let (axes, in_file, values): (Vec<String>, _, _) = (from.value()?, from.list()?, from.list()?);
+        let (sites, design) = (Sites::load(&mut from)?, covariance::Design::load(&mut from)?);
+        let problem = Self::new(Dataset::of_stored(sites.unpadded(n), &axes)?);
+        let rows = Paged::lazy(n, CHUNK / 16, |sites| sites.map(|site| site as u32).collect());
+        let order = Arc::new(Ordered { rows, sites });
+        problem.keep(repeat);
+        problem.keep(landmarks);
+        problem.keep(Samples::load(&mut from)?);
+        problem.keep(Kept::load(order.clone(), &mut from)?);
+        let regions = Regions::new(order, span, outline);
+        let frames =
+            (0..regions.tree.regions()).map(|it| (regions.tree.run(it), regions.tree.frame(it))).collect();
+        problem.keep(regions);
+        Some(problem.of_stored(design, Stored { fetched: from.finish()?, rows: in_file, values, frames }))
+    }
+
+    fn keep<T: Cached>(&self, value: T) {
+        self.cached(|_| false, || value);
+    }
+}

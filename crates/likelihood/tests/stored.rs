@@ -1,0 +1,86 @@
+//! A problem that is loaded from its stored form gives the same bits, and fetches only what a node reads.
+
+mod common;
+
+use std::io::Write;
+use std::sync::Arc;
+
+use common::{Trial, assert_well_formed, far_field, multiscale, problem, reshaped};
+use covariance::simulate::Case;
+use covariance::{Mean, Model};
+use geometry::Columns;
+use itertools::izip;
+use likelihood::{Attempt, Places, Problem, Reason, Request, Verdict};
+use ptg::sim::Faults;
+
+fn stored(problem: &Problem, attempt: &Attempt) -> (Vec<u8>, Vec<u8>) {
+    let mut body = Vec::new();
+    (problem.store(attempt, &mut |record| body.write_all(record)).unwrap(), body)
+}
+
+#[test]
+fn the_answer_has_the_same_bits_in_the_plane_and_on_the_sphere() {
+    let model = Case::Medium.model();
+    let globe = reshaped(model, 9_000, |[x, y]| format!("{},{}", 170.0 + 20.0 * x, 20.0 * y), "lon,lat");
+    for (whole, model) in
+        [(problem(Case::Cities, 9_001), model), (globe, Model::matern(1.0, 200.0, 0.5, 0.05))]
+    {
+        let mean = Mean { intercept: true, covariates: whole.dataset().axes()[1..].to_vec() };
+        let attempt = multiscale(Request { gradient: vec![0, 1, 3], mean, ..far_field(model) }, 3, 64);
+        let (head, body) = stored(&whole, &attempt);
+        let loaded = Problem::load(&head, Arc::new(body)).unwrap();
+        assert_eq!(loaded.sites_held(), 0);
+        let [a, b] = [&whole, &loaded].map(|problem| Trial::on(2).answer(problem, attempt.clone()));
+        assert_eq!((a.loglik, a.error_bound, a.checksum), (b.loglik, b.error_bound, b.checksum));
+        assert_eq!(
+            format!("{:?}", (a.gradient, a.coefficients)),
+            format!("{:?}", (b.gradient, b.coefficients))
+        );
+    }
+}
+
+#[test]
+fn a_damaged_chunk_ends_the_attempt_as_damaged() {
+    let attempt = multiscale(far_field(Case::Medium.model()), 2, 64);
+    let (head, mut body) = stored(&problem(Case::Medium, 5_000), &attempt);
+    body[1_000] ^= 1;
+    let loaded = Problem::load(&head, Arc::new(body)).unwrap();
+    let Verdict::Again(next) = Trial::on(2).run(&loaded, attempt, ()).unwrap().0 else {
+        panic!("it was not retried")
+    };
+    assert_eq!(next.retries()[0].reason, Reason::Damaged);
+}
+
+/// Each is within its own bounds of the exact prediction. The strip on the sphere crosses the date line, and some new sites lie beyond its end.
+#[test]
+fn maps_by_parcels_agree_with_those_on_all_sites_and_have_the_same_bits_whatever_the_gang_and_its_faults() {
+    let place = |[x, y]: [f64; 2]| [160.0 + 60.0 * x, 10.0 * y];
+    let as_text = |site| place(site).map(|it| it.to_string()).join(",");
+    let whole = reshaped(Case::Medium.model(), 6_700, as_text, "lon,lat");
+    let new_sites = (0..3_000).map(|nth| place([f64::from(nth) / 2_800.0, (f64::from(nth) * 0.618).fract()]));
+    let (lon, lat) = new_sites.map(<(f64, f64)>::from).unzip();
+    let predict = Some(Arc::new(Columns([("lon".into(), lon), ("lat".into(), lat)].into())));
+    let mean = Mean { intercept: true, covariates: vec!["lat".into()] };
+    let request = Request { mean, ..far_field(Model::matern(1.0, 300.0, 0.5, 0.05)) };
+    let map = Request { places: Places::Stored { dataset: 0, rows: 3_000 }, predict, ..request.clone() };
+    for request in [map, Request { places: Places::LeftOut, ..request }] {
+        let attempt = multiscale(request, 2, 64);
+        let (head, body) = stored(&whole, &attempt);
+        let loaded = Problem::load(&head, Arc::new(body)).unwrap();
+        assert_well_formed(&loaded, &attempt, 5);
+        let (Verdict::Answer(calm), measures) = Trial::on(3).run(&loaded, attempt.clone(), ()).unwrap()
+        else {
+            panic!("no answer")
+        };
+        let faulty = Trial { faults: Faults::draw(1, 5, measures.elapsed), ..Trial::on(5) };
+        let [a, b, c] = [calm, faulty.answer(&loaded, attempt.clone()), Trial::on(1).answer(&whole, attempt)]
+            .map(|answer| answer.prediction.unwrap());
+        assert!(a.mean == b.mean && a.variance == b.variance);
+        assert!(a.warnings.is_empty() && a.mean.len() == c.mean.len(), "{:?}", a.warnings);
+        assert!(
+            izip!(&a.mean, &c.mean).all(|(x, y)| (x - y).abs() <= a.mean_error_bound + c.mean_error_bound)
+        );
+        let allowed = a.variance_error_bound.max(c.variance_error_bound);
+        assert!(izip!(&a.variance, &c.variance).all(|(x, y)| (x - y).abs() <= allowed.min(0.01 * y)));
+    }
+}

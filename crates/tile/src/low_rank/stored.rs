@@ -1,0 +1,163 @@
+//! A low-rank tile in memory and on the wire.
+//!
+//! After the header come the norms of the pairs, in double, and then the pairs: `u` and then `v`, each padded to whole
+//! panels. A `v` is divided by a power of two near its length, so that every format has the range for it.
+
+use std::ops::Range;
+
+use super::profile::tails;
+use super::{FORMATS, Factors, Formats, Profile};
+use crate::buffer::{Buffer, LINE, Shape};
+use crate::format::{DOUBLE_FLOOR, Scale, flush, power_of_two, to_f16, to_f32};
+use crate::kernels::convert::widen_halves;
+use crate::wire::Header;
+use crate::{Cast, PANEL, Precision, vectorized};
+
+/// No scaled entry is above 2. Those in binary16 are stored times this, so that the small ones are not subnormal.
+const HALF_GAIN: f64 = power_of_two(14);
+
+/// One of a pair's two vectors.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Side {
+    U,
+    V,
+}
+
+/// The bytes of such a tile, with its header.
+pub(crate) fn size(shape: Shape, formats: Formats) -> usize {
+    LINE + start_of(shape, formats, rank(formats))
+}
+
+/// Rounds each pair once, to the precision that `format` gives for the norm of it and all later pairs.
+pub(crate) fn keep(factors: &Factors, format: impl Fn(f64) -> Precision) -> Cast {
+    let (shape, sizes) = (Shape { rows: factors.u.cols(), cols: factors.v.cols() }, factors.sizes());
+    let chosen: Vec<_> = tails(&sizes).into_iter().map(|tail| format(tail).max(Precision::F16)).collect();
+    let formats = FORMATS.map(|format| chosen.iter().filter(|&&it| it == format).count() as u16);
+    let header = Header { formats, ..Header::dense(shape, chosen[0], Scale::default()) };
+    pack(header, &sizes, |side, pair, vector| {
+        let source = if side == Side::U { &factors.u } else { &factors.v };
+        let panel = source.panels().nth(pair / PANEL).expect("a pair is a row");
+        vector.iter_mut().zip(panel).for_each(|(entry, column)| *entry = column[pair % PANEL]);
+    })
+}
+
+/// The leading pairs of an original. Widening is exact, so each is rounded at most once more.
+pub(crate) fn narrowed(whole: &Cast, precision: Precision) -> Cast {
+    let formats = profile(whole).formats_in(precision);
+    let header = Header { precision, formats, whole: false, ..whole.header };
+    pack(header, &sizes(whole)[..rank(formats)], |side, pair, vector| read(whole, side, pair, vector))
+}
+
+pub(crate) fn profile(tile: &Cast) -> Profile {
+    Profile::new(sizes(tile), tile.header.formats)
+}
+
+/// The bytes of the pairs in each of the [`FORMATS`].
+pub(crate) fn bytes_of_pairs(tile: &Cast) -> [usize; 3] {
+    let Header { shape, formats, .. } = tile.header;
+    std::array::from_fn(|nth| usize::from(formats[nth]) * entries(shape, Side::V).end * FORMATS[nth].bytes())
+}
+
+/// One side of the first `rank` pairs, exactly, a vector after another. Each has the [`length`] of that side.
+pub(super) fn vectors(tile: &Cast, side: Side, rank: usize) -> Vec<f64> {
+    let length = length(tile, side);
+    let mut all = vec![0.0; rank * length];
+    all.chunks_mut(length).enumerate().for_each(|(pair, vector)| read(tile, side, pair, vector));
+    all
+}
+
+/// The length of a vector, with its padding.
+pub(super) fn length(tile: &Cast, side: Side) -> usize {
+    entries(tile.header.shape, side).len()
+}
+
+pub(crate) fn rank(formats: Formats) -> usize {
+    formats.into_iter().map(usize::from).sum()
+}
+
+fn sizes(tile: &Cast) -> &[f64] {
+    bytemuck::cast_slice(&tile.body()[..rank(tile.header.formats) * size_of::<f64>()])
+}
+
+/// Where a side is among the entries of a pair.
+fn entries(shape: Shape, side: Side) -> Range<usize> {
+    let [rows, cols] = [shape.rows, shape.cols].map(|len| len.next_multiple_of(PANEL));
+    if side == Side::U { 0..rows } else { rows..rows + cols }
+}
+
+/// The bytes between the header and a pair.
+fn start_of(shape: Shape, formats: Formats, pair: usize) -> usize {
+    let (mut start, mut left) = ((rank(formats) * size_of::<f64>()).next_multiple_of(LINE), pair);
+    for (count, format) in formats.into_iter().zip(FORMATS) {
+        let before = left.min(count.into());
+        (start, left) = (start + before * entries(shape, Side::V).end * format.bytes(), left - before);
+    }
+    start
+}
+
+fn format_of(formats: Formats, pair: usize) -> Precision {
+    let [doubles, singles, _] = formats.map(usize::from);
+    FORMATS[usize::from(pair >= doubles) + usize::from(pair >= doubles + singles)]
+}
+
+/// The power of two that the stored entries of a vector are multiplied by, if its pair has this `size`.
+fn unit(side: Side, size: f64, format: Precision) -> f64 {
+    let exponent = if side == Side::U { 0 } else { (size.max(DOUBLE_FLOOR).to_bits() >> 52) as i32 - 1023 };
+    power_of_two(exponent) / if format == Precision::F16 { HALF_GAIN } else { 1.0 }
+}
+
+fn pack(header: Header, sizes: &[f64], mut fill: impl FnMut(Side, usize, &mut [f64])) -> Cast {
+    let Header { shape, formats, .. } = header;
+    let mut buffer = Buffer::with_capacity::<u8>(size(shape, formats) - LINE);
+    buffer.grow::<f64>(start_of(shape, formats, 0) / size_of::<f64>())[..sizes.len()].copy_from_slice(sizes);
+    let mut vectors = [Side::U, Side::V].map(|side| (side, vec![0.0; entries(shape, side).len()]));
+    for (pair, &size) in sizes.iter().enumerate() {
+        for (side, vector) in &mut vectors {
+            fill(*side, pair, vector);
+            let format = format_of(formats, pair);
+            let inverse = unit(*side, size, format).recip();
+            vectorized(
+                #[inline(always)]
+                || match format {
+                    Precision::F64 => {
+                        append(&mut buffer, vector, |entry| flush(entry * inverse, DOUBLE_FLOOR))
+                    }
+                    Precision::F32 => append(&mut buffer, vector, |entry| to_f32(entry * inverse)),
+                    _ => append(&mut buffer, vector, |entry| to_f16(entry * inverse)),
+                },
+            );
+        }
+    }
+    Cast::new(header, buffer)
+}
+
+#[inline(always)]
+fn append<W: bytemuck::Pod>(buffer: &mut Buffer, vector: &[f64], round: impl Fn(f64) -> W) {
+    for (word, &entry) in buffer.grow(vector.len()).iter_mut().zip(vector) {
+        *word = round(entry);
+    }
+}
+
+fn read(tile: &Cast, side: Side, pair: usize, vector: &mut [f64]) {
+    let Header { shape, formats, .. } = tile.header;
+    let (format, entries) = (format_of(formats, pair), entries(shape, side));
+    let unit = unit(side, sizes(tile)[pair], format);
+    let words = &tile.body()[start_of(shape, formats, pair)..];
+    let words = &words[entries.start * format.bytes()..entries.end * format.bytes()];
+    match format {
+        Precision::F64 => widen::<f64>(words, unit, vector),
+        Precision::F32 => widen::<f32>(words, unit, vector),
+        _ => widen_halves(bytemuck::cast_slice(words), unit, vector),
+    }
+}
+
+fn widen<W: bytemuck::Pod + Into<f64>>(words: &[u8], unit: f64, vector: &mut [f64]) {
+    vectorized(
+        #[inline(always)]
+        || {
+            for (entry, &word) in vector.iter_mut().zip(bytemuck::cast_slice::<u8, W>(words)) {
+                *entry = word.into() * unit;
+            }
+        },
+    );
+}
