@@ -13,16 +13,29 @@ node loses power at once, the cluster must come back by itself, from those same 
 3. **Keep the seat, and put a gate before it.** Chosen: one path serves a restart, a wipe, a power cut and a new voter,
    and Raft still makes every decision.
 
+## The invariant
+
+**No node gives up an entry that was acknowledged, whoever asks, and no node answers from a log that may lack one.** Against that
+stands the other duty: with one faulty disk at most, a cluster whose nodes are all back goes on by itself. Raft keeps both among voters that
+remember. Each way round Raft has one rule.
+
+| Way round | Rule | Where |
+|---|---|---|
+| A voter's disk is old, empty or unreadable | its floor covers all that was committed, and some voter has that floor | `seat/gate.rs` |
+| A sole voter's disk is old, and nobody can outvote it | each of its starts begins a branch, which gives way to a history that went on without it | `directory.rs` |
+| An operator recovers from one disk | a survivor that has more keeps its log, and stops the recovery | `seat/dissent.rs` |
+| Every seed is empty | only an operator founds a cluster | `seat/founding.rs` |
+
 ## The gate (`seat/gate.rs`)
 
 A voter's Raft identity is its address. Every process starts mute, and asks the other voters for their vote and last
-log entry. The greatest of each is its *floor*. It raises its vote to the floor and starts Raft. It then refuses any
+log entry. The greatest of each is its *floor*, leaving out the logs of nodes that no longer vote. It raises its vote to the floor and starts Raft. It then refuses any
 candidate whose log is below the floor, and does not stand until it has that log itself. So it behaves as if it
 remembered, provided that the floor is at least all that it forgot. That is so when:
 
 - **a leader answers** that a quorum confirmed it after the question came; or
 - **enough disks answer** that every majority has two among them, so that one stale disk is outvoted: both of 2,
-  all of 3, four of 5.
+  all of 3, four of 5. Every majority must also have one that is not empty ([why](bug-former-voters.md)).
 
 A unit test tries every majority, stale disk and set of answers for two to five voters.
 

@@ -4,7 +4,12 @@
 //! just started cannot know that of its own disk, so it compares disks with the others, and learns a
 //! [`Floor`]: a vote and a log at least as late as anything that it may have forgotten. It then refuses
 //! leaders below that vote and candidates below that log, and does not stand until it has that log itself.
-//! See `journal/stale-disks.md`.
+//!
+//! A floor must be both of these (`journal/stale-disks.md`):
+//!
+//! - **High enough:** it covers every entry that was ever committed. So the disks that vouch for it must be able to
+//!   know. An empty one knows nothing, not even whether it is still a voter's.
+//! - **Within reach:** some voter has it. Only a voter can be elected, and only a leader hands a log on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -25,6 +30,10 @@ pub struct Testimony {
     pub contenders: BTreeSet<SocketAddr>,
     /// Whether it leads, and has committed an entry that it wrote after the question came.
     pub leads: bool,
+    /// Whether its log has no command yet, as just after the founding.
+    pub is_unused: bool,
+    /// Whether it has passed the gate and caught up, and so has not gone back in time.
+    pub is_seated: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -45,16 +54,13 @@ pub enum Finding {
 
 /// Weighs the disks that answered, this node's among them. `witnessed` is an index known to be committed.
 pub fn weigh(disks: &BTreeMap<SocketAddr, Testimony>, witnessed: u64) -> Finding {
-    let Some((log, newest)) = disks.values().filter_map(|disk| Some((disk.last?, disk))).max_by_key(|d| d.0)
-    else {
-        return Finding::TooFew;
-    };
+    let (Some(newest), Some(log)) = (newest(disks), longest_in_reach(disks)) else { return Finding::TooFew };
     let vote = disks.values().filter_map(|disk| disk.vote).max_by_key(|vote| vote.leader_id);
     let floor = Floor { vote, log };
     if disks.values().any(|disk| disk.leads) {
         return Finding::Sure(floor);
     }
-    if !newest.voters.iter().all(|voters| outvote_a_stale_disk(voters, disks)) {
+    if !newest.voters.iter().all(|voters| outvote_a_stale_disk(voters, disks, newest.is_unused)) {
         Finding::TooFew
     } else if log.index < witnessed {
         Finding::Incomplete
@@ -63,22 +69,44 @@ pub fn weigh(disks: &BTreeMap<SocketAddr, Testimony>, witnessed: u64) -> Finding
     }
 }
 
-/// The nodes that have not answered, and may still count a promise that was forgotten. A leader's fresh entry has
-/// ended all others' hopes.
+/// The disk with the latest log, which says who the voters are.
+pub fn newest(disks: &BTreeMap<SocketAddr, Testimony>) -> Option<&Testimony> {
+    disks.values().max_by_key(|disk| disk.last)
+}
+
+/// The latest log of a voter or a leader. A leader that has retired may be left with entries that it can never pass on.
+fn longest_in_reach(disks: &BTreeMap<SocketAddr, Testimony>) -> Option<LogId> {
+    let voters = newest(disks)?.voters.iter().flatten().filter_map(|voter| disks.get(voter));
+    voters.chain(disks.values().filter(|disk| disk.leads)).filter_map(|disk| disk.last).max()
+}
+
+/// The nodes that may still count a promise that was forgotten: they have not answered, or the floor leaves part of
+/// their log out. A leader's fresh entry has ended all others' hopes.
 pub fn unheard(disks: &BTreeMap<SocketAddr, Testimony>) -> BTreeSet<SocketAddr> {
     if disks.values().any(|disk| disk.leads) {
         return BTreeSet::new();
     }
     let contenders = disks.values().flat_map(|disk| &disk.contenders);
-    contenders.filter(|node| !disks.contains_key(node)).copied().collect()
+    let floor = longest_in_reach(disks);
+    contenders.filter(|node| disks.get(node).is_none_or(|disk| disk.last > floor)).copied().collect()
 }
 
 /// Whether every majority shares two disks with those heard, and one with those that are not empty.
-fn outvote_a_stale_disk(voters: &BTreeSet<SocketAddr>, disks: &BTreeMap<SocketAddr, Testimony>) -> bool {
+///
+/// Empty disks may be those of voters that retired long ago, so even all the voters together are too few if most are
+/// empty. The exceptions are a log that is still unused, and two voters that have kept their seats meanwhile.
+fn outvote_a_stale_disk(
+    voters: &BTreeSet<SocketAddr>,
+    disks: &BTreeMap<SocketAddr, Testimony>,
+    is_unused: bool,
+) -> bool {
     let heard: Vec<_> = voters.iter().filter_map(|voter| disks.get(voter)).collect();
     let written = heard.iter().filter(|disk| disk.last.is_some()).count();
     let minority = voters.len().saturating_sub(1) / 2;
-    heard.len() == voters.len() || (heard.len() >= minority + 2 && written > minority)
+    if heard.len() < voters.len() {
+        return heard.len() >= minority + 2 && written > minority;
+    }
+    written > minority || is_unused || heard.iter().filter(|disk| disk.is_seated).count() >= 2
 }
 
 #[cfg(test)]
@@ -117,6 +145,29 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn empty_disks_do_not_vouch_for_one_that_may_be_a_former_voters() {
+        let among_empty = |voters: usize, written: &[Testimony]| {
+            let says = |node| (address(node), written.get(node).cloned().unwrap_or_default());
+            weigh(&(0..voters).map(says).collect(), 0) != Finding::TooFew
+        };
+        let seated = |voters| Testimony { is_seated: true, ..disk(voters, 5) };
+        assert!(!among_empty(3, &[disk(3, 5)]) && !among_empty(3, &[seated(3)]));
+        assert!(!among_empty(5, &[disk(5, 5), disk(5, 5)]));
+        assert!(among_empty(3, &[Testimony { is_unused: true, ..disk(3, 0) }]));
+        assert!(among_empty(5, &[seated(5), seated(5)]));
+    }
+
+    #[test]
+    fn a_retired_leaders_extra_entry_is_fenced_and_not_waited_for() {
+        let contenders = BTreeSet::from_iter((0..3).map(address));
+        let says =
+            |(node, last)| (address(node), Testimony { contenders: contenders.clone(), ..disk(2, last) });
+        let disks = [(0, 5), (1, 4), (2, 6)].map(says).into();
+        assert!(matches!(weigh(&disks, 5), Finding::Sure(floor) if floor.log.index == 5));
+        assert_eq!(unheard(&disks), [address(2)].into());
     }
 
     #[test]

@@ -72,7 +72,15 @@ pub async fn is_within_reach(context: &Context, node: SocketAddr, voters: &[Sock
 }
 
 pub async fn answer(context: Arc<Context>, question: Question) -> Option<Statement> {
-    let store = context.store.lock().clone()?;
+    let Some(store) = context.store.lock().clone() else {
+        // A disk that has failed is as good as empty. The node promises nothing until it has passed the gate again.
+        return match question {
+            Question::Disk(_) => Some(Statement::Disk(Testimony::default())),
+            Question::Campaign => Some(Statement::Campaign(None)),
+            _ => None,
+        }
+        .filter(|_| context.voter.borrow().is_none());
+    };
     Some(match question {
         Question::Knock => Statement::Heard,
         Question::Blank => Statement::Blank(context.directory.borrow().lineage.is_none() && !store.scarred),
@@ -89,7 +97,8 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
             if lineage.is_some() && lineage != context.directory.borrow().lineage {
                 return None;
             }
-            Statement::Disk(Testimony { leads, ..testify(&store) })
+            let is_seated = context.voter.borrow().as_ref().is_some_and(|voter| voter.is_caught_up());
+            Statement::Disk(Testimony { leads, is_seated, ..testify(&store) })
         }
     })
 }
@@ -112,7 +121,9 @@ fn testimony(contents: &Contents) -> Testimony {
         last: contents.last_log_id(),
         voters: latest.first().map(|membership| membership.get_joint_config().clone()).unwrap_or_default(),
         contenders: named.chain(contents.vote.map(|vote| vote.leader_id.node_id)).collect(),
-        leads: false,
+        is_unused: snapshot.is_none()
+            && !contents.log.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_))),
+        ..Testimony::default()
     }
 }
 
@@ -144,7 +155,8 @@ impl Survey {
     }
 
     fn weigh(&mut self, context: &Context) -> Option<Floor> {
-        let finding = weigh(&self.disks, context.directory.borrow().witnessed);
+        let directory = context.directory.borrow().clone();
+        let finding = weigh(&self.disks, directory.witnessed.max(directory.as_of));
         if let Finding::Sure(floor) = finding {
             context.awaited.lock().clear();
             return Some(floor);
@@ -161,7 +173,10 @@ impl Survey {
                     "no voter's disk has all that was saved; put the right disks back, or {RECOVER}"
                 );
             } else {
-                tracing::warn!(tried = ?context.contacts(), "waiting for a voter that has the log");
+                tracing::warn!(
+                    tried = ?context.contacts(),
+                    "too few voters have a log; start the cluster's other nodes or, if their disks are gone, {RECOVER}"
+                );
             }
         }
         None
@@ -186,8 +201,7 @@ impl Survey {
     }
 
     fn newest_voters(&self) -> impl Iterator<Item = SocketAddr> {
-        let newest = self.disks.values().max_by_key(|disk| disk.last);
-        newest.into_iter().flat_map(|disk| disk.voters.iter().flatten().copied())
+        gate::newest(&self.disks).into_iter().flat_map(|disk| disk.voters.iter().flatten().copied())
     }
 
     fn absent(&self) -> Vec<SocketAddr> {

@@ -1,0 +1,19 @@
+# Former voters brought an old ledger back
+
+**How it showed.** One voter crashed and was replaced. Its two fellows retired later, and their folders were emptied. When the three were
+started before the present voters, they elected the first, showed none of the results saved since, and acknowledged work that then vanished.
+
+**Cause.** The gate opened whenever all the voters named in the newest log had answered, however many of them were empty. But an empty disk
+cannot say that it has retired.
+
+**Fix.** Every majority must include a disk with a log, also when all have answered (`seat/gate.rs`). There are two exceptions. A log with no command
+in it is that of a cluster being founded. And two voters that have held their seats all along vouch for the log, so three of five can still be
+wiped under a running cluster.
+
+**What is left.** Two former voters of five that were cut off and never restarted, with all three others emptied and the present voters out of reach, look
+just like that last case.
+
+**Tests.** `lost-data/former_voters_bring_back_an_old_ledger.py`, and `empty_disks_do_not_vouch_for_one_that_may_be_a_former_voters`.
+
+Cost: availability. When two disks of three are lost at once, or three of five across a restart, the cluster waits for `cholla recover`. It used to go on,
+and could lose results in silence. Protocol: a testimony has two more fields.
