@@ -96,7 +96,7 @@ impl Context {
 
     pub fn learn(&self, other: &Directory) {
         self.directory.send_if_modified(|directory| directory.learn(other));
-        if self.directory.borrow().is_foreign(other) && self.twin.is_due() {
+        if self.directory.borrow().is_at_odds_with(other) && self.twin.is_due() {
             tracing::error!(
                 its_voters = ?other.voters,
                 "another cluster shares this one's secret and addresses; see docs/operations.md"

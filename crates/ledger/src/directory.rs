@@ -1,4 +1,8 @@
 //! What a node knows of its cluster. It travels with every call and every answer.
+//!
+//! Nodes work together only within one [`Lineage`], in which Raft keeps their logs alike. Whatever could make two logs
+//! differ behind Raft's back begins a new lineage: a forced recovery, and every start of a sole voter, whose disk nobody
+//! can outvote. [`Directory::gives_way_to`] says which of two is the cluster's.
 
 use std::net::SocketAddr;
 
@@ -15,17 +19,39 @@ pub struct Lineage {
     recoveries: u32,
     /// Orders two forced recoveries that did not know of each other.
     draw: u32,
+    #[serde(default)]
+    branch: Branch,
+}
+
+/// The last start of a voter that was alone.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Branch {
+    /// The log index of the last change of voters that its disk had.
+    since: u64,
+    starts: u32,
+    /// Tells two starts from copies of one disk apart.
+    draw: u32,
 }
 
 impl Lineage {
     pub fn found(founder: SocketAddr) -> Self {
         let cluster = XxHash3_64::oneshot(&encode(&founder)) << 32 | u64::from(rand::random::<u32>());
-        Self { cluster, recoveries: 0, draw: 0 }
+        Self { cluster, recoveries: 0, draw: 0, branch: Branch::default() }
     }
 
     /// The lineage after a forced recovery, which every node prefers to this one.
     pub fn recovered(self) -> Self {
-        Self { cluster: self.cluster, recoveries: self.recoveries + 1, draw: rand::random() }
+        Self { recoveries: self.recoveries + 1, draw: rand::random(), ..self }
+    }
+
+    /// The lineage of a sole voter that starts, and whose log last changed the voters at `since`.
+    pub fn branched(self, since: u64) -> Self {
+        Self { branch: Branch { since, starts: self.branch.starts + 1, draw: rand::random() }, ..self }
+    }
+
+    /// What all branches since the last recovery have in common.
+    pub fn trunk(self) -> Self {
+        Self { branch: Branch::default(), ..self }
     }
 }
 
@@ -40,7 +66,35 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Whether the two were founded apart, and so will never take in each other's knowledge.
+    pub fn has_one_voter(&self) -> bool {
+        self.voters.len() == 1
+    }
+
+    /// Whether the other's lineage replaces this one. Two branches that have each gained voters replace neither.
+    pub fn gives_way_to(&self, other: &Self) -> bool {
+        let Some(theirs) = other.lineage else { return false };
+        let Some(ours) = self.lineage else { return true };
+        if ours == theirs || ours.cluster != theirs.cluster {
+            return false;
+        }
+        if ours.trunk() != theirs.trunk() {
+            return ours < theirs;
+        }
+        match (self.has_one_voter(), other.has_one_voter()) {
+            (true, true) => (self.as_of, ours) < (other.as_of, theirs),
+            // The cluster grew after this voter's disk was written.
+            (true, false) => ours.branch.since < other.as_of,
+            // The cluster has been down to one voter since.
+            (false, _) => self.as_of <= theirs.branch.since && ours < theirs,
+        }
+    }
+
+    /// Whether neither will ever take in the other's knowledge.
+    pub fn is_at_odds_with(&self, other: &Self) -> bool {
+        self.lineage != other.lineage && !self.gives_way_to(other) && !other.gives_way_to(self)
+    }
+
+    /// Whether the two were founded apart.
     pub fn is_foreign(&self, other: &Self) -> bool {
         self.lineage.zip(other.lineage).is_some_and(|(ours, theirs)| ours.cluster != theirs.cluster)
     }
@@ -53,8 +107,7 @@ impl Directory {
 
     /// Takes in another node's knowledge. Returns whether the lineage or the voters changed.
     pub fn learn(&mut self, other: &Self) -> bool {
-        let Some(theirs) = other.lineage else { return false };
-        if self.lineage.is_none_or(|ours| ours.cluster == theirs.cluster && ours < theirs) {
+        if self.gives_way_to(other) {
             self.clone_from(other);
             return true;
         }
@@ -67,5 +120,28 @@ impl Directory {
             (self.voters, self.as_of) = (other.voters.clone(), other.as_of);
         }
         newer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn directory(lineage: Lineage, voters: u16, as_of: u64) -> Directory {
+        let voters = (0..voters).map(|node| ([127, 0, 0, 1], node).into()).collect();
+        Directory { lineage: Some(lineage), voters, as_of, witnessed: as_of }
+    }
+
+    #[test]
+    fn a_sole_voter_gives_way_only_to_voters_that_came_after_its_disk() {
+        let first = Lineage::found(([127, 0, 0, 1], 0).into());
+        let grown = directory(first, 3, 12);
+        let replaces = |new: &Directory, old: &Directory| old.gives_way_to(new) && !new.gives_way_to(old);
+        assert!(replaces(&grown, &directory(first.branched(0).branched(0), 1, 0)));
+        assert!(replaces(&grown, &directory(first.branched(5), 1, 30)));
+        assert!(replaces(&directory(first.branched(0), 1, 0), &directory(first, 1, 0)));
+        assert!(replaces(&directory(first.branched(50), 1, 50), &grown));
+        assert!(replaces(&directory(first.branched(50), 3, 60), &grown));
+        assert!(directory(first.branched(0), 2, 20).is_at_odds_with(&grown));
     }
 }

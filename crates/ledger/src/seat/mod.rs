@@ -41,7 +41,7 @@ use self::store::Write;
 use self::survey::Survey;
 pub use self::survey::{is_within_reach, knock};
 use crate::context::Context;
-use crate::directory::Lineage;
+use crate::directory::{Directory, Lineage};
 use crate::leader;
 use crate::record::DiskId;
 use crate::state::{Page, PageId};
@@ -90,9 +90,9 @@ pub fn is_being_taken(context: &Context) -> bool {
 }
 
 /// Opens the store. A node whose disk is full or failing starts without one.
-pub async fn open(dir: &Path) -> io::Result<(Option<Store>, DiskId)> {
+pub async fn open(dir: &Path, me: SocketAddr) -> io::Result<(Option<Store>, DiskId)> {
     tokio::fs::create_dir_all(dir).await?;
-    let store = match reopen(dir).await {
+    let store = match reopen(dir, me).await {
         Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {
             return Err(error);
         }
@@ -102,10 +102,32 @@ pub async fn open(dir: &Path) -> io::Result<(Option<Store>, DiskId)> {
     Ok((store, known.unwrap_or_else(rand::random)))
 }
 
-async fn reopen(dir: &Path) -> io::Result<Store> {
+async fn reopen(dir: &Path, me: SocketAddr) -> io::Result<Store> {
     let dir = dir.to_owned();
-    let opened = spawn_blocking(move || Store::open(&dir)).await?;
-    opened.inspect_err(|error| tracing::error!(%error, "cannot open the ledger's file"))
+    let opening = async {
+        let store = spawn_blocking(move || Store::open(&dir)).await??;
+        branch_if_alone(&store, me).await.map(|()| store)
+    };
+    opening.await.inspect_err(|error| tracing::error!(%error, "cannot open the ledger's file"))
+}
+
+/// A sole voter cannot tell whether its disk is from before the cluster grew. So what it writes from now on is of a new
+/// lineage, which no other voter's log will be overwritten with. That is on disk before any node hears of it.
+async fn branch_if_alone(store: &Store, me: SocketAddr) -> io::Result<()> {
+    let branched = {
+        let contents = store.contents();
+        let kept = &contents.directory;
+        let latest = contents.memberships().next();
+        let alone =
+            latest.filter(|(since, membership)| membership.voter_ids().eq([me]) && kept.as_of <= *since);
+        alone.zip(kept.lineage).map(|((since, _), lineage)| Directory {
+            lineage: Some(lineage.branched(since)),
+            voters: vec![me],
+            as_of: since,
+            witnessed: kept.witnessed,
+        })
+    };
+    store.write(Vec::from_iter(branched.map(Write::Directory))).await
 }
 
 /// Keeps the seat until the node stops. The task ends when the store is closed.
@@ -119,7 +141,13 @@ pub fn start(context: &Arc<Context>, store: Option<Store>) -> JoinHandle<()> {
 }
 
 fn publish(context: &Context, store: &Store) {
-    let remembered = store.contents().directory.clone();
+    let contents = store.contents();
+    let mut remembered = contents.directory.clone();
+    // The directory is written a moment after the log.
+    if let Some((as_of, committed)) = contents.memberships().nth(1).filter(|(at, _)| *at > remembered.as_of) {
+        (remembered.voters, remembered.as_of) = (committed.voter_ids().collect(), as_of);
+    }
+    drop(contents);
     context.learn(&remembered);
     *context.store.lock() = Some(store.clone());
 }
@@ -140,7 +168,9 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
             }
             stand_up(&context, &store).await;
             if is_superseded(&context, &store) {
-                tracing::warn!("the cluster was recovered from another node's disk; setting this log aside");
+                tracing::warn!(
+                    "the cluster has gone on from another disk than this one; setting this log aside"
+                );
                 if Store::supersede(&context.config.dir).is_ok() {
                     rest = Duration::ZERO;
                 }
@@ -149,7 +179,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
         if context.halt.holds() || context.stop.run_until_cancelled(sleep(rest)).await.is_none() {
             return;
         }
-        opened = reopen(&context.config.dir).await.ok();
+        opened = reopen(&context.config.dir, context.address).await.ok();
     }
 }
 

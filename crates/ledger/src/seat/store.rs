@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
+use openraft::EntryPayload;
 use parking_lot::{Mutex, MutexGuard};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
@@ -86,6 +87,19 @@ impl Contents {
         self.log.values().next_back().map(|entry| entry.log_id).max(self.purged).max(snapshot)
     }
 
+    /// The changes of voters and learners, each with its log index, the latest first. All but that one are committed.
+    pub fn memberships(&self) -> impl Iterator<Item = (u64, &openraft::Membership<SocketAddr, ()>)> {
+        let snapshot = self.snapshot.as_ref().map(|(meta, _)| meta);
+        let after_snapshot = snapshot.and_then(|meta| meta.last_log_id).map_or(0, |last| last.index + 1);
+        let logged =
+            self.log.range(after_snapshot..).rev().filter_map(|(&index, entry)| match &entry.payload {
+                EntryPayload::Membership(membership) => Some((index, membership)),
+                _ => None,
+            });
+        let stored = snapshot.map(|meta| &meta.last_membership);
+        logged.chain(stored.map(|stored| (stored.log_id().map_or(0, |id| id.index), stored.membership())))
+    }
+
     /// Mirrors a write. Returns false if it is overtaken: by a later snapshot, or a later fence.
     fn take_in(&mut self, write: Write) -> bool {
         match write {
@@ -123,7 +137,7 @@ impl Store {
         let (database, contents) = match load(&path) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(%error, "the ledger's file is damaged; it is set aside as {DAMAGED}");
-                fs::rename(&path, dir.join(DAMAGED))?;
+                set_aside(dir, DAMAGED)?;
                 load(&path)?
             }
             loaded => loaded?,
@@ -137,9 +151,9 @@ impl Store {
         Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred })
     }
 
-    /// Sets aside a closed file whose history a forced recovery has replaced.
+    /// Sets aside a closed file whose lineage has been replaced.
     pub fn supersede(dir: &Path) -> io::Result<()> {
-        fs::rename(dir.join(FILE), dir.join(SUPERSEDED))
+        set_aside(dir, SUPERSEDED)
     }
 
     pub fn exists(dir: &Path) -> bool {
@@ -182,6 +196,16 @@ impl Store {
         drop(self.jobs.send(Job::Close).await);
         self.closed().await;
     }
+}
+
+/// Gives the file this name, with a number after it if an earlier file has the name.
+fn set_aside(dir: &Path, name: &str) -> io::Result<()> {
+    let (mut place, mut number) = (dir.join(name), 1);
+    while place.exists() {
+        number += 1;
+        place = dir.join(format!("{name}.{number}"));
+    }
+    fs::rename(dir.join(FILE), place)
 }
 
 fn closed() -> io::Error {

@@ -108,20 +108,14 @@ pub fn testify(store: &Store) -> Testimony {
 }
 
 fn testimony(contents: &Contents) -> Testimony {
-    let snapshot = contents.snapshot.as_ref().map(|(meta, _)| meta);
-    let after_snapshot = snapshot.and_then(|meta| meta.last_log_id).map_or(0, |last| last.index + 1);
-    let logged = contents.log.range(after_snapshot..).rev().filter_map(|(_, entry)| match &entry.payload {
-        EntryPayload::Membership(membership) => Some(membership),
-        _ => None,
-    });
-    let latest = Vec::from_iter(logged.chain(snapshot.map(|meta| meta.last_membership.membership())).take(2));
+    let latest = Vec::from_iter(contents.memberships().map(|(_, membership)| membership).take(2));
     let named = latest.iter().flat_map(|membership| membership.nodes()).map(|(&node, ())| node);
     Testimony {
         vote: contents.vote,
         last: contents.last_log_id(),
         voters: latest.first().map(|membership| membership.get_joint_config().clone()).unwrap_or_default(),
         contenders: named.chain(contents.vote.map(|vote| vote.leader_id.node_id)).collect(),
-        is_unused: snapshot.is_none()
+        is_unused: contents.snapshot.is_none()
             && !contents.log.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_))),
         ..Testimony::default()
     }

@@ -155,6 +155,29 @@ fn a_disk_that_nothing_gives_away_waits_for_the_third() {
 }
 
 #[test]
+fn a_disk_from_before_the_cluster_grew_overwrites_nothing_however_long_it_has_led() {
+    for nodes in [2, 3] {
+        let mut cluster = Cluster::with(1, 1, |_| {});
+        let old = cluster.back_up(0);
+        (1..nodes).for_each(|node| cluster.start(node));
+        cluster.settle();
+        let fit = cluster.fit(None);
+        cluster.save(fit, 0..3);
+        cluster.kill(&Vec::from_iter(0..nodes));
+        cluster.roll_back(0, &old);
+        cluster.start(0);
+        // Its log becomes the longest, and has the latest term.
+        for _ in 0..100 {
+            cluster.insist(async |ledger| ledger.take_hold(1).await);
+        }
+        (1..nodes).for_each(|node| cluster.start(node));
+        cluster.settle();
+        cluster.assert_saved(fit, 3);
+        assert!(cluster.dir(0).join("ledger.superseded").exists());
+    }
+}
+
+#[test]
 fn each_voter_in_turn_can_be_wiped() {
     for nodes in [2, 3] {
         let mut cluster = Cluster::new(nodes);
