@@ -147,7 +147,7 @@ only a caller with the same founder, or with a voter among the seeds, counts.
 ## When the quorum is gone for good
 
 `force_recovery` makes one stopped voter's log the whole truth, under a new *lineage*. Every message carries its
-lineage. A node that meets a later one renames its own file and joins, so the old voters can do no harm by returning
+lineage. A node that meets a later one renames its own file and joins, unless [it has more](bug-recovery-from-a-lagging-disk.md), so the old voters can do no harm by returning
 to it. They could still form a majority among themselves while cut off from it, which is why this is an operator's decision.
 All members rejoin under new identities, because run numbers from the lost tail will be given out again.
 `tests/test_recovery.py` does this to real nodes, and then restarts them all.

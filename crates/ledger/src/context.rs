@@ -14,9 +14,10 @@ use transport::Endpoint;
 
 use crate::Config;
 use crate::admission::Health;
-use crate::directory::Directory;
+use crate::directory::{Directory, Lineage};
 use crate::leader::Office;
 use crate::record::DiskId;
+use crate::seat::dissent::{self, Dissent};
 use crate::seat::{Store, Voter};
 use crate::second::Halt;
 use crate::wire::{Service, decode, encode};
@@ -38,8 +39,11 @@ impl Warning {
 /// Goes before every call and every answer.
 #[derive(Serialize, Deserialize)]
 struct Greeting {
+    from: SocketAddr,
     directory: Directory,
     halted: bool,
+    /// The recovery that the sender refuses.
+    refused: Option<Lineage>,
     /// Whether this is a call to one of the caller's seeds.
     to_a_seed: bool,
 }
@@ -64,6 +68,7 @@ pub struct Context {
     pub last_beat: Mutex<Option<Instant>>,
     pub health: Mutex<Health>,
     pub halt: Halt,
+    pub dissent: Dissent,
     /// When a node last refused this one's handshake, and what to tell clients of that.
     refusal: Mutex<Option<(Instant, crate::Error)>>,
     twin: Warning,
@@ -87,6 +92,7 @@ impl Context {
             summons: Notify::new(),
             last_beat: Mutex::default(),
             health: Mutex::default(),
+            dissent: Dissent::default(),
             refusal: Mutex::default(),
             twin: Warning::default(),
             stranger: Warning::default(),
@@ -95,7 +101,11 @@ impl Context {
     }
 
     pub fn learn(&self, other: &Directory) {
-        self.directory.send_if_modified(|directory| directory.learn(other));
+        let history = || self.directory.borrow().lineage.map(Lineage::trunk);
+        let before = history();
+        if self.directory.send_if_modified(|directory| directory.learn(other)) && history() != before {
+            self.dissent.forget();
+        }
         if self.directory.borrow().is_at_odds_with(other) && self.twin.is_due() {
             tracing::error!(
                 its_voters = ?other.voters,
@@ -105,15 +115,17 @@ impl Context {
     }
 
     fn greeting(&self, to_a_seed: bool) -> Greeting {
-        Greeting { directory: self.directory.borrow().clone(), halted: self.halt.holds(), to_a_seed }
+        let (directory, refused) = (self.directory.borrow().clone(), self.dissent.refused());
+        Greeting { from: self.address, directory, halted: self.halt.holds(), refused, to_a_seed }
     }
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
         // A blank node must not be drawn into a halted cluster.
-        if !theirs.halted {
+        if !theirs.halted && !dissent::refuses(self, &theirs.directory) {
             self.learn(&theirs.directory);
         }
+        dissent::hear(self, theirs.from, theirs.directory.lineage, theirs.refused);
         let ours = self.directory.borrow().clone();
         let is_second = match ours.is_foreign(&theirs.directory) {
             // A node that brings a cluster from elsewhere is a mistake, and no reason to stop this one.

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::seat::LogId;
 use crate::wire::encode;
 
 /// Names a cluster, and one unbroken history of it.
@@ -17,7 +18,10 @@ pub struct Lineage {
     /// The upper half is a hash of the founder's address, and the lower half is drawn.
     cluster: u64,
     recoveries: u32,
-    /// Orders two forced recoveries that did not know of each other.
+    /// The last entry that the last recovery kept. Of two that did not know of each other, the one that kept more wins.
+    #[serde(default)]
+    kept: Option<LogId>,
+    /// Orders two that kept the same.
     draw: u32,
     #[serde(default)]
     branch: Branch,
@@ -36,12 +40,23 @@ struct Branch {
 impl Lineage {
     pub fn found(founder: SocketAddr) -> Self {
         let cluster = XxHash3_64::oneshot(&encode(&founder)) << 32 | u64::from(rand::random::<u32>());
-        Self { cluster, recoveries: 0, draw: 0, branch: Branch::default() }
+        Self { cluster, recoveries: 0, kept: None, draw: 0, branch: Branch::default() }
     }
 
-    /// The lineage after a forced recovery, which every node prefers to this one.
-    pub fn recovered(self) -> Self {
-        Self { recoveries: self.recoveries + 1, draw: rand::random(), ..self }
+    /// The lineage after a forced recovery, which replaces this one.
+    pub fn recovered(self, kept: Option<LogId>) -> Self {
+        Self { recoveries: self.recoveries + 1, kept, draw: rand::random(), ..self }
+    }
+
+    /// Whether `later` is a recovery that is known to lack this lineage's `entry`.
+    pub fn is_cut_short_by(self, later: Self, entry: LogId) -> bool {
+        match later.recoveries.checked_sub(self.recoveries) {
+            _ if later.trunk() == self.trunk() => false,
+            // Two recoveries of one history. The entry after the last that was kept only names the new voter.
+            Some(0) => self.kept.is_some_and(|kept| entry.index > kept.index + 1),
+            Some(1) => later.kept.is_some_and(|kept| entry > kept),
+            _ => false,
+        }
     }
 
     /// The lineage of a sole voter that starts, and whose log last changed the voters at `since`.

@@ -142,6 +142,12 @@ pub enum Error {
         /// The limit.
         most_bytes: u64,
     },
+    /// As [`Self::Unavailable`], until an operator acts: this survivor refuses a forced recovery.
+    #[error(
+        "the node at {0} has saved results that `cholla recover` did not keep; stop that node and recover from its \
+         folder, or move the folder away to give them up (see docs/operations.md)"
+    )]
+    LongerLog(SocketAddr),
 }
 
 /// What was not found.
@@ -171,7 +177,7 @@ impl Error {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
             Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
-            Self::Bulky { .. } | Self::Refused { .. } => "unavailable",
+            Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
@@ -190,6 +196,7 @@ impl Error {
                 | Self::VotersAwaited(_)
                 | Self::Unfounded
                 | Self::SecondCluster
+                | Self::LongerLog(_)
                 | Self::Refused { .. }
         )
     }

@@ -136,6 +136,9 @@ impl Router {
         if self.context.halt.holds() {
             return Error::SecondCluster;
         }
+        if let Some(dissent) = self.context.dissent.outage(self.context.address) {
+            return dissent;
+        }
         if self.context.config.explicit_founding && self.context.directory.borrow().lineage.is_none() {
             return Error::Unfounded;
         }

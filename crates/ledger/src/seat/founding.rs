@@ -111,11 +111,13 @@ impl fmt::Display for Recovered {
 /// Makes a stopped voter's data folder the whole truth, with the node at `address` as the only voter.
 ///
 /// This is for when a majority of the voters is gone for good. Whatever only they had is lost. Any other
-/// node that later meets this one sets its own log aside and joins.
+/// node that later meets this one sets its own log aside and joins, unless it has results that this folder lacks. Then
+/// it keeps its log, and this node takes no work.
 pub fn force_recovery(dir: impl AsRef<Path>, address: SocketAddr) -> io::Result<Recovered> {
     offline(dir.as_ref(), async move |store| {
         let (applied, lineage) = replay(store)?;
-        restart_history(store, applied, lineage.recovered(), address).await
+        let lineage = lineage.recovered(applied.last);
+        restart_history(store, applied, lineage, address).await
     })
 }
 

@@ -6,6 +6,7 @@
 mod archive;
 mod backup;
 mod compaction;
+pub mod dissent;
 mod fence;
 mod founding;
 mod gate;
@@ -34,8 +35,8 @@ pub use self::founding::{Recovered, force_recovery, permit_founding};
 use self::gate::Floor;
 use self::machine::Machine;
 pub use self::machine::Record;
-use self::raft::{LogId, Vote};
-pub use self::raft::{Proposal, Raft};
+use self::raft::Vote;
+pub use self::raft::{LogId, Proposal, Raft};
 pub use self::store::Store;
 use self::store::Write;
 use self::survey::Survey;
@@ -162,7 +163,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = context.stop.cancelled() => {}
                 () = context.halt.imposed() => {}
                 () = store.closed() => {}
-                Err(error) = sit(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
+                Err(error) = sit_unopposed(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
                 () = remember(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
             }
@@ -209,13 +210,26 @@ async fn remember(context: &Context, store: &Store) {
                 writes.push(Write::Disk(context.disk));
             }
             let first = kept.directory.lineage.is_none() && current.lineage.is_some();
-            if first || (kept.directory.lineage == current.lineage && kept.directory.as_of < current.as_of) {
+            let is_later = kept.directory.as_of < current.as_of
+                || (kept.directory.witnessed < current.witnessed && kept.last_log_id().is_some());
+            if first || (kept.directory.lineage == current.lineage && is_later) {
                 writes.push(Write::Directory(current));
             }
         }
-        if store.write(writes).await.is_err() || directory.changed().await.is_err() {
+        if store.write(writes).await.is_err() {
             return;
         }
+        // A later commit is not announced as a change.
+        drop(timeout(context.config.beat(), directory.changed()).await);
+    }
+}
+
+async fn sit_unopposed(context: &Arc<Context>, store: &Store) -> io::Result<()> {
+    context.dissent.until_unopposed().await;
+    tokio::select! {
+        biased;
+        () = context.dissent.until_opposed() => Err(io::Error::other("another node has a longer log")),
+        failed = sit(context, store) => failed,
     }
 }
 

@@ -68,6 +68,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether a client may be told that what this does is saved.
+    pub fn acknowledges(&self) -> bool {
+        matches!(self, Self::Client { .. } | Self::Report { .. } | Self::Finish { .. })
+    }
+
     /// The bytes in those of its parts whose length a client decides.
     pub fn bulk(&self) -> usize {
         match self {

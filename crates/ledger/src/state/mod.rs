@@ -107,9 +107,7 @@ impl State {
     pub fn apply(&mut self, index: u64, at: Stamp, command: Command) -> Outcome {
         self.index = index;
         self.now = self.now.max(at);
-        let acknowledges =
-            matches!(command, Command::Client { .. } | Command::Report { .. } | Command::Finish { .. });
-        if acknowledges && !self.takes_writes() {
+        if command.acknowledges() && !self.takes_writes() {
             return Err(Error::Unavailable);
         }
         match command {

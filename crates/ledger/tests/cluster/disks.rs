@@ -242,3 +242,52 @@ fn an_operator_recovers_from_the_one_disk_that_is_left() {
     cluster.settle();
     cluster.assert_saved(fit, 17);
 }
+
+/// Three stopped voters, of which node 0 has none of the five results.
+fn with_one_behind() -> (Cluster, FitId) {
+    let mut cluster = Cluster::new(3);
+    let fit = cluster.fit(None);
+    // A voter that has restarted and settled has caught up.
+    cluster.back_up(0);
+    cluster.kill(&[0]);
+    cluster.settle();
+    cluster.save(fit, 0..5);
+    cluster.kill(&[1, 2]);
+    (cluster, fit)
+}
+
+#[test]
+fn a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other() {
+    let (mut cluster, fit) = with_one_behind();
+    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.start(0);
+    cluster.start(1);
+    let refusal = Err(Error::LongerLog(cluster.address(1)));
+    for node in 0..2 {
+        eventually("it says why", || {
+            (cluster.on(node, async |l| l.fits(&operator(), 1).await) == refusal).then_some(())
+        });
+    }
+    cluster.kill(&[1]);
+    cluster.start(3);
+    cluster.assert_unavailable(TIMEOUT * 2);
+    force_recovery(cluster.dir(1), cluster.address(1)).unwrap();
+    cluster.start(1);
+    cluster.settle();
+    cluster.assert_saved(fit, 5);
+}
+
+#[test]
+fn an_operator_can_give_up_the_longer_log() {
+    let (mut cluster, fit) = with_one_behind();
+    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.start(0);
+    cluster.start(1);
+    let refusal = Error::LongerLog(cluster.address(1));
+    eventually("it says why", || (cluster.on(0, async |l| l.outage()) == refusal).then_some(()));
+    cluster.kill(&[1]);
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.settle();
+    cluster.save(fit, 0..1);
+}

@@ -1,0 +1,95 @@
+//! Refusing a forced recovery that lacks saved results.
+//!
+//! `cholla recover` sees one disk, and another survivor may have more. That one keeps its log, and says so in every
+//! greeting. If the recovered node is still alone, it gives up its seat, so that the operator can recover from the
+//! longer log instead and lose nothing. See `journal/bug-recovery-from-a-lagging-disk.md`.
+
+use std::net::SocketAddr;
+
+use openraft::EntryPayload;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::raft::Entry;
+use super::store::Contents;
+use crate::Error;
+use crate::context::Context;
+use crate::directory::{Directory, Lineage};
+
+#[derive(Default)]
+pub struct Dissent {
+    /// The recovery that this node refuses.
+    refused: Mutex<Option<Lineage>>,
+    /// The node that refuses this one's.
+    objector: watch::Sender<Option<SocketAddr>>,
+}
+
+impl Dissent {
+    pub fn refused(&self) -> Option<Lineage> {
+        *self.refused.lock()
+    }
+
+    /// Why no leader answers, if this is why.
+    pub fn outage(&self, me: SocketAddr) -> Option<Error> {
+        self.objector.borrow().or(self.refused().map(|_| me)).map(Error::LongerLog)
+    }
+
+    /// For a node that has taken up another history.
+    pub fn forget(&self) {
+        self.refused.lock().take();
+        self.objector.send_replace(None);
+    }
+
+    pub async fn until_opposed(&self) {
+        drop(self.objector.subscribe().wait_for(Option::is_some).await);
+    }
+
+    pub async fn until_unopposed(&self) {
+        drop(self.objector.subscribe().wait_for(Option::is_none).await);
+    }
+}
+
+/// Whether this node must keep its log, although the other's lineage would replace it.
+pub fn refuses(context: &Context, theirs: &Directory) -> bool {
+    let ours = context.directory.borrow().clone();
+    let store = ours.gives_way_to(theirs).then(|| context.store.lock().clone()).flatten();
+    if !store.is_some_and(|store| has_more(&store.contents(), &ours, theirs)) {
+        return false;
+    }
+    let recovery = theirs.lineage.map(Lineage::trunk);
+    if std::mem::replace(&mut *context.dissent.refused.lock(), recovery) != recovery {
+        tracing::error!(recovered_by = ?theirs.voters, "{}", Error::LongerLog(context.address));
+    }
+    true
+}
+
+/// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
+pub fn hear(context: &Context, from: SocketAddr, theirs: Option<Lineage>, refused: Option<Lineage>) {
+    let ours = context.directory.borrow().clone();
+    let is_alone = ours.voters == [context.address];
+    let objects = refused.is_some() && refused == ours.lineage.map(Lineage::trunk);
+    context.dissent.objector.send_if_modified(|objector| match *objector {
+        None if objects && is_alone => {
+            tracing::error!("{}", Error::LongerLog(from));
+            objector.replace(from).is_none()
+        }
+        Some(node) if node == from && (theirs.is_none() || theirs == ours.lineage) => {
+            objector.take().is_some()
+        }
+        _ => false,
+    });
+}
+
+/// While the recovered node is alone, a refusal costs nothing, so an entry that may have been acknowledged is reason enough.
+/// Once it has a cluster, only one that is known to be committed is. A sole voter's log may itself be an old one.
+fn has_more(contents: &Contents, ours: &Directory, theirs: &Directory) -> bool {
+    let known = if theirs.has_one_voter() { u64::MAX } else { ours.witnessed };
+    let acknowledges =
+        |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.acknowledges());
+    let logged = contents.log.range(..=known).rev().map(|(_, entry)| entry).find(acknowledges);
+    let last = logged.map(|entry| entry.log_id).max(contents.purged);
+    let is_lacking = |((ours, theirs), last): ((Lineage, _), _)| ours.is_cut_short_by(theirs, last);
+    !ours.has_one_voter()
+        && contents.directory.lineage == ours.lineage
+        && ours.lineage.zip(theirs.lineage).zip(last).is_some_and(is_lacking)
+}

@@ -1,0 +1,18 @@
+# `cholla recover` threw away results that a survivor had
+
+**How it showed.** Two voters of three survived, and the operator recovered from the one that lagged. The other set its longer log aside and joined. One saved result of four was left.
+
+**Cause.** Every node preferred any later lineage. The command sees only one disk, and nothing compared it with the others afterwards.
+
+**Fix.** A recovery's lineage names the last entry that it kept. A node with a later entry that a client may have been told of keeps its log, and says so in each greeting
+(`seat/dissent.rs`). The recovered node, which takes no work while it is alone, then gives up its seat. Both name the node with the longer log. A recovery from that one
+wins over the first, because it kept more.
+
+A node may return only after the recovered cluster has gone back to work. It does not stop that cluster. It keeps its log and stays out if it knows that a missing entry was
+committed, and for that a voter now writes down the last commit that it has heard of.
+
+Letting the survivor take over by itself was the other option. It could race with the first recovery, and leave two working clusters.
+
+**Tests.** `lost-data/recover_discards_results_that_a_survivor_has.py`, `a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other` and `an_operator_can_give_up_the_longer_log`.
+
+Cost: a second `cholla recover`, if the first was on the wrong node. At most one more sync a second on a voter. Format and protocol: one more field in the lineage, and two in the greeting.
