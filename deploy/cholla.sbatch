@@ -26,6 +26,8 @@ sinfo --noheader --Node --nodes "$SLURM_JOB_NODELIST" --Format NodeList:255,Node
 first_three() { head -3 "$dir/addresses" | awk -v form="$1" '{printf (NR > 1 ? "," : "") form, $2}'; }
 seeds=$(first_three "%s:$port")
 export seeds
+# Each job is a new cluster.
+head -3 "$dir/addresses" | while read -r name _; do mkdir "$dir/$name" && touch "$dir/$name/found"; done
 printf 'export CHOLLA_SERVER=%q CHOLLA_TOKEN=%q\n' "$(first_three "http://%s:$((port + 1))")" "$(<"$dir/token")" >"$dir/env"
 # shellcheck source=/dev/null
 source "$dir/env"

@@ -130,11 +130,11 @@ are the same. For a while we let them found a second cluster, which answered bes
 | Keep the voters on the seeds, so that wiping them is beyond the fault model | renames the fault; they would still answer 404 for saved results |
 | A mark beside the secret | the secret may be in the environment or on a read-only mount, a replaced machine loses the mark too, and whoever reuses a secret waits for ever |
 | A flag for the first start | it stays in the unit file |
-| **A file `found` in the seed's folder, removed once used** (`--explicit-founding`) | chosen: whatever wipes the disk takes the permit too |
-| **Halt the second cluster when it meets the first** (`second.rs`) | chosen too, for nodes that run without the flag |
+| **A file `found` in the seed's folder, removed once used** | chosen: whatever wipes the disk takes the permit too |
+| **Halt the second cluster when it meets the first** (`second.rs`) | chosen too, for an operator who creates the file by mistake |
 
 `cholla up` sees all its nodes' folders, so it writes the permit itself when all are empty, and no `command` in `cluster.json` can found anything.
-A bare `cholla node` must still start with no second step, so there the flag is optional, and [the residue](../docs/promises.md#4-what-is-acknowledged-is-on-two-disks) is stated.
+For a bare `cholla node` the permit was at first optional, [and no longer is](bug-second-founding.md).
 
 Which cluster is the second needs no clock. Founding takes every seed, so a seed that is called *as a seed* by another cluster is in the later one.
 It halts, notes that on disk, and its answers halt its fellows. It does not join the older by itself, since it may have acknowledged results too.

@@ -53,6 +53,16 @@ def save_and_cut_off(cluster):
     return fit, saved
 
 
+def found_again(cluster):
+    """An operator takes the wiped seeds for a new cluster."""
+    wipe(cluster, SEEDS)
+    await_refusal(cluster, SEEDS, "folder is empty")
+    for seed in SEEDS:
+        Path(cluster.nodes[seed]["data"], "found").touch()
+    for seed in SEEDS:
+        cluster.await_ready(seed)
+
+
 def await_record(cluster, fit, saved):
     for node in range(5):
         cluster.await_ready(node)
@@ -82,14 +92,10 @@ def test_an_operator_can_found_a_new_cluster_once(tmp_path):
         assert not permit.exists()
 
 
-def test_without_explicit_founding_the_second_cluster_halts_when_the_first_calls(tmp_path):
+def test_a_second_cluster_halts_when_the_first_calls(tmp_path):
     with Cluster(5, tmp_path, flags=QUICK) as cluster:
         fit, saved = save_and_cut_off(cluster)
-        for seed in SEEDS:
-            cluster.nodes[seed]["command"].remove("--explicit-founding")
-        wipe(cluster, SEEDS)
-        for seed in SEEDS:
-            cluster.await_ready(seed)
+        found_again(cluster)
         for node in OTHERS:
             cluster.resume(node)
         await_refusal(cluster, SEEDS, "has halted")
@@ -121,6 +127,15 @@ def test_a_node_that_once_ran_alone_does_not_halt_the_cluster_it_is_pointed_at(t
                 assert history(cluster, fit, node) == saved
 
 
+def test_a_node_without_seeds_admits_no_other(tmp_path):
+    """On an empty disk it would found a cluster again."""
+    first, second = tmp_path / "first", tmp_path / "second"
+    first.mkdir()
+    second.mkdir()
+    with lone_node(first) as node, lone_node(second, "--seeds", node["address"]):
+        wait_until(lambda: "admits no other" in (second / "node.log").read_text(), "the reason")
+
+
 def test_founding_waits_for_every_seed(tmp_path):
     with Cluster(3, tmp_path, flags=QUICK) as cluster:
         permits = [Path(node["data"], "found") for node in cluster.nodes]
@@ -142,11 +157,7 @@ def test_founding_waits_for_every_seed(tmp_path):
 def test_an_operator_can_keep_the_second_cluster(tmp_path):
     with Cluster(5, tmp_path, flags=QUICK) as cluster:
         save_and_cut_off(cluster)
-        for seed in SEEDS:
-            cluster.nodes[seed]["command"].remove("--explicit-founding")
-        wipe(cluster, SEEDS)
-        for seed in SEEDS:
-            cluster.await_ready(seed)
+        found_again(cluster)
         fit = cluster.new_fit(cluster.upload(sites(200)))
         saved = [cluster.evaluate(fit, point(9))]
         for node in OTHERS:

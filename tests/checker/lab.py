@@ -31,6 +31,8 @@ class Lab:
         for node in self.nodes:
             if self.network.is_private:
                 self.disks[node].mount()
+            self.disks[node].data.mkdir(parents=True, exist_ok=True)
+            (self.disks[node].data / "found").touch()
             self.start(node)
         if not all(self.await_ready(node, members=len(self.nodes)) for node in self.nodes):
             self.__exit__()

@@ -44,6 +44,11 @@ class FixedCluster(Cluster):
         self.kill_all()
         self.lock.close()
 
+    def permit_founding(self):
+        for node in self.nodes:
+            node["data"].mkdir(exist_ok=True)
+            (node["data"] / "found").touch()
+
     def start_all(self):
         for step in self.start, self.await_ready:
             for node in range(len(self.nodes)):

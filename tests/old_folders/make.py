@@ -95,6 +95,7 @@ def anonymous(member):
 
 for nodes, kind in (1, "node"), (3, "cluster"):
     with tempfile.TemporaryDirectory() as directory, FixedCluster(nodes, directory) as cluster:
+        cluster.permit_founding()
         cluster.start_all()
         Path(directory, "answers.json").write_text(json.dumps(make(cluster)))
         with tarfile.open(Path(__file__).with_name(f"{sys.argv[1]}-{kind}.tar.xz"), "w:xz", preset=9) as packed:

@@ -85,6 +85,7 @@ async fn start(nodes: usize, folder: &std::path::Path) -> Result<Vec<Ledger>> {
         endpoints.push(Endpoint::bind(anywhere, None, Secret::new(b"a secret for loopback only")?).await?);
     }
     let seeds: Vec<_> = endpoints.iter().take(3).map(|endpoint| endpoint.me().address).collect();
+    (0..seeds.len()).try_for_each(|seed| ledger::permit_founding(&folder.join(seed.to_string())))?;
     let starting = endpoints.into_iter().enumerate().map(|(node, endpoint)| {
         let profile = Profile {
             url: String::new(),

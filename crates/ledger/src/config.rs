@@ -15,7 +15,8 @@ pub struct Config {
     /// them answer that they have never been in one. None means this node alone.
     pub seeds: Vec<SocketAddr>,
     /// Whether founding also takes an operator's [`permit_founding`](crate::permit_founding). Without that, a
-    /// first start cannot be told from wiped seeds that are cut off from the rest.
+    /// first start cannot be told from wiped seeds that are cut off from the rest. It does unless there are no seeds.
+    /// A node that founds without a permit admits no second one, so it has no cluster to forget.
     pub explicit_founding: bool,
     /// What this node offers.
     pub profile: Profile,
@@ -46,8 +47,8 @@ impl Config {
     pub fn new(dir: PathBuf, seeds: Vec<SocketAddr>, profile: Profile) -> Self {
         Self {
             dir,
+            explicit_founding: !seeds.is_empty(),
             seeds,
-            explicit_founding: false,
             profile,
             failure_timeout: Duration::from_secs(4),
             call_timeout: Duration::from_secs(10),

@@ -148,6 +148,11 @@ pub enum Error {
          folder, or move the folder away to give them up (see docs/operations.md)"
     )]
     LongerLog(SocketAddr),
+    /// This node cannot join the one that it was pointed at.
+    #[error(
+        "the node at {0} has no `--seeds`, so it admits no other; restart it with the same seeds as this one"
+    )]
+    Seedless(SocketAddr),
 }
 
 /// What was not found.
@@ -175,7 +180,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
-            Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) => "unavailable",
+            Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) | Self::Seedless(_) => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",

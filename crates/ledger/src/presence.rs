@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
@@ -60,6 +61,9 @@ impl Presence {
                 Err(_) if context.stop.is_cancelled() => return,
                 Err(why) => {
                     tracing::warn!(tried = ?context.contacts(), %why, "no leader answers; still trying");
+                    if !why.is_outage() {
+                        sleep(context.config.failure_timeout).await;
+                    }
                     continue;
                 }
             };

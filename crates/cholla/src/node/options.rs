@@ -41,12 +41,13 @@ pub struct Options {
     #[arg(long)]
     pub tls_between_nodes: bool,
 
-    /// The nodes that found the cluster: the same few on every node [default: a cluster of one]
+    /// The nodes that found the cluster: the same few on every node. They do so only once a file named `found` is put
+    /// in their folders, so that seeds which have lost their disks never start a second one [default: a cluster of one,
+    /// which needs no file and admits no other node]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Vec<String>,
 
-    /// Found a cluster only once a file named `found` is put in the seeds' folders, so that seeds which have
-    /// lost their disks never start a second one
+    /// Wait for the file `found` even without --seeds, and admit other nodes
     #[arg(long)]
     pub explicit_founding: bool,
 

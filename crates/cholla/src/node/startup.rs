@@ -77,7 +77,7 @@ pub async fn start(
     };
     let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
     config.failure_timeout = failure_timeout;
-    config.explicit_founding = options.explicit_founding;
+    config.explicit_founding |= options.explicit_founding;
     if options.tethered {
         // A scratch cluster has no earlier life to hear from.
         config.founding_wait = Duration::ZERO;

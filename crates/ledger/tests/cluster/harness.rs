@@ -85,6 +85,7 @@ impl Cluster {
         let host = [127, rand::random_range(1..255), rand::random(), rand::random()];
         let mut cluster =
             Self { folder: TempDir::new().unwrap(), host, seeds, processes: Vec::new(), switchboard, tune };
+        permit_founding(&cluster.dir(0)).unwrap();
         (0..nodes).for_each(|node| cluster.start(node));
         cluster.settle();
         cluster
