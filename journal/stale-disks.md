@@ -141,7 +141,7 @@ It halts, notes that on disk, and its answers halt its fellows. It does not join
 The price: after a deliberate fresh start with the same secret and seeds, one forgotten node with its old folder halts the new cluster. Nothing tells those two cases apart either.
 At first any foreign caller did it. So a node that was started without `--seeds`, founded a cluster of its own, and was then given the seeds,
 halted a sound cluster until an operator had visited every node. Now a cluster's name holds a hash of its founder's address, and
-only a caller with the same founder, or with a voter among the seeds, counts.
+only a caller with the same founder, or with most seeds as its voters, counts, and [never a seed](bug-stray-seed.md).
 `tests/test_founding.py` does all this to real nodes.
 
 ## When the quorum is gone for good

@@ -128,9 +128,7 @@ impl Context {
         dissent::hear(self, theirs.from, theirs.directory.lineage, theirs.refused);
         let ours = self.directory.borrow().clone();
         let is_second = match ours.is_foreign(&theirs.directory) {
-            // A node that brings a cluster from elsewhere is a mistake, and no reason to stop this one.
-            true if !ours.is_rival(&theirs.directory, &self.config.seeds) => false,
-            true => theirs.to_a_seed && !theirs.halted && self.config.seeds.contains(&self.address),
+            true => !theirs.halted && self.is_second_to(&ours, theirs),
             false => theirs.halted && ours.lineage.is_some() && ours.lineage == theirs.directory.lineage,
         };
         if is_second {
@@ -138,6 +136,22 @@ impl Context {
         }
         let is_kin = theirs.directory.lineage.is_none() || theirs.directory.lineage == ours.lineage;
         is_kin && !theirs.halted && !self.halt.holds()
+    }
+
+    /// Whether this node's cluster was founded over that of a node of another.
+    fn is_second_to(&self, ours: &Directory, theirs: &Greeting) -> bool {
+        let seeds = &self.config.seeds;
+        let is_rival = ours.is_rival(&theirs.directory, seeds);
+        // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
+        if theirs.directory.has_one_voter() || !(seeds.is_empty() || seeds.contains(&self.address)) {
+            false
+        } else if ours.has_one_voter() {
+            // It would deny the other's results, at an address that the other's clients use.
+            is_rival || theirs.to_a_seed
+        } else {
+            // Every seed was blank at the founding, so whatever a seed brings is younger.
+            is_rival && theirs.to_a_seed && !seeds.contains(&theirs.from)
+        }
     }
 
     /// The voters and then the seeds, without this node.
@@ -156,6 +170,18 @@ impl Context {
         message: &impl Serialize,
         timeout: Duration,
     ) -> Result<A, transport::Error> {
+        self.call_or(None, to, service, message, timeout).await
+    }
+
+    /// The same, with the answer that stands for a node whose folder will never be part of this cluster.
+    pub async fn call_or<A: DeserializeOwned>(
+        &self,
+        of_a_stranger: Option<A>,
+        to: SocketAddr,
+        service: Service,
+        message: &impl Serialize,
+        timeout: Duration,
+    ) -> Result<A, transport::Error> {
         let request = encode(&(self.greeting(self.config.seeds.contains(&to)), message));
         let reply = self.endpoint.call(to, service as u8, request, timeout).await.inspect_err(|error| {
             if matches!(error, transport::Error::Stranger | transport::Error::OtherVersion { .. }) {
@@ -168,7 +194,9 @@ impl Context {
         })?;
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
-        self.meet(&theirs).then_some(answer).flatten().ok_or(transport::Error::Declined)
+        let answer = self.meet(&theirs).then_some(answer).flatten();
+        let is_stranger = self.directory.borrow().is_at_odds_with(&theirs.directory);
+        answer.or(of_a_stranger.filter(|_| is_stranger)).ok_or(transport::Error::Declined)
     }
 
     /// A node that refuses this one is not gone, so nobody should be advised to give its disk up.

@@ -43,6 +43,11 @@ impl Lineage {
         Self { cluster, recoveries: 0, kept: None, draw: 0, branch: Branch::default() }
     }
 
+    /// For a node that founds a cluster by itself. That is no other's rival, even at its founder's address.
+    pub fn unrelated() -> Self {
+        Self { cluster: rand::random(), recoveries: 0, kept: None, draw: 0, branch: Branch::default() }
+    }
+
     /// The lineage after a forced recovery, which replaces this one.
     pub fn recovered(self, kept: Option<LogId>) -> Self {
         Self { recoveries: self.recoveries + 1, kept, draw: rand::random(), ..self }
@@ -114,10 +119,11 @@ impl Directory {
         self.lineage.zip(other.lineage).is_some_and(|(ours, theirs)| ours.cluster != theirs.cluster)
     }
 
-    /// Whether the other cluster ever lived on these `seeds`: it has this one's founder, or a voter among them.
+    /// Whether the other cluster ever lived on these `seeds`: it has this one's founder, or most of them as voters.
     pub fn is_rival(&self, other: &Self, seeds: &[SocketAddr]) -> bool {
         let founder = |directory: &Self| directory.lineage.map(|lineage| lineage.cluster >> 32);
-        founder(self) == founder(other) || other.voters.iter().any(|voter| seeds.contains(voter))
+        founder(self) == founder(other)
+            || 2 * other.voters.iter().filter(|voter| seeds.contains(voter)).count() > seeds.len()
     }
 
     /// Takes in another node's knowledge. Returns whether the lineage or the voters changed.

@@ -1,7 +1,8 @@
 //! Halting a cluster that was founded over an older one.
 //!
 //! Founding needs every seed to be blank. So of two clusters that began on the same seeds, the one that has the seeds is
-//! the second, and a seed knows it when the other calls. Both may have acknowledged results, so neither log is
+//! the second, and a seed knows it when a node of the other, which is no seed, calls. A seed that has a cluster of one
+//! knows it at any call. Both may have acknowledged results, so neither log is
 //! touched. See `journal/stale-disks.md`.
 
 use std::fs::File;

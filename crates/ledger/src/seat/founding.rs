@@ -64,8 +64,9 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     }
     let voters: Vec<_> = seeds.into_iter().take(FIRST_VOTERS).collect();
     let first = voters_entry(0, 0, &voters);
-    let directory =
-        Directory { lineage: Some(Lineage::found(context.address)), voters, as_of: 0, witnessed: 0 };
+    let is_permitted = context.config.explicit_founding;
+    let lineage = if is_permitted { Lineage::found(context.address) } else { Lineage::unrelated() };
+    let directory = Directory { lineage: Some(lineage), voters, as_of: 0, witnessed: 0 };
     let writes = vec![Write::Directory(directory.clone()), Write::Append(vec![first])];
     store.write(writes).await?;
     tracing::info!(voters = ?directory.voters, "founded a new cluster");

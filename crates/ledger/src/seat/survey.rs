@@ -45,7 +45,9 @@ pub enum Statement {
 }
 
 pub async fn ask(context: &Context, to: SocketAddr, question: Question) -> Option<Statement> {
-    context.call(to, Service::Surveys, &question, context.config.beat()).await.ok()
+    // Another cluster's disk holds nothing of this one's.
+    let empty = matches!(question, Question::Disk(_)).then(|| Statement::Disk(Testimony::default()));
+    context.call_or(empty, to, Service::Surveys, &question, context.config.beat()).await.ok()
 }
 
 /// Reminds nodes that this cluster exists. Takes two ticks, whoever answers.

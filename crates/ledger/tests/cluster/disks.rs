@@ -291,3 +291,33 @@ fn an_operator_can_give_up_the_longer_log() {
     cluster.settle();
     cluster.save(fit, 0..1);
 }
+
+#[test]
+fn a_seed_that_once_ran_alone_halts_only_itself() {
+    for stray in [0, 2] {
+        let mut cluster = Cluster::new(3);
+        let fit = cluster.fit(None);
+        cluster.save(fit, 0..3);
+        cluster.kill(&[stray]);
+        cluster.settle();
+        // The others must not hear of it meanwhile.
+        let sound = cluster.awake();
+        cluster.kill(&sound);
+        cluster.wipe(stray);
+        cluster.tune = |config| (config.seeds, config.explicit_founding) = (Vec::new(), false);
+        cluster.start(stray);
+        cluster.settle();
+        cluster.kill(&[stray]);
+        cluster.tune = |_| {};
+        (0..3).for_each(|node| cluster.start(node));
+        eventually("it halts", || {
+            (cluster.on(stray, async |l| l.outage()) == Error::SecondCluster).then_some(())
+        });
+        eventually("the others go on", || cluster.on(1, async |l| l.fits(&operator(), 1).await).ok());
+        cluster.kill(&[stray]);
+        cluster.wipe(stray);
+        cluster.start(stray);
+        cluster.settle();
+        cluster.assert_saved(fit, 3);
+    }
+}
