@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::SystemTime;
 use std::{fmt, fs, io};
 
 use futures_util::future::join_all;
@@ -155,6 +156,7 @@ pub(super) async fn restart_history(
     let log_id = entry.log_id;
     applied.apply(entry).map_err(io::Error::other)?;
     applied.state.restart_with(address);
+    applied.state.skip_ids(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as u64));
     let (saved, needs_a_second_node) = (applied.state.saved(), !applied.state.takes_writes());
     let mut writes = archive::pack(applied.state.take_pages()).await?;
     let (meta, snapshot) = applied.into_snapshot();

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::State;
 use super::accounts::dataset_cost;
 use super::members::Enrolled;
-use super::{State, numbered};
 use crate::record::*;
 use crate::{Error, Kind};
 
@@ -63,7 +63,7 @@ impl State {
         let is_new = !file.datasets.contains_key(&caller.owner);
         let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
             self.datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });
-            self.datasets.len() as u64
+            self.dataset_ids.id(self.datasets.len() - 1)
         });
         if is_new {
             self.charge(&caller.owner, &dataset_cost(size));
@@ -216,7 +216,7 @@ impl State {
 
     /// Tells every member that may be looking for the file that its sources have changed.
     fn announce_sources(&mut self, hash: Digest) {
-        let uses = |fit: FitId| self.datasets[self.series(fit).dataset as usize - 1].hash == hash;
+        let uses = |fit: FitId| self.datasets[self.position_of(self.series(fit).dataset)].hash == hash;
         let concerned = |enrolled: &Enrolled| {
             enrolled.fetches.contains(&hash)
                 || enrolled.drives.iter().any(|&fit| uses(fit))
@@ -229,17 +229,29 @@ impl State {
     }
 
     pub(super) fn check_dataset(&self, caller: &Caller, id: DatasetId) -> Result<(), Error> {
-        let dataset =
-            numbered(&self.datasets, id).filter(|dataset| !dataset.deleted && caller.may_see(&dataset.owner));
+        let dataset = self
+            .dataset_ids
+            .find(&self.datasets, id)
+            .filter(|dataset| !dataset.deleted && caller.may_see(&dataset.owner));
         dataset.map(|_| ()).ok_or(Error::NotFound(Kind::Dataset))
     }
 
+    /// Where a recorded dataset is in the list.
+    pub(super) fn position_of(&self, id: DatasetId) -> usize {
+        self.dataset_ids.position(id).expect("the dataset was recorded")
+    }
+
+    /// Every dataset so far has this id or a lower one, and every later one a higher.
+    pub(super) fn last_dataset(&self) -> DatasetId {
+        self.dataset_ids.id(self.datasets.len()) - 1
+    }
+
     pub(super) fn file_of(&self, id: DatasetId) -> &File {
-        &self.files[&self.datasets[id as usize - 1].hash]
+        &self.files[&self.datasets[self.position_of(id)].hash]
     }
 
     pub(super) fn show_dataset(&self, id: DatasetId) -> Dataset {
-        let Recorded { owner, hash, .. } = self.datasets[id as usize - 1].clone();
+        let Recorded { owner, hash, .. } = self.datasets[self.position_of(id)].clone();
         let file = &self.files[&hash];
         let sources = self.sources(file).map(|member| member.peer).collect();
         let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk));

@@ -7,15 +7,16 @@
 
 use std::collections::BTreeMap;
 
+use super::State;
 use super::accounts::dataset_cost;
 use super::keys::Subject;
-use super::{State, numbered};
 use crate::record::*;
 use crate::{Error, Kind};
 
 impl State {
     pub(super) fn delete_dataset(&mut self, caller: &Caller, id: DatasetId) -> Result<Subject, Error> {
-        let dataset = numbered(&self.datasets, id).filter(|dataset| caller.may_see(&dataset.owner));
+        let dataset =
+            self.dataset_ids.find(&self.datasets, id).filter(|dataset| caller.may_see(&dataset.owner));
         if dataset.ok_or(Error::NotFound(Kind::Dataset))?.deleted {
             return Ok(Subject::Dataset(id));
         }
@@ -29,7 +30,8 @@ impl State {
     pub(super) fn remove_dataset(&mut self, id: DatasetId) {
         self.spare(id);
         self.provisional.remove(&id);
-        let dataset = &mut self.datasets[id as usize - 1];
+        let position = self.position_of(id);
+        let dataset = &mut self.datasets[position];
         dataset.deleted = true;
         let (hash, owner) = (dataset.hash, dataset.owner.clone());
         let file = self.files.entry(hash).or_default();

@@ -13,6 +13,7 @@ mod fits;
 mod keys;
 mod load;
 mod members;
+mod numbering;
 mod provisional;
 mod query;
 mod runs;
@@ -95,6 +96,8 @@ pub struct State {
     provisional: BTreeMap<DatasetId, BTreeSet<Place>>,
     #[serde(default)]
     holds: BTreeMap<HoldId, backups::Hold>,
+    #[serde(default)]
+    dataset_ids: numbering::Numbering,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -219,11 +222,6 @@ impl State {
     pub fn take_changes(&mut self) -> Vec<Topic> {
         std::mem::take(&mut self.changed)
     }
-}
-
-/// Finds what is numbered `id` in a list numbered from 1.
-fn numbered<T>(list: &[T], id: u64) -> Option<&T> {
-    list.get(usize::try_from(id).ok()?.checked_sub(1)?)
 }
 
 fn require_operator(caller: &Caller) -> Result<(), Error> {

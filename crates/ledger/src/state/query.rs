@@ -99,8 +99,8 @@ impl State {
                 Reply::Dataset(self.show_dataset(*id))
             }
             Query::Datasets { caller, from } => {
-                let ids =
-                    (*from..=self.datasets.len() as u64).filter(|&id| self.check_dataset(caller, id).is_ok());
+                let all = (0..self.datasets.len()).map(|position| self.dataset_ids.id(position));
+                let ids = all.filter(|&id| id >= *from && self.check_dataset(caller, id).is_ok());
                 Reply::Datasets(ids.take(LISTED_ITEMS).map(|id| self.show_dataset(id)).collect())
             }
             Query::Fit { caller, fit, .. } => {

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::keys::Subject;
-use super::{numbered, require_operator};
+use super::numbering::Numbering;
+use super::require_operator;
 use crate::record::*;
 use crate::{Error, Kind};
 
@@ -13,16 +14,22 @@ use crate::{Error, Kind};
 pub struct Tokens {
     all: Vec<Token>,
     by_hash: BTreeMap<Digest, u64>,
+    #[serde(default)]
+    ids: Numbering,
 }
 
 impl Tokens {
     pub fn issue(&mut self, hash: Digest, to: Caller, now: Stamp) -> Subject {
         let id = *self.by_hash.entry(hash).or_insert_with(|| {
-            let id = self.all.len() as u64 + 1;
+            let id = self.ids.id(self.all.len());
             self.all.push(Token { id, hash, caller: to, issued: now, revoked: false });
             id
         });
         Subject::Token(id)
+    }
+
+    pub fn skip_ids(&mut self, to: u64) {
+        self.ids.skip(self.all.len(), to);
     }
 
     /// Whether the name has had tokens, and all of them are revoked.
@@ -33,13 +40,13 @@ impl Tokens {
 
     pub fn revoke(&mut self, by: &Caller, id: u64) -> Result<Subject, Error> {
         require_operator(by)?;
-        self.get(id)?;
-        self.all[id as usize - 1].revoked = true;
+        let token = self.ids.position(id).and_then(|position| self.all.get_mut(position));
+        token.ok_or(Error::NotFound(Kind::Token))?.revoked = true;
         Ok(Subject::Token(id))
     }
 
     pub fn get(&self, id: u64) -> Result<&Token, Error> {
-        numbered(&self.all, id).ok_or(Error::NotFound(Kind::Token))
+        self.ids.find(&self.all, id).ok_or(Error::NotFound(Kind::Token))
     }
 
     pub fn list(&self, by: &Caller) -> Result<Vec<Token>, Error> {

@@ -321,3 +321,40 @@ fn a_seed_that_once_ran_alone_halts_only_itself() {
         cluster.assert_saved(fit, 3);
     }
 }
+
+#[test]
+fn no_id_is_given_out_again_after_a_recovery_or_a_restore() {
+    let mut cluster = Cluster::new(1);
+    let make = |cluster: &Cluster, name: u8| {
+        let holders = vec![cluster.on(0, async |ledger| ledger.disk())];
+        let upload = Upload { hash: [name; 32], n: 100, size: 1000, holders, ..Upload::default() };
+        let dataset = cluster.insist(async |l| l.record_dataset(&operator(), None, upload.clone()).await).id;
+        let fit = cluster.insist(async |l| l.create_fit(&operator(), None, dataset, None).await).id;
+        let token =
+            cluster.insist(async |l| l.issue_token(&operator(), None, [name; 32], operator(), true).await);
+        [dataset, fit, token.id]
+    };
+    let kept = make(&cluster, 1);
+    let old = cluster.back_up(0);
+    let mut lost = vec![make(&cluster, 2)];
+    for is_restore in [false, true, true] {
+        cluster.kill(&[0]);
+        cluster.roll_back(0, &old);
+        match is_restore {
+            true => restore_backup(&cluster.dir(0), cluster.address(0)).unwrap(),
+            false => drop(force_recovery(cluster.dir(0), cluster.address(0)).unwrap()),
+        }
+        cluster.start(0);
+        let new = make(&cluster, 3);
+        let listed = cluster.insist(async |ledger| ledger.datasets(&operator(), 1).await);
+        assert_eq!(Vec::from_iter(listed.iter().map(|dataset| dataset.id)), [kept[0], new[0]]);
+        cluster.on(0, async |ledger| {
+            for &[dataset, fit, token] in &lost {
+                assert_eq!(ledger.dataset(&operator(), dataset).await, Err(Error::NotFound(Kind::Dataset)));
+                assert_eq!(ledger.delete_fit(&operator(), None, fit).await, Err(Error::NotFound(Kind::Fit)));
+                assert_eq!(ledger.revoke_token(&operator(), token).await, Err(Error::NotFound(Kind::Token)));
+            }
+        });
+        lost.push(new);
+    }
+}
