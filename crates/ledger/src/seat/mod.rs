@@ -5,6 +5,7 @@
 
 mod archive;
 mod backup;
+mod checked;
 mod compaction;
 pub mod dissent;
 mod fence;

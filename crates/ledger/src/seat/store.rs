@@ -1,7 +1,7 @@
 //! The ledger's file: this node's identity, and on a voter the Raft vote, log and snapshot, and the pages.
 //!
 //! The file is read once, checked, and mirrored in memory but for the pages. Writes go in order to one thread,
-//! which syncs all that are waiting in one transaction.
+//! which syncs all that are waiting in one transaction. Whatever is read later is [checked again](super::checked).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -16,6 +16,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
+use super::checked::CheckedFile;
 use super::fence::{Fences, Raising};
 use super::raft::{Entry, LogId, SnapshotMeta, Vote};
 use crate::directory::Directory;
@@ -146,7 +147,9 @@ impl Store {
         fs::File::open(dir)?.sync_all()?;
         drop(fs::File::open(dir.join("..")).and_then(|parent| parent.sync_all()));
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
-        std::thread::Builder::new().name("ledger-store".into()).spawn(move || write_all(database, queue))?;
+        let is_only_copy = contents.directory.has_one_voter();
+        let writer = move || write_all(database, queue, is_only_copy);
+        std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
         let scarred = truncated || dir.join(DAMAGED).exists();
         Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred })
     }
@@ -215,8 +218,10 @@ fn closed() -> io::Error {
 /// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
 fn load(path: &Path) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
-        let database =
-            Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(CheckedFile::open(path)?)?;
         upgrade(&database)?;
         let contents = read(&database)?;
         Ok((database, contents))
@@ -331,7 +336,7 @@ fn read_pages(database: &Database, ids: &[PageId]) -> Result<Option<Vec<Vec<u8>>
     ids.iter().map(|id| Ok(pages.get((id.number, id.checksum))?.map(|page| page.value().to_vec()))).collect()
 }
 
-fn write_all(database: Database, mut queue: mpsc::Receiver<Job>) {
+fn write_all(database: Database, mut queue: mpsc::Receiver<Job>, mut is_only_copy: bool) {
     let (mut jobs, mut open) = (Vec::new(), true);
     while open && queue.blocking_recv_many(&mut jobs, QUEUED_WRITES) > 0 {
         let (mut writes, mut waiting, mut reads) = (Vec::new(), Vec::new(), Vec::new());
@@ -345,7 +350,12 @@ fn write_all(database: Database, mut queue: mpsc::Receiver<Job>) {
                 Job::Close => open = false,
             }
         }
-        let result = commit(&database, writes).map_err(|error| error.to_string());
+        for write in &writes {
+            if let Write::Directory(directory) = write {
+                is_only_copy = directory.has_one_voter();
+            }
+        }
+        let result = commit(&database, writes, is_only_copy).map_err(|error| error.to_string());
         if let Err(error) = &result {
             tracing::error!(error, "cannot write the ledger's file; is the disk full?");
             open = false;
@@ -364,7 +374,9 @@ fn write_all(database: Database, mut queue: mpsc::Receiver<Job>) {
     drop(database);
 }
 
-fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
+/// After a crash, redb takes damage in the last transaction for a torn write, and falls back to the one before. Among several
+/// voters that is an old disk, which the gate outvotes. A sole voter commits once more, so that both have all that it said was saved.
+fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result<(), redb::Error> {
     if writes.is_empty() {
         return Ok(());
     }
@@ -417,5 +429,73 @@ fn commit(database: &Database, writes: Vec<Write>) -> Result<(), redb::Error> {
         values.insert(name, &*value)?;
     }
     drop((values, log, fences, pages));
-    Ok(transaction.commit()?)
+    transaction.commit()?;
+    if is_only_copy {
+        database.begin_write()?.commit()?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    const NUMBER: &[u8] = b"loglik=-154.9";
+
+    fn page(number: u64, bytes: &[u8]) -> Write {
+        Write::Page(PageId { number, checksum: 0 }, Bytes::copy_from_slice(bytes))
+    }
+
+    fn places_of_the_number(file: &[u8]) -> Vec<usize> {
+        Vec::from_iter((0..file.len()).filter(|&at| file[at..].starts_with(NUMBER)))
+    }
+
+    #[tokio::test]
+    async fn a_bit_that_flips_while_the_file_is_open_is_neither_read_nor_written_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, path) = (Store::open(dir.path()).unwrap(), dir.path().join(FILE));
+        store.write(vec![page(0, NUMBER)]).await.unwrap();
+        store.close().await;
+        // A file that has just been opened has read everything, and what follows pushes that out of the cache.
+        let store = Store::open(dir.path()).unwrap();
+        let bulk = Vec::from_iter(1..=(4 * CACHE_BYTES / 3000) as u64);
+        store.write(bulk.iter().map(|&number| page(number, &[0; 3000])).collect()).await.unwrap();
+        let ids =
+            |numbers: &[u64]| Vec::from_iter(numbers.iter().map(|&number| PageId { number, checksum: 0 }));
+        for _ in 0..4 {
+            store.read_pages(ids(&bulk[10..])).await.unwrap();
+        }
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        for at in places_of_the_number(&fs::read(&path).unwrap()) {
+            file.write_all_at(b"4", at as u64 + 9).unwrap();
+        }
+        // The cache may still have the sound page.
+        if let Ok(read) = store.read_pages(ids(&[0])).await {
+            assert_eq!(read, [NUMBER]);
+        }
+        store.close().await;
+        assert!(Store::open(dir.path()).unwrap().scarred);
+    }
+
+    #[tokio::test]
+    async fn a_bit_that_flips_in_a_killed_sole_voters_file_drops_nothing_in_silence() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path()).unwrap();
+        let directory = Directory { voters: vec![([127, 0, 0, 1], 1).into()], ..Directory::default() };
+        store.write(vec![Write::Directory(directory)]).await.unwrap();
+        store.write(vec![page(0, NUMBER)]).await.unwrap();
+        let killed = fs::read(dir.path().join(FILE)).unwrap();
+        // The byte that says which transaction is the last, the two transactions' records, and the last one's data.
+        let header = [9].into_iter().chain((64..320).step_by(16));
+        for at in header.chain(places_of_the_number(&killed)) {
+            let (copy, mut flipped) = (tempfile::tempdir().unwrap(), killed.clone());
+            flipped[at] ^= 1;
+            fs::write(copy.path().join(FILE), flipped).unwrap();
+            if let Ok(store) = Store::open(copy.path()) {
+                assert!(store.scarred || store.contents().pages.len() == 1, "at byte {at}");
+            }
+        }
+    }
 }

@@ -1,0 +1,104 @@
+//! The ledger's file, checked at every reading.
+//!
+//! redb verifies its checksums only when it opens a file. Later it reads a page back unchecked, and may write it out again
+//! under a fresh checksum. So this remembers a hash of each block as it was verified or written, and fails a read that differs.
+
+use std::fs::File;
+use std::io;
+use std::ops::Bound;
+use std::path::Path;
+
+use parking_lot::Mutex;
+use redb::backends::FileBackend;
+use redb::{BackendError, StorageBackend};
+use twox_hash::XxHash3_64;
+
+/// Every page is a whole number of these. Only the header is not, and it is read once.
+const BLOCK: usize = 4096;
+const UNKNOWN: u64 = 0;
+
+#[derive(Debug)]
+pub struct CheckedFile {
+    file: FileBackend,
+    hashes: Mutex<Vec<u64>>,
+}
+
+impl CheckedFile {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        Ok(Self { file: FileBackend::new(file), hashes: Mutex::default() })
+    }
+
+    /// Visits each block that these bytes touch, with what is remembered of it, and its hash if they cover it.
+    fn for_blocks(&self, offset: u64, bytes: &[u8], mut visit: impl FnMut(&mut u64, Option<u64>)) {
+        let (start, mut hashes) = (offset as usize, self.hashes.lock());
+        let blocks = start / BLOCK..(start + bytes.len()).div_ceil(BLOCK);
+        if hashes.len() < blocks.end {
+            hashes.resize(blocks.end, UNKNOWN);
+        }
+        for block in blocks {
+            let whole = (block * BLOCK).checked_sub(start).and_then(|from| bytes.get(from..from + BLOCK));
+            visit(&mut hashes[block], whole.map(XxHash3_64::oneshot));
+        }
+    }
+}
+
+impl StorageBackend for CheckedFile {
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.file.read(offset, out)?;
+        let mut is_sound = true;
+        self.for_blocks(offset, out, |known, found| match found {
+            Some(found) if *known == UNKNOWN => *known = found,
+            Some(found) => is_sound &= *known == found,
+            None => {}
+        });
+        let damage = || io::Error::new(io::ErrorKind::InvalidData, "a page has changed on the disk").into();
+        is_sound.then_some(()).ok_or_else(damage)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.for_blocks(offset, data, |known, written| *known = written.unwrap_or(UNKNOWN));
+        self.file.write(offset, data)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.hashes.lock().truncate(len as usize / BLOCK);
+        self.file.set_len(len)
+    }
+
+    fn len(&self) -> Result<u64, BackendError> {
+        self.file.len()
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.file.sync_data()
+    }
+
+    fn close(&self) -> Result<(), BackendError> {
+        self.file.close()
+    }
+
+    fn try_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.file.try_lock_range(start, end)
+    }
+
+    fn try_lock_shared_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.file.try_lock_shared_range(start, end)
+    }
+
+    fn lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.file.lock_range(start, end)
+    }
+
+    fn lock_shared_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.file.lock_shared_range(start, end)
+    }
+
+    fn unlock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.file.unlock_range(start, end)
+    }
+
+    fn query_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.file.query_lock_range(start, end)
+    }
+}
