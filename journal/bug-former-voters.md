@@ -10,10 +10,12 @@ cannot say that it has retired.
 in it is that of a cluster being founded. And two voters that have held their seats all along vouch for the log, so three of five can still be
 wiped under a running cluster.
 
-**What is left.** Two former voters of five that were cut off and never restarted, with all three others emptied and the present voters out of reach, look
-just like that last case.
+Some old majorities cannot be told from sound ones: an old disk of two voters beside the other's empty one, say. So a log that lacks a committed change of voters is
+*outdated*, whatever its term (`seat/outdated.rs`). It leads nobody, gets no vote and sets no floor, and is set aside when a leader's entries contradict what it has applied. A node that is not outdated refuses such a leader.
 
-**Tests.** `lost-data/former_voters_bring_back_an_old_ledger.py`, and `empty_disks_do_not_vouch_for_one_that_may_be_a_former_voters`.
+**What is left.** Such a majority answers until a node that knows of the change reaches it. If it changes its own voters before that, at a later index, it is not seen to be outdated.
+
+**Tests.** `lost-data/former_voters_bring_back_an_old_ledger.py`, `empty_disks_do_not_vouch_for_one_that_may_be_a_former_voters` and `nor_does_one_that_an_emptied_former_voter_has_elected`.
 
 Cost: availability. When two disks of three are lost at once, or three of five across a restart, the cluster waits for `cholla recover`. It used to go on,
-and could lose results in silence. Protocol: a testimony has two more fields.
+and could lose results in silence. Protocol: a testimony has three more fields, and Raft's messages one.

@@ -132,14 +132,15 @@ impl Directory {
             self.clone_from(other);
             return true;
         }
-        if self.lineage != other.lineage {
+        // What former voters have committed is either older than the change, or was never the cluster's.
+        if self.lineage != other.lineage || other.as_of < self.as_of {
             return false;
         }
-        self.witnessed = self.witnessed.max(other.witnessed);
         let newer = other.as_of > self.as_of;
         if newer {
-            (self.voters, self.as_of) = (other.voters.clone(), other.as_of);
+            self.clone_from(other);
         }
+        self.witnessed = self.witnessed.max(other.witnessed);
         newer
     }
 }

@@ -109,7 +109,7 @@ impl Office {
     /// Brings the record up to date. If no leader has answered this node for longer than an election
     /// takes, the cluster was down, and what it lost meanwhile is not held against any evaluation.
     async fn open(&self) -> Option<()> {
-        self.confirm().await?;
+        self.confirm().await.filter(|()| !self.voter.is_outdated(&self.context))?;
         let last_beat = *self.context.last_beat.lock();
         if last_beat.is_none_or(|beat| beat.elapsed() > self.context.config.failure_timeout * 3 / 2) {
             drop(self.propose(Command::Pardon).await?);
@@ -175,8 +175,9 @@ impl Office {
             let metrics = metrics.borrow_watched();
             let alone = metrics.membership_config.voter_ids().eq([self.context.address]);
             let acked = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < config.beat() * 2);
-            if slept.elapsed() > config.beat() * 3 / 2 || !(alone || acked) || metrics.running_state.is_err()
-            {
+            let leads = (alone || acked) && metrics.running_state.is_ok();
+            drop(metrics);
+            if slept.elapsed() > config.beat() * 3 / 2 || !leads || self.voter.is_outdated(&self.context) {
                 return;
             }
         }

@@ -45,7 +45,7 @@ impl Office {
         };
         let outcome = self.ended.run_until_cancelled(answering).await??;
         self.bear_witness();
-        Some(outcome)
+        Some(outcome).filter(|_| !self.voter.is_outdated(&self.context))
     }
 
     /// All that is applied after the one confirmation is committed too, so a wait needs no second.

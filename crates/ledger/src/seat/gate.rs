@@ -34,6 +34,18 @@ pub struct Testimony {
     pub is_unused: bool,
     /// Whether it has passed the gate and caught up, and so has not gone back in time.
     pub is_seated: bool,
+    /// The log index of its last change of voters.
+    pub as_of: u64,
+}
+
+impl Testimony {
+    /// A log that lacks the change of voters that was committed at `as_of` counts as the shortest, however late its term.
+    pub fn discount_if_outdated(&mut self, as_of: u64) {
+        if self.as_of < as_of {
+            self.last = self.last.map(|last| LogId::new(Vote::new(0, last.leader_id.node_id).leader_id, 0));
+            self.leads = false;
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]

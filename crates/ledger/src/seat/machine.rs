@@ -78,6 +78,10 @@ impl Record {
         RwLockReadGuard::map(self.applied.read(), |applied| &applied.membership)
     }
 
+    pub fn last(&self) -> Option<LogId> {
+        self.applied.read().last
+    }
+
     /// A copy, which shares most of its memory with the record.
     pub fn copy(&self) -> Applied {
         self.applied.read().clone()

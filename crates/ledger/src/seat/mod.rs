@@ -14,6 +14,7 @@ mod gate;
 mod log;
 mod machine;
 mod network;
+mod outdated;
 mod raft;
 mod store;
 mod survey;
@@ -23,6 +24,7 @@ use std::io::ErrorKind::{PermissionDenied, ResourceBusy, Unsupported};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -59,6 +61,8 @@ pub struct Voter {
     owed: Mutex<Option<LogId>>,
     incoming: Mutex<network::Incoming>,
     backing_up: tokio::sync::Mutex<()>,
+    /// Whether it has applied entries that the cluster never had.
+    is_astray: AtomicBool,
 }
 
 impl Voter {
@@ -168,8 +172,10 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = remember(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
             }
+            let is_astray =
+                context.voter.borrow().as_ref().is_some_and(|it| it.is_astray.load(Ordering::Relaxed));
             stand_up(&context, &store).await;
-            if is_superseded(&context, &store) {
+            if is_astray || is_superseded(&context, &store) {
                 tracing::warn!(
                     "the cluster has gone on from another disk than this one; setting this log aside"
                 );
@@ -305,8 +311,8 @@ async fn start_raft(
     let raft = Raft::new(context.address, Arc::new(settings), network, store.clone(), machine).await;
     let owed = Mutex::new(Some(floor.log));
     let (raft, store) = (raft.map_err(io::Error::other)?, store.clone());
-    let (incoming, backing_up) = Default::default();
-    let voter = Arc::new(Voter { raft, record, lineage, store, owed, incoming, backing_up });
+    let (incoming, backing_up, is_astray) = Default::default();
+    let voter = Arc::new(Voter { raft, record, lineage, store, owed, incoming, backing_up, is_astray });
     context.voter.send_replace(Some(voter.clone()));
     Ok(voter)
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -51,6 +52,17 @@ impl Message {
             Self::PreVote(_) | Self::Transfer(_) | Self::Offer(_) | Self::Pages(_) => None,
         }
     }
+
+    /// Some entries of the log that it is to bring.
+    fn entries(&self) -> Vec<LogId> {
+        match self {
+            Self::Append(rpc) => {
+                rpc.prev_log_id.into_iter().chain(rpc.entries.iter().map(|it| it.log_id)).collect()
+            }
+            Self::Chunk { meta, .. } => Vec::from_iter(meta.last_log_id),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// openraft's `AppendError`, which has no encoding of its own.
@@ -97,8 +109,9 @@ impl Link {
             }
             _ => (Service::Raft, context.config.beat() * 2),
         };
+        let as_of = context.voter.borrow().as_ref().map_or(0, |voter| voter.as_of());
         let answer: Bytes = context
-            .call(self.to, service, &(lineage, message), limit)
+            .call(self.to, service, &(lineage, as_of, message), limit)
             .await
             .map_err(|e| Unreachable::new(&e))?;
         decode(&answer).map_err(|error| Unreachable::new(&error))
@@ -175,9 +188,26 @@ impl RaftNetworkV2<Types> for Link {
     }
 }
 
-/// Answers a Raft message, or declines it if this node has not passed the gate.
-pub async fn answer(context: Arc<Context>, (lineage, message): (Lineage, Message)) -> Option<Bytes> {
+/// Answers a Raft message, or declines it if this node has not passed the gate, or the sender's log is outdated.
+pub async fn answer(
+    context: Arc<Context>,
+    (lineage, as_of, message): (Lineage, u64, Message),
+) -> Option<Bytes> {
     let voter = seated(&context).await.filter(|voter| voter.lineage == lineage)?;
+    if as_of < context.directory.borrow().as_of {
+        return None;
+    }
+    // A leader that is no older than this node's vote has all that was committed, unless one of the two has gone astray.
+    if message.entries().into_iter().any(|entry| voter.is_contradicted_by(entry))
+        && message.seeks_promise().map(|vote| vote.leader_id)
+            >= voter.store.contents().vote.map(|vote| vote.leader_id)
+    {
+        if voter.is_outdated(&context) {
+            voter.is_astray.store(true, Ordering::Relaxed);
+            voter.store.close().await;
+        }
+        return None;
+    }
     let (vote, is_append) = (message.seeks_promise(), matches!(message, Message::Append(_)));
     let answer = consult(&voter, message).await?;
     let Some(vote) = vote.filter(|vote| fence::bars(&voter.store, vote)) else { return Some(answer) };

@@ -117,6 +117,7 @@ fn testimony(contents: &Contents) -> Testimony {
         last: contents.last_log_id(),
         voters: latest.first().map(|membership| membership.get_joint_config().clone()).unwrap_or_default(),
         contenders: named.chain(contents.vote.map(|vote| vote.leader_id.node_id)).collect(),
+        as_of: contents.memberships().next().map_or(0, |(index, _)| index),
         is_unused: contents.snapshot.is_none()
             && !contents.log.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_))),
         ..Testimony::default()
@@ -193,6 +194,8 @@ impl Survey {
                 Some(_) => {}
                 None => return,
             }
+            let as_of = context.directory.borrow().as_of;
+            self.disks.values_mut().for_each(|disk| disk.discount_if_outdated(as_of));
         }
     }
 

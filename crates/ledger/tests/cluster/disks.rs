@@ -178,6 +178,40 @@ fn a_disk_from_before_the_cluster_grew_overwrites_nothing_however_long_it_has_le
 }
 
 #[test]
+fn nor_does_one_that_an_emptied_former_voter_has_elected() {
+    for entries in [1, 100] {
+        let mut cluster = Cluster::with(2, 2, |_| {});
+        let fit = cluster.fit(None);
+        let old = cluster.back_up(0);
+        (2..4).for_each(|node| cluster.start(node));
+        cluster.settle();
+        cluster.kill(&[1]);
+        cluster.wipe(1);
+        let former = cluster.address(1);
+        eventually("it loses its seat", || (!cluster.settle().voters.contains(&former)).then_some(()));
+        cluster.save(fit, 0..3);
+        cluster.kill(&[0, 2, 3]);
+        cluster.roll_back(0, &old);
+        // Each start is a later term.
+        for _ in 0..3 {
+            cluster.kill(&[0, 1]);
+            (0..2).for_each(|node| cluster.start(node));
+            cluster.settle();
+        }
+        for _ in 0..entries {
+            cluster.insist(async |ledger| ledger.take_hold(1).await);
+        }
+        (2..4).for_each(|node| cluster.start(node));
+        cluster.settle();
+        cluster.assert_saved(fit, 3);
+        // Whichever node leads has them.
+        cluster.kill(&[cluster.leader()]);
+        cluster.settle();
+        cluster.assert_saved(fit, 3);
+    }
+}
+
+#[test]
 fn each_voter_in_turn_can_be_wiped() {
     for nodes in [2, 3] {
         let mut cluster = Cluster::new(nodes);
