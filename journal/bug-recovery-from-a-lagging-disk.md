@@ -9,10 +9,10 @@
 wins over the first, because it kept more.
 
 A node may return only after the recovered cluster has gone back to work. It does not stop that cluster. It keeps its log and stays out if it knows that a missing entry was
-committed, and for that a voter now writes down the last commit that it has heard of.
+committed, and for that a voter now writes down the last commit that it has heard of, with its next entries or within a second.
 
 Letting the survivor take over by itself was the other option. It could race with the first recovery, and leave two working clusters.
 
-**Tests.** `lost-data/recover_discards_results_that_a_survivor_has.py`, `a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other` and `an_operator_can_give_up_the_longer_log`.
+**Tests.** `lost-data/recover_discards_results_that_a_survivor_has.py`, `a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other`, and the two that follow it in `tests/cluster/disks.rs`.
 
-Cost: a second `cholla recover`, if the first was on the wrong node. At most one more sync a second on a voter. Format and protocol: one more field in the lineage, and two in the greeting.
+Cost: a second `cholla recover`, if the first was on the wrong node. On a voter, one more value in each transaction, and at most one more sync a second. Format and protocol: one more field in the lineage, and two in the greeting.

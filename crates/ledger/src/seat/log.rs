@@ -60,6 +60,11 @@ impl RaftLogStorage<Types> for Store {
         self.write(vec![Write::Vote(*vote)]).await
     }
 
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.contents().committed = committed.map_or(0, |last| last.index);
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + Send,

@@ -48,6 +48,8 @@ pub struct Contents {
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
     pub pages: BTreeSet<PageId>,
+    /// The last index that Raft knows to be committed. It goes into the directory with the next entries, for no sync of its own.
+    pub committed: u64,
 }
 
 #[derive(Clone)]
@@ -171,6 +173,12 @@ impl Store {
     pub async fn submit(&self, mut writes: Vec<Write>, done: Done) -> io::Result<()> {
         let permit = self.jobs.reserve().await.map_err(|_| closed())?;
         let mut contents = self.contents();
+        if contents.committed > contents.directory.witnessed && matches!(writes[..], [Write::Append(_)]) {
+            writes.push(Write::Directory(Directory {
+                witnessed: contents.committed,
+                ..contents.directory.clone()
+            }));
+        }
         writes.retain(|write| contents.take_in(write.clone()));
         permit.send(Job::Write(writes, done));
         Ok(())

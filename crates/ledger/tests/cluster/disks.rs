@@ -392,3 +392,17 @@ fn no_id_is_given_out_again_after_a_recovery_or_a_restore() {
         lost.push(new);
     }
 }
+
+#[test]
+fn a_survivor_that_returns_after_work_has_gone_on_keeps_its_log_and_stops_nobody() {
+    let (mut cluster, fit) = with_one_behind();
+    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.start(0);
+    cluster.start(3);
+    cluster.settle();
+    cluster.start(1);
+    let refusal = Error::LongerLog(cluster.address(1));
+    eventually("it says why", || (cluster.on(1, async |l| l.outage()) == refusal).then_some(()));
+    cluster.save(fit, 0..1);
+    assert!(!cluster.dir(1).join("ledger.superseded").exists());
+}
