@@ -11,13 +11,15 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::raft::Entry;
-use super::store::Contents;
+use super::store::{Contents, Store};
 use crate::Error;
 use crate::context::Context;
 use crate::directory::{Directory, Lineage};
 
 #[derive(Default)]
 pub struct Dissent {
+    /// The store that was last opened. Its log counts while it is closed too, as when the node stops or its disk is full.
+    store: Mutex<Option<Store>>,
     /// The recovery that this node refuses.
     refused: Mutex<Option<Lineage>>,
     /// The node that refuses this one's.
@@ -25,6 +27,10 @@ pub struct Dissent {
 }
 
 impl Dissent {
+    pub fn guard(&self, store: &Store) {
+        *self.store.lock() = Some(store.clone());
+    }
+
     pub fn refused(&self) -> Option<Lineage> {
         *self.refused.lock()
     }
@@ -52,7 +58,7 @@ impl Dissent {
 /// Whether this node must keep its log, although the other's lineage would replace it.
 pub fn refuses(context: &Context, theirs: &Directory) -> bool {
     let ours = context.directory.borrow().clone();
-    let store = ours.gives_way_to(theirs).then(|| context.store.lock().clone()).flatten();
+    let store = ours.gives_way_to(theirs).then(|| context.dissent.store.lock().clone()).flatten();
     if !store.is_some_and(|store| has_more(&store.contents(), &ours, theirs)) {
         return false;
     }

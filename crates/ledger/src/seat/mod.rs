@@ -154,6 +154,7 @@ fn publish(context: &Context, store: &Store) {
         (remembered.voters, remembered.as_of) = (committed.voter_ids().collect(), as_of);
     }
     drop(contents);
+    context.dissent.guard(store);
     context.learn(&remembered);
     *context.store.lock() = Some(store.clone());
 }
