@@ -11,6 +11,8 @@ wins over the first, because it kept more.
 A node may return only after the recovered cluster has gone back to work. It does not stop that cluster. It keeps its log and stays out if it knows that a missing entry was
 committed, and for that a voter now writes down the last commit that it has heard of, with its next entries or within a second.
 
+At first a survivor judged only by an open file. So it gave way if a greeting came while it was stopping, in two runs of 72.
+
 Letting the survivor take over by itself was the other option. It could race with the first recovery, and leave two working clusters.
 
 **Tests.** `lost-data/recover_discards_results_that_a_survivor_has.py`, `a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other`, and the two that follow it in `tests/cluster/disks.rs`.

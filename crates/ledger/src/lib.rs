@@ -9,6 +9,7 @@
 //! | `state` | the record, as a pure state machine |
 //! | `admission` | which evaluations start where, as a pure function |
 //! | `seat` | a voter's disk, its Raft, and the gate that keeps a stale disk from voting |
+//! | `directory` | the lineage and the voters, and which of two histories is the cluster's |
 //! | `stored` | the encoding on disk, how to change a stored type, and the reader of an older format |
 //! | `second` | halting a cluster that was founded over an older one |
 //! | `leader` | answering calls, detecting failures, replacing voters |
