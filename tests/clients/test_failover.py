@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import sys
 import threading
+import time
 
 import cholla
 import pytest
@@ -52,6 +53,17 @@ def session(request, run, survey, connection, tmp_path):
 
 
 @contextlib.contextmanager
+def serving(handler, count):
+    """So many servers, as a client is told of them."""
+    servers = [http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) for _ in range(count)]
+    with contextlib.ExitStack() as stack:
+        for server in servers:
+            threading.Thread(target=stack.enter_context(server).serve_forever, args=[0.02]).start()
+            stack.callback(server.shutdown)
+        yield ",".join(f"127.0.0.1:{server.server_port}" for server in servers)
+
+
+@contextlib.contextmanager
 def lossy_proxies(target, count):
     """They pass every request on, but hang up instead of answering a POST whose key is new."""
     keys = []
@@ -70,12 +82,26 @@ def lossy_proxies(target, count):
 
         do_GET = do_POST = relay
 
-    servers = [http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(count)]
-    with contextlib.ExitStack() as stack:
-        for server in servers:
-            threading.Thread(target=stack.enter_context(server).serve_forever, args=[0.02]).start()
-            stack.callback(server.shutdown)
-        yield ",".join(f"127.0.0.1:{server.server_port}" for server in servers), keys
+    with serving(Handler, count) as servers:
+        yield servers, keys
+
+
+def slow_to_open_a_fit(target):
+    """A proxy that takes longer over each `POST /v1/fits` than the 15 s of a usual try, as a node does on millions of rows."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def relay(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            time.sleep(23 if (self.command, self.path) == ("POST", "/v1/fits") else 0)
+            answer = urllib3.request(self.command, target + self.path, body=body, headers=dict(self.headers), timeout=60)
+            with contextlib.suppress(OSError):
+                self.send_response(answer.status)
+                self.end_headers()
+                self.wfile.write(answer.data)
+
+        do_GET = do_POST = do_DELETE = relay
+
+    return Handler
 
 
 def test_a_lost_answer_has_its_effect_once(session, tmp_path):
@@ -83,6 +109,11 @@ def test_a_lost_answer_has_its_effect_once(session, tmp_path):
     with Cluster(2, tmp_path / "cluster") as cluster, lossy_proxies(cluster.urls[0], 5) as (servers, keys):
         session(cluster, servers)
     assert len(keys) == 6
+
+
+def test_a_node_that_is_at_work_on_a_request_is_waited_for(session, tmp_path):
+    with Cluster(2, tmp_path / "cluster") as cluster, serving(slow_to_open_a_fit(cluster.urls[0]), 5) as servers:
+        session(cluster, servers)
 
 
 def test_a_session_outlives_the_only_node_that_it_named(session, tmp_path):

@@ -3,7 +3,12 @@ CONNECT_SECONDS <- 3
 ANSWER_SECONDS <- 15
 # A first try gets less if there is another node to ask, since this one may have gone silent.
 FIRST_ANSWER_SECONDS <- 5
-SLOWEST_UPLOAD_BYTES_A_SECOND <- 250000
+# A node that is ready, but has not answered, is at work on the request. Later tries then get this many times as long.
+STRETCH <- 4
+LONGEST_ANSWER_SECONDS <- 960
+# A node checks an upload before it answers, so a body earns a second of silence for each this many bytes.
+CHECKED_BYTES_A_SECOND <- 1e6
+PAUSE_SECONDS <- 0.2
 PIECE_BYTES <- 4 * 2^20
 
 refuse <- function(code, message) {
@@ -24,20 +29,34 @@ request <- function(cluster, method, path, body = NULL) {
     "Idempotency-Key" = new_key()
   )
   if (is.list(body)) body <- charToRaw(to_json(body))
-  deadline <- Sys.time() + cluster$patience
+  limit <- ANSWER_SECONDS
+  spent <- 0
   seconds <- if (length(cluster$urls) > 1) FIRST_ANSWER_SECONDS else ANSWER_SECONDS
   repeat {
     if (has_stopped(cluster)) refuse("unavailable", "the cluster has been stopped; start or connect to another")
     for (server in seq_along(cluster$urls)) {
+      start <- Sys.time()
       answer <- exchange(cluster, method, path, headers, body, seconds)
-      seconds <- ANSWER_SECONDS
       if (is.null(answer$refusal)) return(answer$json)
       if (!answer$refusal$retryable) refuse(answer$refusal$code, answer$refusal$message)
+      # No try counts for more than its limit: this process may have been suspended meanwhile.
+      took <- min(as.numeric(Sys.time() - start, units = "secs"), limit)
+      spent <- spent + took
+      if (took == limit && limit < LONGEST_ANSWER_SECONDS && is_ready(cluster)) {
+        limit <- limit * STRETCH
+        spent <- 0
+      }
+      seconds <- limit
       cluster$current <- cluster$current %% length(cluster$urls) + 1
     }
-    if (Sys.time() > deadline) refuse(answer$refusal$code, answer$refusal$message)
-    Sys.sleep(0.2)
+    if (spent > cluster$patience) refuse(answer$refusal$code, answer$refusal$message)
+    Sys.sleep(PAUSE_SECONDS)
+    spent <- spent + PAUSE_SECONDS
   }
+}
+
+is_ready <- function(cluster) {
+  is.null(exchange(cluster, "GET", "/v1/ready", NULL, NULL, FIRST_ANSWER_SECONDS)$refusal)
 }
 
 # A dataset's file. It comes in pieces, so a node that fails costs only one of them.
@@ -56,6 +75,7 @@ cancel <- function(cluster, path) {
   exchange(cluster, "POST", paste0(path, "/cancel"), NULL, raw(), seconds = 1)
 }
 
+# One try. It ends after so many `seconds` of silence, however long the whole of it takes.
 exchange <- function(cluster, method, path, headers, body, seconds) {
   server <- cluster$urls[cluster$current]
   refusal <- function(code, ...) {
@@ -65,7 +85,7 @@ exchange <- function(cluster, method, path, headers, body, seconds) {
   handle <- curl::new_handle(
     fresh_connect = TRUE, forbid_reuse = TRUE,
     customrequest = method, noproxy = "*", followlocation = FALSE, connecttimeout = CONNECT_SECONDS,
-    timeout = ceiling(seconds + length(body) / SLOWEST_UPLOAD_BYTES_A_SECOND)
+    low_speed_limit = 1, low_speed_time = seconds + min(length(body) %/% CHECKED_BYTES_A_SECOND, LONGEST_ANSWER_SECONDS)
   )
   curl::handle_setheaders(handle, .list = as.list(c(headers, Authorization = paste("Bearer", cluster$token))))
   if (!is.null(body)) curl::handle_setopt(handle, postfieldsize = length(body), postfields = body)

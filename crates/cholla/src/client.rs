@@ -1,18 +1,26 @@
 //! A client of the HTTP API that fails over between nodes.
 //!
 //! Every request carries one idempotency key through all its retries, so it has its effect once.
+//! A try ends when its connection has been silent for too long, however long the whole exchange takes.
 
+use std::convert::Infallible;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use reqwest::{Method, Url};
+use futures_util::stream;
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use reqwest::{Body, Method, Response, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::api::{self, Code, Error, invalid};
@@ -26,10 +34,14 @@ const CONNECT: Duration = Duration::from_secs(3);
 const ANSWER: Duration = Duration::from_secs(15);
 /// A first try gets less if there is another node to ask, since this one may have gone silent.
 const FIRST_ANSWER: Duration = Duration::from_secs(5);
-/// A voter copies its whole history before it sends the first byte of a backup.
-const DOWNLOAD_START: Duration = Duration::from_secs(600);
-/// The slowest upload that is waited for.
-const BYTES_A_SECOND: u64 = 250_000;
+/// A node that is ready, but has not answered, is at work on the request: on a large dataset, say, or on a copy of
+/// the ledger. Later tries then get this many times as long, up to `LONGEST_ANSWER`.
+const STRETCH: u32 = 4;
+const LONGEST_ANSWER: Duration = Duration::from_secs(960);
+/// A node checks an upload before it answers, so a body earns a second of silence for each this many bytes.
+const CHECKED_A_SECOND: u64 = 1_000_000;
+/// A body is handed to the connection in parts of this many bytes, and each part that it takes is a sign of life.
+const PART: usize = 32 << 10;
 /// The bytes of a file that are fetched at once.
 const PIECE: usize = 4 << 20;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -58,6 +70,28 @@ impl<'a> Request<'a> {
     fn new(method: Method, path: &'a str, body: Bytes) -> Self {
         let key = format!("{:032x}", rand::random::<u128>());
         Self { method, path, content_type: "application/json", body, key }
+    }
+}
+
+/// An answer whose head has arrived.
+struct Answer {
+    response: Response,
+    silence: Duration,
+}
+
+impl Answer {
+    async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        let chunk = timeout(self.silence, self.response.chunk()).await;
+        chunk.map_err(|_| silent(self.response.url(), self.silence))?.map_err(outage)
+    }
+
+    /// The status and the body.
+    async fn whole(mut self) -> Result<(u16, Vec<u8>), Error> {
+        let mut body = Vec::new();
+        while let Some(chunk) = self.chunk().await? {
+            body.extend_from_slice(&chunk);
+        }
+        Ok((self.response.status().as_u16(), body))
     }
 }
 
@@ -109,7 +143,7 @@ impl Client {
     /// Whether that one of the servers takes work. Asks once.
     pub async fn ready(&self, server: usize) -> Result<api::Ready, Error> {
         let request = Request::new(Method::GET, "/v1/ready", Bytes::new());
-        let (status, body) = self.exchange(&self.servers[server], &request, ANSWER).await?;
+        let (status, body) = self.ask(&self.servers[server], &request, ANSWER).await?.whole().await?;
         decode(status, &body)
     }
 
@@ -249,17 +283,14 @@ impl Client {
     pub async fn download(&mut self, path: &str, file: &Path) -> Result<(), Error> {
         let request = Request::new(Method::GET, path, Bytes::new());
         let unwritable = |error| invalid(format!("cannot write {}: {error}", file.display()));
-        let silent = |_| Error::new(Code::Unavailable, "a download has stalled; try again");
-        self.fail_over(async |client, server, _| {
-            let sending = client.prepare(server, &request).send();
-            let mut response = timeout(DOWNLOAD_START, sending).await.map_err(silent)?.map_err(outage)?;
-            if !response.status().is_success() {
-                return decode(response.status().as_u16(), &response.bytes().await.map_err(outage)?);
+        self.fail_over(async |client, server, limit| {
+            let mut answer = client.ask(server, &request, limit).await?;
+            if !answer.response.status().is_success() {
+                let (status, body) = answer.whole().await?;
+                return decode(status, &body);
             }
             let mut out = File::create(file).map_err(unwritable)?;
-            while let Some(chunk) =
-                timeout(ANSWER, response.chunk()).await.map_err(silent)?.map_err(outage)?
-            {
+            while let Some(chunk) = answer.chunk().await? {
                 out.write_all(&chunk).map_err(unwritable)?;
             }
             out.sync_all().map_err(unwritable)
@@ -286,57 +317,82 @@ impl Client {
         decode: impl Fn(u16, &[u8]) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.fail_over(async |client, server, limit| {
-            let (status, body) = client.exchange(server, &request, limit).await?;
+            let (status, body) = client.ask(server, &request, limit).await?.whole().await?;
             client.has_been_answered.store(true, Relaxed);
             decode(status, &body)
         })
         .await
     }
 
-    /// Tries one server after another, each with a limit on its time, until one settles the matter.
+    /// Tries one server after another, each with a limit on its silence, until one settles the matter.
     async fn fail_over<T>(
         &mut self,
         ask: impl AsyncFn(&Self, &Url, Duration) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let start = Instant::now();
-        let mut tries = 0;
+        let (mut tries, mut limit, mut spent) = (0, ANSWER, Duration::ZERO);
         loop {
             let is_hasty = tries == 0 && self.servers.len() > 1;
-            let limit = if is_hasty { FIRST_ANSWER } else { ANSWER };
-            let outcome = ask(self, &self.servers[self.current], limit).await;
-            let patience = if self.has_been_answered.load(Relaxed) { PATIENCE } else { FIRST_PATIENCE };
-            tries += 1;
-            let round_over = tries % self.servers.len() == 0;
-            match outcome {
-                Err(error) if error.retryable && !(round_over && start.elapsed() > patience) => {}
+            let start = Instant::now();
+            let outcome = ask(self, self.server(), if is_hasty { FIRST_ANSWER } else { limit }).await;
+            let error = match outcome {
+                Err(error) if error.retryable => error,
                 outcome => return outcome,
+            };
+            // No try counts for more than its limit: this process may have been suspended meanwhile.
+            let took = start.elapsed().min(limit);
+            spent += took;
+            if took == limit && limit < LONGEST_ANSWER && self.is_ready().await {
+                (limit, spent) = (limit * STRETCH, Duration::ZERO);
             }
+            tries += 1;
             self.current = (self.current + 1) % self.servers.len();
-            if round_over {
+            if tries % self.servers.len() == 0 {
+                if spent > if self.has_been_answered.load(Relaxed) { PATIENCE } else { FIRST_PATIENCE } {
+                    return Err(error);
+                }
                 tokio::time::sleep(PAUSE).await;
+                spent += PAUSE;
             }
         }
     }
 
-    async fn exchange(
-        &self,
-        server: &Url,
-        request: &Request<'_>,
-        limit: Duration,
-    ) -> Result<(u16, Bytes), Error> {
-        let limit = limit + Duration::from_secs(request.body.len() as u64 / BYTES_A_SECOND);
-        let response = self.prepare(server, request).timeout(limit).send().await.map_err(outage)?;
-        Ok((response.status().as_u16(), response.bytes().await.map_err(outage)?))
+    async fn is_ready(&self) -> bool {
+        timeout(FIRST_ANSWER, self.ready(self.current)).await.is_ok_and(|ready| ready.is_ok())
     }
 
-    fn prepare(&self, server: &Url, request: &Request<'_>) -> reqwest::RequestBuilder {
+    /// Sends a request, and waits for the head of its answer.
+    async fn ask(&self, server: &Url, request: &Request<'_>, silence: Duration) -> Result<Answer, Error> {
         let url = format!("{}{}", server.as_str().trim_end_matches('/'), request.path);
-        (self.http.request(request.method.clone(), url))
+        let mut sending = (self.http.request(request.method.clone(), url))
             .bearer_auth(&self.token)
             .header("Idempotency-Key", &request.key)
-            .header("Content-Type", request.content_type)
-            .body(request.body.clone())
+            .header("Content-Type", request.content_type);
+        let (length, taken) = (request.body.len(), Arc::new(Notify::new()));
+        if length > 0 {
+            sending = sending.header("Content-Length", length).body(in_parts(&request.body, &taken));
+        }
+        let checking = Duration::from_secs(length as u64 / CHECKED_A_SECOND).min(LONGEST_ANSWER);
+        let mut sending = pin!(sending.send());
+        loop {
+            tokio::select! {
+                biased;
+                response = &mut sending => return Ok(Answer { response: response.map_err(outage)?, silence }),
+                sign = timeout(silence + checking, taken.notified()) => {
+                    sign.map_err(|_| silent(server, silence + checking))?;
+                }
+            }
+        }
     }
+}
+
+/// A body that says when a part of it is `taken`.
+fn in_parts(body: &Bytes, taken: &Arc<Notify>) -> Body {
+    let (body, taken) = (body.clone(), taken.clone());
+    let parts = (0..body.len()).step_by(PART).map(move |start| {
+        taken.notify_one();
+        Ok::<_, Infallible>(Frame::data(body.slice(start..body.len().min(start + PART))))
+    });
+    Body::wrap(StreamBody::new(stream::iter(parts)))
 }
 
 fn connector(servers: &[Url]) -> Result<reqwest::Client, Error> {
@@ -366,6 +422,14 @@ fn decode<T: DeserializeOwned>(status: u16, body: &[u8]) -> Result<T, Error> {
     } else {
         Err(serde_json::from_slice::<api::Failure>(body).map_err(foreign)?.error)
     }
+}
+
+fn silent(server: &Url, silence: Duration) -> Error {
+    let (server, seconds) = (server.authority(), silence.as_secs());
+    Error::new(
+        Code::Unavailable,
+        format!("no answer from {server} in {seconds} s; check that the cluster is up"),
+    )
 }
 
 fn outage(error: reqwest::Error) -> Error {

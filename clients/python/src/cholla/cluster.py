@@ -24,7 +24,13 @@ ANSWER_SECONDS = 15
 # A first try gets less if there is another node to ask, since this one may have gone silent.
 FIRST_ANSWER_SECONDS = 5
 PIECE_BYTES = 4 << 20
-SLOWEST_UPLOAD_BYTES_A_SECOND = 250_000
+# A node that is ready, but has not answered, is at work on the request. Later tries then get this many times as long.
+STRETCH = 4
+LONGEST_ANSWER_SECONDS = 960
+# A node checks an upload before it answers, so a body earns a second of silence for each this many bytes.
+CHECKED_BYTES_A_SECOND = 1_000_000
+# A body is sent in parts, because a socket's timeout is for each write.
+PART_BYTES = 32 << 10
 # Servers that have never answered are more likely a mistyped address than an outage.
 FIRST_PATIENCE_SECONDS = 3
 PAUSE_SECONDS = 0.2
@@ -173,22 +179,35 @@ class Cluster:
         }
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body, allow_nan=False).encode()
-        deadline, first = time.monotonic() + self._patience, self._current
+        first, limit, spent = self._current, ANSWER_SECONDS, 0.0
         for tries in itertools.count():
             if self.stopped:
                 raise errors.Unavailable("the local cluster has stopped; make the model again")
             server = (first + tries) % len(self.urls)
-            seconds = FIRST_ANSWER_SECONDS if tries == 0 and len(self.urls) > 1 else ANSWER_SECONDS
+            seconds = FIRST_ANSWER_SECONDS if tries == 0 and len(self.urls) > 1 else limit
+            start = time.monotonic()
             try:
                 answer = self._exchange(self.urls[server], method, path, headers, body, seconds)
                 self._current = server
                 return answer
             except errors.ChollaError as error:
-                round_over = (tries + 1) % len(self.urls) == 0
-                if not error.retryable or (round_over and time.monotonic() > deadline):
+                if not error.retryable:
                     raise
-            if round_over:
-                time.sleep(PAUSE_SECONDS)
+                # No try counts for more than its limit: this process may have been suspended meanwhile.
+                took = min(time.monotonic() - start, limit)
+                spent += took
+                if took == limit < LONGEST_ANSWER_SECONDS and self._is_ready(self.urls[server]):
+                    limit, spent = limit * STRETCH, 0.0
+                elif (tries + 1) % len(self.urls) == 0:
+                    if spent > self._patience:
+                        raise
+                    time.sleep(PAUSE_SECONDS)
+                    spent += PAUSE_SECONDS
+
+    def _is_ready(self, server: str) -> bool:
+        with contextlib.suppress(errors.ChollaError):
+            return bool(self._exchange(server, "GET", "/v1/ready", {}, None, FIRST_ANSWER_SECONDS))
+        return False
 
     def cancel(self, path: str) -> None:
         """Asks once, because the user who has just pressed Ctrl-C should not wait out an outage."""
@@ -199,11 +218,17 @@ class Cluster:
     def _exchange(
         self, server: str, method: str, path: str, headers: dict[str, str], body: bytes | None, seconds: float
     ) -> Any:
-        sending = len(body or b"") / SLOWEST_UPLOAD_BYTES_A_SECOND
+        """One try. It ends after so many `seconds` of silence, however long the whole of it takes."""
+        checking = min(len(body or b"") / CHECKED_BYTES_A_SECOND, LONGEST_ANSWER_SECONDS)
+        is_long = len(body or b"") > PART_BYTES
         # urllib3 sends the body under the timeout for connecting.
-        timeout = urllib3.Timeout(connect=CONNECT_SECONDS + sending, read=seconds + sending)
+        timeout = urllib3.Timeout(connect=seconds + checking if is_long else CONNECT_SECONDS, read=seconds + checking)
+        parts = None
+        if body:
+            headers = headers | {"Content-Length": str(len(body))}
+            parts = (body[start : start + PART_BYTES] for start in range(0, len(body), PART_BYTES))
         try:
-            response = self._own.pool.request(method, server + path, headers=headers, body=body, timeout=timeout)
+            response = self._own.pool.request(method, server + path, headers=headers, body=parts, timeout=timeout)
         except urllib3.exceptions.HTTPError as cause:
             raise errors.Unavailable(f"no answer from {server} ({cause}); check that the cluster is up") from None
         if response.status == 200 and response.headers.get("Content-Type") == "application/octet-stream":
