@@ -1,7 +1,8 @@
 # TLS
 
 Tokens crossed the network in the clear, and so did datasets and tiles. Sites differ: some expose the API to a campus
-and keep the nodes on a private fabric, and others trust no wire. So there are two switches, both off by default.
+and keep the nodes on a private fabric, and others trust no wire. So there were two switches, both off by default. The one between nodes
+is now [always on](bug-borrowed-proof.md), and the commands below that choose it are as they were then.
 
 ## The API
 

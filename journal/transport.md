@@ -52,6 +52,5 @@ leave the cache and land in fresh pages; that was not pursued, being five times 
 
 ## Known limits
 
-- The handshake proves the secret, but frames carry only a CRC. Someone who can alter traffic between two nodes can
-  forge frames, and anyone on the path can read them, unless the nodes use [TLS](tls.md).
+- The handshake proves the secret, but frames carry only a CRC. So [every connection](bug-borrowed-proof.md) is now under [TLS](tls.md).
 - A body that has begun is not interrupted, so an urgent parcel can wait for one tile and 256 kB in the kernel.

@@ -124,13 +124,11 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--out", default=None, help="folder for the logs and the disks")
     parser.add_argument("scenes", nargs="*", default=list(SCENES), help=", ".join(SCENES))
-    parser.add_argument("--tls", action="store_true", help="between the nodes")
     options = parser.parse_args()
     wiring = network.isolate(options.nodes)
     if not wiring.is_private:
         return
-    flags = ["--tls-between-nodes"] if options.tls else []
-    with Lab(default_binary(), options.out or tempfile.mkdtemp(prefix="cholla-links-"), wiring, flags) as lab:
+    with Lab(default_binary(), options.out or tempfile.mkdtemp(prefix="cholla-links-"), wiring, []) as lab:
         scene = Scene(lab, options)
         for name in options.scenes:
             SCENES[name](scene)

@@ -3,12 +3,15 @@
 Members trust each other, so this does not forge what a real voter or member of a gang could have said.
 """
 
+import hashlib
 import hmac
 import os
 import random
 import re
 import socket
+import ssl
 import struct
+import tempfile
 import zlib
 from contextlib import suppress
 from pathlib import Path
@@ -52,6 +55,23 @@ def addresses(cluster):
     return sorted(node["address"] for node in members(cluster))
 
 
+def expand(secret, label, length):
+    """TLS 1.3's HKDF-Expand-Label, with the hash of nothing as its context, for up to the length of one hash."""
+    name, label = {32: "sha256", 48: "sha384"}[len(secret)], b"tls13 " + label
+    info = struct.pack(">HB", length, len(label)) + label + bytes([len(secret)]) + hashlib.new(name).digest()
+    return hmac.digest(secret, info + b"\1", name)[:length]
+
+
+def dial(host, port):
+    """A TLS session, and the keying material that a proof must cover. Python has no exporter, so that is derived here."""
+    with tempfile.NamedTemporaryFile("r") as keys:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode, context.keylog_filename = False, ssl.CERT_NONE, keys.name
+        session = context.wrap_socket(socket.create_connection((host, port), timeout=60))
+        secret = bytes.fromhex(re.search(r"^EXPORTER_SECRET \w+ (\w+)", keys.read(), re.MULTILINE)[1])
+    return session, expand(expand(secret, b"EXPORTER-Channel-Binding", len(secret)), b"exporter", 32)
+
+
 class Impostor:
     """One proven connection to a node."""
 
@@ -59,12 +79,13 @@ class Impostor:
         secret = (cluster.directory / "secret").read_bytes().strip()
         version = re.search(rb"build\W+([0-9a-f]{64})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
         host, port = address.split(":")
-        self.socket = socket.create_connection((host, int(port)), timeout=60)
+        self.socket, binding = dial(host, int(port))
         self.incoming = self.socket.makefile("rb")
-        greeting, answer = self.incoming.read(48), struct.pack("<HQ32x", lane, 0xBAD << 32)
+        addressee = socket.inet_pton(socket.AF_INET6, f"::ffff:{host}")
+        greeting, answer = self.incoming.read(48), struct.pack("<HQ32x16sH", lane, 0xBAD << 32, addressee, int(port))
 
         def proof(role):
-            return hmac.digest(secret, version + role + greeting + answer, "sha256")
+            return hmac.digest(secret, version + binding + role + greeting + answer, "sha256")
 
         self.socket.sendall(answer + proof(b"dialler"))
         assert self.incoming.read(32) == proof(b"listener")
@@ -103,7 +124,7 @@ def test_frames(cluster, draw):
     doors = addresses(cluster)
     for _ in range(ROUNDS):
         lane = draw.choice([*LEDGER, *NODE, 200, 256, PARCELS - 1, PARCELS])
-        with Impostor(cluster, draw.choice(doors), lane) as peer, suppress(ConnectionError):
+        with Impostor(cluster, draw.choice(doors), lane) as peer, suppress(ConnectionError, ssl.SSLEOFError):
             lengths = draw.choice([None, None, [draw.choice([0, 9, 4 << 20, 129 << 20, 2**32 - 1]) for _ in "hb"]])
             peer.send(draw.randrange(7), babble(draw), babble(draw), lengths)
             peer.socket.sendall(babble(draw))

@@ -1,6 +1,6 @@
 //! What a byte and a parcel cost: both ends of a loopback stream share one thread.
 //!
-//!     cargo run --release -p cholla-transport --example stream [-- --tls]
+//!     cargo run --release -p cholla-transport --example stream
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,7 +12,6 @@ use transport::{Endpoint, Parcel, Secret};
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (listen, secret) = ("127.0.0.1:0".parse()?, Secret::new("only ever on loopback")?);
-    let secret = if std::env::args().any(|flag| flag == "--tls") { secret.encrypting()? } else { secret };
     let sender = Endpoint::bind(listen, None, secret.clone()).await?;
     let receiver = Endpoint::bind(listen, None, secret).await?;
     for (size, window, parcels) in

@@ -41,7 +41,8 @@ pub(crate) struct Shared {
     pub searches: Searches,
     /// Places for the connections that this node relays.
     pub carried: Semaphore,
-    address: SocketAddr,
+    /// Where others are told to dial.
+    pub address: SocketAddr,
     runtime: Handle,
     incarnation: Mutex<Incarnation>,
 }

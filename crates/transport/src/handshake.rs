@@ -2,13 +2,16 @@
 //!
 //! ```text
 //! listener: magic, its id, a nonce
-//! dialler:  lane, its id, a nonce, HMAC("dialler", all of the above)
+//! dialler:  lane, its id, a nonce, the address that it has dialled, HMAC("dialler", all of the above)
 //! listener: HMAC("listener", the same)
 //! ```
 //!
 //! The dialler proves first, so a stranger who connects gets nothing to guess the secret against.
+//!
+//! All this is said under TLS, and the proofs cover [the session](Stream::binding), so they are of no use in another.
+//! The address keeps a stranger on a dead node's port from passing a whole session on to a node that it is not for.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::{fmt, io, time::Duration};
 
 use bytes::{Buf, BufMut};
@@ -18,9 +21,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::Error;
 use crate::link::Route;
 use crate::stream::{Stream, Tls, WriteHalf};
+use crate::{Error, Peer};
 
 /// The kernel doubles its wait between lost SYNs; starting afresh notices a healed network sooner.
 const CONNECT: Duration = Duration::from_millis(1500);
@@ -35,7 +38,8 @@ const PROOF: usize = 32;
 const REFUSAL: &[u8; 8] = b"refused:";
 const VERSION: usize = 16;
 const GREETING: usize = MAGIC.len() + 8 + NONCE;
-const ANSWER: usize = 2 + 8 + NONCE;
+const ADDRESS: usize = 16 + 2;
+const ANSWER: usize = 2 + 8 + NONCE + ADDRESS;
 /// The fewest bytes in a [`Secret`].
 pub const SHORTEST_SECRET: usize = 16;
 
@@ -43,7 +47,7 @@ pub const SHORTEST_SECRET: usize = 16;
 #[derive(Clone)]
 pub struct Secret {
     key: Hmac<Sha256>,
-    tls: Option<Tls>,
+    tls: Tls,
     /// Is no secret.
     version: String,
 }
@@ -60,8 +64,9 @@ impl Secret {
         if key.len() < SHORTEST_SECRET {
             return Err(ShortSecret);
         }
+        let tls = Tls::with_new_key().expect("the TLS library has Ed25519 and TLS 1.3");
         Hmac::new_from_slice(key)
-            .map(|key| Self { key, tls: None, version: String::new() })
+            .map(|key| Self { key, tls, version: String::new() })
             .map_err(|_| ShortSecret)
     }
 
@@ -72,18 +77,9 @@ impl Secret {
         Self { key: self.key.chain_update(version), version: shown, ..self }
     }
 
-    /// Puts every connection under TLS. All nodes of a cluster must do so, or none.
-    pub fn encrypting(self) -> io::Result<Self> {
-        Ok(Self { tls: Some(Tls::with_new_key().map_err(io::Error::other)?), ..self })
-    }
-
     /// Its proofs are good on that stream only.
     fn bound_to(&self, stream: &Stream) -> Self {
-        Self {
-            key: self.key.clone().chain_update(stream.binding()),
-            tls: None,
-            version: self.version.clone(),
-        }
+        Self { key: self.key.clone().chain_update(stream.binding()), ..self.clone() }
     }
 
     fn refusal(&self) -> Vec<u8> {
@@ -161,11 +157,12 @@ pub(crate) async fn open_route(
     me: u64,
     route: Route,
 ) -> Result<Stream, Error> {
-    let lane = match route {
-        Route::Calls { service, .. } => Lane::Calls { service },
-        Route::Parcels(_) => Lane::Parcels,
+    let (to, lane) = match route {
+        Route::Calls { address, service } => (address, Lane::Calls { service }),
+        Route::Parcels(peer) => (peer.address, Lane::Parcels),
     };
-    let (stream, id) = timeout(DEADLINE, open(socket, secret, me, lane)).await.map_err(io::Error::from)??;
+    let (stream, id) =
+        timeout(DEADLINE, open(socket, secret, me, to, lane)).await.map_err(io::Error::from)??;
     match route {
         Route::Parcels(peer) if peer.id != id => Err(Error::Restarted),
         _ => Ok(stream),
@@ -177,10 +174,15 @@ pub(crate) async fn open(
     socket: TcpStream,
     secret: &Secret,
     me: u64,
+    to: SocketAddr,
     lane: Lane,
 ) -> Result<(Stream, u64), Error> {
     tune(&socket)?;
-    let mut stream = Stream::dialled(socket, secret.tls.as_ref()).await?;
+    let mut stream = Stream::dialled(socket, &secret.tls).await.map_err(|error| match error.kind() {
+        // What answers does not speak TLS, as earlier versions did not.
+        io::ErrorKind::InvalidData => Error::Stranger,
+        _ => error.into(),
+    })?;
     let secret = secret.bound_to(&stream);
     let (mut reader, mut writer) = stream.split();
     let mut greeting = [0; GREETING];
@@ -191,6 +193,7 @@ pub(crate) async fn open(
     answer.put_u16_le(lane.encode());
     answer.put_u64_le(me);
     answer.put_slice(&rand::random::<[u8; NONCE]>());
+    answer.put_slice(&spell(to));
     let expected = secret.proof("listener", &greeting, &answer);
     answer.extend(secret.proof("dialler", &greeting, &answer).finalize().into_bytes());
     say(&mut writer, &answer).await?;
@@ -203,18 +206,25 @@ pub(crate) async fn open(
 }
 
 /// The listener's side. Returns the dialler's id and what it will send.
-pub(crate) async fn admit(socket: TcpStream, secret: &Secret, me: u64) -> Result<(Stream, u64, Lane), Error> {
+pub(crate) async fn admit(
+    socket: TcpStream,
+    secret: &Secret,
+    me: Peer,
+) -> Result<(Stream, u64, Lane), Error> {
     tune(&socket)?;
-    let mut stream = Stream::accepted(socket, secret.tls.as_ref()).await?;
+    // A machine may have more addresses than the one that it advertises.
+    let own_addresses = [me.address, socket.local_addr()?].map(spell);
+    let mut stream = Stream::accepted(socket, &secret.tls).await?;
     let secret = secret.bound_to(&stream);
     let (mut reader, mut writer) = stream.split();
-    let greeting = [&MAGIC[..], &me.to_le_bytes(), &rand::random::<[u8; NONCE]>()].concat();
+    let greeting = [&MAGIC[..], &me.id.to_le_bytes(), &rand::random::<[u8; NONCE]>()].concat();
     say(&mut writer, &greeting).await?;
 
     let mut received = [0; ANSWER + PROOF];
     reader.read_exact(&mut received).await?;
     let (mut answer, proof) = received.split_at(ANSWER);
-    if secret.proof("dialler", &greeting, answer).verify_slice(proof).is_err() {
+    let is_for_me = own_addresses.iter().any(|address| answer.ends_with(address));
+    if secret.proof("dialler", &greeting, answer).verify_slice(proof).is_err() || !is_for_me {
         // This lets a misconfigured node tell a wrong secret from another version, and both from a broken network.
         say(&mut writer, &secret.refusal()).await?;
         return Err(Error::Stranger);
@@ -223,6 +233,15 @@ pub(crate) async fn admit(socket: TcpStream, secret: &Secret, me: u64) -> Result
     let lane = Lane::decode(answer.get_u16_le());
     drop((reader, writer));
     Ok((stream, answer.get_u64_le(), lane))
+}
+
+/// An address in [`ADDRESS`] bytes. One of IPv4 has the same bytes as it has on a socket of IPv6.
+fn spell(address: SocketAddr) -> Vec<u8> {
+    let ip = match address.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    };
+    [&ip.octets()[..], &address.port().to_le_bytes()].concat()
 }
 
 pub(crate) async fn say(writer: &mut WriteHalf<'_>, message: &[u8]) -> io::Result<()> {

@@ -6,8 +6,7 @@
 //! - **parcels**, which go one way, most urgent first and at most once, for tiles.
 //!
 //! A connection is dialled on first use and closed when long idle. Both ends prove that they know the
-//! cluster's [`Secret`] before a frame is read. Frames are checksummed, and encrypted
-//! only if the secret is [`Secret::encrypting`].
+//! cluster's [`Secret`] before a frame is read. Every connection is under TLS, and frames are also checksummed.
 //!
 //! When a peer is silent, parcels for it take a detour through a third node until it answers directly again.
 //! Calls never do: their callers have other nodes to ask.
@@ -65,7 +64,10 @@ pub enum Error {
     #[error("cannot connect ({0}); check that the node is up and that its address is right")]
     Unreachable(std::io::ErrorKind),
     /// The handshake failed.
-    #[error("the node holds another cluster secret or is another version; check its secret file and program")]
+    #[error(
+        "the node holds another cluster secret or is another version, or it goes by another address; check its secret \
+         file, its program and its --advertise"
+    )]
     Stranger,
     /// The handshake failed, and the other node has said that it is another version.
     #[error("that node is build {theirs} and this one is build {ours}; run the same program on every node")]

@@ -15,8 +15,8 @@ use crate::frame::{self, Frame, Kind, Reader};
 use crate::handshake::{self, Lane};
 use crate::outbox::BATCH_FRAMES;
 use crate::pulse::TICK;
-use crate::relay;
 use crate::stream::{ReadHalf, WriteHalf};
+use crate::{Peer, relay};
 
 /// Beyond this many the oldest is dropped, so idle strangers cannot lock members out.
 const MAX_UNPROVEN: usize = 512;
@@ -49,7 +49,7 @@ pub(crate) async fn accept(listener: TcpListener, shared: Arc<Shared>) {
 }
 
 async fn attend(socket: TcpStream, shared: Arc<Shared>, me: u64, evicted: oneshot::Receiver<()>) {
-    let proof = handshake::admit(socket, &shared.secret, me);
+    let proof = handshake::admit(socket, &shared.secret, Peer { id: me, address: shared.address });
     let (mut stream, from, lane) = tokio::select! {
         proven = timeout(handshake::DEADLINE, proof) => match proven {
             Ok(Ok(dialler)) => dialler,

@@ -40,7 +40,7 @@ pub(crate) async fn tunnel(
 ) -> Result<TcpStream, Error> {
     let socket = handshake::connect(relay).await?;
     let asking = async {
-        let (mut stream, _) = handshake::open(socket, &shared.secret, me, Lane::Relay).await?;
+        let (mut stream, _) = handshake::open(socket, &shared.secret, me, relay, Lane::Relay).await?;
         let (mut reader, mut writer) = stream.split();
         let target = target.to_string();
         handshake::say(&mut writer, &[&[target.len() as u8], target.as_bytes()].concat()).await?;
@@ -113,17 +113,15 @@ mod tests {
 
     #[tokio::test]
     async fn a_relayed_parcel_comes_whole_from_its_sender_and_only_to_its_incarnation() {
-        for secret in [secret(), secret().encrypting().unwrap()] {
-            let [a, relay, b] = endpoints(&secret).await;
-            let (arrived, mut inbox) = mpsc::channel(1);
-            b.on_parcel(move |from, _, body| arrived.try_send((from, body)).unwrap());
-            let (old, parcel) = (b.me(), [Frame::new(Kind::Parcel, 0, vec![7; 3 << 20].into())]);
-            let mut stream = dial(&a, &relay, old).await.unwrap();
-            frame::write(&mut stream.split().1, &parcel).await.unwrap();
-            assert!(inbox.recv().await.unwrap() == (a.me().id, parcel[0].body.clone()));
-            b.renew_identity();
-            assert_eq!(dial(&a, &relay, old).await.err(), Some(Error::Restarted));
-        }
+        let [a, relay, b] = endpoints(&secret()).await;
+        let (arrived, mut inbox) = mpsc::channel(1);
+        b.on_parcel(move |from, _, body| arrived.try_send((from, body)).unwrap());
+        let (old, parcel) = (b.me(), [Frame::new(Kind::Parcel, 0, vec![7; 3 << 20].into())]);
+        let mut stream = dial(&a, &relay, old).await.unwrap();
+        frame::write(&mut stream.split().1, &parcel).await.unwrap();
+        assert!(inbox.recv().await.unwrap() == (a.me().id, parcel[0].body.clone()));
+        b.renew_identity();
+        assert_eq!(dial(&a, &relay, old).await.err(), Some(Error::Restarted));
     }
 
     #[tokio::test]

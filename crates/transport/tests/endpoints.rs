@@ -12,14 +12,18 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use transport::{Endpoint, Error, Parcel, Peer, Secret};
+use transport::{Endpoint, Error, Parcel, Secret};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const ECHO: u8 = 1;
+const SECRET: &str = "the cluster's own secret";
 
 async fn endpoint_with(secret: &str) -> Endpoint {
-    let listen = "127.0.0.1:0".parse().unwrap();
-    let endpoint = Endpoint::bind(listen, None, Secret::new(secret).unwrap()).await.unwrap();
+    endpoint_at("127.0.0.1:0".parse().unwrap(), None, secret).await
+}
+
+async fn endpoint_at(listen: SocketAddr, advertise: Option<SocketAddr>, secret: &str) -> Endpoint {
+    let endpoint = Endpoint::bind(listen, advertise, Secret::new(secret).unwrap()).await.unwrap();
     endpoint.serve(ECHO, |from, request: Bytes| async move {
         if request == "never" {
             std::future::pending::<()>().await;
@@ -30,7 +34,7 @@ async fn endpoint_with(secret: &str) -> Endpoint {
 }
 
 async fn endpoint() -> Endpoint {
-    endpoint_with("the cluster's own secret").await
+    endpoint_with(SECRET).await
 }
 
 async fn echo(from: &Endpoint, to: SocketAddr, request: &'static str) -> Result<Bytes, Error> {
@@ -65,7 +69,8 @@ struct Faults {
     connections: AtomicU64,
 }
 
-async fn relay(to: Peer) -> (Peer, Arc<Faults>) {
+/// An endpoint that advertises the address of a relay in front of it.
+async fn behind_a_relay() -> (Endpoint, Arc<Faults>) {
     async fn pump(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, faults: Arc<Faults>) -> Option<()> {
         let (mut buffer, mut dead) = ([0; 4096], false);
         loop {
@@ -78,25 +83,26 @@ async fn relay(to: Peer) -> (Peer, Arc<Faults>) {
         }
     }
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let front = Peer { address: listener.local_addr().unwrap(), ..to };
+    let front = listener.local_addr().unwrap();
+    let back = SocketAddr::from(([127, 0, 0, 2], front.port()));
     let faults = Arc::new(Faults::default());
     let shared = faults.clone();
     tokio::spawn(async move {
         loop {
             let near = listener.accept().await.unwrap().0.into_split();
-            let far = TcpStream::connect(to.address).await.unwrap().into_split();
+            let far = TcpStream::connect(back).await.unwrap().into_split();
             shared.connections.fetch_add(1, SeqCst);
             tokio::spawn(pump(near.0, far.1, shared.clone()));
             tokio::spawn(pump(far.0, near.1, Arc::default()));
         }
     });
-    (front, faults)
+    (endpoint_at(back, Some(front), SECRET).await, faults)
 }
 
 #[tokio::test]
 async fn a_long_poll_blocks_no_other_call_and_keeps_its_connection() {
-    let (a, b) = (endpoint().await, endpoint().await);
-    let (b_front, faults) = relay(b.me()).await;
+    let (a, (b, faults)) = (endpoint().await, behind_a_relay().await);
+    let b_front = b.me();
     let poll = a.call(b_front.address, ECHO, "never".into(), Duration::from_secs(3));
     let (poll, reply) = tokio::join!(poll, echo(&a, b_front.address, "hello"));
     assert_eq!(poll, Err(Error::TimedOut));
@@ -142,8 +148,8 @@ async fn a_new_incarnation_gets_nothing_meant_for_the_old() {
 
 #[tokio::test]
 async fn a_corrupt_frame_drops_the_connection_and_the_next_call_works() {
-    let (a, b) = (endpoint().await, endpoint().await);
-    let (b_front, faults) = relay(b.me()).await;
+    let (a, (b, faults)) = (endpoint().await, behind_a_relay().await);
+    let b_front = b.me();
     echo(&a, b_front.address, "one").await.unwrap();
     faults.flip_once.store(true, SeqCst);
     assert_eq!(echo(&a, b_front.address, "two").await, Err(Error::Lost));
@@ -153,9 +159,9 @@ async fn a_corrupt_frame_drops_the_connection_and_the_next_call_works() {
 
 #[tokio::test]
 async fn a_one_way_black_hole_is_noticed_and_replaced() {
-    let (a, b) = (endpoint().await, endpoint().await);
+    let (a, (b, faults)) = (endpoint().await, behind_a_relay().await);
     let mut inbox = inbox(&b);
-    let (b_front, faults) = relay(b.me()).await;
+    let b_front = b.me();
     a.post(&b_front, note("before"));
     inbox.recv().await.unwrap();
     faults.cut.store(true, SeqCst);

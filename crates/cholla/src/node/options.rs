@@ -37,7 +37,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
 
-    /// Encrypt the traffic between nodes; on every node or none. Needs no certificate
+    /// Has no effect: the traffic between nodes is always encrypted
     #[arg(long)]
     pub tls_between_nodes: bool,
 

@@ -21,10 +21,7 @@ impl Secrets {
         let token = read(options.token_file.as_deref(), "--token-file", "CHOLLA_TOKEN")?;
         let token_key = blake3::derive_key("cholla issued tokens", secret.as_bytes());
         // A gang of two versions would hang, each member in its own graph.
-        let mut secret = transport::Secret::new(secret).expect("its length was checked").for_version(BUILD);
-        if options.tls_between_nodes {
-            secret = secret.encrypting().map_err(Error::doing("set up TLS"))?;
-        }
+        let secret = transport::Secret::new(secret).expect("its length was checked").for_version(BUILD);
         Ok((Self { operator: Self::hash(&token).into(), token_key }, secret))
     }
 
