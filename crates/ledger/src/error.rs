@@ -142,6 +142,9 @@ pub enum Error {
         /// The limit.
         most_bytes: u64,
     },
+    /// The token behind the call is not in force.
+    #[error("the token is unknown or revoked; ask an operator for one")]
+    Revoked,
 }
 
 /// What was not found.
@@ -175,6 +178,7 @@ impl Error {
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
+            Self::Revoked => "unauthorized",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
             Self::DatasetInUse { .. } | Self::DatasetDeleted | Self::UploadDeleted => "conflict",
             Self::FitAtWork | Self::RetiredName => "conflict",

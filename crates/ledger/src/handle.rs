@@ -43,10 +43,13 @@ const BRIEF: u64 = 8 << 10;
 /// The longest page of a listing: two stored pages, each a mebibyte and the answer that fills it.
 pub const LONGEST_PAGE: u64 = 3 << 20;
 
-/// Where the memory for long answers is reserved, before the leader sends them.
+/// A client's request, as the ledger sees it. It reserves the memory for long answers, before the leader sends them.
 pub trait Room: Send + Sync {
     /// Whether there is now room for an answer of this many bytes.
     fn make(&self, bytes: u64) -> BoxFuture<'_, bool>;
+
+    /// The hash of the issued token that the request came with, if it came with one.
+    fn token(&self) -> Option<Digest>;
 }
 
 /// A node's handle on the cluster's record. Clones share it.
@@ -77,7 +80,8 @@ impl Ledger {
         Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
     }
 
-    /// A handle that has `room` made for each long answer.
+    /// A handle that has `room` made for each long answer. Its orders and reads fail with [`Error::Revoked`] from the
+    /// moment that the room's token is revoked, however long before they began.
     pub fn within(&self, room: Arc<dyn Room>) -> Self {
         Self { room: Some(room), ..self.clone() }
     }
@@ -138,6 +142,15 @@ impl Ledger {
     /// Whom the token with this hash stands for, if it is valid.
     pub async fn authenticate(&self, hash: Digest) -> Result<Option<Caller>, Error> {
         expect!(self.read(Query::Authenticate(hash)).await, Caller)
+    }
+
+    /// Fails if this handle's [token](Room::token) is no longer in force. For what a request does outside the ledger,
+    /// after it has waited.
+    pub async fn confirm_token(&self) -> Result<(), Error> {
+        match self.token() {
+            Some(token) => self.authenticate(token).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     /// The default quotas, and the accounts that the caller may see.
@@ -470,7 +483,16 @@ impl Ledger {
 
     async fn order(&self, caller: &Caller, key: Option<String>, order: Order) -> Outcome {
         let key = key.map_or_else(|| Key::Drawn(rand::random()), Key::Given);
-        self.write(Command::Client { caller: caller.clone(), key, order }).await
+        let caller = caller.clone();
+        let command = match self.token() {
+            Some(token) => Command::Bearer { token, caller, key, order },
+            None => Command::Client { caller, key, order },
+        };
+        self.write(command).await
+    }
+
+    fn token(&self) -> Option<Digest> {
+        self.room.as_ref()?.token()
     }
 
     pub(crate) async fn write(&self, command: Command) -> Outcome {
@@ -481,7 +503,8 @@ impl Ledger {
     }
 
     async fn read(&self, query: Query) -> Outcome {
-        self.ask(|most_bytes| Request::Read { query: query.clone(), hold: Duration::ZERO, most_bytes }).await
+        let (hold, token) = (Duration::ZERO, self.token());
+        self.ask(|most_bytes| Request::Read { query: query.clone(), hold, most_bytes, token }).await
     }
 
     /// If the answer is long, makes room for it and asks again. Every request may be repeated.
@@ -510,6 +533,7 @@ impl Ledger {
                 query: query.clone(),
                 hold: left().min(config.beat()),
                 most_bytes,
+                token: self.token(),
             })
         };
         let mut outcome = slice().await;

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::{Health, Timing};
-use crate::record::{Member, MemberId, RunId};
+use crate::record::{Digest, Member, MemberId, RunId};
 use crate::state::{Command, Outcome, Query};
 
 /// Transport services. Each has a connection of its own, so that none waits behind another.
@@ -34,6 +34,8 @@ pub enum Request {
         query: Query,
         hold: Duration,
         most_bytes: u64,
+        /// The hash of a token that must be in force when the answer is read.
+        token: Option<Digest>,
     },
     Beat(Beat),
     /// Only steers admission, so it may be lost.

@@ -24,7 +24,8 @@ const OWN_CHECKS: u64 = 2;
 #[derive(Clone)]
 pub struct App {
     pub node: Arc<Node>,
-    /// Reserves each long answer in the `holding`, before the leader sends it.
+    /// Reserves each long answer in the `holding`, before the leader sends it. Refuses a token that was revoked since
+    /// the request began.
     pub ledger: Ledger,
     /// The memory of this request.
     pub holding: Arc<Holding>,

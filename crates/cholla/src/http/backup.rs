@@ -41,10 +41,12 @@ pub async fn copy_ledger(
     let turn = app.backups.lock().await;
     app.holding.reserve(DOWNLOAD_BYTES).await?;
     if let Some(hold) = hold {
+        app.ledger.confirm_token().await?;
         app.ledger.take_hold(hold).await?;
     }
     let file = tokio::fs::File::from_std(app.ledger.back_up().await?);
     drop(turn);
+    app.ledger.confirm_token().await?;
     if let Some(hold) = hold {
         keep_renewing(&app, hold).await?;
     }

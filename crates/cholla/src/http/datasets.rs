@@ -40,6 +40,7 @@ pub async fn upload(app: App, Bearer(caller): Bearer, Key(key): Key, body: Body)
     while let Some(part) = body.next_part(&app.holding).await? {
         incoming.append(part).await?;
     }
+    app.ledger.confirm_token().await?;
     let dataset = match app.node.datasets.copy(incoming, None).await? {
         Received::New(upload, _arrival) => app.ledger.record_dataset(&caller, key, upload).await?,
         Received::Known(dataset) => dataset,
@@ -103,6 +104,7 @@ pub async fn stream(
 ) -> Result<Body, Error> {
     app.holding.reserve(DOWNLOAD_BYTES).await?;
     let file = app.node.datasets.read(&caller.owner, dataset).await?;
+    app.ledger.confirm_token().await?;
     let from = piece.from.unwrap_or(0).min(dataset.size);
     let length = piece.bytes.unwrap_or(u64::MAX).min(dataset.size - from);
     let parts = stream::try_unfold(file.piece(from, length), async |mut reader| {
@@ -127,7 +129,9 @@ pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>)
         Centre::of(dataset.sites()).ok_or_else(|| invalid(lack))
     };
     let need = (sizes::check(dataset.n, 0, &Default::default()), "finding the centre");
-    Ok(Json(DatasetCentre { centre: app.node.datasets.examine(&caller, (&dataset, 1), need, find).await? }))
+    let centre = app.node.datasets.examine(&caller, (&dataset, 1), need, find).await?;
+    app.ledger.confirm_token().await?;
+    Ok(Json(DatasetCentre { centre }))
 }
 
 /// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.

@@ -165,6 +165,7 @@ pub async fn trace(
     let location =
         records::decode::<Saved>(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
     app.holding.reserve(super::datasets::DOWNLOAD_BYTES).await?;
+    app.ledger.confirm_token().await?;
     let pieces = stream::try_unfold((app.node.clone(), 0), move |(node, offset)| async move {
         let piece = node.traces.piece(location, offset).await;
         let piece = piece.ok_or_else(|| missing("its node no longer has it; submit again"))?;

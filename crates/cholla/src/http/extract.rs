@@ -48,12 +48,10 @@ impl FromRequestParts<App> for Bearer {
             return Err(Error::new(Code::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`"));
         };
         let hash = Secrets::hash(token.trim());
-        let unknown =
-            || Error::new(Code::Unauthorized, "the token is unknown or revoked; ask an operator for one");
-        let caller = if app.node.secrets.is_operator(&hash) {
-            operator()
+        let (caller, hash) = if app.node.secrets.is_operator(&hash) {
+            (operator(), None)
         } else {
-            app.node.ledger.authenticate(hash).await?.ok_or_else(unknown)?
+            (app.node.ledger.authenticate(hash).await?.ok_or(ledger::Error::Revoked)?, Some(hash))
         };
         parts.extensions.get().inspect(|pass: &&Pass| pass.vouch(&caller.owner));
         Holding::of(&parts.extensions).bearer.get_or_init(|| (caller.clone(), hash));

@@ -30,8 +30,8 @@ pub struct Holding {
     shares: Shares,
     /// The most that one request may hold, which leaves a quarter for the others.
     largest: u64,
-    /// With the hash of the token, once that has been checked.
-    pub bearer: OnceLock<(Caller, Digest)>,
+    /// Once the token has been checked. With its hash, if it is one that can be revoked.
+    pub bearer: OnceLock<(Caller, Option<Digest>)>,
     pub condition: OnceLock<Condition>,
     claims: Mutex<Vec<Claim>>,
 }
@@ -107,5 +107,9 @@ impl ledger::Room for Holding {
         let bytes =
             if bytes > LONGEST_PAGE / 4 { bytes.max(LONGEST_PAGE + LONGEST_PAGE / 64) } else { bytes };
         Box::pin(async move { self.reserve((COPIES_OF_AN_ANSWER * bytes).min(self.largest)).await.is_ok() })
+    }
+
+    fn token(&self) -> Option<Digest> {
+        self.bearer.get()?.1
     }
 }

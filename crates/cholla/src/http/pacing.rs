@@ -83,14 +83,15 @@ async fn supervise(app: App, sending: Weak<Sending>, pass: Pass) {
         pace.add(sent - std::mem::replace(&mut before, sent));
         let keeps_up = pace.judge(holding).is_ok();
         let (token, condition) =
-            (holding.bearer.get().map(|&(_, hash)| hash), holding.condition.get().cloned());
+            (holding.bearer.get().and_then(|&(_, hash)| hash), holding.condition.get().cloned());
         drop(now);
-        let is_revoked = match token.filter(|token| !app.node.secrets.is_operator(token)) {
-            Some(token) => app.node.ledger.authenticate(token).await == Ok(None),
+        // A node that is cut off from the quorum would never hear of a revocation.
+        let may_be_revoked = match token {
+            Some(token) => !matches!(app.node.ledger.authenticate(token).await, Ok(Some(_))),
             None => false,
         };
         let is_wanted = if let Some(holds) = condition { holds().await } else { true };
-        if (!keeps_up || is_revoked || !is_wanted) && sending.strong_count() > 0 {
+        if (!keeps_up || may_be_revoked || !is_wanted) && sending.strong_count() > 0 {
             return pass.hang_up();
         }
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
 use super::Office;
-use crate::record::MemberId;
+use crate::record::{Digest, MemberId};
 use crate::state::{Command, Outcome, Query, Reply, Topic};
 use crate::wire::{self, Beat, Request};
 use crate::{Error, LONGEST_PAGE};
@@ -16,8 +16,8 @@ impl Office {
         let answering = async {
             let (outcome, most_bytes) = match request {
                 Request::Write { command, most_bytes } => (self.propose(command).await?, most_bytes),
-                Request::Read { query, hold, most_bytes } => {
-                    (self.read(&query, hold.min(self.context.config.beat())).await?, most_bytes)
+                Request::Read { query, hold, most_bytes, token } => {
+                    (self.read(&query, token, hold.min(self.context.config.beat())).await?, most_bytes)
                 }
                 Request::Beat(beat) => return self.beat(beat).await.map(Ok),
                 Request::Timing(timing) => {
@@ -46,9 +46,13 @@ impl Office {
     }
 
     /// All that is applied after the one confirmation is committed too, so a wait needs no second.
-    async fn read(&self, query: &Query, hold: Duration) -> Option<Outcome> {
+    async fn read(&self, query: &Query, token: Option<Digest>, hold: Duration) -> Option<Outcome> {
         self.confirm().await?;
-        let look = || self.voter.record.state().answer(query, self.context.address);
+        let look = || {
+            let state = self.voter.record.state();
+            token.iter().try_for_each(|token| state.check_token(token))?;
+            state.answer(query, self.context.address)
+        };
         let first = look();
         let Some(topic) = query.awaits(&first).filter(|_| !hold.is_zero()) else { return Some(first) };
         drop(timeout(hold, self.until(topic, || query.awaits(&look()).is_none())).await);

@@ -65,18 +65,21 @@ pub enum Command {
     RenewHold(HoldId),
     /// From a member or the leader: that backup has ended, or has been silent for too long.
     ReleaseHold(HoldId),
+
+    /// As [`Self::Client`], but only while the issued token with this hash is in force.
+    Bearer { token: Digest, caller: Caller, key: Key, order: Order },
 }
 
 impl Command {
     /// The bytes in those of its parts whose length a client decides.
     pub fn bulk(&self) -> usize {
         match self {
-            Self::Client { order: Order::Submit { submission, .. }, .. } => {
-                submission.request.len() + submission.attempt.len()
-            }
-            Self::Client { order: Order::CreateFit { spec: Some(bytes), .. }, .. }
-            | Self::Client { order: Order::CreateSearch { spec: bytes, .. }, .. }
-            | Self::Finish { result: bytes, .. }
+            Self::Client { order, .. } | Self::Bearer { order, .. } => match order {
+                Order::Submit { submission, .. } => submission.request.len() + submission.attempt.len(),
+                Order::CreateFit { spec: Some(spec), .. } | Order::CreateSearch { spec, .. } => spec.len(),
+                _ => 0,
+            },
+            Self::Finish { result: bytes, .. }
             | Self::Report {
                 verdict: Verdict::Answer(bytes) | Verdict::Again { attempt: bytes, .. }, ..
             } => bytes.len(),

@@ -107,13 +107,19 @@ impl State {
     pub fn apply(&mut self, index: u64, at: Stamp, command: Command) -> Outcome {
         self.index = index;
         self.now = self.now.max(at);
-        let acknowledges =
-            matches!(command, Command::Client { .. } | Command::Report { .. } | Command::Finish { .. });
+        let acknowledges = matches!(
+            command,
+            Command::Client { .. } | Command::Bearer { .. } | Command::Report { .. } | Command::Finish { .. }
+        );
         if acknowledges && !self.takes_writes() {
             return Err(Error::Unavailable);
         }
         match command {
             Command::Client { caller, key, order } => return self.obey(&caller, key, order),
+            Command::Bearer { token, caller, key, order } => {
+                self.check_token(&token)?;
+                return self.obey(&caller, key, order);
+            }
             Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
             Command::ExpectUpload(hash) => return Ok(Reply::Era(self.expect_upload(hash))),
             Command::Report { member, run, verdict } => self.report(member, run, verdict)?,
@@ -177,6 +183,11 @@ impl State {
         }?;
         self.keys.remember(&caller.owner, &key, gist, subject);
         self.show(subject)
+    }
+
+    /// Refuses a token that is not in force.
+    pub fn check_token(&self, hash: &Digest) -> Result<(), Error> {
+        self.tokens.authenticate(hash).map(drop).ok_or(Error::Revoked)
     }
 
     /// Notes a committed change of voters.
