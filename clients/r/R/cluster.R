@@ -40,6 +40,9 @@ cholla_connect <- function(server = Sys.getenv("CHOLLA_SERVER"), token = Sys.get
   # Knowing a few more nodes lets a session outlive the only one that it named.
   members <- request(cluster, "GET", "/v1/status?usage=false")$nodes
   known <- union(cluster$urls, vapply(members, `[[`, "", "url"))
+  # A token that was meant to travel under TLS must not go to a node without it.
+  is_encrypted <- function(urls) startsWith(tolower(urls), "https://")
+  if (all(is_encrypted(cluster$urls))) known <- known[is_encrypted(known)]
   cluster$urls <- utils::head(known, max(5, length(urls)))
   cluster$patience <- patience
   cluster

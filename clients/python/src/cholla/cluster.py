@@ -75,6 +75,9 @@ class Cluster:
         # Knowing a few more nodes lets a session outlive the only one that it named.
         nodes = self.request("GET", "/v1/status?usage=false")["nodes"]
         others = [node["url"] for node in nodes if node["url"] not in self.urls]
+        # A token that was meant to travel under TLS must not go to a node without it.
+        if all(map(_is_encrypted, self.urls)):
+            others = list(filter(_is_encrypted, others))
         self.urls += others[: max(0, KNOWN_SERVERS - len(self.urls))]
         self._patience = patience
 
@@ -237,6 +240,10 @@ def default_cluster() -> Cluster:
 def _url(server: str) -> str:
     server = server.strip().rstrip("/")
     return server if "://" in server else f"http://{server}"
+
+
+def _is_encrypted(url: str) -> bool:
+    return url.lower().startswith("https://")
 
 
 def _stop(process: "subprocess.Popen[bytes]") -> None:
