@@ -107,6 +107,7 @@ fn unpack(backup: &Path, data: &Path, address: SocketAddr) -> io::Result<Invento
         return Err(io::Error::other("that folder already holds a ledger; move the folder away first"));
     }
     local::make_private(data)?;
+    local::withhold(data, local::OTHERS)?;
     let draft = private_draft(data)?;
     io::copy(
         &mut fs::File::open(backup.join(LEDGER_FILE))?,

@@ -28,6 +28,8 @@ const STARTUP: Duration = Duration::from_secs(180);
 const POLL: Duration = Duration::from_millis(10);
 /// The nodes that found the ledger and hold it at first.
 const SEEDS: usize = 3;
+/// The permissions of all but a file's owner.
+pub const OTHERS: u32 = 0o077;
 
 /// What each local node may use.
 #[derive(clap::Args)]
@@ -206,6 +208,16 @@ pub fn make_private(folder: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 
+/// Takes these permissions away, if the file or folder has any of them.
+pub fn withhold(path: &Path, permissions: u32) -> io::Result<()> {
+    let mode = fs::metadata(path)?.permissions().mode();
+    if mode & permissions == 0 {
+        Ok(())
+    } else {
+        fs::set_permissions(path, Permissions::from_mode(mode & !permissions))
+    }
+}
+
 pub fn is_empty(folder: &Path) -> bool {
     match fs::read_dir(folder) {
         Ok(mut entries) => entries.next().is_none(),
@@ -233,6 +245,7 @@ fn secret(path: &Path) -> Result<String, Error> {
         let secret = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
         write_private(path, secret.as_bytes())?;
     }
+    withhold(path, OTHERS).map_err(cannot(format!("close {} to other users", path.display())))?;
     Ok(fs::read_to_string(path).map_err(cannot(format!("read {}", path.display())))?.trim().into())
 }
 

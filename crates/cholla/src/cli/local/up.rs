@@ -1,13 +1,14 @@
 //! `cholla up`: a lasting cluster in a folder.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 use serde_json::json;
 
-use super::{Cluster, Ports, Resources, data_folder, make_private, write_private};
+use super::{Cluster, Ports, Resources, data_folder, make_private, withhold, write_private};
 use crate::api::{Code, Error};
 use crate::cli::output::{Failure, Output, count, note};
 use crate::cli::session::Interrupts;
@@ -16,6 +17,9 @@ use crate::cli::{cannot, invalid};
 /// How long nodes get to stop before they are killed, which loses nothing that was acknowledged.
 const GRACE: Duration = Duration::from_secs(5);
 const WATCH: Duration = Duration::from_millis(50);
+const WRITING_BY_OTHERS: u32 = 0o022;
+/// The mark of a folder such as `/tmp`.
+const STICKY: u32 = 0o1000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -77,7 +81,36 @@ pub fn first_node(dir: &Path, nodes: usize) -> Result<(PathBuf, SocketAddr), Err
 
 fn make(dir: &Path) -> Result<PathBuf, Error> {
     let made = make_private(dir).and_then(|()| std::path::absolute(dir));
-    made.map_err(cannot(format!("make {}", dir.display())))
+    let dir = made.map_err(cannot(format!("make {}", dir.display())))?;
+    secure(&dir).map_err(cannot(format!("use {}", dir.display())))?;
+    Ok(dir)
+}
+
+/// Whoever can put a `secret`, a `token` or a ledger in the folder is an operator of its cluster. So it must be this
+/// user's, closed to others' writing, and hold nothing that they have left.
+fn secure(dir: &Path) -> io::Result<()> {
+    let me = rustix::process::geteuid().as_raw();
+    let foreign = |path: &Path| {
+        let path = path.display();
+        io::Error::other(format!("{path} belongs to another user; run as that user, or name a new folder"))
+    };
+    if fs::metadata(dir)?.uid() != me {
+        return Err(foreign(dir));
+    }
+    // Root needs no such trick, and may have left a `lost+found`.
+    let check_entries = || {
+        fs::read_dir(dir)?.flatten().try_for_each(|entry| match entry.metadata() {
+            Ok(found) if ![me, 0].contains(&found.uid()) => Err(foreign(&entry.path())),
+            _ => Ok(()),
+        })
+    };
+    // A folder that others are using is refused unchanged. The second look is for what came in between.
+    check_entries()?;
+    if fs::metadata(dir)?.mode() & STICKY != 0 {
+        return Err(io::Error::other("all users share it; name a new folder inside it"));
+    }
+    withhold(dir, WRITING_BY_OTHERS)?;
+    check_entries()
 }
 
 /// The ledger knows its voters by address, so a folder keeps its ports for good.
