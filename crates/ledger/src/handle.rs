@@ -288,8 +288,8 @@ impl Ledger {
     }
 
     /// Closes a fit and cancels its unfinished evaluations.
-    pub async fn cancel_fit(&self, caller: &Caller, fit: FitId) -> Result<Fit, Error> {
-        expect!(self.order(caller, None, Order::CancelFit(fit)).await, Fit)
+    pub async fn cancel_fit(&self, caller: &Caller, key: Option<String>, fit: FitId) -> Result<Fit, Error> {
+        expect!(self.order(caller, key, Order::CancelFit(fit)).await, Fit)
     }
 
     /// Erases a fit that is not at work, with all its results.
@@ -357,10 +357,11 @@ impl Ledger {
     pub async fn cancel_evaluation(
         &self,
         caller: &Caller,
+        key: Option<String>,
         fit: FitId,
         seq: u64,
     ) -> Result<Evaluation, Error> {
-        expect!(self.order(caller, None, Order::CancelEvaluation((fit, seq))).await, Evaluation)
+        expect!(self.order(caller, key, Order::CancelEvaluation((fit, seq))).await, Evaluation)
     }
 
     /// Reports how a run ended. Keeps trying for as long as the run is assigned to this node.

@@ -145,8 +145,9 @@ pub async fn cancel_evaluation(
     app: App,
     Bearer(caller): Bearer,
     Path((id, seq)): Path<(FitId, u64)>,
+    Key(key): Key,
 ) -> Reply<Evaluation> {
-    show(&app.ledger.cancel_evaluation(&caller, id, seq).await?).map(Json)
+    show(&app.ledger.cancel_evaluation(&caller, key, id, seq).await?).map(Json)
 }
 
 /// The timeline of a recent evaluation that asked for one, in the Chrome format that Perfetto opens.

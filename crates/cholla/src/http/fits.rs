@@ -163,8 +163,13 @@ pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<(Model
 /// Cancel a fit and its unfinished evaluations. What is saved stays.
 #[utoipa::path(post, path = "/v1/fits/{id}/cancel", tag = "fits", params(("id" = String, Path)),
     responses((status = OK, body = Fit)))]
-pub async fn cancel_fit(app: App, Bearer(caller): Bearer, Path(id): Path<FitId>) -> Reply<Fit> {
-    show(&app.ledger.cancel_fit(&caller, id).await?).map(Json)
+pub async fn cancel_fit(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<FitId>,
+    Key(key): Key,
+) -> Reply<Fit> {
+    show(&app.ledger.cancel_fit(&caller, key, id).await?).map(Json)
 }
 
 /// Erase a fit that is not at work, with all its results.

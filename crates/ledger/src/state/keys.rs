@@ -69,9 +69,15 @@ impl Keys {
         }
     }
 
-    /// What the first order with this key was about, whatever that order was.
+    /// What the first order with this key was about, unless that order only cancelled it.
     pub fn subject(&self, owner: &str, key: &Key) -> Subject {
-        self.find(owner, key).map_or(Subject::Nothing, |&(_, subject)| subject)
+        match self.find(owner, key) {
+            Some(&(first, Subject::Fit(fit))) if first == gist(&Order::CancelFit(fit)) => Subject::Nothing,
+            Some(&(first, Subject::Evaluation(place))) if first == gist(&Order::CancelEvaluation(place)) => {
+                Subject::Nothing
+            }
+            known => known.map_or(Subject::Nothing, |&(_, subject)| subject),
+        }
     }
 
     fn find(&self, owner: &str, key: &Key) -> Option<&(u64, Subject)> {
