@@ -4,7 +4,7 @@ use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Error, Inference, Information, Mean, Method, Parameters, Precision, Product};
+use super::{Error, Inference, Information, Mean, Method, Opaque, Parameters, Precision, Product};
 
 /// A request to open a fit.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -69,9 +69,10 @@ pub struct Optimize {
     #[schema(value_type = Option<[f64; 2]>)]
     pub centre: Option<Centre>,
     /// How the client made the dataset from its user's file. The cluster does not read this, but shows it with the fit.
+    /// It may be nested 32 deep.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
-    pub data: Option<serde_json::Value>,
+    pub data: Option<Opaque>,
 }
 
 impl Optimize {
@@ -135,7 +136,7 @@ pub struct Fit {
     /// What the request had as `optimize.data`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
-    pub data: Option<serde_json::Value>,
+    pub data: Option<Opaque>,
     /// The estimate once it is done; until then, the best point so far.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parameters: Option<Parameters>,

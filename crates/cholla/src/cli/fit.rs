@@ -95,10 +95,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         noise: data.marks.noise.clone(),
         replicate: data.marks.replicate.clone(),
         centre: data.marks.centre,
-        data: Some(serde_json::json!(Reading {
+        data: Some(api::Opaque::of(&Reading {
             columns: data.columns.clone(),
             terms,
-            dropped: data.rows.dropped()
+            dropped: data.rows.dropped(),
         })),
     };
     // A mistyped name should not wait for a cluster to start.

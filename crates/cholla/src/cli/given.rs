@@ -80,7 +80,7 @@ impl GivenOptions {
             return Err(unfinished());
         };
         let covariates = Mean::model(fit.inference.mean.as_ref()).covariates;
-        let (columns, terms) = match fit.data.as_ref().map(Reading::deserialize) {
+        let (columns, terms) = match fit.data.as_ref().map(api::Opaque::read) {
             Some(Ok(Reading { columns, terms, .. })) => (columns, terms),
             Some(Err(error)) => {
                 return Err(invalid(format!("the fit's `data` is not as `cholla fit` writes it: {error}")));

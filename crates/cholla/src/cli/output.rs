@@ -1,12 +1,13 @@
 //! What the user sees: one JSON object or readable text.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::api::{Error, Parameters};
+use crate::api::{Error, Opaque, Parameters};
 
 #[derive(Clone, Copy)]
 pub enum Output {
@@ -18,18 +19,18 @@ pub enum Output {
 pub struct Failure {
     error: Error,
     /// The evaluation or fit that failed, if it came that far.
-    record: Value,
+    record: BTreeMap<String, Opaque>,
 }
 
 impl Failure {
     pub fn of(record: &impl Serialize, error: Error) -> Self {
-        Self { error, record: json!(record) }
+        Self { error, record: Opaque::of(record).read().unwrap_or_default() }
     }
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, record: json!({ "state": "failed" }) }
+        Self::of(&json!({ "state": "failed" }), error)
     }
 }
 
@@ -47,8 +48,8 @@ impl Output {
         note(format_args!("error: {}", failure.error));
         if let Self::Json = self {
             let mut record = failure.record.clone();
-            record["error"] = json!(failure.error);
-            self.result(&record, Value::to_string);
+            record.insert("error".into(), Opaque::of(&failure.error));
+            self.result(&record, |_| String::new());
         }
     }
 

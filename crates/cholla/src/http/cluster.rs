@@ -92,7 +92,7 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
         nodes,
         queued: status.queued as u64,
         running: status.runs.len() as u64,
-        fits: fits.iter().map(fits::show).collect::<Result<_, _>>()?,
+        fits: fits.iter().map(fits::listed).collect(),
     }))
 }
 

@@ -1,6 +1,5 @@
 //! `/v1/fits`.
 
-use std::future::ready;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -27,9 +26,12 @@ pub async fn open_fit(
     app: App,
     Bearer(caller): Bearer,
     Key(key): Key,
-    Document(NewFit { dataset, optimize }): Document<NewFit>,
+    Document(NewFit { dataset, mut optimize }): Document<NewFit>,
 ) -> Reply<Fit> {
     let dataset = dataset.parse().map_err(|_| not_found("dataset"))?;
+    if let Some(Optimize { data: Some(data), .. }) = &mut optimize {
+        *data = data.vetted("optimize.data")?;
+    }
     let result_bytes =
         sizes::estimate(api::Mean::model(optimize.as_ref().and_then(|it| it.mean.as_ref())).terms());
     let asked = optimize.as_ref().map(records::encode);
@@ -90,8 +92,8 @@ pub async fn list_fits(
     Bearer(caller): Bearer,
     Query(range): Query<Range>,
 ) -> Result<Response, Error> {
-    let shown = |page: Vec<(u64, ledger::Fit)>| page.iter().map(|(id, fit)| Ok((*id, show(fit)?))).collect();
-    let pages = pages(&app, &caller, range.from.unwrap_or(1)).and_then(move |page| ready(shown(page)));
+    let shown = |page: Vec<(u64, ledger::Fit)>| page.iter().map(|(id, fit)| (*id, listed(fit))).collect();
+    let pages = pages(&app, &caller, range.from.unwrap_or(1)).map_ok(shown);
     listing::json::<Fit>(&app, "fits", range, pages).await
 }
 
@@ -169,7 +171,7 @@ pub async fn cancel_fit(
     Path(id): Path<FitId>,
     Key(key): Key,
 ) -> Reply<Fit> {
-    show(&app.ledger.cancel_fit(&caller, key, id).await?).map(Json)
+    Ok(Json(listed(&app.ledger.cancel_fit(&caller, key, id).await?)))
 }
 
 /// Erase a fit that is not at work, with all its results.
@@ -186,10 +188,14 @@ pub async fn delete_fit(
     Ok(Json(DeletedFit { id: id.to_string() }))
 }
 
-pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
-    let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-    let Optimize { noise, replicate, centre, data, .. } = spec.unwrap_or_default();
-    let open = Fit {
+/// A fit whose record cannot be read is listed with that error, so that it hides no other and can be deleted.
+pub fn listed(fit: &ledger::Fit) -> Fit {
+    show(fit).unwrap_or_else(|error| Fit { state: FitState::Failed, error: Some(error), ..outline(fit) })
+}
+
+/// What the ledger itself knows of a fit.
+fn outline(fit: &ledger::Fit) -> Fit {
+    Fit {
         id: fit.id.to_string(),
         dataset: fit.dataset.to_string(),
         n: fit.n as u64,
@@ -198,10 +204,10 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         evaluations: fit.submitted,
         ended: fit.settled,
         covariance: None,
-        noise,
-        replicate,
-        centre,
-        data,
+        noise: None,
+        replicate: None,
+        centre: None,
+        data: None,
         parameters: None,
         loglik: None,
         converged: None,
@@ -210,7 +216,13 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         waiting_for: None,
         notice: None,
         error: None,
-    };
+    }
+}
+
+fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
+    let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
+    let Optimize { noise, replicate, centre, data, .. } = spec.unwrap_or_default();
+    let open = Fit { noise, replicate, centre, data, ..outline(fit) };
     Ok(match &fit.state {
         ledger::FitState::Open if fit.spec.is_none() => open,
         ledger::FitState::Open => {
@@ -233,4 +245,47 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
             Err(error) => Fit { state: FitState::Failed, error: Some(error), ..open },
         },
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn saved_with(spec: &str) -> ledger::Fit {
+        ledger::Fit {
+            id: 1,
+            owner: "eve".into(),
+            dataset: 1,
+            n: 10,
+            repeats: 0,
+            spec: Some(spec.to_owned().into()),
+            driver: None,
+            state: ledger::FitState::Open,
+            submitted: 0,
+            settled: 0,
+            created: 0,
+            ended: None,
+        }
+    }
+
+    /// As the command line gets it.
+    fn through_a_listing(fit: &ledger::Fit) -> Fit {
+        let listing = records::encode(&Fits { fits: vec![listed(fit)], next: None });
+        serde_json::from_slice::<Fits>(&listing).unwrap().fits.remove(0)
+    }
+
+    #[test]
+    fn data_that_an_earlier_release_took_is_listed_as_it_was_saved() {
+        let deep = "[".repeat(125) + &"]".repeat(125);
+        for data in [&deep, r#"{"$serde_json::private::RawValue":1,"a":1}"#] {
+            let fit = through_a_listing(&saved_with(&format!(r#"{{"data":{data}}}"#)));
+            assert_eq!((fit.state, &records::encode(&fit.data)[..]), (FitState::Running, data.as_bytes()));
+        }
+    }
+
+    #[test]
+    fn a_fit_that_cannot_be_read_is_listed_with_its_error() {
+        let fit = through_a_listing(&saved_with("{"));
+        assert_eq!((fit.owner.as_str(), fit.error.unwrap().code), ("eve", api::Code::Internal));
+    }
 }
