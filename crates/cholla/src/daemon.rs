@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use rustix::fs::Mode;
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -23,21 +24,28 @@ pub fn run(options: Options) -> Result<(), Error> {
     // Datasets and the ledger are for the analysts whom the API admits, not for other users of the machine.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let threads = options.threads.map_or_else(node::cores, usize::from);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    // Clients are served by threads of their own, so that nothing that they send can delay a heartbeat.
+    let (own, for_clients) = (runtime("cholla-io", threads)?, runtime("cholla-http", threads)?);
+    let outcome = own.block_on(live(&options, threads, for_clients.handle()));
+    for runtime in [for_clients, own] {
+        runtime.shutdown_timeout(Duration::from_millis(500));
+    }
+    outcome
+}
+
+fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {
+    tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.min(2))
         .max_blocking_threads(64 + 2 * threads)
         // A sleeping thread keeps pages that others have freed.
         .thread_keep_alive(Duration::from_secs(1))
-        .thread_name("cholla-io")
+        .thread_name(name)
         .enable_all()
         .build()
-        .map_err(Error::doing("start threads"))?;
-    let outcome = runtime.block_on(live(&options, threads));
-    runtime.shutdown_timeout(Duration::from_millis(500));
-    outcome
+        .map_err(Error::doing("start threads"))
 }
 
-async fn live(options: &Options, threads: usize) -> Result<(), Error> {
+async fn live(options: &Options, threads: usize, for_clients: &Handle) -> Result<(), Error> {
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::doing("catch SIGINT"))?;
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::doing("catch SIGTERM"))?;
     let tls = node::tls::acceptor(options)?;
@@ -47,7 +55,7 @@ async fn live(options: &Options, threads: usize) -> Result<(), Error> {
         _ = terminate.recv() => return Ok(()),
     };
     let work = node::work(&node, events);
-    tokio::spawn(http::serve(listener, tls, node.clone()));
+    for_clients.spawn(http::serve(listener, tls, node.clone()));
 
     let outcome = tokio::select! {
         _ = work => Err(Error::Broken),

@@ -1,21 +1,47 @@
 //! Gradients, as they are asked for and answered.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use covariance::Model;
-use serde::{Deserialize, Serialize};
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use super::{Error, Parameters, invalid};
 
 /// Which derivatives of the log-likelihood are wanted.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(untagged, expecting = "`gradient` must be true, false or a list of parameters' names")]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
+#[serde(untagged)]
 pub enum GradientBy {
     /// By every parameter, or by none.
     All(bool),
     /// By these. Leaving out the range or a shape parameter saves work.
     Some(Vec<String>),
+}
+
+/// The derived reader would copy whatever it is given, at 128 bytes a bracket, before it looked at any of it.
+impl<'de> Deserialize<'de> for GradientBy {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self::All(false))
+    }
+}
+
+impl<'de> Visitor<'de> for GradientBy {
+    type Value = Self;
+
+    fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("true, false or a list of parameters' names")
+    }
+
+    fn visit_bool<E: de::Error>(self, is_wanted: bool) -> Result<Self, E> {
+        Ok(Self::All(is_wanted))
+    }
+
+    fn visit_seq<S: SeqAccess<'de>>(self, names: S) -> Result<Self, S::Error> {
+        Vec::deserialize(SeqAccessDeserializer::new(names)).map(Self::Some)
+    }
 }
 
 impl GradientBy {

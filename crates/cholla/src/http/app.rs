@@ -13,12 +13,15 @@ use tokio::time::timeout;
 
 use super::holding::{Holding, LONGEST_WAIT};
 use crate::api::{Code, Error, invalid};
-use crate::node::Node;
 use crate::node::shares::{Claim, Shares};
+use crate::node::{Node, blocking};
 
 const CHECKS: u64 = 16;
 /// One analyst may have this many of them.
 const OWN_CHECKS: u64 = 2;
+/// Threads that read requests at once, and how many of them one analyst may have.
+const READERS: u64 = 4;
+const OWN_READERS: u64 = 2;
 
 /// A handler takes this as an argument, and gets a copy that belongs to its request.
 #[derive(Clone)]
@@ -33,6 +36,8 @@ pub struct App {
     pub waiters: Limit,
     /// Requests that examine a dataset, such as a new fit whose options are checked.
     pub checks: Limit,
+    /// Requests that are being parsed or priced.
+    pub readers: Limit,
     /// Held while the ledger is copied.
     pub backups: Arc<tokio::sync::Mutex<()>>,
     pub requests: Requests,
@@ -59,6 +64,7 @@ impl App {
         let waiters =
             Limit { shares: Shares::new(node.account.budget.connections / 2), unit: "waiting requests" };
         let checks = Limit { shares: Shares::with_limit(CHECKS, OWN_CHECKS), unit: "fits being opened" };
+        let readers = Limit { shares: Shares::with_limit(READERS, OWN_READERS), unit: "requests being read" };
         let (ledger, holding) = (node.ledger.clone(), Holding::new(&node.account));
         Self {
             node,
@@ -66,9 +72,25 @@ impl App {
             holding,
             waiters,
             checks,
+            readers,
             backups: Arc::default(),
             requests: Requests::default(),
         }
+    }
+
+    /// Does work that grows with a request's body, in the caller's turn and off the threads that serve sockets.
+    pub async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (caller, _) = self.holding.bearer.get().expect("the token is checked before the body is read");
+        // The work goes on if the client hangs up, so it must keep its turn and its memory.
+        let held = (self.readers.take(caller, 1).await?, self.holding.clone());
+        blocking(move || {
+            let _held = held;
+            work()
+        })
+        .await
     }
 
     /// How long a long poll may last, and its place among those that wait.

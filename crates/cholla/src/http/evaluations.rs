@@ -41,8 +41,9 @@ pub async fn submit(
         None => None,
     };
     let census = geometry::Census { rows: fit.n, repeats: fit.repeats };
-    let (mut submission, apart) =
-        records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), app.node.machine)?;
+    let machine = app.node.machine;
+    let price = move || records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), machine);
+    let (mut submission, apart) = app.aside(price).await?;
     let mut _arrival = None;
     if let Some(columns) = apart {
         let (sites, arrival) = maps::store_sites(&app.node, &caller, columns).await?;

@@ -11,7 +11,7 @@ use super::body::Arriving;
 use super::errors::not_found;
 use super::holding::Holding;
 use super::room::Pass;
-use crate::api::{Code, Error, invalid};
+use crate::api::{Code, Error, Shape, invalid};
 use crate::node::secrets::Secrets;
 
 /// Who owns the work of the token that the nodes were started with.
@@ -102,32 +102,47 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
 /// A JSON body, whatever its `Content-Type` says, so that a bare `curl -d` works. It must follow a [`Bearer`].
 pub struct Document<T, const LIMIT: usize = LONGEST_JSON>(pub T);
 
-impl<T: DeserializeOwned, const LIMIT: usize> FromRequest<App> for Document<T, LIMIT> {
+impl<T: DeserializeOwned + Send + 'static, const LIMIT: usize> FromRequest<App> for Document<T, LIMIT> {
     type Rejection = Error;
 
-    async fn from_request(request: Request, _: &App) -> Result<Self, Error> {
+    async fn from_request(request: Request, app: &App) -> Result<Self, Error> {
         let (parts, body) = request.into_parts();
         let (mut body, holding) = (Arriving::new(body, LIMIT as u64)?, Holding::of(&parts.extensions));
         let (length, mut bytes) = (body.declared().map_or(LIMIT, |length| length as usize), Vec::new());
         body.read_up_to(LONGEST_JSON + 1, &mut bytes, &holding).await?;
-        if bytes.len() > LONGEST_JSON {
-            // Its text, and what that becomes: numbers at worst in two bytes each, or strings as long as they came.
-            let parsed =
-                (NUMBER_BYTES * MOST_NUMBERS.min(length / 2)).max(length) + STRING_BYTES * MOST_STRINGS;
-            holding.reserve((length + parsed) as u64).await?;
-            bytes.reserve_exact(length - bytes.len());
-            body.read_up_to(usize::MAX, &mut bytes, &holding).await?;
-            let count = |mark| bytes.iter().filter(|&&byte| byte == mark).count();
-            if count(b',') > MOST_NUMBERS || count(b'"') > 2 * MOST_STRINGS {
-                let message =
-                    "the body has too many numbers or names; upload new sites as a dataset, for `predict_at`";
-                return Err(Error::new(Code::TooLarge, message));
-            }
+        if bytes.len() <= LONGEST_JSON {
+            return parse(&bytes).map(Self);
         }
-        let mut json = serde_json::Deserializer::from_slice(&bytes);
-        let document = serde_path_to_error::deserialize(&mut json)
-            .map_err(|error| invalid(format!("in the body: {:.1000}", error.to_string())))?;
-        json.end().map_err(|error| invalid(format!("in the body: {error}")))?;
-        Ok(Self(document))
+        // Its text, and what that becomes: numbers at worst in two bytes each, or strings as long as they came.
+        let parsed = (NUMBER_BYTES * MOST_NUMBERS.min(length / 2)).max(length) + STRING_BYTES * MOST_STRINGS;
+        holding.reserve((length + parsed) as u64).await?;
+        bytes.reserve_exact(length - bytes.len());
+        body.read_up_to(usize::MAX, &mut bytes, &holding).await?;
+        let app = App { holding, ..app.clone() };
+        app.aside(move || check_long(&bytes).and_then(|()| parse(&bytes))).await.map(Self)
     }
+}
+
+/// Refuses a long body that could take more memory than was reserved for it.
+fn check_long(json: &[u8]) -> Result<(), Error> {
+    let Shape { commas, strings, longest_string, .. } = Shape::of(json);
+    if commas > MOST_NUMBERS || strings > MOST_STRINGS {
+        let message =
+            "the body has too many numbers or names; upload new sites as a dataset, for `predict_at`";
+        return Err(Error::new(Code::TooLarge, message));
+    }
+    // An error quotes the string that it is about, at up to six times its length.
+    if longest_string > LONGEST_JSON {
+        return Err(invalid(format!("a name in the body has over {LONGEST_JSON} bytes; use shorter names")));
+    }
+    Ok(())
+}
+
+/// `T` must not buffer what it has yet to check, as `untagged` and `flatten` do.
+fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    let mut json = serde_json::Deserializer::from_slice(json);
+    let document = serde_path_to_error::deserialize(&mut json)
+        .map_err(|error| invalid(format!("in the body: {:.1000}", error.to_string())))?;
+    json.end().map_err(|error| invalid(format!("in the body: {error}")))?;
+    Ok(document)
 }
