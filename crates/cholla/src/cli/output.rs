@@ -41,7 +41,7 @@ impl Output {
             Self::Json => serde_json::to_string(result).expect("the API's types have string keys"),
         };
         // A reader that has left, as `head` does, is no error of ours.
-        let _ = writeln!(std::io::stdout(), "{text}");
+        let _ = writeln!(std::io::stdout(), "{}", printable_lines(&text));
     }
 
     pub fn failure(self, failure: &Failure) {
@@ -61,13 +61,23 @@ impl Output {
 
 /// A line on standard error.
 pub fn note(line: impl std::fmt::Display) {
-    let _ = writeln!(std::io::stderr(), "{line}");
+    let _ = writeln!(std::io::stderr(), "{}", printable_lines(&line.to_string()));
+}
+
+/// Spells out control characters as JSON does. A name may be another analyst's choice, and a terminal would obey them.
+pub fn printable(text: &str) -> String {
+    let spell = |c: char| if c.is_control() { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
+    if text.contains(char::is_control) { text.chars().map(spell).collect() } else { text.into() }
+}
+
+fn printable_lines(text: &str) -> String {
+    itertools::join(text.split('\n').map(printable), "\n")
 }
 
 /// Aligned columns without rules.
 pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
-    table.load_style(presets::NOTHING).add_rows(rows);
+    table.load_style(presets::NOTHING).add_rows(rows.into_iter().map(|row| row.map(|cell| printable(&cell))));
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressState, ProgressStyle, WeakProgressBar};
 
-use super::output::note;
+use super::output::{note, printable};
 use crate::api::Evaluation;
 
 const STEPS: u64 = 1000;
@@ -35,7 +35,7 @@ pub fn advance(bar: &ProgressBar, share: f64) {
 /// What to show beside the bar of an evaluation.
 pub fn remark(evaluation: &Evaluation) -> String {
     let waiting = evaluation.waiting_for.as_ref().map(|what| format!("waiting for {what}"));
-    itertools::join(evaluation.notice.iter().chain(&waiting), "; ")
+    printable(&itertools::join(evaluation.notice.iter().chain(&waiting), "; "))
 }
 
 fn start(template: &str, steps: Option<u64>) -> ProgressBar {

@@ -1,0 +1,12 @@
+# A column's name could command the operator's terminal
+
+**How it showed.** `cholla fits follow` on another analyst's fit printed the names of its covariates as they were, with their escape sequences.
+
+**Cause.** Nothing between the cluster's answer and the terminal looked at the text.
+
+**Fix.** All results, tables, notes and progress messages pass through `cli/output.rs`, which spells control characters as JSON does: `\u001b`. That also covers those that `--json` left bare, without changing what it means.
+Tables of data that a command writes to standard output are left as they are.
+
+**Test.** `tests/test_hostile_requests.py`.
+
+Cost: none.
