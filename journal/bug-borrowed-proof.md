@@ -11,7 +11,7 @@ refuses an address that is neither the one it advertises nor the one on which th
 The listener's key is now wrapped in a certificate that names nobody, so that tests can connect with OpenSSL, which takes no bare keys.
 
 **Tests.** `tests/bugs/security/stranger_on_a_dead_nodes_port_becomes_operator.py`, and the two in `transport/src/stream.rs`: a relay that decrypts, and one that
-only copies. `tests/test_fuzz_members.py` derives the binding by itself, from the RFC.
+only copies. `tests/test_fuzz_members.py` derives the binding by itself, from the RFC. The ledger's tests cut links by who calls and what is said, so their relay now holds the secret (`transport::Tap`).
 
 Cost: protocol (all nodes had to be of one build already). A seed can no longer be named by a forwarded port that it does not advertise. Measured on four busy cores:
 

@@ -211,6 +211,17 @@ pub(crate) async fn admit(
     secret: &Secret,
     me: Peer,
 ) -> Result<(Stream, u64, Lane), Error> {
+    let (mut stream, from, lane, proof) = examine(socket, secret, me).await?;
+    say(&mut stream.split().1, &proof).await?;
+    Ok((stream, from, lane))
+}
+
+/// All of [`admit`] but its last word. Also returns that: the listener's proof.
+pub(crate) async fn examine(
+    socket: TcpStream,
+    secret: &Secret,
+    me: Peer,
+) -> Result<(Stream, u64, Lane, Vec<u8>), Error> {
     tune(&socket)?;
     // A machine may have more addresses than the one that it advertises.
     let own_addresses = [me.address, socket.local_addr()?].map(spell);
@@ -229,10 +240,10 @@ pub(crate) async fn admit(
         say(&mut writer, &secret.refusal()).await?;
         return Err(Error::Stranger);
     }
-    say(&mut writer, &secret.proof("listener", &greeting, answer).finalize().into_bytes()).await?;
+    let proof = secret.proof("listener", &greeting, answer).finalize().into_bytes().to_vec();
     let lane = Lane::decode(answer.get_u16_le());
     drop((reader, writer));
-    Ok((stream, answer.get_u64_le(), lane))
+    Ok((stream, answer.get_u64_le(), lane, proof))
 }
 
 /// An address in [`ADDRESS`] bytes. One of IPv4 has the same bytes as it has on a socket of IPv6.

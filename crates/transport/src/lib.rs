@@ -21,6 +21,7 @@ mod outbox;
 mod pulse;
 mod relay;
 mod stream;
+mod tap;
 
 use std::net::SocketAddr;
 
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub use endpoint::Endpoint;
 pub use frame::{MAX_BODY, MAX_HEAD};
 pub use handshake::{SHORTEST_SECRET, Secret, ShortSecret};
+pub use tap::Tap;
 
 /// One incarnation of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

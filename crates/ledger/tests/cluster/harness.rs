@@ -9,9 +9,9 @@ use bytes::Bytes;
 use ledger::*;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
-use transport::{Endpoint, Secret};
+use transport::Endpoint;
 
-use crate::switchboard::Switchboard;
+use crate::switchboard::{Switchboard, secret};
 
 pub const TIMEOUT: Duration = Duration::from_millis(1500);
 pub const PATIENT: Duration = Duration::from_secs(4);
@@ -119,7 +119,6 @@ impl Cluster {
         let name = format!("node-{node}");
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build().unwrap();
-        let secret = || Secret::new(b"a secret for the tests only").unwrap();
         let public = self.address(node);
         let hidden = SocketAddr::new(public.ip(), public.port() + 1000);
         let listen = if self.switchboard.is_some() { hidden } else { public };

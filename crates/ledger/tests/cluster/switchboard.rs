@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
-use transport::Endpoint;
+use tokio::sync::Notify;
+use transport::{Endpoint, Secret, Tap};
 
 /// What becomes of the calls of one node to another.
 #[derive(Clone, Copy, Default)]
@@ -73,24 +74,25 @@ impl Wiring {
     }
 }
 
+/// The same as the nodes have, since the relay must read what they say.
+pub fn secret() -> Secret {
+    Secret::new(b"a secret for the tests only").unwrap()
+}
+
 pub fn contains(bytes: &[u8], text: &str) -> bool {
     bytes.windows(text.len()).any(|window| window == text.as_bytes())
 }
 
-async fn relay(
-    mut near: TcpStream,
-    hidden: SocketAddr,
-    to: usize,
-    wiring: Arc<Mutex<Wiring>>,
-) -> io::Result<()> {
-    let mut far = TcpStream::connect(hidden).await?;
-    near.set_nodelay(true).and(far.set_nodelay(true))?;
-    let ((mut calls, mut back), (mut answers, mut onward)) = (near.split(), far.split());
+async fn relay(near: TcpStream, hidden: SocketAddr, to: usize, wiring: Arc<Mutex<Wiring>>) -> io::Result<()> {
+    let peer = wiring.lock().endpoints[&to].me();
+    let mut tap = Tap::new(near, &secret(), peer, hidden).await.map_err(io::Error::other)?;
+    let (caller, welcome) = (tap.caller, tap.welcome.clone());
+    let [(mut calls, mut back), (mut answers, mut onward)] = tap.split();
+    // The handshake ends only if the line lets its first bytes through.
+    let is_through = Notify::new();
     let forward = async {
-        // A dialler begins with its lane and its id.
-        let (lane, caller) = (calls.read_u16_le().await?, calls.read_u64_le().await?);
-        let mut bytes = [&lane.to_le_bytes()[..], &caller.to_le_bytes()].concat();
-        while !bytes.is_empty() {
+        let mut bytes = Vec::new();
+        loop {
             let line = wiring.lock().line(caller, to);
             match line {
                 Line::Cut => break,
@@ -99,14 +101,24 @@ async fn relay(
                 Line::Silent => return tokio::io::copy(&mut calls, &mut tokio::io::sink()).await.map(drop),
                 Line::Slow(delay) => tokio::time::sleep(delay).await,
             }
+            is_through.notify_one();
             onward.write_all(&bytes).await?;
+            onward.flush().await?;
             bytes = Vec::with_capacity(1 << 16);
-            calls.read_buf(&mut bytes).await?;
+            if calls.read_buf(&mut bytes).await? == 0 {
+                break;
+            }
         }
         Ok(())
     };
+    let backward = async {
+        is_through.notified().await;
+        back.write_all(&welcome).await?;
+        back.flush().await?;
+        tokio::io::copy(&mut answers, &mut back).await.map(drop)
+    };
     tokio::select! {
         ended = forward => ended,
-        ended = tokio::io::copy(&mut answers, &mut back) => ended.map(drop),
+        ended = backward => ended,
     }
 }
