@@ -37,7 +37,7 @@ def test_data_comes_back_as_it_was_sent_or_is_refused(cluster):
     for data in [nested(32), {"é\n": [0.1, -1e-300, 2**63, None]}, "text"]:
         fit = cluster.new_fit(dataset, optimize={"data": data})
         assert next(it["data"] for it in printed("fits", env=access(cluster))["fits"] if it["id"] == fit) == data
-    for data in [nested(33), {"$serde_json::private::RawValue": "1"}, "\ud800", 10**400]:
+    for data in [nested(33), {"$serde_json::private::RawValue": "1"}, {"a": 1, "$serde_json::private::RawValue": 1}, "\ud800", 10**400]:
         assert refusal(cluster.new_fit, dataset, optimize={"data": data}).code == "invalid_input"
 
 

@@ -57,8 +57,8 @@ pub struct Opaque(Box<RawValue>);
 
 impl Opaque {
     /// The JSON of `value`.
-    pub fn of(value: &impl Serialize) -> Self {
-        Self(serde_json::value::to_raw_value(value).expect("the API's types have string keys"))
+    pub fn of(value: &impl Serialize) -> Result<Self, Error> {
+        serde_json::value::to_raw_value(value).map(Self).map_err(invalid)
     }
 
     /// What it says, for a client that knows what to expect.
@@ -70,7 +70,7 @@ impl Opaque {
     pub fn vetted(&self, field: &str) -> Result<Self, Error> {
         self.check(field)?;
         let plain =
-            Self::of(&self.read::<Value>().map_err(|error| invalid(format!("in `{field}`: {error}")))?);
+            Self::of(&self.read::<Value>().map_err(|error| invalid(format!("in `{field}`: {error}")))?)?;
         // Escapes may have hidden a key.
         plain.check(field).map(|()| plain)
     }
@@ -100,7 +100,7 @@ mod tests {
     use super::*;
 
     fn vetted(text: &str) -> Option<String> {
-        let opaque: Opaque = serde_json::from_str(text).unwrap();
+        let opaque: Opaque = serde_json::from_str(text).ok()?;
         opaque.vetted("data").ok().map(|plain| plain.0.get().into())
     }
 

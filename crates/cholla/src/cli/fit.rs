@@ -99,7 +99,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
             columns: data.columns.clone(),
             terms,
             dropped: data.rows.dropped(),
-        })),
+        })?),
     };
     // A mistyped name should not wait for a cluster to start.
     let named = optimize.start.iter().chain(optimize.fixed.iter()).chain(optimize.test.iter());

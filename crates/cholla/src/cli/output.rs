@@ -24,7 +24,7 @@ pub struct Failure {
 
 impl Failure {
     pub fn of(record: &impl Serialize, error: Error) -> Self {
-        Self { error, record: Opaque::of(record).read().unwrap_or_default() }
+        Self { error, record: Opaque::of(record).ok().and_then(|text| text.read().ok()).unwrap_or_default() }
     }
 }
 
@@ -48,7 +48,7 @@ impl Output {
         note(format_args!("error: {}", failure.error));
         if let Self::Json = self {
             let mut record = failure.record.clone();
-            record.insert("error".into(), Opaque::of(&failure.error));
+            record.extend(Opaque::of(&failure.error).map(|error| ("error".into(), error)));
             self.result(&record, |_| String::new());
         }
     }

@@ -277,15 +277,14 @@ mod tests {
     #[test]
     fn data_that_an_earlier_release_took_is_listed_as_it_was_saved() {
         let deep = "[".repeat(125) + &"]".repeat(125);
-        for data in [&deep, r#"{"$serde_json::private::RawValue":1,"a":1}"#] {
-            let fit = through_a_listing(&saved_with(&format!(r#"{{"data":{data}}}"#)));
-            assert_eq!((fit.state, &records::encode(&fit.data)[..]), (FitState::Running, data.as_bytes()));
-        }
+        let fit = through_a_listing(&saved_with(&format!(r#"{{"data":{deep}}}"#)));
+        assert_eq!((fit.state, &records::encode(&fit.data)[..]), (FitState::Running, deep.as_bytes()));
     }
 
+    /// Earlier releases saved this, and could not read it either.
     #[test]
     fn a_fit_that_cannot_be_read_is_listed_with_its_error() {
-        let fit = through_a_listing(&saved_with("{"));
+        let fit = through_a_listing(&saved_with(r#"{"data":{"$serde_json::private::RawValue":1,"a":1}}"#));
         assert_eq!((fit.owner.as_str(), fit.error.unwrap().code), ("eve", api::Code::Internal));
     }
 }
