@@ -1,12 +1,13 @@
 //! What the user sees: one JSON object or readable text.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::api::{Error, Parameters};
+use crate::api::{Error, Opaque, Parameters};
 
 #[derive(Clone, Copy)]
 pub enum Output {
@@ -18,18 +19,18 @@ pub enum Output {
 pub struct Failure {
     error: Error,
     /// The evaluation or fit that failed, if it came that far.
-    record: Value,
+    record: BTreeMap<String, Opaque>,
 }
 
 impl Failure {
     pub fn of(record: &impl Serialize, error: Error) -> Self {
-        Self { error, record: json!(record) }
+        Self { error, record: Opaque::of(record).ok().and_then(|text| text.read().ok()).unwrap_or_default() }
     }
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, record: json!({ "state": "failed" }) }
+        Self::of(&json!({ "state": "failed" }), error)
     }
 }
 
@@ -40,15 +41,15 @@ impl Output {
             Self::Json => serde_json::to_string(result).expect("the API's types have string keys"),
         };
         // A reader that has left, as `head` does, is no error of ours.
-        let _ = writeln!(std::io::stdout(), "{text}");
+        let _ = writeln!(std::io::stdout(), "{}", printable_lines(&text));
     }
 
     pub fn failure(self, failure: &Failure) {
         note(format_args!("error: {}", failure.error));
         if let Self::Json = self {
             let mut record = failure.record.clone();
-            record["error"] = json!(failure.error);
-            self.result(&record, Value::to_string);
+            record.extend(Opaque::of(&failure.error).map(|error| ("error".into(), error)));
+            self.result(&record, |_| String::new());
         }
     }
 
@@ -60,13 +61,23 @@ impl Output {
 
 /// A line on standard error.
 pub fn note(line: impl std::fmt::Display) {
-    let _ = writeln!(std::io::stderr(), "{line}");
+    let _ = writeln!(std::io::stderr(), "{}", printable_lines(&line.to_string()));
+}
+
+/// Spells out control characters as JSON does. A name may be another analyst's choice, and a terminal would obey them.
+pub fn printable(text: &str) -> String {
+    let spell = |c: char| if c.is_control() { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
+    if text.contains(char::is_control) { text.chars().map(spell).collect() } else { text.into() }
+}
+
+fn printable_lines(text: &str) -> String {
+    itertools::join(text.split('\n').map(printable), "\n")
 }
 
 /// Aligned columns without rules.
 pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
-    table.load_style(presets::NOTHING).add_rows(rows);
+    table.load_style(presets::NOTHING).add_rows(rows.into_iter().map(|row| row.map(|cell| printable(&cell))));
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt()
 }
