@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use ledger::Hindrance;
 use rustix::fs::Mode;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -14,6 +15,7 @@ use crate::node::{self, Error, Options};
 const TERMINATION_GRACE: Duration = Duration::from_secs(20);
 
 /// Runs a node on a runtime of its own. SIGINT stops it at once, and SIGTERM after it has left the cluster.
+/// A node that has been told to leave succeeds only if it has, and so its folder can be destroyed.
 pub fn run(options: Options) -> Result<(), Error> {
     let filter = EnvFilter::try_from_env("CHOLLA_LOG").unwrap_or_else(|_| "info,openraft=off".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(false);
@@ -44,20 +46,27 @@ async fn live(options: &Options, threads: usize) -> Result<(), Error> {
     let (node, events, listener) = tokio::select! {
         started = node::start(options, threads) => started?,
         _ = interrupt.recv() => return Ok(()),
-        _ = terminate.recv() => return Ok(()),
+        _ = terminate.recv() => return Err(Error::NotLeft(Hindrance::OutOfTouch)),
     };
     let work = node::work(&node, events);
     tokio::spawn(http::serve(listener, tls, node.clone()));
 
+    let hindrance = || *node.ledger.hindrance().borrow();
     let outcome = tokio::select! {
         _ = work => Err(Error::Broken),
-        _ = interrupt.recv() => Ok(()),
-        () = node.leave_when_asked() => Ok(()),
+        _ = interrupt.recv() => hindrance().map_or(Ok(()), |why| Err(Error::NotLeft(why))),
+        left = node.leave_when_asked() => left,
         () = async {
             terminate.recv().await;
             node.ask_to_leave();
-            drop(tokio::time::timeout(TERMINATION_GRACE, terminate.recv()).await);
-        } => Ok(()),
+            let mut hindrance = node.ledger.hindrance();
+            tokio::select! {
+                () = tokio::time::sleep(TERMINATION_GRACE) => {}
+                _ = terminate.recv() => {}
+                // The whole cluster is being stopped, so there is nobody to wait for.
+                _ = hindrance.wait_for(|why| *why == Some(Hindrance::TooFewStay(0))) => {}
+            }
+        } => Err(Error::NotLeft(hindrance().unwrap_or(Hindrance::OutOfTouch))),
     };
     drop(tokio::time::timeout(Duration::from_secs(1), node.ledger.shutdown()).await);
     tracing::info!("stopped");

@@ -440,15 +440,56 @@ impl Ledger {
         copied.map_err(|error| Error::NoBackup(error.to_string()))
     }
 
-    /// Leaves the cluster, once this node's runs have ended and its vote and copies are with others.
+    /// Leaves the cluster, once this node's runs have ended and its vote and copies are with others. Its folder can then
+    /// be destroyed. It waits through outages and evictions, and fails only if the ledger is shut down.
     pub async fn leave(&self) -> Result<(), Error> {
-        let member = self.me();
-        self.write(Command::Leave(member)).await?;
-        while !expect!(self.read(Query::Drained(member)).await, Flag)? {
+        self.leave_after(|| std::future::ready(Ok(()))).await
+    }
+
+    /// The same. `last_look` is run whenever the node seems free to go, and may tell the ledger of more that it holds.
+    pub async fn leave_after<F: Future<Output = Result<(), Error>>>(
+        &self,
+        last_look: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        let mut announced = None;
+        self.presence.hindrance.send_replace(Some(Hindrance::OutOfTouch));
+        while !self.is_stopped() {
+            let outcome = Box::pin(self.try_to_leave(&mut announced, last_look())).await;
+            let Some(why) = outcome.unwrap_or(Some(Hindrance::OutOfTouch)) else { return Ok(()) };
+            if self.presence.hindrance.send_replace(Some(why)) != Some(why) {
+                tracing::info!(%why, "cannot leave yet");
+            }
             sleep(self.context.config.tick()).await;
         }
-        self.presence.gone.cancel();
-        self.write(Command::Depart(member)).await.map(drop)
+        Err(Error::Unavailable)
+    }
+
+    /// Why this node has not left yet. It is nothing until [`leave`](Self::leave) is called.
+    pub fn hindrance(&self) -> watch::Receiver<Option<Hindrance>> {
+        self.presence.hindrance.subscribe()
+    }
+
+    /// `announced` is the incarnation that the ledger is known to have as leaving.
+    async fn try_to_leave(
+        &self,
+        announced: &mut Option<MemberId>,
+        last_look: impl Future<Output = Result<(), Error>>,
+    ) -> Result<Option<Hindrance>, Error> {
+        let me = self.presence.assignments.borrow().me.ok_or(Error::Unavailable)?.id;
+        if *announced != Some(me) {
+            self.write(Command::Leave(me)).await?;
+            *announced = Some(me);
+        }
+        if let Some(hindrance) = expect!(self.read(Query::Hindrance(me)).await, Hindrance)? {
+            return Ok(Some(hindrance));
+        }
+        last_look.await?;
+        let _departing = self.presence.departing.lock().await;
+        let hindrance = expect!(self.write(Command::Retire(me)).await, Hindrance)?;
+        if hindrance.is_none() {
+            self.presence.gone.cancel();
+        }
+        Ok(hindrance)
     }
 
     /// Stops, and closes the store. To the others this is a crash, unless the node has left first.

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
-use crate::record::{Assignments, Member, MemberId, RunId};
+use crate::record::{Assignments, Hindrance, Member, MemberId, RunId};
 use crate::route::Router;
 use crate::state::Reply;
 use crate::wire::{Beat, Request};
@@ -21,6 +21,10 @@ const MOST_COMPLAINTS: usize = 256;
 pub struct Presence {
     pub assignments: watch::Sender<Assignments>,
     complaints: Mutex<BTreeSet<(RunId, MemberId)>>,
+    /// Why the node cannot go yet, from when it begins to leave.
+    pub hindrance: watch::Sender<Option<Hindrance>>,
+    /// Held while the node asks to go, so that it does not take its own departure for an eviction.
+    pub departing: tokio::sync::Mutex<()>,
     /// Cancelled when the node leaves, so that it does not rejoin.
     pub gone: CancellationToken,
 }
@@ -48,8 +52,9 @@ impl Presence {
         let mut version = None;
         while !context.stop.is_cancelled() {
             let (peer, profile) = (context.endpoint.me(), context.config.profile.clone());
+            let leaving = self.hindrance.borrow().is_some();
             let beat = Beat {
-                member: Member { peer, disk: context.disk, profile, leaving: false },
+                member: Member { peer, disk: context.disk, profile, leaving },
                 version,
                 can_vote: context.store.lock().is_some(),
                 health: *context.health.lock(),
@@ -72,6 +77,10 @@ impl Presence {
                     self.assignments.send_replace(assignments);
                 }
                 Reply::Evicted => {
+                    drop(self.departing.lock().await);
+                    if self.gone.is_cancelled() {
+                        return;
+                    }
                     tracing::warn!(%peer, "evicted from the cluster; rejoining as a new member");
                     self.assignments.send_replace(Assignments::default());
                     context.endpoint.renew_identity();

@@ -33,6 +33,8 @@ pub type Stamp = u64;
 
 /// Of a dataset's file, on living members: one more than is promised, so that a loss leaves two.
 pub const COPIES: usize = 3;
+/// A node can leave only if this many stay, since nothing is saved on one disk alone.
+pub const FEWEST_STAYING: usize = 2;
 
 /// What a node offers to the cluster.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -63,6 +65,29 @@ pub struct Member {
     pub profile: Profile,
     /// It finishes its runs and takes no more.
     pub leaving: bool,
+}
+
+/// Why a node that is leaving cannot go yet.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Hindrance {
+    /// No leader answers, or the node has been evicted and has yet to rejoin.
+    #[error("it is out of touch with the cluster")]
+    OutOfTouch,
+    /// It is in a gang.
+    #[error("it has runs to finish")]
+    Runs,
+    /// Only this many members are not leaving.
+    #[error("the ledger and the datasets need two nodes that stay, and there would be {0}; add a node")]
+    TooFewStay(usize),
+    /// It is a voter, or was about to become one.
+    #[error("its vote has not passed to another node")]
+    Vote,
+    /// It holds this dataset, and fewer than two of the members that stay are sure to.
+    #[error(
+        "dataset {0} is not yet sound on two nodes that stay; if that lasts, see their logs, or upload it again or \
+         delete it"
+    )]
+    Copies(DatasetId),
 }
 
 /// What a token allows.

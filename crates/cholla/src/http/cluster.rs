@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use futures_util::TryStreamExt;
-use ledger::{FitState, Member};
+use ledger::{FEWEST_STAYING, FitState, Hindrance, Member};
 use serde::Deserialize;
 
 use super::app::App;
@@ -103,6 +103,11 @@ pub async fn leave(app: App, Bearer(caller): Bearer, Path(id): Path<String>) -> 
     require_operator(&caller)?;
     let status = app.ledger.status(&caller).await?;
     let member = status.members.iter().find(|member| name(member) == id).ok_or_else(|| not_found("node"))?;
+    let staying = status.members.iter().filter(|other| !other.leaving && other.peer != member.peer).count();
+    if !member.leaving && staying < FEWEST_STAYING {
+        let why = Hindrance::TooFewStay(staying);
+        return Err(Error::new(Code::Conflict, format!("the node cannot be spared: {why}")));
+    }
     if !member.leaving && !app.node.dismiss(member).await {
         return Err(Error::new(
             Code::Unavailable,

@@ -34,6 +34,9 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+    /// It was told to leave, and was stopped before it had.
+    #[error("the node has stopped without handing over, so keep its folder and start it again: {0}")]
+    NotLeft(ledger::Hindrance),
     /// The ledger or the executor ended by itself.
     #[error("the node has broken down; see the log above, and start it again")]
     Broken,

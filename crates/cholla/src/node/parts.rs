@@ -10,7 +10,7 @@ use prometheus_client::metrics::family::Family;
 use tokio::sync::Notify;
 use transport::Endpoint;
 
-use super::{datasets, secrets, shares, traces};
+use super::{Error, datasets, secrets, shares, traces};
 
 /// The parts of a running node.
 pub(crate) struct Node {
@@ -42,11 +42,9 @@ impl Node {
     }
 
     /// Returns once the node has been asked to leave the cluster, and has left.
-    pub async fn leave_when_asked(&self) {
+    pub async fn leave_when_asked(&self) -> Result<(), Error> {
         self.asked_to_leave.notified().await;
         tracing::info!("leaving: finishing runs and handing over copies");
-        if let Err(error) = self.ledger.leave().await {
-            tracing::warn!(%error, "cannot leave in good order; the others will count this node as lost");
-        }
+        self.ledger.leave_after(|| Box::pin(self.datasets.declare_spares())).await.map_err(|_| Error::Broken)
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
 use super::Office;
-use crate::record::MemberId;
+use crate::record::{Hindrance, MemberId};
 use crate::state::{Command, Outcome, Query, Reply, Topic};
 use crate::wire::{self, Beat, Request};
 use crate::{Error, LONGEST_PAGE};
@@ -50,6 +50,11 @@ impl Office {
         self.confirm().await?;
         let look = || self.voter.record.state().answer(query, self.context.address);
         let first = look();
+        if let (Query::Hindrance(member), Ok(Reply::Hindrance(None))) = (query, &first)
+            && self.may_get_a_vote(*member)
+        {
+            return Some(Ok(Reply::Hindrance(Some(Hindrance::Vote))));
+        }
         let Some(topic) = query.awaits(&first).filter(|_| !hold.is_zero()) else { return Some(first) };
         drop(timeout(hold, self.until(topic, || query.awaits(&look()).is_none())).await);
         Some(look())

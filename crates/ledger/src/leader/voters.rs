@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{sleep, timeout};
 
 use super::Office;
+use crate::record::MemberId;
 
 /// Failure timeouts for which a lost voter that no node can replace keeps its seat. While it does, a short
 /// pause or cut costs no change of voters, but a restart of another voter would have to wait for it.
@@ -84,7 +85,11 @@ impl Office {
                     ready = false;
                 }
             }
-            if ready {
+            // Teaching takes a while, and a newcomer may have begun to leave meanwhile.
+            if ready
+                && self.would_answer(&wanted).await
+                && wanted.difference(present).all(|&it| self.stays(it))
+            {
                 let changed = self.voter.raft.change_membership(wanted.clone(), false).await;
                 tracing::info!(voters = ?wanted, done = changed.is_ok(), "changing the voters");
             }
@@ -115,6 +120,35 @@ impl Office {
             nodes.insert(address, standing);
         }
         nodes
+    }
+
+    /// Whether a member is being taught, or is in a change of voters that is under way.
+    pub(super) fn may_get_a_vote(&self, member: MemberId) -> bool {
+        let address = self.voter.record.state().member(member).map(|member| member.peer.address);
+        address.is_some_and(|address| self.voter.record.membership().nodes().any(|(&it, ())| it == address))
+    }
+
+    fn stays(&self, node: SocketAddr) -> bool {
+        self.voter.record.state().members().any(|member| member.peer.address == node && !member.leaving)
+    }
+
+    /// Whether a majority of these nodes takes a fresh entry. A change of voters cannot be called off, so one that
+    /// counted on a node that has just died would stop the cluster.
+    async fn would_answer(&self, voters: &BTreeSet<SocketAddr>) -> bool {
+        let before = self.voter.raft.data_metrics().borrow_watched().last_log;
+        let mut metrics = self.voter.raft.data_metrics();
+        let taken = async {
+            self.commit_afresh().await?;
+            loop {
+                let matched = metrics.borrow_watched().replication.clone()?;
+                let has_it = |voter: &&SocketAddr| matched.get(voter).is_some_and(|&last| last > before);
+                if voters.iter().filter(has_it).count() > voters.len() / 2 {
+                    return Some(());
+                }
+                metrics.changed().await.ok()?;
+            }
+        };
+        timeout(self.context.config.failure_timeout, taken).await == Ok(Some(()))
     }
 
     /// Sends a node the log, until it has all that was there at the start.

@@ -1,6 +1,8 @@
 //! Files that are on their way in. Their bytes count against the owner's storage before they reach any disk, and
 //! their copies are condemned as soon as the upload fails.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -16,6 +18,9 @@ pub struct Arrival {
     bytes: u64,
     /// Known once the file is whole, and copies are being made.
     hash: Option<Digest>,
+    /// The disks that have left the cluster since then. Their copies do not count.
+    #[serde(default)]
+    left: BTreeSet<DiskId>,
 }
 
 impl State {
@@ -30,7 +35,8 @@ impl State {
         self.member(member).ok_or(Error::Unavailable)?;
         let more = bytes.saturating_sub(self.arrivals.get(&id).map_or(0, |arrival| arrival.bytes));
         self.check_quotas(caller, &[(Resource::Storage, more)])?;
-        let new = Arrival { member, owner: caller.owner.clone(), bytes: 0, hash: None };
+        let new =
+            Arrival { member, owner: caller.owner.clone(), bytes: 0, hash: None, left: BTreeSet::new() };
         self.arrivals.entry(id).or_insert(new).bytes += more;
         self.charge(&caller.owner, &[(Resource::Storage, more)]);
         Ok(())
@@ -60,6 +66,17 @@ impl State {
     pub(super) fn end_arrivals_at(&mut self, member: MemberId) {
         let ids = self.arrivals.iter().filter(|(_, arrival)| arrival.member == member).map(|(&id, _)| id);
         Vec::from_iter(ids).into_iter().for_each(|id| self.end_arrival(id));
+    }
+
+    /// For a disk that is leaving for good, and may have a copy of an upload that is not recorded yet.
+    pub(super) fn discount_in_arrivals(&mut self, disk: DiskId) {
+        for arrival in self.arrivals.values_mut().filter(|arrival| arrival.hash.is_some()) {
+            arrival.left.insert(disk);
+        }
+    }
+
+    pub(super) fn has_left(&self, during: Option<ArrivalId>, disk: DiskId) -> bool {
+        during.and_then(|id| self.arrivals.get(&id)).is_some_and(|arrival| arrival.left.contains(&disk))
     }
 
     pub(super) fn is_being_copied(&self, hash: Digest) -> bool {

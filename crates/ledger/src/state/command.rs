@@ -20,7 +20,7 @@ pub enum Command {
     Join(Member),
     /// From a member: give it no more work.
     Leave(MemberId),
-    /// From a member: it has gone, and that is no loss.
+    /// From a member: it has gone, and that is no loss. Only in logs from before [`Retire`](Self::Retire).
     Depart(MemberId),
     /// From a member: a dataset's file is on its disk, saved in this era.
     Holds { member: MemberId, hash: Digest, era: u64 },
@@ -65,6 +65,8 @@ pub enum Command {
     RenewHold(HoldId),
     /// From a member or the leader: that backup has ended, or has been silent for too long.
     ReleaseHold(HoldId),
+    /// From a member that is leaving: it goes, unless something still depends on it. That is no loss.
+    Retire(MemberId),
 }
 
 impl Command {
@@ -185,4 +187,5 @@ pub enum Reply {
     Quotas(Quotas),
     Held(Vec<Digest>),
     MostSeconds(Option<u64>),
+    Hindrance(Option<Hindrance>),
 }

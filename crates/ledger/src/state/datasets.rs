@@ -49,7 +49,7 @@ pub struct File {
 impl State {
     pub(super) fn record_dataset(&mut self, caller: &Caller, upload: Upload) -> Result<DatasetId, Error> {
         let Upload { hash, n, repeats, size, holders, era, arrival, .. } = upload;
-        let holders = BTreeSet::from_iter(holders);
+        let holders = BTreeSet::from_iter(holders.into_iter().filter(|&disk| !self.has_left(arrival, disk)));
         let may_be_erased = self.files.get(&hash).is_some_and(|file| file.condemned || file.era != era);
         if holders.len() < self.copies_required() || may_be_erased {
             return Err(Error::TooFewCopies);
@@ -182,11 +182,25 @@ impl State {
         self.files.iter().filter(|(_, file)| file.holders.contains(&disk)).map(|(hash, _)| *hash).collect()
     }
 
-    pub(super) fn copied_elsewhere(&self, member: &Member, copies: usize) -> bool {
-        self.files.values().filter(|file| file.holders.contains(&member.disk)).all(|file| {
+    /// A disk is about to go. The copies that are to stand in for its own may be damaged, or on a node that has just
+    /// died, so each counts only once it has been checked again.
+    pub(super) fn recheck_other_copies(&mut self, disk: DiskId) {
+        for hash in self.held_by(disk) {
+            let staying = self.sources(&self.files[&hash]).filter(|member| !member.leaving);
+            for id in Vec::from_iter(staying.map(|member| member.peer.id)) {
+                self.order_fetch(id, hash);
+            }
+        }
+    }
+
+    /// A dataset that a disk holds, and that too few of the members that stay are sure to have.
+    pub(super) fn depends_on(&self, disk: DiskId) -> Option<DatasetId> {
+        let is_scarce = |file: &&File| {
             let sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
-            self.sources(file).filter(sure).count() >= copies
-        })
+            self.sources(file).filter(sure).count() < FEWEST_STAYING
+        };
+        let held = self.files.values().filter(|file| file.holders.contains(&disk));
+        held.filter(is_scarce).find_map(|file| file.datasets.values().min().copied())
     }
 
     pub(super) fn replenish_all(&mut self) {

@@ -62,6 +62,8 @@ impl State {
         let Some(enrolled) = self.members.get_mut(&id) else { return };
         enrolled.member.leaving = true;
         self.undriven.append(&mut enrolled.drives);
+        let disk = enrolled.member.disk;
+        self.recheck_other_copies(disk);
         self.touch(id);
         self.share_out();
     }
@@ -73,14 +75,31 @@ impl State {
         self.share_out();
     }
 
-    /// Whether a leaving member can go without harm, or as nearly so as the other members allow.
-    pub(super) fn drained(&self, id: MemberId) -> bool {
-        let Some(enrolled) = self.members.get(&id) else { return true };
+    /// Lets a leaving member go if its disk can be destroyed, and otherwise says why not. That is one step, so
+    /// nothing can come to depend on the disk in between.
+    pub(super) fn retire(&mut self, id: MemberId) -> Option<Hindrance> {
+        let hindrance = self.hindrance(id);
+        if hindrance.is_none() {
+            self.discount_in_arrivals(self.members[&id].member.disk);
+            self.depart(id);
+        }
+        hindrance
+    }
+
+    /// What still depends on a leaving member. Nothing is known of one that has been evicted.
+    pub(super) fn hindrance(&self, id: MemberId) -> Option<Hindrance> {
+        let Some(enrolled) = self.members.get(&id).filter(|enrolled| enrolled.member.leaving) else {
+            return Some(Hindrance::OutOfTouch);
+        };
+        if !enrolled.runs.is_empty() {
+            return Some(Hindrance::Runs);
+        }
+        let needed = match self.voters.contains(&enrolled.member.peer.address) {
+            true => Hindrance::Vote,
+            false => Hindrance::Copies(self.depends_on(enrolled.member.disk)?),
+        };
         let staying = self.members().filter(|member| !member.leaving).count();
-        let needed_as_voter = staying >= 2 && self.voters.contains(&enrolled.member.peer.address);
-        enrolled.runs.is_empty()
-            && !needed_as_voter
-            && self.copied_elsewhere(&enrolled.member, staying.min(2))
+        Some(if staying < FEWEST_STAYING { Hindrance::TooFewStay(staying) } else { needed })
     }
 
     fn lose(&mut self, id: MemberId) {

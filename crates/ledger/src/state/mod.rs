@@ -116,6 +116,7 @@ impl State {
             Command::Client { caller, key, order } => return self.obey(&caller, key, order),
             Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
             Command::ExpectUpload(hash) => return Ok(Reply::Era(self.expect_upload(hash))),
+            Command::Retire(member) => return Ok(Reply::Hindrance(self.retire(member))),
             Command::Report { member, run, verdict } => self.report(member, run, verdict)?,
             Command::Join(member) => self.join(member),
             Command::Leave(member) => self.begin_leaving(member),

@@ -23,7 +23,8 @@ const LISTED_ATTEMPT_BYTES: usize = 4 << 10;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Query {
     TakesWrites,
-    Drained(MemberId),
+    /// Why a leaving member cannot go yet.
+    Hindrance(MemberId),
     Authenticate(Digest),
     Tokens(Caller),
     UploadTargets(Digest),
@@ -90,7 +91,7 @@ impl State {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
             Query::Index => Reply::Index(self.index),
             Query::Keyed(caller, key) => self.show(self.keys.subject(&caller.owner, key))?,
-            Query::Drained(member) => Reply::Flag(self.drained(*member)),
+            Query::Hindrance(member) => Reply::Hindrance(self.hindrance(*member)),
             Query::Authenticate(hash) => Reply::Caller(self.tokens.authenticate(hash)),
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),
             Query::UploadTargets(hash) => Reply::Targets(self.upload_targets(*hash), self.copies_required()),

@@ -297,6 +297,43 @@ fn neither_an_outage_nor_a_clean_leave_is_a_loss() {
     assert_eq!((state.run_of((1, 0)), state.shown(0)), (None, (EvaluationState::Running, 0)));
 }
 
+fn retire(state: &mut State, id: MemberId) -> Option<Hindrance> {
+    let Ok(Reply::Hindrance(hindrance)) = state.take(Command::Retire(id)) else { panic!() };
+    hindrance
+}
+
+fn confirm_copies(state: &mut State, members: &[MemberId]) {
+    members.iter().for_each(|&member| drop(state.take(Command::Holds { member, hash: HASH, era: 0 })));
+}
+
+#[test]
+fn a_member_retires_only_when_nothing_depends_on_it() {
+    let mut state = State::sample(3);
+    confirm_copies(&mut state, &[3]);
+    (1..=2).for_each(|id| drop(state.take(Command::Leave(id))));
+    assert_eq!(retire(&mut state, 1), Some(Hindrance::TooFewStay(1)));
+    state.take(Command::Join(member(4))).unwrap();
+    assert_eq!(retire(&mut state, 1), Some(Hindrance::Vote));
+    state.set_voters([3, 4].map(|id| member(id).peer.address).into());
+    confirm_copies(&mut state, &[4]);
+    assert_eq!(retire(&mut state, 1), Some(Hindrance::Copies(1)), "the old copy has to be checked again");
+    state.take(Command::Evict(vec![2])).unwrap();
+    confirm_copies(&mut state, &[3]);
+    assert_eq!(retire(&mut state, 2), Some(Hindrance::OutOfTouch));
+    assert_eq!((retire(&mut state, 1), state.census()), (None, (2, 1)));
+}
+
+#[test]
+fn an_upload_does_not_count_on_a_disk_that_has_left_meanwhile() {
+    let mut state = State::sample(4);
+    state.take(Command::Arrive { id: 7, member: 1, caller: analyst("ann"), bytes: 100 }).unwrap();
+    state.take(Command::BeginCopies { id: 7, hash: [2; 32] }).unwrap();
+    state.take(Command::Leave(4)).unwrap();
+    assert_eq!(retire(&mut state, 4), None);
+    let upload = Upload { holders: vec![1, 4], arrival: Some(7), ..file(2) };
+    assert_eq!(state.order(Order::RecordDataset(upload)), Err(Error::TooFewCopies));
+}
+
 #[test]
 fn nothing_is_acknowledged_on_one_disk_once_there_were_two_nodes() {
     let mut state = State::sample(3);

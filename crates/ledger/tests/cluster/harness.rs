@@ -187,6 +187,13 @@ impl Cluster {
         process.runtime.block_on(call(&process.ledger))
     }
 
+    /// The task ends when the node has left.
+    pub fn begin_leaving(&self, node: usize) -> tokio::task::JoinHandle<()> {
+        let Process { ledger, runtime, .. } = self.processes[node].as_ref().unwrap();
+        let ledger = ledger.clone();
+        runtime.spawn(async move { drop(ledger.leave().await) })
+    }
+
     /// Makes a call through some node, again and again while the cluster is unavailable.
     pub fn insist<T>(&self, call: impl AsyncFn(&Ledger) -> Result<T, Error>) -> T {
         eventually("the cluster answers", || match self.on(self.awake()[0], &call) {

@@ -63,6 +63,20 @@ fn all_the_voters_can_leave_at_once() {
 }
 
 #[test]
+fn a_vote_is_not_left_to_a_node_that_has_just_died() {
+    let mut cluster = Cluster::new(3);
+    let leader = cluster.leader();
+    cluster.kill(&[(leader + 1) % 3]);
+    let leaving = cluster.begin_leaving((leader + 2) % 3);
+    eventually("the dead node is evicted", || (cluster.status().members.len() < 3).then_some(()));
+    assert!(!leaving.is_finished());
+    cluster.start(3);
+    eventually("it leaves", || leaving.is_finished().then_some(()));
+    cluster.kill(&[(leader + 2) % 3]);
+    cluster.save(cluster.fit(None), 0..1);
+}
+
+#[test]
 fn a_cluster_grows_to_five_voters_and_shrinks_without_a_loss() {
     let mut cluster = Cluster::new(1);
     let fit = cluster.fit(None);
@@ -70,12 +84,15 @@ fn a_cluster_grows_to_five_voters_and_shrinks_without_a_loss() {
     (1..7).for_each(|node| cluster.start(node));
     assert_eq!(cluster.settle().voters.len(), 5);
     for _ in 0..5 {
-        for node in cluster.awake() {
-            // Stands in for the node's copying of the file.
-            cluster.on(node, async |ledger| ledger.holds([7; 32], 0).await).ok();
-        }
         let leader = cluster.leader();
-        eventually("it leaves", || cluster.on(leader, async |ledger| ledger.leave().await).ok());
+        let leaving = cluster.begin_leaving(leader);
+        eventually("it leaves", || {
+            for node in cluster.awake().into_iter().filter(|&node| node != leader) {
+                // Stands in for the node's copying or checking of the file.
+                cluster.on(node, async |ledger| ledger.holds([7; 32], 0).await).ok();
+            }
+            leaving.is_finished().then_some(())
+        });
         cluster.kill(&[leader]);
     }
     let status = cluster.settle();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use geometry::DataError;
-use ledger::{Dataset, Digest, Ledger};
+use ledger::{Caller, Dataset, Digest, FEWEST_STAYING, Ledger, Role};
 use likelihood::Problem;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
@@ -134,6 +134,23 @@ impl Datasets {
             self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
         }
         Ok(self.ledger.holds(dataset.hash, dataset.era).await?)
+    }
+
+    /// Becomes a holder of each dataset that lacks copies, if this disk has a sound one that the ledger does not count.
+    pub async fn declare_spares(&self) -> Result<(), ledger::Error> {
+        let (reader, mut from) = (Caller { owner: String::new(), role: Role::Operator }, 1);
+        while let page = self.ledger.datasets(&reader, from).await?
+            && let Some(last) = page.last()
+        {
+            from = last.id + 1;
+            for dataset in page.iter().filter(|dataset| dataset.sound_copies() < FEWEST_STAYING) {
+                let (disk, hash) = (self.files.disk().clone(), dataset.hash);
+                if blocking(move || disk.confirm(&hash)).await.is_ok() {
+                    self.ledger.holds(hash, dataset.era).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Runs `work`, which goes through a dataset, on another thread and in `owner`'s turn. It is interrupted if
