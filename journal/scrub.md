@@ -12,7 +12,7 @@ and goes to another node if this disk cannot take it. There are four ways to fin
 
 | When | How |
 |---|---|
-| the node reads its copy | every reading hashes the file |
+| the node reads its copy | every reading hashes the file, or [each part of a download](bug-damaged-download.md) |
 | another node reads it | that node gets a wrong hash, or no file, and asks the holder to check |
 | the node joins | the ledger has it check all its copies, four at a time and without loading them |
 | nobody reads it | the *scrub* hashes every copy in rounds |
@@ -33,4 +33,4 @@ but at least four failure timeouts. By that rule, a node with one file of 46 MB 
 
 None of these was built. `tests/test_scrub.py` has the case above, the same with no reading, and all three copies damaged.
 
-**Left.** A node also keeps the datasets that it has computed on. Those spare copies are not counted, and are checked only when read.
+**Left.** A node also keeps the datasets that it has computed on. Those spare copies are not counted, and are checked whenever they are read, and before they begin to count.

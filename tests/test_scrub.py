@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, copies, metric, refusal, wait_until
+from cluster import Cluster, Refused, copies, metric, refusal, wait_until
 from samples import sites
 
 CSV = sites(2000)
@@ -66,3 +66,25 @@ def test_only_sound_copies_count_and_damaged_ones_are_kept_while_there_is_no_oth
 
     paths[1].write_bytes(CSV)  # as an operator would, from a backup
     wait_until(lambda: all(map(is_sound, paths)) and counted(cluster) == 3, "three sound copies")
+
+
+def test_uploading_again_repairs_unnoticed_damage_although_the_quota_is_full(tmp_path):
+    with Cluster(3, tmp_path) as cluster:
+        token = cluster.request("POST", "/v1/tokens", {"name": "ann"})["token"]
+        cluster.request("POST", "/v1/quotas", {"name": "ann", "storage": len(CSV) + 10})
+
+        def upload():
+            try:
+                return cluster.request("POST", "/v1/datasets", CSV, token=token)
+            except Refused as refused:
+                assert refused.retryable
+
+        dataset = wait_until(upload, "the first upload")
+        wait_until(lambda: all(copies(cluster)) and counted(cluster) == 3, "three copies")
+        wait_until(lambda: not any(metric(cluster, "owed_copies", node) for node in range(3)), "their first check")
+        paths = [files[0] for files in copies(cluster)]
+        for path in paths:
+            damage(path)
+        assert wait_until(upload, "the second upload") == dataset
+        assert sum(map(is_sound, paths)) >= 2
+        assert refusal(cluster.request, "POST", "/v1/datasets", sites(1500), token=token).code == "over_quota"

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
+use axum::response::Response;
 use ledger::{DatasetId, HoldId};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -59,7 +60,7 @@ pub async fn copy_dataset(
     Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
     Query(Held { hold }): Query<Held>,
-) -> Result<Body, Error> {
+) -> Result<Response, Error> {
     require_operator(&caller)?;
     let dataset = match hold {
         Some(hold) => {

@@ -1,6 +1,6 @@
 //! `/v1/datasets`.
 
-use std::io::{self, Read};
+use std::io;
 use std::sync::Arc;
 
 use axum::Json;
@@ -18,15 +18,12 @@ use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
 use super::listing::{self, Range};
 use crate::api::{Dataset, DatasetCentre, Datasets, Error, StoredDataset, invalid};
-use crate::node::blocking;
-use crate::node::datasets::{LARGEST_FILE, Received};
+use crate::node::datasets::{LARGEST_FILE, PART};
 use crate::node::memory::sizes;
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
 const UPLOAD_BYTES: u64 = 3 << 20;
-/// A download is read from the disk in parts of this size.
-const PART: usize = 128 << 10;
-/// What it has in memory: a part, the next one, and the buffers of the connection and of the system.
+/// What a download has in memory: a part, the next one, and the buffers of the connection and of the system.
 pub const DOWNLOAD_BYTES: u64 = 4 * PART as u64;
 
 /// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
@@ -40,10 +37,8 @@ pub async fn upload(app: App, Bearer(caller): Bearer, Key(key): Key, body: Body)
     while let Some(part) = body.next_part(&app.holding).await? {
         incoming.append(part).await?;
     }
-    let dataset = match app.node.datasets.copy(incoming, None).await? {
-        Received::New(upload, _arrival) => app.ledger.record_dataset(&caller, key, upload).await?,
-        Received::Known(dataset) => dataset,
-    };
+    let (upload, _arrival) = app.node.datasets.copy(incoming, None).await?;
+    let dataset = app.ledger.record_dataset(&caller, key, upload).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 
@@ -92,28 +87,37 @@ pub async fn content(
         let (ledger, reader) = (ledger.clone(), reader.clone());
         Box::pin(async move { !matches!(ledger.dataset(&reader, id).await, Err(ledger::Error::NotFound(_))) })
     }));
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], stream(&app, &caller, &dataset, piece).await?))
+    stream(&app, &caller, &dataset, piece).await
 }
 
+/// Sends only bytes that have just been verified. If no node has the next part, the answer breaks off before the
+/// length that it has announced.
 pub async fn stream(
     app: &App,
     caller: &Caller,
     dataset: &ledger::Dataset,
     piece: Piece,
-) -> Result<Body, Error> {
+) -> Result<Response, Error> {
     app.holding.reserve(DOWNLOAD_BYTES).await?;
-    let file = app.node.datasets.read(&caller.owner, dataset).await?;
     let from = piece.from.unwrap_or(0).min(dataset.size);
-    let length = piece.bytes.unwrap_or(u64::MAX).min(dataset.size - from);
-    let parts = stream::try_unfold(file.piece(from, length), async |mut reader| {
-        let read = move || {
-            let mut part = Vec::with_capacity(PART);
-            let length = reader.by_ref().take(PART as u64).read_to_end(&mut part)?;
-            io::Result::Ok((length > 0).then_some((part, reader)))
-        };
-        blocking(read).await
-    });
-    Ok(Body::from_stream(parts))
+    let end = from.saturating_add(piece.bytes.unwrap_or(u64::MAX)).min(dataset.size);
+    let (first, download) = app.node.datasets.download(&caller.owner, dataset, from).await?;
+    let parts =
+        stream::try_unfold((from, Some(first), download), move |(at, first, mut download)| async move {
+            let mut part = match first {
+                _ if at == end => return io::Result::Ok(None),
+                Some(first) => first,
+                None => download.read(at).await.map_err(|error| io::Error::other(error.message))?,
+            };
+            part.truncate((end - at) as usize);
+            let next = at + part.len() as u64;
+            Ok(Some((part, (next, None, download))))
+        });
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".into()),
+        (header::CONTENT_LENGTH, (end - from).to_string()),
+    ];
+    Ok((headers, Body::from_stream(parts)).into_response())
 }
 
 /// Where an anisotropic model of this dataset takes east and north, unless a request has a `centre`.

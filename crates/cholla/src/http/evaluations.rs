@@ -46,7 +46,7 @@ pub async fn submit(
     let mut _arrival = None;
     if let Some(columns) = apart {
         let (sites, arrival) = maps::store_sites(&app.node, &caller, columns).await?;
-        (submission.sites, _arrival) = (Some(sites), arrival);
+        (submission.sites, _arrival) = (Some(sites), Some(arrival));
     }
     let (ledger, asked) = (&app.ledger, submission.request.clone());
     let evaluation = match (ledger.submit(&caller, key.clone(), id, submission).await, key) {

@@ -25,6 +25,7 @@ pub enum Service {
     Ready,
     Excerpt,
     Predictors,
+    Part,
 }
 
 /// A request that another node answers.

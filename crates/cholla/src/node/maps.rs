@@ -7,7 +7,7 @@ use geometry::Columns;
 use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
 use likelihood::{Prediction, Problem, Request};
 
-use super::datasets::{Allotment, Incoming, Received};
+use super::datasets::{Allotment, Incoming};
 use super::{Node, blocking};
 use crate::api;
 
@@ -40,7 +40,7 @@ pub async fn store_sites(
     node: &Node,
     caller: &Caller,
     columns: Arc<Columns>,
-) -> Result<(NewSites, Option<Arrival>), api::Error> {
+) -> Result<(NewSites, Arrival), api::Error> {
     for name in columns.0.keys() {
         columns.column(name).map_err(|error| api::invalid(format!("in `predict`: {error}")))?;
     }
@@ -51,10 +51,8 @@ pub async fn store_sites(
         text.pop();
     };
     let incoming = table(node.datasets.receive(caller), header, rows, write).await?;
-    Ok(match node.datasets.copy(incoming, Some(rows)).await? {
-        Received::New(upload, arrival) => (NewSites::File(upload.into()), Some(arrival)),
-        Received::Known(dataset) => (NewSites::Dataset(dataset.id), None),
-    })
+    let (upload, arrival) = node.datasets.copy(incoming, Some(rows)).await?;
+    Ok((NewSites::File(upload.into()), arrival))
 }
 
 /// Stores predictions as a CSV file of the fit's owner. Returns once that is on two disks. The ledger deletes it again
@@ -74,14 +72,8 @@ pub(super) async fn store(
         prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
     };
     let incoming = table(node.datasets.receive(&owner), header, rows, write).await?;
-    match node.datasets.copy(incoming, Some(rows)).await? {
-        Received::New(upload, _arrival) => Ok(node
-            .ledger
-            .record_dataset(&owner, None, Upload { result_of: Some(run.run), ..upload })
-            .await?
-            .id),
-        Received::Known(dataset) => Ok(dataset.id),
-    }
+    let (upload, _arrival) = node.datasets.copy(incoming, Some(rows)).await?;
+    Ok(node.ledger.record_dataset(&owner, None, Upload { result_of: Some(run.run), ..upload }).await?.id)
 }
 
 /// Writes a CSV file in parts. `write` adds one row to the text, without its line break.

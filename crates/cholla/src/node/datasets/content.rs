@@ -150,15 +150,6 @@ impl Verified {
         io::copy(&mut self.reader(), &mut io::sink()).map(drop)
     }
 
-    /// Reads `length` bytes, beginning at `from`. If that is the whole file, it is hashed again, as by a
-    /// [`reader`](Self::reader). A lesser piece rests on the check that was made when the file was opened.
-    pub fn piece(&self, from: u64, length: u64) -> Box<dyn Read + Send> {
-        if length == self.content.size() {
-            return Box::new(self.reader());
-        }
-        Box::new(Unverified { content: self.content.clone(), offset: from }.take(length))
-    }
-
     /// Gives a draft's nameless file this name, if the system can. That spares the disk a second copy.
     pub fn link(&self, path: &Path) -> io::Result<File> {
         let parts = self.content.0.read();
@@ -187,19 +178,6 @@ impl geometry::Source for Verified {
 impl fmt::Debug for Verified {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "a file of {} bytes", self.content.size())
-    }
-}
-
-struct Unverified {
-    content: Content,
-    offset: u64,
-}
-
-impl Read for Unverified {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.content.chunk(self.offset, buffer.len())?.as_slice().read(buffer)?;
-        self.offset += length as u64;
-        Ok(length)
     }
 }
 

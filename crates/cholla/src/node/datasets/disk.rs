@@ -10,7 +10,6 @@ use ledger::Digest;
 use parking_lot::Mutex;
 
 use super::content::{Draft, Verified};
-use crate::node::calls::CHUNK;
 use crate::node::memory::Account;
 
 const UNFINISHED: &str = "part";
@@ -69,12 +68,12 @@ impl Disk {
         Ok(Inspection { file, expected: *hash, hasher: blake3::Hasher::new() })
     }
 
-    /// One piece, unverified: whoever assembles the file checks it.
-    pub fn chunk(&self, hash: &Digest, offset: u64) -> io::Result<Vec<u8>> {
+    /// One piece, unverified: whoever uses it checks it.
+    pub fn chunk(&self, hash: &Digest, offset: u64, most: usize) -> io::Result<Vec<u8>> {
         let mut file = File::open(self.path(hash))?;
         file.seek(SeekFrom::Start(offset))?;
-        let mut chunk = Vec::new();
-        file.take(CHUNK as u64).read_to_end(&mut chunk)?;
+        let mut chunk = Vec::with_capacity(most.min(file.metadata()?.len() as usize));
+        file.take(most as u64).read_to_end(&mut chunk)?;
         Ok(chunk)
     }
 
@@ -150,6 +149,7 @@ impl Disk {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::node::calls::CHUNK;
 
     #[test]
     fn a_file_that_was_saved_during_a_sweep_is_spared() {
@@ -173,6 +173,6 @@ mod tests {
         assert!(disk.read(hash).is_none());
         disk.save(file).unwrap();
         assert_eq!(disk.read(hash).unwrap().content.chunk(0, CHUNK).unwrap(), bytes);
-        assert_eq!(disk.chunk(hash, 10).unwrap(), &bytes[10..]);
+        assert_eq!(disk.chunk(hash, 10, CHUNK).unwrap(), &bytes[10..]);
     }
 }

@@ -28,11 +28,11 @@ use crate::node::{blocking, interruptible};
 pub const LARGEST_FILE: u64 = 4 << 30;
 /// The most bytes in any file that is fetched. The stored form of a dataset can be larger than its text.
 const LARGEST_FETCHED: u64 = 4 * LARGEST_FILE;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a parent holds a request for a file that it does not have yet.
-const HOLD: Duration = Duration::from_secs(1);
+pub(super) const HOLD: Duration = Duration::from_secs(1);
 /// After this long without an answer a second source is asked.
-const SECOND_SOURCE: Duration = Duration::from_millis(1500);
+pub(super) const SECOND_SOURCE: Duration = Duration::from_millis(1500);
 /// How long a child waits for the next chunk of its parent's own fetch.
 const PARENT_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -144,7 +144,10 @@ impl Files {
             let this = this.clone();
             async move {
                 let sources = Sources { others: vec![from], ..Sources::default() };
-                let file = this.obtain(hash, size, &sources).await.ok_or("the transfer failed")?;
+                let Some(file) = this.obtain(hash, size, &sources).await else {
+                    this.doubt(hash);
+                    return Err("the transfer failed".into());
+                };
                 this.save(file).await.map(|()| disk_id).map_err(|error| error.to_string())
             }
         });
@@ -296,8 +299,10 @@ impl Files {
             });
             let disk = self.disk.clone();
             let read = move || {
-                at_hand
-                    .map_or_else(|| disk.chunk(&hash, offset), |content| content.chunk(offset, calls::CHUNK))
+                at_hand.map_or_else(
+                    || disk.chunk(&hash, offset, calls::CHUNK),
+                    |content| content.chunk(offset, calls::CHUNK),
+                )
             };
             match blocking(read).await {
                 Ok(piece) if !piece.is_empty() => return Piece::Here(piece.into()),

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use bytes::Bytes;
 use geometry::DataError;
 use ledger::{Caller, Dataset, Digest, FEWEST_STAYING, Ledger, Role};
 use likelihood::Problem;
@@ -17,6 +18,7 @@ use super::content::Verified;
 use super::disk::Disk;
 use super::files::{File, Files};
 use super::keeping::Keeping;
+use super::parts::{Download, Parts};
 use super::spread::Sources;
 use super::view::View;
 use crate::api::{self, Code};
@@ -41,6 +43,7 @@ pub struct Datasets {
     /// For the scrub, which takes it.
     pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
     pub(super) damage_found: AtomicU64,
+    parts: Arc<Parts>,
     copying: Semaphore,
     /// Turns at going through a whole dataset.
     scans: Shares,
@@ -64,6 +67,7 @@ impl Datasets {
         super::stored::serve(&endpoint, files.clone());
         Self {
             keeping: Keeping::start(&endpoint),
+            parts: Parts::start(endpoint.clone(), files.clone()),
             ledger,
             endpoint,
             files,
@@ -91,10 +95,17 @@ impl Datasets {
         self.obtain_from(dataset, &Sources::new(self.endpoint.me(), &dataset.sources, gang)).await
     }
 
-    /// The same, for a client. Opening a file hashes all of it, so this takes one of the client's turns.
-    pub async fn read(&self, reader: &str, dataset: &Dataset) -> Result<Verified, api::Error> {
-        let _turn = self.transfers.take(reader, 1).await;
-        Ok(self.obtain(dataset, &[]).await?.verified)
+    /// Begins a download at `from`, and reads its first part. That may hash a whole file, so it takes one of the
+    /// client's turns.
+    pub async fn download(
+        &self,
+        reader: &str,
+        dataset: &Dataset,
+        from: u64,
+    ) -> Result<(Bytes, Download), api::Error> {
+        let (_turn, mut download) = (self.transfers.take(reader, 1).await, self.parts.download(dataset));
+        let first = if from < dataset.size { download.read(from).await? } else { Bytes::new() };
+        Ok((first, download))
     }
 
     /// The parsed dataset for a run, whose reservation covers it.
@@ -175,12 +186,13 @@ impl Datasets {
     }
 
     async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
-        self.files.obtain(dataset.hash, dataset.size, sources).await.ok_or_else(|| {
-            let message =
-                "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
-            api::Error::new(Code::Unavailable, message)
-        })
+        self.files.obtain(dataset.hash, dataset.size, sources).await.ok_or_else(no_copy)
     }
+}
+
+pub(super) fn no_copy() -> api::Error {
+    let message = "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
+    api::Error::new(Code::Unavailable, message)
 }
 
 /// Copies the dataset from the cache, or else parses it. It blocks.

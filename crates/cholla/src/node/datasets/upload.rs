@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use geometry::Census;
-use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Upload};
+use itertools::Itertools;
+use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Ledger, Upload};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
+use transport::Peer;
 
 use super::Datasets;
-use super::content::Draft;
-use super::files::{File, Keep};
+use super::content::{Draft, Verified};
+use super::files::Keep;
 use crate::api::{self, Code};
 use crate::node::{blocking, calls};
 
@@ -23,22 +26,25 @@ pub struct Incoming {
     arrival: Arrival,
     size: u64,
     fate: Fate,
+    /// Set once the quota has no room for the file.
+    excess: Option<Excess>,
+    ledger: Ledger,
 }
 
 enum Fate {
     /// Nothing only while a part is being written.
     Kept(Option<Box<Draft>>),
-    /// The quota has no room for it. But it costs nothing if the owner has it already, so it is still hashed.
-    Hashed { hasher: Box<blake3::Hasher>, refusal: ledger::Error, longest: u64 },
+    /// It takes no room on the disk.
+    Hashed(Box<blake3::Hasher>),
 }
 
-/// A file that has arrived.
-pub enum Received {
-    /// Its copies are on the disks. They stay there for as long as the arrival lasts, which must be until the upload
-    /// has been recorded.
-    New(Upload, Arrival),
-    /// Its owner has it already.
-    Known(Dataset),
+/// A file that is over the quota costs nothing if its owner has it already, so it is still taken in.
+struct Excess {
+    refusal: ledger::Error,
+    /// None of the owner's files is longer.
+    longest: u64,
+    /// The length of the longest of them that lacks copies. Up to there the file is kept, since it may be that one.
+    longest_lacking: u64,
 }
 
 impl Incoming {
@@ -51,7 +57,7 @@ impl Incoming {
         self.size += part.len() as u64;
         self.allow(self.size, CHARGED_AHEAD).await?;
         match &mut self.fate {
-            Fate::Hashed { hasher, .. } => _ = hasher.update(&part),
+            Fate::Hashed(hasher) => _ = hasher.update(&part),
             Fate::Kept(place) => {
                 let mut draft = place.take().expect("nothing is appended after a failure");
                 let appended = blocking(move || draft.append(&part).map(|()| draft)).await;
@@ -63,19 +69,36 @@ impl Incoming {
     }
 
     async fn allow(&mut self, size: u64, ahead: u64) -> Result<(), api::Error> {
-        if let Fate::Kept(Some(draft)) = &self.fate {
+        if self.excess.is_none() {
             match self.arrival.allow(size, ahead).await {
                 Err(refusal @ ledger::Error::OverQuota { used, .. }) => {
-                    self.fate =
-                        Fate::Hashed { hasher: Box::new(draft.hasher().clone()), refusal, longest: used };
+                    let (_, required) = self.ledger.upload_targets(Digest::default()).await?;
+                    let own = owned_by(&self.ledger, self.arrival.caller()).await?;
+                    let lacking = own.iter().filter(|dataset| dataset.sound_copies() < required);
+                    let longest_lacking = lacking.map(|dataset| dataset.size).max().unwrap_or(0);
+                    self.excess = Some(Excess { refusal, longest: used, longest_lacking });
                 }
                 charged => charged?,
             }
         }
-        match &self.fate {
-            Fate::Hashed { refusal, longest, .. } if size > *longest => Err(refusal.clone().into()),
-            _ => Ok(()),
+        match (&self.excess, &self.fate) {
+            (Some(excess), _) if size > excess.longest => return Err(excess.refusal.clone().into()),
+            (Some(excess), Fate::Kept(Some(draft))) if size > excess.longest_lacking => {
+                self.fate = Fate::Hashed(Box::new(draft.hasher().clone()));
+            }
+            _ => {}
         }
+        Ok(())
+    }
+}
+
+async fn owned_by(ledger: &Ledger, caller: &Caller) -> Result<Vec<Dataset>, api::Error> {
+    let (mut own, mut from) = (Vec::new(), 1);
+    loop {
+        let page = ledger.datasets(caller, from).await?;
+        let Some(last) = page.last() else { return Ok(own) };
+        from = last.id + 1;
+        own.extend(page.into_iter().filter(|dataset| dataset.owner == caller.owner));
     }
 }
 
@@ -83,7 +106,13 @@ impl Datasets {
     /// Where a file of the caller's is put as it arrives.
     pub fn receive(&self, caller: &Caller) -> Incoming {
         let fate = Fate::Kept(Some(Box::new(self.files.draft())));
-        Incoming { arrival: Arrival::new(&self.ledger, caller), size: 0, fate }
+        Incoming {
+            arrival: Arrival::new(&self.ledger, caller),
+            size: 0,
+            fate,
+            excess: None,
+            ledger: self.ledger.clone(),
+        }
     }
 
     /// For what a node keeps on its own disk for a while.
@@ -93,17 +122,29 @@ impl Datasets {
 
     /// Returns once the file would survive the loss of any one node. It is checked as a dataset, unless it is a table
     /// of the node's own making, whose `rows` are known.
-    pub async fn copy(&self, incoming: Incoming, rows: Option<usize>) -> Result<Received, api::Error> {
-        let Incoming { arrival, size, fate } = incoming;
+    ///
+    /// The copies stay on the disks for as long as the arrival lasts, which must be until the upload has been recorded.
+    pub async fn copy(
+        &self,
+        incoming: Incoming,
+        rows: Option<usize>,
+    ) -> Result<(Upload, Arrival), api::Error> {
+        let Incoming { arrival, size, fate, excess, .. } = incoming;
         let caller = arrival.caller();
-        let csv = match fate {
-            Fate::Kept(draft) => draft.expect("nothing is copied after a failure").finish(),
-            Fate::Hashed { hasher, refusal, .. } => {
-                let known = self.find_own(caller, hasher.finalize().into()).await?;
-                return known.map(Received::Known).ok_or(refusal.into());
+        let (hash, csv) = match fate {
+            Fate::Kept(draft) => {
+                let csv = draft.expect("nothing is copied after a failure").finish();
+                (csv.hash, Some(csv))
             }
+            Fate::Hashed(hasher) => (hasher.finalize().into(), None),
         };
-        let (hash, source) = (csv.hash, csv.clone());
+        if let Some(Excess { refusal, .. }) = excess {
+            let known = owned_by(&self.ledger, caller).await?.into_iter().find(|it| it.hash == hash);
+            let upload = self.copy_again(known.ok_or(refusal)?, csv).await?;
+            return Ok((Upload { arrival: Some(arrival.id()), ..upload }, arrival));
+        }
+        let csv = csv.expect("a file within the quota is kept");
+        let source = csv.clone();
         // Its bytes have been charged, but the number of datasets has a quota too.
         self.ledger.may_upload(caller, hash, 0).await?;
         let Census { rows: n, repeats } = match rows {
@@ -116,33 +157,31 @@ impl Datasets {
                 .await
                 .map_err(api::invalid)?,
         };
-        let file = self.files.adopt(csv).await;
+        let _served = self.files.adopt(csv).await;
         let era = arrival.begin_copies(hash).await?;
-        let holders = self.replicate(&file).await?;
+        let holders = self.replicate(hash, size, Vec::new()).await?;
         let upload =
             Upload { hash, n, repeats, size, holders, era, arrival: Some(arrival.id()), result_of: None };
-        Ok(Received::New(upload, arrival))
+        Ok((upload, arrival))
     }
 
-    async fn find_own(&self, caller: &Caller, hash: Digest) -> Result<Option<Dataset>, api::Error> {
-        let mut from = 1;
-        loop {
-            let page = self.ledger.datasets(caller, from).await?;
-            let Some(last) = page.last() else { return Ok(None) };
-            from = last.id + 1;
-            if let Some(known) = page.into_iter().find(|it| it.hash == hash && it.owner == caller.owner) {
-                return Ok(Some(known));
-            }
-        }
+    /// Makes sure that a dataset which its owner has sent again is still on enough disks. If it is not, and `csv` was
+    /// not kept, the holders report their damage, and so the next try is kept.
+    async fn copy_again(&self, known: Dataset, csv: Option<Verified>) -> Result<Upload, api::Error> {
+        let Dataset { hash, n, repeats, size, era, sources, .. } = known;
+        let _served = OptionFuture::from(csv.map(|csv| self.files.adopt(csv))).await;
+        let holders = self.replicate(hash, size, sources).await?;
+        Ok(Upload { hash, n, repeats, size, holders, era, arrival: None, result_of: None })
     }
 
-    /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle.
-    async fn replicate(&self, file: &File) -> Result<Vec<DiskId>, api::Error> {
-        let (hash, size, from) =
-            (file.verified.hash, file.verified.content.size(), self.endpoint.me().address);
+    /// Has the best targets save the file, beginning with its `former` holders. Another is added for each that fails,
+    /// and whenever all dawdle.
+    async fn replicate(&self, hash: Digest, size: u64, former: Vec<Peer>) -> Result<Vec<DiskId>, api::Error> {
+        let from = self.endpoint.me().address;
         let (targets, required) = self.ledger.upload_targets(hash).await?;
         let patience = Duration::from_secs(1 + size / SLOWEST);
-        let mut targets = targets.into_iter().map(|member| member.peer.address);
+        let targets = former.into_iter().chain(targets.into_iter().map(|member| member.peer));
+        let mut targets = Vec::from_iter(targets.map(|peer| peer.address).unique()).into_iter();
         let mut copies = JoinSet::new();
         let mut start_next = |copies: &mut JoinSet<_>| {
             let (Some(target), endpoint) = (targets.next(), self.endpoint.clone()) else { return };
