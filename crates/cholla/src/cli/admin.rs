@@ -110,14 +110,14 @@ pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
             text += &format!("\n\n{}", fit_table(&status.fits));
         }
         text
-    });
+    })?;
     Ok(())
 }
 
 pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
     let mut client = options.server.client()?;
     match options.action.unwrap_or(FitsAction::List) {
-        FitsAction::List => output.result(&client.fits().await?, |list| fit_table(&list.fits)),
+        FitsAction::List => output.result(&client.fits().await?, |list| fit_table(&list.fits))?,
         FitsAction::Follow { id } => {
             client.discover().await?;
             let fit = &fit::follow(&mut client, &id).await?;
@@ -125,13 +125,13 @@ pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
         }
         FitsAction::Export { id } => {
             let csv = client.history(&id).await?;
-            output.result(&json!({ "csv": csv }), |_| csv.trim_end().into());
+            output.result(&json!({ "csv": csv }), |_| csv.trim_end().into())?;
         }
         FitsAction::Delete { id } => {
-            output.result(&client.delete_fit(&id).await?, |_| format!("Deleted fit {id}"))
+            output.result(&client.delete_fit(&id).await?, |_| format!("Deleted fit {id}"))?
         }
         FitsAction::Cancel { id } => {
-            output.result(&client.cancel_fit(&id).await?, |fit| format!("Fit {id} is {}", state(fit)));
+            output.result(&client.cancel_fit(&id).await?, |fit| format!("Fit {id} is {}", state(fit)))?;
         }
     }
     Ok(())
@@ -142,7 +142,7 @@ pub async fn token(options: TokenOptions, output: Output) -> Result<(), Failure>
     match options.action {
         TokenAction::Issue { name, operator, inherit } => {
             let token = client.issue_token(&api::NewToken { name, operator, inherit }).await?;
-            output.result(&token, |token| token.token.clone().unwrap_or_default());
+            output.secret(&token, |token| token.token.clone().unwrap_or_default())?;
         }
         TokenAction::List => output.result(&client.tokens().await?, |list| {
             let rows = list.tokens.iter().map(|token| {
@@ -150,10 +150,10 @@ pub async fn token(options: TokenOptions, output: Output) -> Result<(), Failure>
                 [token.id.clone(), token.name.clone(), role.into()]
             });
             titled(["TOKEN", "NAME", "ROLE"], rows)
-        }),
+        })?,
         TokenAction::Revoke { id } => {
             let token = client.revoke_token(&id).await?;
-            output.result(&token, |token| format!("Revoked token {id} of {}", token.name));
+            output.result(&token, |token| format!("Revoked token {id} of {}", token.name))?;
         }
     }
     Ok(())
@@ -161,7 +161,12 @@ pub async fn token(options: TokenOptions, output: Output) -> Result<(), Failure>
 
 pub async fn leave(options: LeaveOptions, output: Output) -> Result<(), Failure> {
     let node = options.server.client()?.dismiss(&options.node).await?;
-    output.result(&node, |node| format!("The node at {} is leaving", node.url));
+    output.result(&node, |node| {
+        format!(
+            "The node at {} is leaving. Keep its folder until its process has ended with status 0",
+            node.url
+        )
+    })?;
     Ok(())
 }
 
@@ -170,7 +175,7 @@ pub fn recover(options: &RecoverOptions, output: Output) -> Result<(), Failure> 
     let address = resolve(address)?;
     let recovered =
         ledger::force_recovery(data, address).map_err(cannot(format!("recover {}", data.display())))?;
-    output.result(&json!({ "message": recovered.to_string() }), |_| recovered.to_string());
+    output.result(&json!({ "message": recovered.to_string() }), |_| recovered.to_string())?;
     Ok(())
 }
 

@@ -60,8 +60,7 @@ pub async fn backup(options: BackupOptions, output: Output) -> Result<(), Failur
     drop(tokio::time::timeout(RELEASE_PATIENCE, client.release_hold(hold)).await);
     let inventory = downloaded?;
     fs::rename(draft.path(), &folder).and_then(|()| sync(parent)).map_err(writing())?;
-    report(output, &inventory, |held| format!("Backed up {held} to {}", options.folder.display()));
-    Ok(())
+    report(output, &inventory, |held| format!("Backed up {held} to {}", options.folder.display()))
 }
 
 async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Inventory, Error> {
@@ -97,8 +96,7 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
     };
     let restoring = format!("restore {} into {}", options.backup.display(), data.display());
     let inventory = unpack(&options.backup, &data, address).map_err(cannot(restoring))?;
-    report(output, &inventory, |held| format!("Restored {held}. {next}"));
-    Ok(())
+    report(output, &inventory, |held| format!("Restored {held}. {next}"))
 }
 
 /// The ledger's file takes its place last, so a restore that was cut short can be run again.
@@ -141,9 +139,14 @@ fn sync(folder: &Path) -> io::Result<()> {
     fs::File::open(folder)?.sync_all()
 }
 
-fn report(output: Output, inventory: &Inventory, sentence: impl FnOnce(String) -> String) {
+fn report(
+    output: Output,
+    inventory: &Inventory,
+    sentence: impl FnOnce(String) -> String,
+) -> Result<(), Failure> {
     let (fits, files) = (inventory.fits, inventory.files.len() as u64);
     output.result(&json!({ "fits": fits, "files": files }), |_| {
         sentence(format!("{} and {}", count(fits, "fit"), count(files, "data file")))
-    });
+    })?;
+    Ok(())
 }

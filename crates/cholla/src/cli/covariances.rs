@@ -1,9 +1,9 @@
 //! `cholla covariances`: what `--covariance` and `--with` accept.
 
 use super::output::{self, Output};
-use crate::api::{Covariance, Covariances};
+use crate::api::{Covariance, Covariances, Error};
 
-pub fn run(output: Output) {
+pub fn run(output: Output) -> Result<(), Error> {
     let section = |covariance: &Covariance| {
         let rows = covariance.parameters.iter();
         let rows = rows.map(|it| [format!("  {}", it.name), it.domain.clone(), it.description.clone()]);
@@ -11,5 +11,5 @@ pub fn run(output: Output) {
     };
     output.result(&Covariances::all(), |all| {
         all.covariances.iter().map(section).collect::<Vec<_>>().join("\n\n")
-    });
+    })
 }

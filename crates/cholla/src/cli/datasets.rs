@@ -33,11 +33,11 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
                 [it.id.clone(), it.owner.clone(), it.n.to_string(), size, it.copies.to_string()]
             });
             titled(["DATASET", "OWNER", "SITES", "SIZE", "COPIES"], rows)
-        }),
+        })?,
         Action::Delete { id } => {
             output.result(&client.delete_dataset(&id).await?, |it| {
                 format!("Deleted dataset {id} of {}", it.owner)
-            });
+            })?;
         }
     }
     Ok(())

@@ -74,7 +74,8 @@ impl Destination {
         Ok(destination)
     }
 
-    pub fn write(&self, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<(), Error> {
+    /// If that fails, the contents are [rescued](rescue).
+    pub fn write(&self, fill: impl Fn(&mut dyn Write) -> io::Result<()>) -> Result<(), Error> {
         let write_to = |file: &File| {
             if self.is_gzipped {
                 let mut file = BufWriter::new(GzEncoder::new(file, Compression::default()));
@@ -88,10 +89,11 @@ impl Destination {
             true => File::create(&self.path).and_then(|file| write_to(&file)),
             false => self.draft().and_then(|draft| {
                 write_to(draft.as_file())?;
+                draft.as_file().sync_all()?;
                 draft.persist(&self.path).map(drop).map_err(|failure| failure.error)
             }),
         };
-        written.map_err(cannot(format!("write {}", self.path.display())))
+        written.map_err(cannot(format!("write {}", self.path.display()))).map_err(|error| rescue(error, fill))
     }
 
     /// A pipe or a device cannot be replaced.
@@ -105,5 +107,18 @@ impl Destination {
             .suffix(".partial")
             .permissions(Permissions::from_mode(0o666))
             .tempfile_in(folder)
+    }
+}
+
+/// Tries to keep what `error` has kept from its place in a private temporary file, and adds to the error where that is.
+pub fn rescue(error: Error, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Error {
+    let keep = || -> io::Result<PathBuf> {
+        let mut file = BufWriter::new(NamedTempFile::with_prefix("cholla-result-")?);
+        fill(&mut file)?;
+        Ok(file.into_inner()?.keep()?.1)
+    };
+    match keep() {
+        Ok(path) => Error::new(error.code, format!("{}; it is in {} instead", error.message, path.display())),
+        Err(_) => error,
     }
 }

@@ -115,7 +115,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
     let fit = session.open_fit(&mut interrupts, Some(optimize)).await?;
     if options.detach {
-        output.result(&fit, |fit| fit.id.clone());
+        output.result(&fit, |fit| fit.id.clone())?;
         return Ok(());
     }
     let id = &fit.id;
@@ -219,7 +219,7 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
             count(fit.evaluations, "evaluation"),
             remarks(&fit.inference)
         )
-    });
+    })?;
     for warning in &fit.warnings {
         output::note(format_args!("warning: {warning}"));
     }

@@ -58,21 +58,22 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let outcome = session.attend(&mut interrupts, async |client| {
         let pending = Pending::submit(client, &fit, request).await?;
         let evaluation = pending.finish(client, &progress::bar(), |share| share).await?;
+        let mut written = Ok(());
         if let (Some(timeline), None) = (&timeline, &evaluation.error) {
             let trace = client.trace(&fit, evaluation.seq).await?;
-            timeline.write(|file| file.write_all(trace.get().as_bytes()))?;
+            written = timeline.write(|file| file.write_all(trace.get().as_bytes()));
         }
-        Ok(evaluation)
+        Ok((evaluation, written))
     });
     let outcome = outcome.await;
     if outcome.as_ref().is_err_and(|error| error.code == api::Code::Cancelled) {
         session.withdraw(&fit).await;
     }
-    let evaluation = outcome?;
+    let (evaluation, written) = outcome?;
     if let Some(error) = evaluation.error.clone() {
         return Err(Failure::of(&evaluation, error));
     }
-    output.result(&evaluation, |evaluation| summary(evaluation, session.dataset.n));
+    output.result_after(written, &evaluation, |evaluation| summary(evaluation, session.dataset.n))?;
     Ok(())
 }
 

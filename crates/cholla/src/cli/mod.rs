@@ -23,7 +23,6 @@ mod session;
 mod simulate;
 mod validate;
 
-use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::ExitCode;
@@ -144,10 +143,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Validate(options) => block_on(validate::run(options, output)),
         Command::Plan(options) => Ok(plan::run(&options, output)?),
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),
-        Command::Covariances => {
-            covariances::run(output);
-            Ok(())
-        }
+        Command::Covariances => Ok(covariances::run(output)?),
         Command::Up(options) => block_on(local::up::run(options, output)),
         Command::Node(options) => {
             keep_freed_memory();
@@ -168,10 +164,11 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cholla", &mut script);
-            Ok(std::io::stdout().write_all(&script).map_err(cannot("write the script"))?)
+            Ok(output::print(|out| out.write_all(&script))?)
         }
         Command::Csv { file } => {
-            Ok(std::io::stdout().write_all(&data::as_csv(&file)?).map_err(cannot("write the table"))?)
+            let table = data::as_csv(&file)?;
+            Ok(output::print(|out| out.write_all(&table))?)
         }
         Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),
         Command::Embed(options) => block_on(local::embed::run(options, output)),

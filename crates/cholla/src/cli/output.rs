@@ -1,12 +1,18 @@
 //! What the user sees: one JSON object or readable text.
 
-use std::io::Write;
+use std::io::{self, BufWriter, Write};
 
 use comfy_table::{Table, presets};
+use rustix::io::Errno;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::cannot;
+use super::destination::rescue;
 use crate::api::{Error, Parameters};
+
+/// A longer result that cannot be written goes to a temporary file, and not to standard error.
+const LONGEST_NOTE: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 pub enum Output {
@@ -34,13 +40,35 @@ impl From<Error> for Failure {
 }
 
 impl Output {
-    pub fn result<T: Serialize>(self, result: &T, readable: impl FnOnce(&T) -> String) {
-        let text = match self {
+    /// Fails if standard output cannot take the result, which then goes elsewhere.
+    pub fn result<T: Serialize>(self, result: &T, readable: impl FnOnce(&T) -> String) -> Result<(), Error> {
+        let text = self.render(result, readable);
+        print(|out| writeln!(out, "{text}")).map_err(|error| salvage(&text, error))
+    }
+
+    /// The same for a result that must not end up in a log.
+    pub fn secret<T: Serialize>(self, result: &T, readable: impl FnOnce(&T) -> String) -> Result<(), Error> {
+        print(|out| writeln!(out, "{}", self.render(result, readable)))
+    }
+
+    /// The same for a result whose files were to be written first. If that has failed, so does the command.
+    pub fn result_after<T: Serialize>(
+        self,
+        written: Result<(), Error>,
+        result: &T,
+        readable: impl FnOnce(&T) -> String,
+    ) -> Result<(), Error> {
+        match written {
+            Ok(()) => self.result(result, readable),
+            Err(error) => Err(salvage(&self.render(result, readable), error)),
+        }
+    }
+
+    fn render<T: Serialize>(self, result: &T, readable: impl FnOnce(&T) -> String) -> String {
+        match self {
             Self::Text => readable(result),
             Self::Json => serde_json::to_string(result).expect("the API's types have string keys"),
-        };
-        // A reader that has left, as `head` does, is no error of ours.
-        let _ = writeln!(std::io::stdout(), "{text}");
+        }
     }
 
     pub fn failure(self, failure: &Failure) {
@@ -48,14 +76,45 @@ impl Output {
         if let Self::Json = self {
             let mut record = failure.record.clone();
             record["error"] = json!(failure.error);
-            self.result(&record, Value::to_string);
+            drop(print(|out| writeln!(out, "{record}")));
         }
     }
 
     /// For an error that standard error hears of in another way.
     pub fn failure_object(self, error: &Error) {
-        self.result(&json!({ "state": "failed", "error": error }), Value::to_string);
+        drop(print(|out| writeln!(out, "{}", json!({ "state": "failed", "error": error }))));
     }
+}
+
+/// Writes to standard output, and fails unless all of it has arrived.
+pub fn print(fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<(), Error> {
+    let mut out = BufWriter::new(io::stdout().lock());
+    // A network's file system reports a full disk only when it is synced. A pipe or a terminal cannot be.
+    let sync = |()| match rustix::fs::fsync(io::stdout()) {
+        Err(error @ (Errno::NOSPC | Errno::DQUOT | Errno::IO)) => Err(error.into()),
+        _ => Ok(()),
+    };
+    match fill(&mut out).and_then(|()| out.flush()).and_then(sync) {
+        // A reader that has left, as `head` does, is no error of ours.
+        Err(error) if is_closed_pipe(&error) => Ok(()),
+        written => written.map_err(cannot("write to standard output")),
+    }
+}
+
+fn is_closed_pipe(error: &io::Error) -> bool {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()).map(csv::Error::kind) {
+        Some(csv::ErrorKind::Io(cause)) => is_closed_pipe(cause),
+        _ => error.kind() == io::ErrorKind::BrokenPipe,
+    }
+}
+
+/// Puts a result that `error` has kept from its place where the user can still get it. It may have taken hours.
+fn salvage(text: &str, error: Error) -> Error {
+    if text.len() > LONGEST_NOTE {
+        return rescue(error, |out| writeln!(out, "{text}"));
+    }
+    note(text);
+    Error::new(error.code, format!("{}; the result is printed above", error.message))
 }
 
 /// A line on standard error.

@@ -125,7 +125,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
                 "\n\nA fit also needs the gradient: add --gradient to plan for that."
             }
         )
-    });
+    })?;
     Ok(())
 }
 

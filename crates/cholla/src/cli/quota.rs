@@ -55,7 +55,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         }
         Action::Reset { name } => client.reset_quotas(&name).await?,
     };
-    output.result(&quotas, table);
+    output.result(&quotas, table)?;
     Ok(())
 }
 

@@ -84,7 +84,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     });
     output.result(&record, |_| {
         format!("Wrote {} to {file}: {layout}, {model}, seed {seed}", count(sites as u64, "site"))
-    });
+    })?;
     Ok(())
 }
 

@@ -21,6 +21,6 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let nodes = usize::from(options.nodes);
     let (mut scratch, _) = ScratchCluster::start(nodes, &options.resources.share(nodes, usize::MAX)).await?;
     let access = json!({ "urls": scratch.cluster.urls(), "token": scratch.cluster.token });
-    output.result(&access, ToString::to_string);
+    output.secret(&access, ToString::to_string)?;
     Err(scratch.extinct().await.into())
 }

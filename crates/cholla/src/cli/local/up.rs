@@ -58,7 +58,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
             urls[..cluster.ports.seeds()].join(","),
             dir.join("token").display(),
         )
-    });
+    })?;
     if nodes == 1 {
         note("warning: with one node, nothing is saved twice");
     }

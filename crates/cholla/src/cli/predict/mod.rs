@@ -12,12 +12,12 @@ use serde::Serialize;
 use self::places::Places;
 use self::regions::{Region, Regions};
 use self::request::Predictor;
-use super::destination::{Destination, Format};
+use super::destination::{Destination, Format, rescue};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::picture::{self, Ground, Map};
 use super::session::{ClusterOptions, Interrupts, Session};
-use super::{cannot, invalid, normal};
+use super::{invalid, normal};
 use crate::api::{self, NewEvaluation, Parameters, Prediction};
 
 /// Unless told otherwise, a region's standard error is from this many draws, and so is good to 5%.
@@ -140,8 +140,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 
     let columns = options.columns(&all, model.nugget());
     let write = |file: &mut dyn Write| write_csv(file, &places, &columns, (&options.keep, &kept));
-    out.map_or(Ok(()), |out| out.write(write))?;
-    map.map_or(Ok(()), |map| map.write(|file| draw(file, &places, &all)))?;
+    let written = out.map_or(Ok(()), |out| out.write(write));
+    let written = written.and(map.map_or(Ok(()), |map| map.write(|file| draw(file, &places, &all))));
     let Prediction { mean_error_bound, variance_error_bound, .. } = all;
     let mut summary = Summary {
         covariance: api::covariance_of(&model),
@@ -157,7 +157,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     match (output, &options.out, &options.map) {
         (Output::Text, None, None) if summary.regions.is_empty() => {
             output::note(readable(&summary, &all));
-            return Ok(write(&mut io::stdout()).map_err(cannot("write the predictions"))?);
+            return Ok(output::print(write).map_err(|error| rescue(error, write))?);
         }
         (Output::Json, None, _) => {
             let bounds =
@@ -168,7 +168,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         }
         _ => {}
     }
-    output.result(&summary, |summary| readable(summary, &all));
+    output.result_after(written, &summary, |summary| readable(summary, &all))?;
     Ok(())
 }
 

@@ -121,8 +121,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 
     let coordinates = Vec::from_iter(data.dataset.axes().iter().map(|axis| &*table.0[axis]));
     let summary = summarize(&outcome, (&data, &coordinates, &model), folds.as_ref(), options.level)?;
+    let mut written = Ok(());
     if let Some(out) = out {
-        out.write(|file| write_csv(file, (&data, &coordinates), &outcome.rows, folds.as_ref()))?;
+        written = out.write(|file| write_csv(file, (&data, &coordinates), &outcome.rows, folds.as_ref()));
     }
     if let Some(sheet) = sheet {
         let ground =
@@ -131,9 +132,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         let (anomalies, longest) =
             (anomalies(&table, outcome.coefficients.as_ref()), data.dataset.sites().diameter() / 2.0);
         let variogram = sheet::variogram(&Covariance::new(&model), &sites, &anomalies, longest);
-        sheet.write(|file| sheet::draw(file, &ground, &outcome.rows, &variogram))?;
+        written = written.and(sheet.write(|file| sheet::draw(file, &ground, &outcome.rows, &variogram)));
     }
-    output.result(&summary, readable);
+    output.result_after(written, &summary, readable)?;
     Ok(())
 }
 
