@@ -83,19 +83,22 @@ async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Invent
 }
 
 pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> {
+    let mut claim = None;
     let (data, address, next) = match (&options.data, &options.address, &options.dir) {
         (Some(data), Some(address), _) => {
             let next = "Start this node, then the others on empty folders, with this one among their seeds.";
             (data.clone(), admin::resolve(address)?, next.to_owned())
         }
         (_, _, Some(dir)) => {
-            let (data, address) = local::up::first_node(dir, options.nodes.into())?;
+            let (claimed, data, address) = local::up::first_node(dir, options.nodes.into())?;
+            claim = Some(claimed);
             (data, address, format!("Now run `cholla up --nodes {} --dir {}`.", options.nodes, dir.display()))
         }
         _ => return Err(invalid("give --data and --address, or --dir").into()),
     };
     let restoring = format!("restore {} into {}", options.backup.display(), data.display());
     let inventory = unpack(&options.backup, &data, address).map_err(cannot(restoring))?;
+    claim.iter_mut().for_each(|claim| claim.keep());
     report(output, &inventory, |held| format!("Restored {held}. {next}"))
 }
 

@@ -1,5 +1,6 @@
 //! Clusters of node processes on this machine: lasting ones for `up`, and scratch ones for one command.
 
+mod claim;
 pub mod embed;
 mod ports;
 pub mod scratch;

@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use serde_json::json;
 
+use super::claim::{Claim, PORTS_FILE};
 use super::{Cluster, Ports, Resources, data_folder, make_private, write_private};
 use crate::api::{Code, Error};
 use crate::cli::output::{Failure, Output, count, note};
@@ -39,7 +40,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut interrupts = Interrupts::catch()?;
     let nodes = usize::from(options.nodes);
     let dir = make(&options.dir)?;
-    let ports = claim_ports(&dir, nodes)?;
+    let (mut claim, ports) = claim_ports(&dir, nodes)?;
     // Its presence says that the cluster takes work.
     let description = dir.join("cluster.json");
     let _ = fs::remove_file(&description);
@@ -47,6 +48,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let flags = [options.resources.share(nodes, usize::MAX), options.node_flags].concat();
     let mut cluster = Cluster::spawn(&dir, ports, &flags, |_| Ok(()))?;
     interrupts.guard(cluster.ready()).await?;
+    claim.keep();
     write_private(&description, &serde_json::to_vec_pretty(&cluster).map_err(invalid)?)?;
 
     let urls = cluster.urls();
@@ -70,9 +72,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 }
 
 /// Prepares a folder for a cluster of `nodes`. Returns the data folder and the address of its first node.
-pub fn first_node(dir: &Path, nodes: usize) -> Result<(PathBuf, SocketAddr), Error> {
+pub fn first_node(dir: &Path, nodes: usize) -> Result<(Claim, PathBuf, SocketAddr), Error> {
     let dir = make(dir)?;
-    Ok((data_folder(&dir, 0), claim_ports(&dir, nodes)?.node(0)))
+    let (claim, ports) = claim_ports(&dir, nodes)?;
+    Ok((claim, data_folder(&dir, 0), ports.node(0)))
 }
 
 fn make(dir: &Path) -> Result<PathBuf, Error> {
@@ -81,8 +84,9 @@ fn make(dir: &Path) -> Result<PathBuf, Error> {
 }
 
 /// The ledger knows its voters by address, so a folder keeps its ports for good.
-fn claim_ports(dir: &Path, nodes: usize) -> Result<Ports, Error> {
-    let path = dir.join("ports.json");
+fn claim_ports(dir: &Path, nodes: usize) -> Result<(Claim, Ports), Error> {
+    let mut claim = Claim::lock(dir)?;
+    let path = dir.join(PORTS_FILE);
     let former = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ports::default()),
         read => read.and_then(|json| Ok(serde_json::from_slice(&json)?)),
@@ -101,6 +105,6 @@ fn claim_ports(dir: &Path, nodes: usize) -> Result<Ports, Error> {
             format!("{taken} is taken; stop the nodes of {dir} that still run"),
         ));
     }
-    write_private(&path, &serde_json::to_vec(&ports).map_err(invalid)?)?;
-    Ok(ports)
+    claim.record(&ports, had)?;
+    Ok((claim, ports))
 }
