@@ -157,6 +157,16 @@ class Cluster:
         self.start(node)
         self.await_ready(node)
 
+    def grow(self):
+        """Adds a node on an empty folder, and waits until it takes work."""
+        node, command = len(self.nodes), list(self.nodes[0]["command"])
+        data, http = str(self.directory / f"added-{node}"), free_address()
+        for flag, value in [("--data", data), ("--listen", free_address()), ("--http", http)]:
+            command[command.index(flag) + 1] = value
+        self.nodes.append({"command": command, "data": data, "url": f"http://{http}"})
+        self.urls.append(f"http://{http}")
+        self.restart(node)
+
     def await_ready(self, node):
         def ready():
             with contextlib.suppress(OSError, Refused):

@@ -10,11 +10,12 @@ PART = 128 << 10
 
 @pytest.fixture
 def stored(tmp_path):
-    """A cluster of four, a function that downloads its dataset, and the three copies."""
-    with Cluster(4, tmp_path) as cluster:
+    """A cluster of four, a function that downloads its dataset, and the copies of the first three nodes."""
+    with Cluster(3, tmp_path) as cluster:
         path = f"/v1/datasets/{cluster.upload(CSV)}/content"
         wait_until(lambda: metric(cluster, "cluster_sound_copies") == 3, "three copies")
-        wait_until(lambda: not any(metric(cluster, "owed_copies", node) for node in range(4)), "their first check")
+        wait_until(lambda: not any(metric(cluster, "owed_copies", node) for node in range(3)), "their first check")
+        cluster.grow()
         yield cluster, lambda node, query="": cluster.request("GET", f"{path}?{query}", node=node).encode(), sum(copies(cluster), [])
 
 

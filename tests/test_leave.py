@@ -27,8 +27,8 @@ def upload(cluster):
     """Returns the copies, once each has had its first check."""
     cluster.upload(CSV)
     wait_until(lambda: metric(cluster, "cluster_sound_copies") == 3, "three copies")
-    wait_until(lambda: not any(metric(cluster, "owed_copies", node) for node in range(len(cluster.nodes))), "checks")
-    return [files[0] if files else None for files in copies(cluster)]
+    wait_until(lambda: not any(metric(cluster, "owed_copies", node) for node in range(3)), "checks")
+    return [files[0] for files in copies(cluster)]
 
 
 @pytest.mark.parametrize("nodes", [1, 2])
@@ -68,17 +68,16 @@ def test_the_copies_that_stay_are_checked_before_a_node_goes(tmp_path):
 
 
 def test_a_spare_copy_is_handed_over_if_it_is_the_last(tmp_path):
-    with Cluster(4, tmp_path) as cluster:
+    with Cluster(3, tmp_path) as cluster:
         paths = upload(cluster)
-        spare, held = paths.index(None), [path for path in paths if path]
-        folder = Path(cluster.nodes[spare]["data"], "datasets")
+        cluster.grow()
+        folder = Path(cluster.nodes[3]["data"], "datasets")
         folder.mkdir(exist_ok=True)
-        shutil.copy(held[0], folder)
-        for path in held:
+        shutil.copy(paths[0], folder)
+        for path in paths:
             path.write_bytes(CSV[:100])
-        refusal(cluster.request, "GET", "/v1/datasets/1/content", node=paths.index(held[0]))
+        refusal(cluster.request, "GET", "/v1/datasets/1/content")
         wait_until(lambda: metric(cluster, "cluster_sound_copies") == 0, "the damage to be known")
-        leave(cluster, spare)
-        other = paths.index(held[0])
-        wait_until(lambda: len(members(cluster, other)) == 3, "it to leave")
-        assert sum(path.read_bytes() == CSV for path in held) >= 2
+        leave(cluster, 3)
+        assert cluster.restarted[-1].wait(60) == 0
+        assert sum(path.read_bytes() == CSV for path in paths) >= 2
