@@ -314,6 +314,11 @@ impl Files {
     }
 }
 
+pub(super) fn no_copy() -> api::Error {
+    let message = "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
+    api::Error::new(api::Code::Unavailable, message)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

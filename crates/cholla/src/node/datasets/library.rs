@@ -16,7 +16,7 @@ use super::Allotment;
 use super::cache::{Cache, Lease, Origin};
 use super::content::Verified;
 use super::disk::Disk;
-use super::files::{File, Files};
+use super::files::{File, Files, no_copy};
 use super::keeping::Keeping;
 use super::parts::{Download, Parts};
 use super::spread::Sources;
@@ -188,11 +188,6 @@ impl Datasets {
     async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
         self.files.obtain(dataset.hash, dataset.size, sources).await.ok_or_else(no_copy)
     }
-}
-
-pub(super) fn no_copy() -> api::Error {
-    let message = "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
-    api::Error::new(Code::Unavailable, message)
 }
 
 /// Copies the dataset from the cache, or else parses it. It blocks.

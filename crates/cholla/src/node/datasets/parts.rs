@@ -18,8 +18,7 @@ use tokio::time::timeout;
 use transport::Endpoint;
 
 use super::disk::Disk;
-use super::files::{CHUNK_TIMEOUT, Files, HOLD, SECOND_SOURCE};
-use super::library::no_copy;
+use super::files::{CHUNK_TIMEOUT, Files, HOLD, SECOND_SOURCE, no_copy};
 use super::spread::Sources;
 use crate::api;
 use crate::node::blocking;
