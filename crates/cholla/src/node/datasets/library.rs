@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use bytes::Bytes;
 use geometry::DataError;
-use ledger::{Dataset, Digest, Ledger};
+use ledger::{Caller, Dataset, Digest, FEWEST_STAYING, Ledger, Role};
 use likelihood::Problem;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
@@ -15,8 +16,9 @@ use super::Allotment;
 use super::cache::{Cache, Lease, Origin};
 use super::content::Verified;
 use super::disk::Disk;
-use super::files::{File, Files};
+use super::files::{File, Files, no_copy};
 use super::keeping::Keeping;
+use super::parts::{Download, Parts};
 use super::spread::Sources;
 use super::view::View;
 use crate::api::{self, Code};
@@ -41,6 +43,7 @@ pub struct Datasets {
     /// For the scrub, which takes it.
     pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
     pub(super) damage_found: AtomicU64,
+    parts: Arc<Parts>,
     copying: Semaphore,
     /// Turns at going through a whole dataset.
     scans: Shares,
@@ -64,6 +67,7 @@ impl Datasets {
         super::stored::serve(&endpoint, files.clone());
         Self {
             keeping: Keeping::start(&endpoint),
+            parts: Parts::start(endpoint.clone(), files.clone()),
             ledger,
             endpoint,
             files,
@@ -91,10 +95,17 @@ impl Datasets {
         self.obtain_from(dataset, &Sources::new(self.endpoint.me(), &dataset.sources, gang)).await
     }
 
-    /// The same, for a client. Opening a file hashes all of it, so this takes one of the client's turns.
-    pub async fn read(&self, reader: &str, dataset: &Dataset) -> Result<Verified, api::Error> {
-        let _turn = self.transfers.take(reader, 1).await;
-        Ok(self.obtain(dataset, &[]).await?.verified)
+    /// Begins a download at `from`, and reads its first part. That may hash a whole file, so it takes one of the
+    /// client's turns.
+    pub async fn download(
+        &self,
+        reader: &str,
+        dataset: &Dataset,
+        from: u64,
+    ) -> Result<(Bytes, Download), api::Error> {
+        let (_turn, mut download) = (self.transfers.take(reader, 1).await, self.parts.download(dataset));
+        let first = if from < dataset.size { download.read(from).await? } else { Bytes::new() };
+        Ok((first, download))
     }
 
     /// The parsed dataset for a run, whose reservation covers it.
@@ -136,6 +147,23 @@ impl Datasets {
         Ok(self.ledger.holds(dataset.hash, dataset.era).await?)
     }
 
+    /// Becomes a holder of each dataset that lacks copies, if this disk has a sound one that the ledger does not count.
+    pub async fn declare_spares(&self) -> Result<(), ledger::Error> {
+        let (reader, mut from) = (Caller { owner: String::new(), role: Role::Operator }, 1);
+        while let page = self.ledger.datasets(&reader, from).await?
+            && let Some(last) = page.last()
+        {
+            from = last.id + 1;
+            for dataset in page.iter().filter(|dataset| dataset.sound_copies() < FEWEST_STAYING) {
+                let (disk, hash) = (self.files.disk().clone(), dataset.hash);
+                if blocking(move || disk.confirm(&hash)).await.is_ok() {
+                    self.ledger.holds(hash, dataset.era).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Runs `work`, which goes through a dataset, on another thread and in `owner`'s turn. It is interrupted if
     /// the caller stops waiting.
     pub async fn scan<T: Send + 'static>(&self, owner: &str, work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -158,11 +186,7 @@ impl Datasets {
     }
 
     async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
-        self.files.obtain(dataset.hash, dataset.size, sources).await.ok_or_else(|| {
-            let message =
-                "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
-            api::Error::new(Code::Unavailable, message)
-        })
+        self.files.obtain(dataset.hash, dataset.size, sources).await.ok_or_else(no_copy)
     }
 }
 
