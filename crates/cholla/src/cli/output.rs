@@ -6,7 +6,7 @@ use std::io::{self, BufWriter, Write};
 use comfy_table::{Table, presets};
 use rustix::io::Errno;
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::cannot;
 use super::destination::rescue;
