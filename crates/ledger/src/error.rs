@@ -142,6 +142,9 @@ pub enum Error {
         /// The limit.
         most_bytes: u64,
     },
+    /// The token behind the call is not in force.
+    #[error("the token is unknown or revoked; ask an operator for one")]
+    Revoked,
     /// As [`Self::Unavailable`], until an operator acts: this survivor refuses a forced recovery.
     #[error(
         "the node at {0} has saved results that `cholla recover` did not keep; stop that node and recover from its \
@@ -186,6 +189,7 @@ impl Error {
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
+            Self::Revoked => "unauthorized",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
             Self::DatasetInUse { .. } | Self::DatasetDeleted | Self::UploadDeleted => "conflict",
             Self::FitAtWork | Self::RetiredName => "conflict",

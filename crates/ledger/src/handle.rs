@@ -43,10 +43,13 @@ const BRIEF: u64 = 8 << 10;
 /// The longest page of a listing: two stored pages, each a mebibyte and the answer that fills it.
 pub const LONGEST_PAGE: u64 = 3 << 20;
 
-/// Where the memory for long answers is reserved, before the leader sends them.
+/// A client's request, as the ledger sees it. It reserves the memory for long answers, before the leader sends them.
 pub trait Room: Send + Sync {
     /// Whether there is now room for an answer of this many bytes.
     fn make(&self, bytes: u64) -> BoxFuture<'_, bool>;
+
+    /// The hash of the issued token that the request came with, if it came with one.
+    fn token(&self) -> Option<Digest>;
 }
 
 /// A node's handle on the cluster's record. Clones share it.
@@ -77,7 +80,8 @@ impl Ledger {
         Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
     }
 
-    /// A handle that has `room` made for each long answer.
+    /// A handle that has `room` made for each long answer. Its orders and reads fail with [`Error::Revoked`] from the
+    /// moment that the room's token is revoked, however long before they began.
     pub fn within(&self, room: Arc<dyn Room>) -> Self {
         Self { room: Some(room), ..self.clone() }
     }
@@ -138,6 +142,15 @@ impl Ledger {
     /// Whom the token with this hash stands for, if it is valid.
     pub async fn authenticate(&self, hash: Digest) -> Result<Option<Caller>, Error> {
         expect!(self.read(Query::Authenticate(hash)).await, Caller)
+    }
+
+    /// Fails if this handle's [token](Room::token) is no longer in force. For what a request does outside the ledger,
+    /// after it has waited.
+    pub async fn confirm_token(&self) -> Result<(), Error> {
+        match self.token() {
+            Some(token) => self.authenticate(token).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     /// The default quotas, and the accounts that the caller may see.
@@ -275,8 +288,8 @@ impl Ledger {
     }
 
     /// Closes a fit and cancels its unfinished evaluations.
-    pub async fn cancel_fit(&self, caller: &Caller, fit: FitId) -> Result<Fit, Error> {
-        expect!(self.order(caller, None, Order::CancelFit(fit)).await, Fit)
+    pub async fn cancel_fit(&self, caller: &Caller, key: Option<String>, fit: FitId) -> Result<Fit, Error> {
+        expect!(self.order(caller, key, Order::CancelFit(fit)).await, Fit)
     }
 
     /// Erases a fit that is not at work, with all its results.
@@ -344,10 +357,11 @@ impl Ledger {
     pub async fn cancel_evaluation(
         &self,
         caller: &Caller,
+        key: Option<String>,
         fit: FitId,
         seq: u64,
     ) -> Result<Evaluation, Error> {
-        expect!(self.order(caller, None, Order::CancelEvaluation((fit, seq))).await, Evaluation)
+        expect!(self.order(caller, key, Order::CancelEvaluation((fit, seq))).await, Evaluation)
     }
 
     /// Reports how a run ended. Keeps trying for as long as the run is assigned to this node.
@@ -440,15 +454,56 @@ impl Ledger {
         copied.map_err(|error| Error::NoBackup(error.to_string()))
     }
 
-    /// Leaves the cluster, once this node's runs have ended and its vote and copies are with others.
+    /// Leaves the cluster, once this node's runs have ended and its vote and copies are with others. Its folder can then
+    /// be destroyed. It waits through outages and evictions, and fails only if the ledger is shut down.
     pub async fn leave(&self) -> Result<(), Error> {
-        let member = self.me();
-        self.write(Command::Leave(member)).await?;
-        while !expect!(self.read(Query::Drained(member)).await, Flag)? {
+        self.leave_after(|| std::future::ready(Ok(()))).await
+    }
+
+    /// The same. `last_look` is run whenever the node seems free to go, and may tell the ledger of more that it holds.
+    pub async fn leave_after<F: Future<Output = Result<(), Error>>>(
+        &self,
+        last_look: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        let mut announced = None;
+        self.presence.hindrance.send_replace(Some(Hindrance::OutOfTouch));
+        while !self.is_stopped() {
+            let outcome = Box::pin(self.try_to_leave(&mut announced, last_look())).await;
+            let Some(why) = outcome.unwrap_or(Some(Hindrance::OutOfTouch)) else { return Ok(()) };
+            if self.presence.hindrance.send_replace(Some(why)) != Some(why) {
+                tracing::info!(%why, "cannot leave yet");
+            }
             sleep(self.context.config.tick()).await;
         }
-        self.presence.gone.cancel();
-        self.write(Command::Depart(member)).await.map(drop)
+        Err(Error::Unavailable)
+    }
+
+    /// Why this node has not left yet. It is nothing until [`leave`](Self::leave) is called.
+    pub fn hindrance(&self) -> watch::Receiver<Option<Hindrance>> {
+        self.presence.hindrance.subscribe()
+    }
+
+    /// `announced` is the incarnation that the ledger is known to have as leaving.
+    async fn try_to_leave(
+        &self,
+        announced: &mut Option<MemberId>,
+        last_look: impl Future<Output = Result<(), Error>>,
+    ) -> Result<Option<Hindrance>, Error> {
+        let me = self.presence.assignments.borrow().me.ok_or(Error::Unavailable)?.id;
+        if *announced != Some(me) {
+            self.write(Command::Leave(me)).await?;
+            *announced = Some(me);
+        }
+        if let Some(hindrance) = expect!(self.read(Query::Hindrance(me)).await, Hindrance)? {
+            return Ok(Some(hindrance));
+        }
+        last_look.await?;
+        let _departing = self.presence.departing.lock().await;
+        let hindrance = expect!(self.write(Command::Retire(me)).await, Hindrance)?;
+        if hindrance.is_none() {
+            self.presence.gone.cancel();
+        }
+        Ok(hindrance)
     }
 
     /// Stops, and closes the store. To the others this is a crash, unless the node has left first.
@@ -470,7 +525,16 @@ impl Ledger {
 
     async fn order(&self, caller: &Caller, key: Option<String>, order: Order) -> Outcome {
         let key = key.map_or_else(|| Key::Drawn(rand::random()), Key::Given);
-        self.write(Command::Client { caller: caller.clone(), key, order }).await
+        let caller = caller.clone();
+        let command = match self.token() {
+            Some(token) => Command::Bearer { token, caller, key, order },
+            None => Command::Client { caller, key, order },
+        };
+        self.write(command).await
+    }
+
+    fn token(&self) -> Option<Digest> {
+        self.room.as_ref()?.token()
     }
 
     pub(crate) async fn write(&self, command: Command) -> Outcome {
@@ -481,7 +545,8 @@ impl Ledger {
     }
 
     async fn read(&self, query: Query) -> Outcome {
-        self.ask(|most_bytes| Request::Read { query: query.clone(), hold: Duration::ZERO, most_bytes }).await
+        let (hold, token) = (Duration::ZERO, self.token());
+        self.ask(|most_bytes| Request::Read { query: query.clone(), hold, most_bytes, token }).await
     }
 
     /// If the answer is long, makes room for it and asks again. Every request may be repeated.
@@ -510,6 +575,7 @@ impl Ledger {
                 query: query.clone(),
                 hold: left().min(config.beat()),
                 most_bytes,
+                token: self.token(),
             })
         };
         let mut outcome = slice().await;

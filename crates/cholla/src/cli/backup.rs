@@ -60,8 +60,7 @@ pub async fn backup(options: BackupOptions, output: Output) -> Result<(), Failur
     drop(tokio::time::timeout(RELEASE_PATIENCE, client.release_hold(hold)).await);
     let inventory = downloaded?;
     fs::rename(draft.path(), &folder).and_then(|()| sync(parent)).map_err(writing())?;
-    report(output, &inventory, |held| format!("Backed up {held} to {}", options.folder.display()));
-    Ok(())
+    report(output, &inventory, |held| format!("Backed up {held} to {}", options.folder.display()))
 }
 
 async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Inventory, Error> {
@@ -84,21 +83,23 @@ async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Invent
 }
 
 pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> {
+    let mut claim = None;
     let (data, address, next) = match (&options.data, &options.address, &options.dir) {
         (Some(data), Some(address), _) => {
             let next = "Start this node, then the others on empty folders, with this one among their seeds.";
             (data.clone(), admin::resolve(address)?, next.to_owned())
         }
         (_, _, Some(dir)) => {
-            let (data, address) = local::up::first_node(dir, options.nodes.into())?;
+            let (claimed, data, address) = local::up::first_node(dir, options.nodes.into())?;
+            claim = Some(claimed);
             (data, address, format!("Now run `cholla up --nodes {} --dir {}`.", options.nodes, dir.display()))
         }
         _ => return Err(invalid("give --data and --address, or --dir").into()),
     };
     let restoring = format!("restore {} into {}", options.backup.display(), data.display());
     let inventory = unpack(&options.backup, &data, address).map_err(cannot(restoring))?;
-    report(output, &inventory, |held| format!("Restored {held}. {next}"));
-    Ok(())
+    claim.iter_mut().for_each(|claim| claim.keep());
+    report(output, &inventory, |held| format!("Restored {held}. {next}"))
 }
 
 /// The ledger's file takes its place last, so a restore that was cut short can be run again.
@@ -107,6 +108,7 @@ fn unpack(backup: &Path, data: &Path, address: SocketAddr) -> io::Result<Invento
         return Err(io::Error::other("that folder already holds a ledger; move the folder away first"));
     }
     local::make_private(data)?;
+    local::withhold(data, local::OTHERS)?;
     let draft = private_draft(data)?;
     io::copy(
         &mut fs::File::open(backup.join(LEDGER_FILE))?,
@@ -141,9 +143,14 @@ fn sync(folder: &Path) -> io::Result<()> {
     fs::File::open(folder)?.sync_all()
 }
 
-fn report(output: Output, inventory: &Inventory, sentence: impl FnOnce(String) -> String) {
+fn report(
+    output: Output,
+    inventory: &Inventory,
+    sentence: impl FnOnce(String) -> String,
+) -> Result<(), Failure> {
     let (fits, files) = (inventory.fits, inventory.files.len() as u64);
     output.result(&json!({ "fits": fits, "files": files }), |_| {
         sentence(format!("{} and {}", count(fits, "fit"), count(files, "data file")))
-    });
+    })?;
+    Ok(())
 }
