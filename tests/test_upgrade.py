@@ -90,7 +90,7 @@ def test_a_node_that_is_killed_while_converting_loses_nothing(call, counts, tmp_
     interrupted = 0
     for count in map(counts, itertools.count()):
         directory = tmp_path / str(count)
-        answers = unpack(next(path for path in ARCHIVES if "node" in path.name), directory)
+        answers = unpack(next(path for path in ARCHIVES if "format-8-node" in path.name), directory)
         with cluster_on(directory) as cluster:
             log = log_until_killed(cluster, call, count)
             if "converted the ledger" in log:
