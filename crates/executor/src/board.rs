@@ -133,7 +133,7 @@ impl<P: Program> Board<P> {
     pub fn deliver(&mut self, id: u64, from: u64, message: Message<P>) {
         if let Some(run) = self.run(id) {
             run.take_in(from, message);
-        } else if let Message::Notes(notes) = message {
+        } else if let Message::Notes(notes) | Message::Repeats(notes) = message {
             self.early.extend(notes.into_iter().map(|note| Early { tick: self.ticks, run: id, from, note }));
             self.early.drain(..self.early.len().saturating_sub(MOST_EARLY_NOTES));
         }
@@ -185,12 +185,12 @@ impl<P: Program> Board<P> {
         self.entries.iter_mut().filter_map(|(&id, entry)| Some((id, entry.run()?.tick()?))).collect()
     }
 
-    pub fn statuses(&mut self) -> Vec<RunStatus> {
-        let status = |(&id, entry): (&u64, &mut Entry<P>)| match entry.run() {
-            Some(run) => run.status(id),
-            None => RunStatus { run: id, waiting_for: None },
-        };
-        self.entries.iter_mut().map(status).collect()
+    pub fn status(&mut self, id: u64) -> Option<RunStatus> {
+        Some(self.entries.get_mut(&id)?.run().map(|run| run.status()).unwrap_or_default())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
     /// Equal shares, but a run gets its share only as others give up what they hold beyond theirs.

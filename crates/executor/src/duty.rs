@@ -43,4 +43,6 @@ pub enum Event<P: Program> {
     Ended { run: u64, output: P::Output },
     /// A run waits for a peer that does not answer. Repeated for as long as that lasts.
     Unreachable { run: u64, peer: Peer },
+    /// A run needs a tile that cannot be sent, or that made no sense when it came. Repeated each time that it is asked for.
+    Undeliverable { run: u64, why: String },
 }

@@ -18,47 +18,40 @@
 
 mod board;
 mod busy;
+mod clerk;
 mod duty;
 mod program;
 mod run;
 mod shared;
+#[cfg(test)]
+mod tests;
+mod traffic;
 mod wire;
 mod worker;
 
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use ptg::Engine;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use transport::Endpoint;
 
 use self::board::Board;
 pub use self::busy::BusyClock;
+use self::clerk::{Arrived, Inbox};
 pub use self::duty::{Config, Duty, Event};
 pub use self::program::{Malformed, Observation, Place, Program, Wire};
 pub use self::run::RunStatus;
 use self::shared::Shared;
 use self::worker::or_die;
 
-/// An engine that has got nowhere for this long asks again.
-const TICK: Duration = Duration::from_millis(250);
 const MOST_EVENTS: usize = 1024;
 
-/// What a node is doing.
-#[derive(Clone, Debug)]
-pub struct Status {
-    /// Time spent in tasks, over all workers, since the node started.
-    pub busy_seconds: f64,
-    /// Every run that it has a part in.
-    pub runs: Vec<RunStatus>,
-}
-
-/// Runs a node's duties until it is dropped.
+/// Runs a node's duties until it is dropped. None of its methods blocks a thread on what a run is doing.
 pub struct Executor<P: Program>(Arc<Shared<P>>);
 
 impl<P: Program> Executor<P> {
-    /// Starts the workers and takes over the endpoint's parcels. Needs a tokio runtime.
+    /// Starts the workers and takes over the endpoint's parcels.
     pub fn start(config: Config, endpoint: Endpoint) -> (Self, mpsc::Receiver<Event<P>>) {
         let (events, receiver) = mpsc::channel(MOST_EVENTS);
         let shared = Arc::new(Shared {
@@ -66,31 +59,27 @@ impl<P: Program> Executor<P> {
             endpoint,
             events,
             busy: Arc::new(BusyClock::new(config.threads)),
+            inbox: Inbox::new(config.receive_budget),
             board: Mutex::new(Board::new(config.receive_budget)),
             work: Condvar::new(),
         });
         let weak = Arc::downgrade(&shared);
         shared.endpoint.on_parcel(move |from, head, body| {
             if let Some(shared) = weak.upgrade() {
-                or_die(|| shared.on_parcel(from, &head, &body));
+                shared.inbox.deliver(Arrived { from, head, body });
             }
         });
-        tokio::spawn(keep_ticking(Arc::downgrade(&shared)));
+        let this = Self(shared);
+        this.spawn("clerk".into(), clerk::serve);
         for number in 0..config.threads {
-            let shared = shared.clone();
-            let thread = std::thread::Builder::new().name(format!("worker-{number}"));
-            thread
-                .spawn(move || or_die(|| worker::serve(&shared, number)))
-                .expect("a node can start its workers");
+            this.spawn(format!("worker-{number}"), move |shared| worker::serve(shared, number));
         }
-        (Self(shared), receiver)
+        (this, receiver)
     }
 
     /// Makes these the node's duties: starts those that are new, applies losses, and drops the rest.
     pub fn reconcile(&self, duties: Vec<Duty<P>>) {
-        let mut board = self.0.board.lock();
-        board.reconcile(duties, self.0.endpoint.me());
-        self.0.release(board);
+        self.0.inbox.reconcile(duties);
     }
 
     /// The number of worker threads.
@@ -98,28 +87,52 @@ impl<P: Program> Executor<P> {
         self.0.config.threads
     }
 
-    /// Looks at a run that has started. The node waits meanwhile, so `look` must be quick.
-    pub fn inspect<T>(&self, run: u64, look: impl FnOnce(&P, &Engine<P::Kernel>) -> T) -> Option<T> {
-        self.0.board.lock().run(run).map(|run| look(&run.program, &run.engine))
+    /// Time spent in tasks, over all workers, since the node started.
+    pub fn busy_seconds(&self) -> f64 {
+        self.0.busy.seconds()
     }
 
-    /// What the node is doing.
-    pub fn status(&self) -> Status {
-        Status { busy_seconds: self.0.busy.seconds(), runs: self.0.board.lock().statuses() }
+    /// Looks at a run that has started. The workers wait meanwhile, so `look` must be quick.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        run: u64,
+        look: impl FnOnce(&P, &Engine<P::Kernel>) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.look(move |board| board.run(run).map(|run| look(&run.program, &run.engine))).await?
+    }
+
+    /// How a run is going, if the node has a part in it.
+    pub async fn status(&self, run: u64) -> Option<RunStatus> {
+        self.look(move |board| board.status(run)).await?
+    }
+
+    /// Whether the node has a part in no run.
+    pub async fn is_idle(&self) -> bool {
+        self.look(|board| board.is_empty()).await == Some(true)
+    }
+
+    /// Nothing if too many are looking.
+    async fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&mut Board<P>) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (answer, seen) = oneshot::channel();
+        self.0.inbox.look(Box::new(move |board| {
+            if !answer.is_closed() {
+                _ = answer.send(look(board));
+            }
+        }));
+        seen.await.ok()
+    }
+
+    fn spawn(&self, name: String, serve: impl FnOnce(&Shared<P>) + Send + 'static) {
+        let (shared, thread) = (self.0.clone(), std::thread::Builder::new().name(name));
+        thread.spawn(move || or_die(|| serve(&shared))).expect("a node can start its threads");
     }
 }
 
 impl<P: Program> Drop for Executor<P> {
     fn drop(&mut self) {
-        self.0.board.lock().closed = true;
-        self.0.work.notify_all();
-    }
-}
-
-async fn keep_ticking<P: Program>(shared: Weak<Shared<P>>) {
-    loop {
-        tokio::time::sleep(TICK).await;
-        let Some(shared) = shared.upgrade() else { return };
-        or_die(|| shared.tick());
+        self.0.inbox.close();
     }
 }

@@ -39,7 +39,7 @@ pub trait Program: Send + Sync + Sized + 'static {
     /// What the workers call.
     fn kernel(&self) -> &Self::Kernel;
 
-    /// The run's output, if this is the summary of its last tile.
+    /// The run's output, if this is the summary of its last tile. It may take its time: it is asked on a worker.
     fn output(&self, tile: Tile<Self>, summary: &Summary<Self>) -> Option<Self::Output>;
 
     /// The output of a run whose kernel has panicked. The node goes on with its other runs.

@@ -2,12 +2,15 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use ptg::{Engine, Limits, Outcome, Stall};
+use ptg::{Action, Engine, Limits, Note, Stall};
 use transport::Peer;
 
-use crate::program::{Observation, Program, Tile};
-use crate::wire::{Batch, Message};
+use crate::clerk::TICK;
+use crate::program::{Observation, Program};
+use crate::traffic::{Backlogs, Link, Load};
+use crate::wire::{self, Batch, Message};
 
 /// Long enough to keep an accumulator in cache through most of its updates.
 const STINT_LENGTH: usize = 64;
@@ -16,10 +19,11 @@ const PULL_BYTES: u64 = 64 << 20;
 const FAN_OUT: usize = 4;
 
 /// How one run is going on one node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct RunStatus {
-    /// Which.
-    pub run: u64,
+    /// For how long it has had nothing to run, heard nothing new, and had all its parcels delivered promptly. Time for which
+    /// the node was paused or starved does not count. If that is long on every member at once, the run will never end.
+    pub still_for: Duration,
     /// What it waits for, if it is stalled.
     pub waiting_for: Option<String>,
 }
@@ -29,8 +33,16 @@ pub(crate) struct Run<P: Program> {
     pub program: Arc<P>,
     /// Its share of the node's receive budget.
     pub receive_bytes: u64,
+    /// Whether this node has given its output.
+    pub has_ended: bool,
     gang: Arc<[Peer]>,
     places: HashMap<u64, usize>,
+    links: Arc<[Link]>,
+    backlogs: Backlogs,
+    /// Ticks since a link was backed up.
+    clear_ticks: u32,
+    /// What the last tick asks again.
+    repeats: Vec<(usize, wire::Note<P>)>,
 }
 
 impl<P: Program> Run<P> {
@@ -50,6 +62,11 @@ impl<P: Program> Run<P> {
             receive_bytes: 0,
             gang: gang.into(),
             places: gang.iter().enumerate().map(|(place, peer)| (peer.id, place)).collect(),
+            has_ended: false,
+            links: gang.iter().map(|_| Link::default()).collect(),
+            backlogs: Backlogs(vec![0; gang.len()]),
+            clear_ticks: 0,
+            repeats: Vec::new(),
         }
     }
 
@@ -61,44 +78,61 @@ impl<P: Program> Run<P> {
     pub fn take_in(&mut self, from: u64, message: Message<P>) {
         let Some(&from) = self.places.get(&from) else { return };
         match message {
-            Message::Notes(notes) => notes.into_iter().for_each(|note| self.engine.hear(from, note)),
+            // What it misses may be on its way. If not, it will ask yet again.
+            Message::Repeats(_) if self.links[from].carries(Load::Bulk) => {}
+            Message::Notes(notes) | Message::Repeats(notes) => {
+                notes.into_iter().for_each(|note| self.engine.hear(from, note))
+            }
             Message::Copy(read, data) => self.engine.receive(from, read, data),
             Message::Offer(tile, summary, data) => self.engine.accept(from, tile, summary, data),
         }
     }
 
-    /// Hands back what a worker made. If that was the graph's last tile, there is an output.
-    pub fn complete(&mut self, tile: Tile<P>, outcome: Outcome<P::Kernel>) -> Option<P::Output> {
-        let output = match &outcome {
-            Outcome::Finished(summary, _) => self.program.output(tile, summary),
-            Outcome::Open(_) | Outcome::Jump(..) => None,
-        };
-        self.engine.complete(tile, outcome);
-        output
-    }
-
     pub fn take_outgoing(&mut self, id: u64) -> Option<Batch<P>> {
         let actions: Vec<_> = self.engine.actions().collect();
-        if actions.is_empty() {
+        if actions.is_empty() && self.repeats.is_empty() {
             return None;
         }
         // Room is only ever taken together with a pull, so this sees every peak.
         self.program.observe(Observation::Holds(self.engine.received_bytes()));
-        Some(Batch { run: id, gang: self.gang.clone(), program: self.program.clone(), actions })
+        let (gang, links, program) = (self.gang.clone(), self.links.clone(), self.program.clone());
+        // Tiles are on their way from now on, though they have yet to be encoded.
+        let reader = |action: &Action<P::Kernel>| match action {
+            Action::Send(order, _) => Some(order.reader),
+            &Action::Offer(to, ..) => Some(to),
+            Action::Tell(..) => None,
+        };
+        let _receipts = actions.iter().filter_map(reader).map(|to| links[to].receipt(Load::Bulk)).collect();
+        Some(Batch {
+            run: id,
+            gang,
+            links,
+            program,
+            actions,
+            repeats: std::mem::take(&mut self.repeats),
+            _receipts,
+        })
     }
 
     /// Lets time pass, and returns the peer that the run waits for, if it is stalled.
     pub fn tick(&mut self) -> Option<Peer> {
         self.program.observe(Observation::Tick);
-        self.engine.tick();
+        self.clear_ticks = if self.backlogs.tick(&self.links) { 0 } else { self.clear_ticks + 1 };
+        self.repeats = self.engine.repeats_after_tick();
+        self.repeats.retain(|(to, note)| {
+            // An order that waited behind a tile would be out of date when it came, and be filled twice.
+            let would_wait = matches!(note, Note::Deliver(_)) && self.links[*to].carries(Load::Bulk);
+            !would_wait && !self.links[*to].carries(Load::Repeats)
+        });
         self.engine.stall().map(|(Stall::Unfinished(_, node) | Stall::InTransit(_, node))| self.gang[node])
     }
 
-    pub fn status(&self, run: u64) -> RunStatus {
+    pub fn status(&self) -> RunStatus {
         let waiting_for = self.engine.stall().map(|stall| match stall {
             Stall::Unfinished(tile, node) => format!("{} to finish {tile}", self.gang[node].address),
             Stall::InTransit(tile, node) => format!("a copy of {tile} from {}", self.gang[node].address),
         });
-        RunStatus { run, waiting_for }
+        let ticks = if self.has_ended { 0 } else { self.engine.idle_ticks().min(self.clear_ticks) };
+        RunStatus { still_for: TICK * ticks, waiting_for }
     }
 }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::mpsc;
 use transport::Endpoint;
 
 use crate::board::Board;
 use crate::busy::BusyClock;
+use crate::clerk::{Arrived, Inbox};
 use crate::duty::{Config, Event};
 use crate::program::Program;
 use crate::wire;
@@ -18,6 +18,7 @@ pub(crate) struct Shared<P: Program> {
     pub endpoint: Endpoint,
     pub events: mpsc::Sender<Event<P>>,
     pub busy: Arc<BusyClock>,
+    pub inbox: Inbox<P>,
     pub board: Mutex<Board<P>>,
     pub work: Condvar,
 }
@@ -27,21 +28,32 @@ impl<P: Program> Shared<P> {
     pub fn release(&self, mut board: MutexGuard<'_, Board<P>>) {
         let (outgoing, has_work) = (board.take_outgoing(), board.has_work());
         drop(board);
-        outgoing.into_iter().for_each(|batch| batch.post(&self.endpoint));
+        for batch in outgoing {
+            let run = batch.run;
+            batch.post(&self.endpoint).unwrap_or_else(|why| self.undeliverable(run, why));
+        }
         if has_work {
             self.work.notify_one();
         }
     }
 
-    pub fn on_parcel(&self, from: u64, head: &[u8], body: &Bytes) {
-        match wire::decode(head, body) {
-            Ok((run, message)) => {
+    pub fn on_parcel(&self, Arrived { from, head, body }: Arrived) {
+        let decoded = wire::decode(&head, &body);
+        drop((head, body));
+        match decoded {
+            Ok((run, Err(error))) => self.undeliverable(run, format!("a message made no sense: {error}")),
+            Ok((run, Ok(message))) => {
                 let mut board = self.board.lock();
                 board.deliver(run, from, message);
                 self.release(board);
             }
             Err(error) => tracing::warn!(from, %error, "dropped a parcel that made no sense"),
         }
+    }
+
+    fn undeliverable(&self, run: u64, why: String) {
+        // If the queue is full, the tile is asked for again, and so this is said again.
+        _ = self.events.try_send(Event::Undeliverable { run, why });
     }
 
     pub fn tick(&self) {

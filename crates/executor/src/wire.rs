@@ -7,14 +7,14 @@ use bytes::Bytes;
 use postcard::ser_flavors::Size;
 use ptg::{Action, Form, Read};
 use serde::{Deserialize, Serialize};
-use transport::{Endpoint, Parcel, Peer};
+use transport::{Endpoint, Parcel, Peer, Receipt};
 
 use crate::program::{Data, Format, GraphOf, Malformed, Observation, Program, Summary, Tile};
+use crate::traffic::{Link, Load};
 
 pub(crate) type Note<P> = ptg::Note<Tile<P>, Summary<P>, Format<P>>;
 
-/// Keeps a parcel's head far below the transport's limit. It is of bytes, because a summary may take tens of
-/// kilobytes, and a parcel that is too long would be dropped again each time that it was asked for.
+/// Notes share a parcel up to this many bytes. One summary may take megabytes.
 const NOTE_BYTES_A_PARCEL: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
@@ -25,61 +25,92 @@ enum Head<P: Program> {
     Copy(Tile<P>, Form<Format<P>>),
     /// The whole tile is the parcel's body.
     Offer(Tile<P>, Summary<P>),
+    /// Notes that ask again.
+    Repeats(Vec<Note<P>>),
 }
 
 pub(crate) enum Message<P: Program> {
     Notes(Vec<Note<P>>),
     Copy(Read<GraphOf<P>>, Data<P>),
     Offer(Tile<P>, Summary<P>, Data<P>),
+    Repeats(Vec<Note<P>>),
 }
 
 /// A parcel's run, and what it says.
-pub(crate) fn decode<P: Program>(head: &[u8], body: &[u8]) -> Result<(u64, Message<P>), Malformed> {
-    let (run, head): (u64, Head<P>) = postcard::from_bytes(head)?;
-    let message = match head {
-        Head::Notes(notes) => Message::Notes(notes),
-        Head::Offer(tile, summary) => Message::Offer(tile, summary, P::decode(Form::Whole, body)?),
-        Head::Copy(tile, form) => Message::Copy((tile, form.clone()), P::decode(form, body)?),
+pub(crate) fn decode<P: Program>(
+    head: &[u8],
+    body: &[u8],
+) -> postcard::Result<(u64, Result<Message<P>, Malformed>)> {
+    let (run, head) = postcard::take_from_bytes(head)?;
+    let message = || {
+        Ok(match postcard::from_bytes::<Head<P>>(head)? {
+            Head::Notes(notes) => Message::Notes(notes),
+            Head::Repeats(notes) => Message::Repeats(notes),
+            Head::Offer(tile, summary) => Message::Offer(tile, summary, P::decode(Form::Whole, body)?),
+            Head::Copy(tile, form) => Message::Copy((tile, form.clone()), P::decode(form, body)?),
+        })
     };
-    Ok((run, message))
+    Ok((run, message()))
 }
 
 /// What one engine wants sent.
 pub(crate) struct Batch<P: Program> {
     pub run: u64,
     pub gang: Arc<[Peer]>,
+    pub links: Arc<[Link]>,
     pub program: Arc<P>,
     pub actions: Vec<Action<P::Kernel>>,
+    pub repeats: Vec<(usize, Note<P>)>,
+    pub _receipts: Vec<Receipt>,
 }
 
 impl<P: Program> Batch<P> {
     /// Notes go first, then copies on a critical path. The rest go in the order that they were pulled, which
     /// is by priority within a run, and is fair between runs.
-    pub fn post(self, endpoint: &Endpoint) {
-        let post = |to: usize, priority, head: Head<P>, body| {
-            let Some(body) = body else { return };
+    ///
+    /// Fails if a tile cannot be had in the form that was asked for.
+    pub fn post(self, endpoint: &Endpoint) -> Result<(), String> {
+        let post = |to: usize, priority, load, head: Head<P>, body| {
             let head = Bytes::from(postcard::to_stdvec(&(self.run, head)).expect("a head is plain data"));
             self.program.observe(Observation::SentNotes(head.len()));
-            endpoint.post(&self.gang[to], Parcel { priority, head, body });
+            let load = if matches!(load, Load::Notes) && head.len() > NOTE_BYTES_A_PARCEL {
+                Load::Bulk
+            } else {
+                load
+            };
+            let receipt = Some(self.links[to].receipt(load));
+            endpoint.post(&self.gang[to], Parcel { priority, head, body, receipt });
         };
-        let mut notes = BTreeMap::<usize, Vec<Note<P>>>::new();
+        let encode = |tile, form, data| {
+            let bytes = self.program.encode(tile, form, &data);
+            bytes.ok_or_else(|| format!("{tile} cannot be sent in the form that was asked for"))
+        };
+        let mut notes = Vec::new();
         for action in self.actions {
             match action {
-                Action::Tell(to, note) => notes.entry(to).or_default().push(note),
+                Action::Tell(to, note) => notes.push((to, note)),
                 Action::Offer(to, tile, summary, data) => {
-                    post(to, 1, Head::Offer(tile, summary), self.program.encode(tile, Form::Whole, &data));
+                    post(to, 1, Load::Bulk, Head::Offer(tile, summary), encode(tile, Form::Whole, data)?);
                 }
                 Action::Send(order, data) => {
                     let priority = if order.priority < ptg::ROUTINE { 1 } else { 2 };
-                    let body = self.program.encode(order.tile, order.form.clone(), &data);
-                    post(order.reader, priority, Head::Copy(order.tile, order.form), body);
+                    let body = encode(order.tile, order.form.clone(), data)?;
+                    post(order.reader, priority, Load::Bulk, Head::Copy(order.tile, order.form), body);
                 }
             }
         }
-        for (to, notes) in notes {
-            in_parcels(notes).into_iter().for_each(|some| post(to, 0, Head::Notes(some), Some(Bytes::new())));
-        }
+        by_peer(notes).for_each(|(to, some)| post(to, 0, Load::Notes, Head::Notes(some), Bytes::new()));
+        by_peer(self.repeats)
+            .for_each(|(to, some)| post(to, 0, Load::Repeats, Head::Repeats(some), Bytes::new()));
+        Ok(())
     }
+}
+
+/// The heads of parcels for these notes, each with its addressee.
+fn by_peer<N: Serialize>(notes: Vec<(usize, N)>) -> impl Iterator<Item = (usize, Vec<N>)> {
+    let mut peers = BTreeMap::<usize, Vec<N>>::new();
+    notes.into_iter().for_each(|(to, note)| peers.entry(to).or_default().push(note));
+    peers.into_iter().flat_map(|(to, notes)| in_parcels(notes).into_iter().map(move |some| (to, some)))
 }
 
 /// Cuts notes into the heads of parcels, in order. One that is longer than a parcel's share goes alone.
@@ -155,17 +186,23 @@ mod tests {
         let bind = async || Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret.clone()).await.unwrap();
         let (owner, reader) = (bind().await, bind().await);
         let (arrived, mut inbox) = tokio::sync::mpsc::channel(1024);
-        reader.on_parcel(move |_, head, body| _ = arrived.try_send(decode::<Empty>(&head, &body).unwrap().1));
+        reader.on_parcel(move |_, head, body| {
+            _ = arrived.try_send(decode::<Empty>(&head, &body).unwrap().1.unwrap())
+        });
 
         // From a few bytes to a hundred kilobytes each, and 15 MB in all.
         let tell = |tile| Action::Tell(0, ptg::Note::Finished(tile, vec![0; 340 * tile]));
         Batch {
             run: 1,
             gang: [reader.me()].into(),
+            links: [Link::default()].into(),
             program: Arc::new(Empty),
+            repeats: Vec::new(),
+            _receipts: Vec::new(),
             actions: (0..300).map(tell).collect(),
         }
-        .post(&owner);
+        .post(&owner)
+        .unwrap();
         assert_eq!(owner.counters().parcels_dropped, 0);
 
         let mut heard = Vec::new();

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Instant;
 
-use ptg::{Kernel, Stint};
+use ptg::{Kernel, Outcome, Stint};
 
 use crate::board::Work;
 use crate::duty::{Duty, Event};
@@ -75,13 +75,25 @@ fn compute<P: Program>(
     stint: Stint<P::Kernel>,
 ) -> Ended<P> {
     let (tile, tasks, started) = (stint.tile, stint.steps.len(), Instant::now());
-    let outcome = contain(|| program.kernel().run(stint)).map_err(P::panicked)?;
+    let run = || {
+        let outcome = program.kernel().run(stint);
+        let output = match &outcome {
+            Outcome::Finished(summary, _) => program.output(tile, summary),
+            Outcome::Open(_) | Outcome::Jump(..) => None,
+        };
+        (outcome, output)
+    };
+    let (outcome, output) = contain(run).map_err(P::panicked)?;
     let took = started.elapsed();
     shared.busy.add(took);
     program.observe(Observation::Ran { worker, tile, tasks, started, took });
     let mut board = shared.board.lock();
     board.charge(id, took.as_secs_f64());
-    let output = board.run(id).and_then(|run| run.complete(tile, outcome));
+    let output = board.run(id).and_then(|run| {
+        run.engine.complete(tile, outcome);
+        run.has_ended |= output.is_some();
+        output
+    });
     shared.release(board);
     Ok(output)
 }

@@ -121,7 +121,9 @@ impl<'a> Forecast<'a> {
     /// has started.
     pub fn notice(&self, nodes: usize, progress: Option<&Progress>) -> Option<Notice> {
         let Attempt { method, budget, retries, request, .. } = self.attempt;
-        let retry = retries.iter().rfind(|retry| !matches!(retry.reason, Reason::Memory | Reason::Squeezed));
+        let retry = retries
+            .iter()
+            .rfind(|retry| !matches!(retry.reason, Reason::Memory | Reason::Squeezed | Reason::Stuck));
         let earlier =
             || Some(format!(", since at an earlier point {}", self.attempt.lesson?.advice.detour?.reason));
         let since = retry.map(|retry| format!(", since {}", retry.reason)).or_else(earlier);

@@ -55,6 +55,9 @@ pub enum Reason {
     /// See [`Failure::Damaged`](crate::graph::Failure::Damaged).
     #[error("a checksum showed that numbers had changed in a node's memory")]
     Damaged,
+    /// See [`Attempt::stuck`](crate::Attempt::stuck).
+    #[error("its nodes waited for something that never came")]
+    Stuck,
 }
 
 impl Reason {
@@ -66,6 +69,7 @@ impl Reason {
             Self::Crowded => "too_many_predictors",
             Self::Memory | Self::Squeezed => "memory",
             Self::Damaged => "damaged",
+            Self::Stuck => "stuck",
         }
     }
 }

@@ -21,7 +21,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let room = Arc::new(Semaphore::new(window as usize));
         let freed = room.clone();
         receiver.on_parcel(move |_, _, _| freed.add_permits(1));
-        let parcel = Parcel { priority: 0, head: Bytes::from(vec![1; 32]), body: Bytes::from(vec![2; size]) };
+        let parcel =
+            Parcel { head: Bytes::from(vec![1; 32]), body: Bytes::from(vec![2; size]), ..Parcel::default() };
         let start = Instant::now();
         for _ in 0..parcels {
             room.acquire().await?.forget();

@@ -134,13 +134,10 @@ impl Endpoint {
     /// Queues a parcel for that incarnation alone, from any thread, without waiting. It is lost if the
     /// queue is full or the connection breaks under it, so whoever needs it must ask again.
     pub fn post(&self, to: &Peer, parcel: Parcel) {
-        let frame = Frame { kind: Kind::Parcel, call: 0, head: parcel.head, body: parcel.body };
-        if let Err(error) = self.with_link(Route::Parcels(*to), |link| link.post(parcel.priority, frame)) {
-            match error {
-                // Asking again will not help.
-                Error::TooLarge(_) => tracing::error!(%to, %error, "a parcel was dropped"),
-                _ => tracing::debug!(%to, %error, "a parcel was dropped"),
-            }
+        let Parcel { priority, head, body, receipt } = parcel;
+        let frame = Frame { kind: Kind::Parcel, call: 0, head, body, receipt };
+        if let Err(error) = self.with_link(Route::Parcels(*to), |link| link.post(priority, frame)) {
+            tracing::debug!(%to, %error, "a parcel was dropped");
             self.shared.counters.lock().parcels_dropped += 1;
         }
     }

@@ -5,16 +5,22 @@
 //! ```
 //!
 //! The header has a checksum of its own, so that a damaged length is never allocated or waited for.
+//!
+//! A parcel that is too long for one frame is written as several in a row, and the reader joins them again.
 
 use std::io::{self, IoSlice};
 
 use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 
-/// The largest head of a parcel.
-pub const MAX_HEAD: usize = 4 << 20;
-/// The largest body of a parcel, request or reply: a 4,096 x 4,096 tile of doubles and some slack.
+use crate::Receipt;
+
+/// The largest head of a frame.
+const MAX_HEAD: usize = 4 << 20;
+/// The largest body of a frame, and so of a request or reply: a 4,096 x 4,096 tile of doubles and some slack.
 pub const MAX_BODY: usize = 129 << 20;
+/// How much of a parcel's head, and of its body, goes in one piece.
+const PIECE: usize = 1 << 20;
 
 const HEADER: usize = 28;
 /// Holds many small frames; large bodies bypass it.
@@ -22,26 +28,30 @@ const READ_BUFFER: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
-    /// From the dialler: asks for a sign of life. From the listener: is one.
+    /// From the dialler: asks for a sign of life. From the listener: is one, and counts the parcels that it has taken.
     Beat,
     Parcel,
     Request,
     Reply,
     Declined,
+    /// Some of a parcel, which goes on in the next frame.
+    Piece,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(crate) struct Frame {
     pub kind: Kind,
-    /// Pairs a reply with its request.
+    /// Pairs a reply with its request. A piece has the length of its parcel's body here.
     pub call: u64,
     pub head: Bytes,
     pub body: Bytes,
+    /// Stays with the sender.
+    pub receipt: Option<Receipt>,
 }
 
 impl Frame {
     pub fn new(kind: Kind, call: u64, body: Bytes) -> Self {
-        Self { kind, call, head: Bytes::new(), body }
+        Self { kind, call, head: Bytes::new(), body, receipt: None }
     }
 
     pub fn beat() -> Self {
@@ -54,6 +64,13 @@ impl Frame {
 
     pub fn fits(&self) -> bool {
         self.head.len() <= MAX_HEAD && self.body.len() <= MAX_BODY
+    }
+
+    /// Takes the next piece off a parcel. The last one has the parcel's kind.
+    fn cut(&mut self, length: u64) -> Self {
+        let [head, body] = [&mut self.head, &mut self.body].map(|part| part.split_to(PIECE.min(part.len())));
+        let kind = if self.size() == HEADER { self.kind } else { Kind::Piece };
+        Self { head, ..Self::new(kind, length, body) }
     }
 
     fn header(&self) -> [u8; HEADER] {
@@ -73,8 +90,24 @@ impl Frame {
     }
 }
 
-/// Writes the frames with as few system calls as the socket allows, and returns their size.
+/// Writes the frames, in pieces if they do not fit, and returns their size.
 pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> io::Result<usize> {
+    let mut written = 0;
+    for some in frames.chunk_by(|a, b| a.fits() && b.fits()) {
+        if some[0].fits() {
+            written += write_whole(stream, some).await?;
+            continue;
+        }
+        let mut rest = some[0].clone();
+        while rest.size() > HEADER {
+            written += write_whole(stream, &[rest.cut(some[0].body.len() as u64)]).await?;
+        }
+    }
+    Ok(written)
+}
+
+/// Takes as few system calls as the socket allows.
+async fn write_whole(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> io::Result<usize> {
     let headers: Vec<_> = frames.iter().map(Frame::header).collect();
     let mut slices: Vec<_> = (frames.iter().zip(&headers))
         .flat_map(|(frame, header)| [&header[..], &frame.head, &frame.body])
@@ -103,15 +136,34 @@ impl<R: AsyncRead + Unpin, P: FnMut()> Reader<R, P> {
         Self { stream: BufReader::with_capacity(READ_BUFFER, stream), progress }
     }
 
-    /// The next frame. Damage is reported as [`io::ErrorKind::InvalidData`].
+    /// The next frame, with its pieces joined. Damage is reported as [`io::ErrorKind::InvalidData`].
     pub async fn next(&mut self) -> io::Result<Frame> {
+        let mut frame = self.one().await?;
+        if frame.kind != Kind::Piece {
+            return Ok(frame);
+        }
+        let (mut head, mut body) = (Vec::new(), Vec::new());
+        body.try_reserve_exact(frame.call as usize).map_err(|_| corrupt("a parcel is longer than memory"))?;
+        loop {
+            head.extend_from_slice(&frame.head);
+            body.extend_from_slice(&frame.body);
+            match frame.kind {
+                Kind::Piece if body.len() as u64 <= frame.call => frame = self.one().await?,
+                Kind::Parcel if body.len() as u64 == frame.call => break,
+                _ => return Err(corrupt("a parcel's pieces do not add up")),
+            }
+        }
+        Ok(Frame { head: head.into(), ..Frame::new(Kind::Parcel, 0, body.into()) })
+    }
+
+    async fn one(&mut self) -> io::Result<Frame> {
         let mut header = [0; HEADER];
         self.stream.read_exact(&mut header).await?;
         let (mut fields, mut check) = header.split_at(HEADER - 4);
         if crc32fast::hash(fields) != check.get_u32_le() {
             return Err(corrupt("a frame's header fails its checksum"));
         }
-        let kinds = [Kind::Beat, Kind::Parcel, Kind::Request, Kind::Reply, Kind::Declined];
+        let kinds = [Kind::Beat, Kind::Parcel, Kind::Request, Kind::Reply, Kind::Declined, Kind::Piece];
         let kind = *kinds.get(fields.get_u32_le() as usize).ok_or_else(|| corrupt("unknown frame kind"))?;
         let (head, body) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
         if head > MAX_HEAD || body > MAX_BODY {
@@ -125,7 +177,7 @@ impl<R: AsyncRead + Unpin, P: FnMut()> Reader<R, P> {
         if payload.finalize() != fields.get_u32_le() {
             return Err(corrupt("a frame fails its checksum"));
         }
-        Ok(Frame { kind, call, head, body })
+        Ok(Frame { head, ..Frame::new(kind, call, body) })
     }
 
     /// Reads into memory that was never zeroed, and sums each piece while it is still in cache.
@@ -158,10 +210,11 @@ mod tests {
 
     #[tokio::test]
     async fn every_flipped_bit_and_every_truncation_is_caught() {
-        let frame = Frame { kind: Kind::Parcel, call: 7, head: "tile".into(), body: vec![3; 200].into() };
+        let frame = Frame { head: "tile".into(), ..Frame::new(Kind::Parcel, 7, vec![3; 200].into()) };
         let mut wire = Vec::new();
         write(&mut wire, std::slice::from_ref(&frame)).await.unwrap();
-        assert_eq!(decode(&wire).await.unwrap(), frame);
+        let Frame { kind, call, head, body, .. } = decode(&wire).await.unwrap();
+        assert_eq!((kind, call, head, body), (frame.kind, frame.call, frame.head, frame.body));
         for bit in 0..8 * wire.len() {
             let mut damaged = wire.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);

@@ -24,12 +24,13 @@ mod relay;
 mod stream;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use endpoint::Endpoint;
-pub use frame::{MAX_BODY, MAX_HEAD};
+pub use frame::MAX_BODY;
 pub use handshake::{SHORTEST_SECRET, Secret, ShortSecret};
 
 /// One incarnation of a node.
@@ -47,15 +48,28 @@ impl std::fmt::Display for Peer {
     }
 }
 
-/// A one-way message.
-#[derive(Clone, Debug)]
+/// A one-way message, of any length.
+#[derive(Clone, Debug, Default)]
 pub struct Parcel {
     /// Smaller goes first; equal priorities keep their order, unless the link changes its path between them.
     pub priority: u64,
-    /// What the parcel is about, in at most [`MAX_HEAD`] bytes.
+    /// What the parcel is about.
     pub head: Bytes,
-    /// At most [`MAX_BODY`] bytes, written to the socket without a copy.
+    /// Written to the socket without a copy.
     pub body: Bytes,
+    /// Kept until the peer has acknowledged the parcel, or it is given up for lost.
+    pub receipt: Option<Receipt>,
+}
+
+/// Tells a sender whether some of its parcels are still on their way. Each of them is given a clone.
+#[derive(Clone, Debug, Default)]
+pub struct Receipt(Arc<()>);
+
+impl Receipt {
+    /// Whether any other clone is left.
+    pub fn is_awaited(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
 }
 
 /// Why a call has no answer. Only after `TimedOut` and `Lost` may the handler have run.
@@ -90,7 +104,7 @@ pub enum Error {
     /// Too much is already waiting to be sent there.
     #[error("too much is queued for the node; try again")]
     Full,
-    /// The message exceeds the frame bounds.
+    /// The request has more than [`MAX_BODY`] bytes.
     #[error("a message of {0} bytes does not fit a frame; send it in pieces")]
     TooLarge(usize),
     /// This endpoint was closed.

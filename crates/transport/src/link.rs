@@ -1,6 +1,6 @@
 //! The dialling side: a queue for one destination, and the task that keeps a connection under it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::future::pending;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use crate::listener::MAX_CALLS;
 use crate::outbox::Outbox;
 use crate::pulse::{Due, Pulse, TICK};
 use crate::stream::{ReadHalf, Stream, WriteHalf};
-use crate::{Error, Peer, detour, handshake};
+use crate::{Error, Peer, Receipt, detour, handshake};
 
 const REDIAL: Duration = Duration::from_millis(100);
 /// After this much silence a second connection is tried beside the first.
@@ -60,6 +60,22 @@ enum End {
     Revived(Stream),
 }
 
+/// The parcels that were written to one connection. They are given up when it ends.
+#[derive(Default)]
+struct Written {
+    acknowledged: u64,
+    /// Of all later ones.
+    receipts: VecDeque<Option<Receipt>>,
+}
+
+impl Written {
+    fn acknowledge(&mut self, parcels: u64) {
+        while self.acknowledged < parcels && self.receipts.pop_front().is_some() {
+            self.acknowledged += 1;
+        }
+    }
+}
+
 pub(crate) struct Link {
     shared: Arc<Shared>,
     route: Route,
@@ -81,7 +97,7 @@ struct State {
 
 impl State {
     fn push(&mut self, priority: u64, frame: Frame) -> Result<(), Error> {
-        if !frame.fits() {
+        if frame.kind != Kind::Parcel && !frame.fits() {
             return Err(Error::TooLarge(frame.size()));
         }
         self.pulse.sent();
@@ -190,15 +206,15 @@ impl Link {
         self.state.lock().pulse.heard();
         self.state.lock().is_direct = is_direct;
         let (reader, writer) = stream.split();
-        let handover = CancellationToken::new();
+        let (handover, sent) = (CancellationToken::new(), Mutex::default());
         let revival = async {
             let _handover = handover.drop_guard_ref();
             Ok(if is_direct { pending().await } else { self.revival().await })
         };
         let end = tokio::select! {
             biased;
-            Err(error) = self.read(reader) => End::Broken(error),
-            written = async { tokio::try_join!(self.write(writer, &handover), revival) } => {
+            Err(error) = self.read(reader, &sent) => End::Broken(error),
+            written = async { tokio::try_join!(self.write(writer, &handover, &sent), revival) } => {
                 written.map_or_else(End::Broken, |((), direct)| End::Revived(direct))
             }
             path = self.replacement() => End::Replaced(path),
@@ -312,7 +328,12 @@ impl Link {
     }
 
     /// Writes until the `handover`, and then stops between two frames.
-    async fn write(&self, mut stream: WriteHalf<'_>, handover: &CancellationToken) -> io::Result<()> {
+    async fn write(
+        &self,
+        mut stream: WriteHalf<'_>,
+        handover: &CancellationToken,
+        sent: &Mutex<Written>,
+    ) -> io::Result<()> {
         while handover.run_until_cancelled(self.await_frames()).await.is_some() {
             let batch = {
                 let mut state = self.state.lock();
@@ -322,22 +343,29 @@ impl Link {
                 batch.retain(|frame| frame.kind != Kind::Request || awaited(frame.call));
                 batch
             };
+            let parcels = batch.iter().filter(|frame| frame.kind == Kind::Parcel);
+            sent.lock().receipts.extend(parcels.map(|frame| frame.receipt.clone()));
             let written = frame::write(&mut stream, &batch).await?;
             self.shared.counters.lock().bytes_sent += written as u64;
         }
         Ok(())
     }
 
-    async fn read(&self, stream: ReadHalf<'_>) -> io::Result<()> {
+    async fn read(&self, stream: ReadHalf<'_>, sent: &Mutex<Written>) -> io::Result<()> {
         let mut reader = Reader::new(stream, || self.state.lock().pulse.heard());
         loop {
             let frame = reader.next().await?;
             self.shared.counters.lock().bytes_received += frame.size() as u64;
             let outcome = match frame.kind {
-                Kind::Beat => continue,
+                Kind::Beat => {
+                    sent.lock().acknowledge(frame.call);
+                    continue;
+                }
                 Kind::Reply => Ok(frame.body),
                 Kind::Declined => Err(Error::Declined),
-                Kind::Parcel | Kind::Request => return Err(frame::corrupt("a frame came the wrong way")),
+                Kind::Parcel | Kind::Piece | Kind::Request => {
+                    return Err(frame::corrupt("a frame came the wrong way"));
+                }
             };
             if let Some(answer) = self.state.lock().calls.remove(&frame.call) {
                 let _ = answer.send(outcome);

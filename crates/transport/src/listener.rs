@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::{io, time::Duration};
 
 use bytes::Bytes;
@@ -61,7 +61,8 @@ async fn attend(socket: TcpStream, shared: Arc<Shared>, me: u64, evicted: onesho
         return relay::carry(&shared, stream).await.unwrap_or_else(|error| shared.broken(&error));
     }
     let (replies, outgoing) = mpsc::channel(MAX_CALLS);
-    let connection = Connection { shared, from, lane, replies, unacknowledged: AtomicBool::new(false) };
+    let (unacknowledged, parcels) = Default::default();
+    let connection = Connection { shared, from, lane, replies, unacknowledged, parcels };
     let (reader, writer) = stream.split();
     if let Err(error) = tokio::try_join!(connection.read(reader), connection.write(writer, outgoing)) {
         connection.shared.broken(&error);
@@ -75,11 +76,13 @@ struct Connection {
     replies: mpsc::Sender<Frame>,
     /// Bytes have come since the last write.
     unacknowledged: AtomicBool,
+    /// How many have come.
+    parcels: AtomicU64,
 }
 
 impl Connection {
     async fn read(&self, stream: ReadHalf<'_>) -> io::Result<()> {
-        let mut reader = Reader::new(stream, || self.unacknowledged.store(true, Relaxed));
+        let mut reader = Reader::new(stream, || self.unacknowledged.store(true, SeqCst));
         loop {
             let frame = reader.next().await?;
             self.shared.counters.lock().bytes_received += frame.size() as u64;
@@ -91,6 +94,8 @@ impl Connection {
                     if let Some(handler) = handler {
                         handler(self.from, frame.head, frame.body);
                     }
+                    self.parcels.fetch_add(1, SeqCst);
+                    self.unacknowledged.store(true, SeqCst);
                 }
                 _ => return Err(frame::corrupt("a frame came on the wrong lane")),
             }
@@ -126,8 +131,8 @@ impl Connection {
                 _ = outgoing.recv_many(&mut batch, BATCH_FRAMES) => {}
                 _ = ticks.tick() => {}
             }
-            if self.unacknowledged.swap(false, Relaxed) && batch.is_empty() {
-                batch.push(Frame::beat());
+            if self.unacknowledged.swap(false, SeqCst) && batch.is_empty() {
+                batch.push(Frame { call: self.parcels.load(SeqCst), ..Frame::beat() });
             }
             if batch.is_empty() {
                 quiet += TICK;

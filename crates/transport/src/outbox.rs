@@ -21,13 +21,12 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    /// Returns whether there was room.
+    /// Returns whether there was room. The last frame may pass the bound, so that one of any size gets its turn.
     pub fn push(&mut self, priority: u64, frame: Frame) -> bool {
-        let bytes = self.bytes + frame.size() + OVERHEAD;
-        if bytes > CAPACITY {
+        if self.bytes >= CAPACITY {
             return false;
         }
-        self.bytes = bytes;
+        self.bytes += frame.size() + OVERHEAD;
         self.arrivals += 1;
         self.frames.insert((priority, self.arrivals), frame);
         true
@@ -80,5 +79,12 @@ mod tests {
         assert!((1000..1024).contains(&taken));
         assert_eq!(outbox.batch().len(), 1);
         assert!(outbox.push(0, frame));
+    }
+
+    #[test]
+    fn a_frame_that_is_longer_than_the_bound_is_taken() {
+        let frame = Frame::new(Kind::Parcel, 0, vec![0; CAPACITY + 1].into());
+        let mut outbox = Outbox::default();
+        assert!(outbox.push(0, Frame::beat()) && outbox.push(0, frame.clone()) && !outbox.push(0, frame));
     }
 }

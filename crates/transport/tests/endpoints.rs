@@ -12,7 +12,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use transport::{Endpoint, Error, Parcel, Peer, Secret};
+use transport::{Endpoint, Error, Parcel, Peer, Receipt, Secret};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const ECHO: u8 = 1;
@@ -44,7 +44,7 @@ fn inbox(endpoint: &Endpoint) -> mpsc::Receiver<(u64, Bytes, Bytes)> {
 }
 
 fn note(head: &'static str) -> Parcel {
-    Parcel { priority: 0, head: head.into(), body: Bytes::new() }
+    Parcel { head: head.into(), ..Parcel::default() }
 }
 
 async fn eventually(condition: impl Fn() -> bool) {
@@ -106,13 +106,48 @@ async fn a_long_poll_blocks_no_other_call_and_keeps_its_connection() {
 }
 
 #[tokio::test]
+async fn parcels_that_are_longer_than_a_frame_arrive_whole_among_others() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let mut inbox = inbox(&b);
+    let bytes = Bytes::from_iter((0..transport::MAX_BODY + 5).map(|nth| (nth % 251) as u8));
+    let lengths = [(3, 1), (5 << 20, 0), (0, 0), (9, bytes.len()), ((6 << 20) + 1, 3 << 20), (1, 2)];
+    let parcels = lengths.map(|(head, body)| (bytes.slice(1..=head), bytes.slice(..body)));
+    for (head, body) in parcels.clone() {
+        a.post(&b.me(), Parcel { head, body, ..Parcel::default() });
+    }
+    for (head, body) in parcels {
+        assert!(timeout(PATIENCE, inbox.recv()).await.unwrap().unwrap() == (a.me().id, head, body));
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_is_awaited_until_its_parcel_has_arrived_or_is_lost() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let (mut inbox, (b_front, faults), receipt) = (inbox(&b), relay(b.me()).await, Receipt::default());
+    let post = |head| a.post(&b_front, Parcel { receipt: Some(receipt.clone()), ..note(head) });
+    post("arrives");
+    eventually(|| !receipt.is_awaited()).await;
+    assert_eq!(inbox.try_recv().unwrap().1, "arrives");
+
+    faults.cut.store(true, SeqCst);
+    post("is written, and swallowed");
+    eventually(|| a.silence(&b_front) >= Duration::from_secs(1)).await;
+    assert!(receipt.is_awaited());
+    faults.cut.store(false, SeqCst);
+    eventually(|| !receipt.is_awaited()).await;
+}
+
+#[tokio::test]
 async fn parcels_arrive_whole_and_most_urgent_first() {
     let (a, b) = (endpoint().await, endpoint().await);
     let mut inbox = inbox(&b);
     let tile: Bytes = (0..12 << 20).map(|i| (i % 251) as u8).collect();
     let body = |priority: u64| tile.slice(..tile.len() >> priority);
     for priority in (0..30).rev() {
-        a.post(&b.me(), Parcel { priority, head: vec![priority as u8].into(), body: body(priority) });
+        a.post(
+            &b.me(),
+            Parcel { priority, head: vec![priority as u8].into(), body: body(priority), receipt: None },
+        );
     }
     for priority in 0..30 {
         assert!(inbox.recv().await.unwrap() == (a.me().id, vec![priority as u8].into(), body(priority)));

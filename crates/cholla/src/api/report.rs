@@ -59,7 +59,7 @@ pub struct Report {
 pub struct Retry {
     /// What it tried.
     pub method: Method,
-    /// `inaccurate`, `pivot`, `too_many_predictors`, `memory` or `damaged`.
+    /// `inaccurate`, `pivot`, `too_many_predictors`, `memory`, `damaged` or `stuck`.
     pub reason: String,
     /// The same in a sentence.
     pub message: String,

@@ -24,6 +24,7 @@ use crate::api;
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
+const STUCK_PAUSE: Duration = Duration::from_secs(2);
 
 /// Follows the ledger's assignments for as long as the node runs.
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
@@ -51,6 +52,7 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
                 event = events.recv() => match event {
                     Some(Event::Ended { run, output }) => drop(reports.spawn(report(node.clone(), run, *output))),
                     Some(Event::Unreachable { run, peer }) => node.ledger.complain(run, peer),
+                    Some(Event::Undeliverable { run, why }) => drop(reports.spawn(unstick(node.clone(), run, why))),
                     None => return,
                 },
                 Some(_) = reports.join_next() => {}
@@ -130,7 +132,7 @@ fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
     Duty { run: id, owner, job: fit, gang: run.gang.to_vec(), lost, prepare: Arc::new(prepare) }
 }
 
-/// Prepares a run, and stops it if it takes far longer than its owner may spend. Lasts until the run is withdrawn.
+/// Prepares a run, and stops it if it is stuck or takes far longer than its owner may spend. Lasts until the run is withdrawn.
 async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handover)>) {
     let (stopwatch, guard) = (Arc::new(Stopwatch::default()), StopWhenDropped::default());
     let start = async {
@@ -146,12 +148,31 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
         Some(())
     };
     start.await;
-    if let Some(most) = run.most_seconds {
+    let stop_if_dear = async {
+        let Some(most) = run.most_seconds else { return };
         let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.gang.len() as f64;
         stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX)).await;
         refuse(&node, run.run, &overrun("this evaluation", most));
-    }
+    };
+    let stop_if_stuck = async {
+        while let Some(run) = assigned(&node, run.run) {
+            if let Some(awaited) = node.stuck_on(&run).await {
+                unstick(node.clone(), run.run, format!("all its nodes were idle, waiting for {awaited}"))
+                    .await;
+            }
+            sleep(STUCK_PAUSE).await;
+        }
+    };
+    tokio::join!(stop_if_dear, stop_if_stuck);
     std::future::pending().await
+}
+
+/// Ends an attempt that would never end by itself.
+async fn unstick(node: Arc<Node>, run: RunId, why: String) {
+    if let Some(attempt) = assigned(&node, run).and_then(|run| records::attempt(&run.attempt)) {
+        tracing::error!(run, why, "a run is stuck");
+        report(node, run, attempt.stuck(why)).await;
+    }
 }
 
 fn assigned(node: &Node, run: RunId) -> Option<Run> {
@@ -269,7 +290,16 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     // The rates leave first, so that they are in time for the fit's next evaluation.
     let ((), reported) =
         tokio::join!(node.ledger.report_rates(&assigned, &rates), node.ledger.report(run, verdict));
-    if let Err(error) = reported {
-        tracing::debug!(run, %error, "a verdict was not recorded");
+    match reported {
+        // Nobody else will end the run.
+        Err(error @ ledger::Error::TooLong { .. }) => {
+            refuse(
+                &node,
+                run,
+                &api::Error::new(api::Code::TooLarge, format!("its outcome cannot be saved: {error}")),
+            );
+        }
+        Err(error) => tracing::debug!(run, %error, "a verdict was not recorded"),
+        Ok(()) => {}
     }
 }

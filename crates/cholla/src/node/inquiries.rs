@@ -2,10 +2,11 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use executor::RunStatus;
 use futures_util::{StreamExt, stream};
-use ledger::{Member, RunId};
+use ledger::{Member, Run, RunId};
 use likelihood::Forecast;
 use serde::{Deserialize, Serialize};
 use transport::Counters;
@@ -19,6 +20,8 @@ const USAGES_AT_ONCE: usize = 128;
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(150);
 /// Members of a gang keep roughly in step, so a few speak for all.
 const MOST_ASKED: usize = 3;
+/// A member that waits asks again every two seconds, so after this long nothing is merely lost or late.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Usage {
@@ -35,6 +38,8 @@ pub struct Progress {
     pub waiting_for: Option<String>,
     /// Why it takes a dear path, and for how long.
     pub notice: Option<String>,
+    /// See [`RunStatus::still_for`].
+    still_for: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,7 +71,10 @@ pub(super) fn answer(node: &Arc<Node>) {
     let this = node.clone();
     calls::answer(&node.endpoint, move |HowBusy| ready(this.own_usage()));
     let this = node.clone();
-    calls::answer(&node.endpoint, move |HowFar(run)| ready(this.own_progress(run)));
+    calls::answer(&node.endpoint, move |HowFar(run)| {
+        let this = this.clone();
+        async move { this.own_progress(run).await }
+    });
     let this = node.clone();
     calls::answer(&node.endpoint, move |Leave(id)| {
         let meant = this.endpoint.me().id == id;
@@ -80,7 +88,7 @@ pub(super) fn answer(node: &Arc<Node>) {
 impl Node {
     pub fn own_usage(&self) -> Usage {
         let Counters { bytes_sent, bytes_received, .. } = self.traffic();
-        let busy_seconds = self.executor.status().busy_seconds;
+        let busy_seconds = self.executor.busy_seconds();
         Usage { busy_seconds, peak_rss_bytes: host::peak_rss(), bytes_sent, bytes_received }
     }
 
@@ -114,7 +122,23 @@ impl Node {
             Some(progress) => Some(format!("{} (on node {})", progress.waiting_for?, member.peer.address)),
             None => Some(format!("node {}, which is slow to answer", member.peer.address)),
         });
-        Progress { done, waiting_for, notice }
+        Progress { done, waiting_for, notice, still_for: Duration::ZERO }
+    }
+
+    /// What a run waits for, if every member has long had nothing to do and nothing on its way. The first of them asks.
+    pub async fn stuck_on(&self, run: &Run) -> Option<String> {
+        let survivors = run.survivors();
+        let others = survivors.split_first().filter(|(first, _)| first.id == self.endpoint.me().id)?.1;
+        let own = async || self.executor.status(run.run).await.filter(|own| own.still_for >= STUCK_AFTER);
+        own().await?;
+        let (began, mut theirs) = (Instant::now(), None);
+        for peer in others {
+            let progress = calls::ask(&self.endpoint, peer.address, &HowFar(run.run), USAGE_TIMEOUT).await;
+            theirs = theirs.or(progress.filter(|it| it.still_for >= STUCK_AFTER)?.waiting_for);
+        }
+        // So that there was a time at which all were still.
+        let own = own().await.filter(|_| began.elapsed() < STUCK_AFTER / 2)?;
+        Some(own.waiting_for.or(theirs).unwrap_or_else(|| "nothing".into()))
     }
 
     /// Whether the member has agreed to finish its runs, hand over its copies and exit.
@@ -123,16 +147,16 @@ impl Node {
             == Some(true)
     }
 
-    fn own_progress(&self, run: RunId) -> Progress {
+    async fn own_progress(&self, run: RunId) -> Progress {
         let mine = self.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).cloned();
-        let progress = self.executor.inspect(run, Evaluating::progress);
+        let progress = self.executor.inspect(run, Evaluating::progress).await;
         let notice = mine.as_ref().and_then(|run| {
             let attempt = records::attempt(&run.attempt)?;
             let forecast = Forecast::new(run.dataset.n, &attempt, self.machine);
             forecast.notice(run.gang.len(), progress.as_ref()).map(|notice| notice.to_string())
         });
-        if let Some(status) = self.executor.status().runs.into_iter().find(|status| status.run == run) {
-            return Progress { done: progress.map(|it| it.share), waiting_for: status.waiting_for, notice };
+        if let Some(RunStatus { waiting_for, still_for }) = self.executor.status(run).await {
+            return Progress { done: progress.map(|it| it.share), waiting_for, notice, still_for };
         }
         let hash = mine.map(|run| run.dataset.hash);
         let fetching = hash.is_some_and(|hash| !self.datasets.is_cached(&hash));
@@ -141,6 +165,6 @@ impl Node {
             true => "the dataset",
             false => "the preparation of its data",
         });
-        Progress { done: None, waiting_for: waiting_for.map(Into::into), notice }
+        Progress { done: None, waiting_for: waiting_for.map(Into::into), notice, still_for: Duration::ZERO }
     }
 }

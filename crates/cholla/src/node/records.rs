@@ -22,11 +22,11 @@ use super::traces::Location;
 use crate::api::{self, Code, Estimates, Mean, NewEvaluation, Precision};
 use crate::optimizer::Correction;
 
-/// The longest side of a tile that one frame can carry in double precision.
+/// The longest side of a tile. In double precision it then has 128 MiB.
 const LARGEST_TILE: usize = 4096;
 /// Bounds the bookkeeping that a request can cause by asking for tiny tiles.
 const MOST_TILES_ACROSS: usize = 4096;
-/// These bound a result's file to about a gigabyte, and a batch's tile to what one frame can carry.
+/// These bound a result's file to about a gigabyte, and a batch's tile to about 128 MiB.
 const MOST_DRAWN: usize = 50_000_000;
 const MOST_DRAWS: usize = 10_000;
 /// Listed new sites with more numbers than this are stored as a file. The attempt then keeps only one of their

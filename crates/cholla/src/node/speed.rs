@@ -27,7 +27,7 @@ pub async fn keep_measuring(node: Arc<Node>) {
     if !node.endpoint.me().address.ip().is_loopback() {
         blocking(Pace::try_out).await;
     }
-    let clocks = || (cpu_seconds(ClockId::ProcessCPUTime), node.executor.status().busy_seconds);
+    let clocks = || (cpu_seconds(ClockId::ProcessCPUTime), node.executor.busy_seconds());
     let (mut speed, mut before, mut measured) = (1.0, clocks(), Instant::now());
     loop {
         node.ledger.report_throughput(Pace::now());
@@ -37,10 +37,7 @@ pub async fn keep_measuring(node: Arc<Node>) {
         // A task's time is counted when it ends, so the CPU time is left to add up until one has.
         let (cpu, wall) = if busy > 0.0 {
             (cpu / workers, busy / workers)
-        } else if speed < DOUBTFUL
-            && measured.elapsed() > PROBE_AFTER
-            && node.executor.status().runs.is_empty()
-        {
+        } else if speed < DOUBTFUL && measured.elapsed() > PROBE_AFTER && node.executor.is_idle().await {
             blocking(probe).await
         } else {
             continue;

@@ -1,6 +1,5 @@
 //! The tile map of a run, pieced together from its gang when a client asks for it.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +26,8 @@ impl Question for WhichTiles {
 pub(super) fn answer(node: &Arc<Node>) {
     let this = node.clone();
     calls::answer(&node.endpoint, move |WhichTiles(run)| {
-        ready(this.executor.inspect(run, Evaluating::tile_map))
+        let this = this.clone();
+        async move { this.executor.inspect(run, Evaluating::tile_map).await }
     });
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ptg::{Form, Home};
+use ptg::{Form, Home, ROUTINE};
 use tile::Precision;
 
 use super::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
@@ -50,8 +50,9 @@ impl TaskClass<1> for Counters {
         Stage::Verdict.rank(1, 0, node)
     }
 
-    fn priority(&self, at: [usize; 1], _: usize) -> u64 {
-        self.rank(at)
+    /// Not on the critical path, or every node would be sent the map, which it does not read.
+    fn priority(&self, _: [usize; 1], _: usize) -> u64 {
+        ROUTINE
     }
 
     fn steps(&self, _: [usize; 1]) -> usize {

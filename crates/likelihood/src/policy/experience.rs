@@ -157,8 +157,9 @@ impl Experience {
 impl Detour {
     /// The detour that this attempt's retries have led to, if any.
     fn taken_by(attempt: &Attempt) -> Option<Self> {
-        let is_of_the_numbers =
-            |reason: &Reason| !matches!(reason, Reason::Memory | Reason::Squeezed | Reason::Damaged);
+        let is_of_the_numbers = |reason: &Reason| {
+            !matches!(reason, Reason::Memory | Reason::Squeezed | Reason::Damaged | Reason::Stuck)
+        };
         let reason = attempt.retries.iter().map(|retry| retry.reason).rfind(is_of_the_numbers)?;
         let way = match (attempt.method, attempt.budget) {
             (Method::Multiscale, _) if attempt.request.product == Some(Product::EveryEntry) => {

@@ -15,6 +15,8 @@ use crate::request::{Method, Places, Product};
 const INACCURATE_ATTEMPTS: usize = 3;
 /// Likewise for attempts that find damage. After that many by the whole factor, the hardware is at fault.
 const DAMAGED_ATTEMPTS: usize = 3;
+/// An evaluation is refused when this many of its attempts have been stuck.
+const STUCK_ATTEMPTS: usize = 3;
 /// A whole factor whose bound is this many tolerances has more wrong with it than its budget.
 const WIDE_MISS: f64 = 5.0;
 /// The share of the tolerance that a retry aims to use. Time grows slowly with accuracy, and failing doubles it.
@@ -227,9 +229,7 @@ impl Failed<'_> {
 
     /// The same again, with new probes.
     fn next(self, reason: Reason) -> Attempt {
-        let mut next = self.attempt.clone();
-        next.request.predict.take_if(|_| next.request.places != Places::Listed);
-        next.retries.push(Retry { method: next.method, reason });
+        let next = self.attempt.clone().after(reason);
         Attempt {
             spent: Tally {
                 columns: [0; 4],
@@ -243,6 +243,20 @@ impl Failed<'_> {
 }
 
 impl Attempt {
+    /// The verdict on a run of it that will never end by itself.
+    pub fn stuck(self, why: String) -> Verdict {
+        match self.retries.iter().filter(|retry| retry.reason == Reason::Stuck).count() + 1 < STUCK_ATTEMPTS {
+            true => Verdict::Again(self.after(Reason::Stuck)),
+            false => Verdict::Refused(Refusal::Stuck(why)),
+        }
+    }
+
+    fn after(mut self, reason: Reason) -> Self {
+        self.request.predict.take_if(|_| self.request.places != Places::Listed);
+        self.retries.push(Retry { method: self.method, reason });
+        self
+    }
+
     /// Whether a sparse factor may leave out the tiles behind its shields. Rounding seldom misses the tolerance by much,
     /// so a wide miss is put down to them.
     pub(crate) fn trusts_shields(&self) -> bool {
@@ -314,6 +328,16 @@ mod tests {
             Verdict::Again(next) => next,
             other => panic!("{other:?}"),
         }
+    }
+
+    #[test]
+    fn a_stuck_evaluation_starts_again_twice_and_then_fails_with_its_reason() {
+        let mut attempt = Attempt::first(Request::at(Case::Medium.model()), 1);
+        for _ in 0..2 {
+            attempt = after(&attempt, |failed| failed.attempt.clone().stuck("earlier".into()));
+        }
+        let verdict = attempt.stuck("no tile came".into());
+        assert!(matches!(verdict, Verdict::Refused(why) if why.to_string().contains("no tile came")));
     }
 
     #[test]

@@ -141,6 +141,11 @@ pub enum Refusal {
     /// A kernel panicked. The evaluation ends, so that it cannot take down one node after another.
     #[error("a fault in Cholla stopped the evaluation ({0}); please report it")]
     Bug(String),
+    /// One attempt after another was [stuck](Attempt::stuck), the last for this reason.
+    #[error(
+        "the evaluation was stuck each time that it was started ({0}); check the network, and else please report it"
+    )]
+    Stuck(String),
 }
 
 impl From<MeanError> for Refusal {
@@ -159,7 +164,7 @@ impl Refusal {
                 "inaccurate"
             }
             Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
-            Self::Damaged | Self::Bug(_) => "internal",
+            Self::Damaged | Self::Bug(_) | Self::Stuck(_) => "internal",
         }
     }
 }

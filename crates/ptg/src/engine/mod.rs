@@ -273,6 +273,25 @@ impl<K: Kernel> Engine<K> {
         }
     }
 
+    /// [Ticks](Self::tick), and takes the notes that ask again out of the actions. Any of them may be left unsent.
+    pub fn repeats_after_tick(&mut self) -> Vec<(Node, NoteOf<K::Graph>)> {
+        let before = self.actions.len();
+        self.tick();
+        let mut repeats = Vec::new();
+        for action in self.actions.split_off(before) {
+            match action {
+                Action::Tell(to, note) => repeats.push((to, note)),
+                action => self.actions.push(action),
+            }
+        }
+        repeats
+    }
+
+    /// For how many ticks this engine has got nowhere. None while it has anything to run.
+    pub fn idle_ticks(&self) -> u32 {
+        if self.running == 0 && self.to_run.is_empty() { self.quiet_ticks } else { 0 }
+    }
+
     /// Changes [`Limits::receive_bytes`]. Copies in use are kept until their tasks have run.
     pub fn set_receive_bytes(&mut self, bytes: u64) {
         self.limits.receive_bytes = bytes;

@@ -33,7 +33,7 @@ mod surroundings;
 mod uses;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use farfield::{Accuracy, Frame, Treecode};
 use geometry::{Dataset, Half, Paged, Sites, halving_order};
@@ -45,7 +45,7 @@ use self::loose::Loose;
 use self::parcels::Parcels;
 use self::stations::Stations;
 use super::prediction::{Prediction, Targets};
-use crate::check::{Checked, Setting};
+use crate::check::{Checked, Setting, Sums};
 use crate::graph::class::doubles;
 use crate::graph::{LikelihoodGraph, Stage, Summary};
 use crate::operator::Solution;
@@ -124,6 +124,8 @@ pub(crate) struct Mapping {
     entry_error: f64,
     /// The most results that a batch has.
     most_in_batch: usize,
+    /// The last total that was [judged](Self::checked), and what it came to.
+    judged: Mutex<Option<(Arc<Sums>, Option<Checked>)>>,
 }
 
 impl Mapping {
@@ -160,6 +162,7 @@ impl Mapping {
             frames,
             entry_error,
             most_in_batch: 0,
+            judged: Mutex::default(),
         };
         let count = |part: Half| {
             mapping.left_out_stations().map_or(part.count(), |_| mapping.results_of(part).count())
@@ -266,8 +269,13 @@ impl Mapping {
     }
 
     /// The check, if its total says that it has passed. Otherwise there is nothing to predict from.
+    ///
+    /// Every batch asks while it is planned, and with many covariates the judgement takes long, so it is kept.
     fn checked(&self, total: &Summary) -> Option<Checked> {
-        Some(Checked::new(total.sums()?, &self.setting)).filter(Checked::passes)
+        let (sums, mut judged) = (total.sums()?, self.judged.lock().unwrap_or_else(PoisonError::into_inner));
+        judged.take_if(|(judged, _)| !Arc::ptr_eq(judged, sums));
+        let judge = || (sums.clone(), Some(Checked::new(sums, &self.setting)).filter(Checked::passes));
+        judged.get_or_insert_with(judge).1.clone()
     }
 
     fn new_sites(&self) -> Option<&Sites> {

@@ -1,0 +1,140 @@
+//! The thread that takes the board's lock on behalf of the sockets and the clock.
+//!
+//! A graph is planned under that lock, and may take its time. The threads that serve sockets also send the node's
+//! heartbeats, so they only leave things in the [`Inbox`], and never wait for the board.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+
+use crate::board::Board;
+use crate::duty::Duty;
+use crate::program::Program;
+use crate::shared::Shared;
+
+/// An engine that has got nowhere for this long asks again.
+pub(crate) const TICK: Duration = Duration::from_millis(250);
+/// Parcels may wait up to the receive budget, and this much more for those that were not asked for.
+const UNASKED_BYTES: u64 = 32 << 20;
+/// Charged for each parcel, so that empty ones are bounded too.
+const OVERHEAD: usize = 128;
+const MOST_LOOKS: usize = 1024;
+
+type Look<P> = Box<dyn FnOnce(&mut Board<P>) + Send>;
+
+/// In the order in which they are seen to.
+enum Errand<P: Program> {
+    Close,
+    Reconcile(Vec<Duty<P>>),
+    Tick,
+    Look(Look<P>),
+    Deliver(Arrived),
+}
+
+/// A parcel, with its sender's id.
+pub(crate) struct Arrived {
+    pub from: u64,
+    pub head: Bytes,
+    pub body: Bytes,
+}
+
+impl Arrived {
+    fn bytes(&self) -> u64 {
+        (OVERHEAD + self.head.len() + self.body.len()) as u64
+    }
+}
+
+struct Waiting<P: Program> {
+    is_closed: bool,
+    /// Only the latest matter.
+    duties: Option<Vec<Duty<P>>>,
+    looks: VecDeque<Look<P>>,
+    parcels: VecDeque<Arrived>,
+    bytes: u64,
+}
+
+pub(crate) struct Inbox<P: Program> {
+    waiting: Mutex<Waiting<P>>,
+    filled: Condvar,
+    most_bytes: u64,
+}
+
+impl<P: Program> Inbox<P> {
+    pub fn new(receive_budget: u64) -> Self {
+        let (looks, parcels) = Default::default();
+        let waiting = Mutex::new(Waiting { is_closed: false, duties: None, looks, parcels, bytes: 0 });
+        Self { waiting, filled: Condvar::new(), most_bytes: receive_budget.saturating_add(UNASKED_BYTES) }
+    }
+
+    pub fn close(&self) {
+        self.change(|waiting| waiting.is_closed = true);
+    }
+
+    pub fn reconcile(&self, duties: Vec<Duty<P>>) {
+        drop(self.change(|waiting| waiting.duties.replace(duties)));
+    }
+
+    /// Drops it if too many wait.
+    pub fn look(&self, look: Look<P>) {
+        self.change(|waiting| (waiting.looks.len() < MOST_LOOKS).then(|| waiting.looks.push_back(look)));
+    }
+
+    /// Drops it if too much waits. Whoever needs it asks again.
+    pub fn deliver(&self, parcel: Arrived) {
+        self.change(|waiting| {
+            if waiting.bytes < self.most_bytes {
+                waiting.bytes += parcel.bytes();
+                waiting.parcels.push_back(parcel);
+            }
+        });
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Waiting<P>) -> T) -> T {
+        let changed = change(&mut self.waiting.lock());
+        self.filled.notify_one();
+        changed
+    }
+
+    fn next(&self, tick: Instant) -> Errand<P> {
+        let mut waiting = self.waiting.lock();
+        loop {
+            if waiting.is_closed {
+                return Errand::Close;
+            } else if let Some(duties) = waiting.duties.take() {
+                return Errand::Reconcile(duties);
+            } else if Instant::now() >= tick {
+                return Errand::Tick;
+            } else if let Some(look) = waiting.looks.pop_front() {
+                return Errand::Look(look);
+            } else if let Some(parcel) = waiting.parcels.pop_front() {
+                waiting.bytes -= parcel.bytes();
+                return Errand::Deliver(parcel);
+            }
+            self.filled.wait_until(&mut waiting, tick);
+        }
+    }
+}
+
+pub(crate) fn serve<P: Program>(shared: &Shared<P>) {
+    let mut tick = Instant::now() + TICK;
+    loop {
+        match shared.inbox.next(tick) {
+            Errand::Close => break,
+            Errand::Reconcile(duties) => {
+                let mut board = shared.board.lock();
+                board.reconcile(duties, shared.endpoint.me());
+                shared.release(board);
+            }
+            Errand::Tick => {
+                shared.tick();
+                tick = Instant::now() + TICK;
+            }
+            Errand::Look(look) => look(&mut shared.board.lock()),
+            Errand::Deliver(parcel) => shared.on_parcel(parcel),
+        }
+    }
+    shared.board.lock().closed = true;
+    shared.work.notify_all();
+}
