@@ -77,9 +77,11 @@ impl<'a> Forecast<'a> {
         let price = |&nodes: &usize| self.seconds(nodes) * WORTHWHILE.powf((nodes as f64).log2());
         let useful =
             widths.take_while(|&nodes| nodes <= WIDEST_GANG).min_by(|a, b| price(a).total_cmp(&price(b)));
-        let useful_nodes = useful.map_or(1, |nodes| match self.attempt.layout(self.n, nodes) {
-            Layout::Whole(tiling) => tiling.grid.nodes(),
-            _ => grid(nodes).nodes(),
+        let useful_nodes = useful.filter(|_| !self.attempt.keeps_to_one_node).map_or(1, |nodes| {
+            match self.attempt.layout(self.n, nodes) {
+                Layout::Whole(tiling) => tiling.grid.nodes(),
+                _ => grid(nodes).nodes(),
+            }
         });
         Demand {
             bytes: bytes as u64,
@@ -121,9 +123,9 @@ impl<'a> Forecast<'a> {
     /// has started.
     pub fn notice(&self, nodes: usize, progress: Option<&Progress>) -> Option<Notice> {
         let Attempt { method, budget, retries, request, .. } = self.attempt;
-        let retry = retries
-            .iter()
-            .rfind(|retry| !matches!(retry.reason, Reason::Memory | Reason::Squeezed | Reason::Stuck));
+        let retry = retries.iter().rfind(|retry| {
+            !matches!(retry.reason, Reason::Memory | Reason::Squeezed | Reason::Stuck | Reason::ReceiveBudget)
+        });
         let earlier =
             || Some(format!(", since at an earlier point {}", self.attempt.lesson?.advice.detour?.reason));
         let since = retry.map(|retry| format!(", since {}", retry.reason)).or_else(earlier);

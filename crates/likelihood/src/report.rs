@@ -58,6 +58,9 @@ pub enum Reason {
     /// See [`Attempt::stuck`](crate::Attempt::stuck).
     #[error("its nodes waited for something that never came")]
     Stuck,
+    /// See [`Refusal::ReceiveBudget`](crate::Refusal::ReceiveBudget).
+    #[error("a node's --receive-budget was too small for work in a gang")]
+    ReceiveBudget,
 }
 
 impl Reason {
@@ -67,7 +70,7 @@ impl Reason {
             Self::Inaccurate { .. } | Self::Unpredictable => "inaccurate",
             Self::Pivot => "pivot",
             Self::Crowded => "too_many_predictors",
-            Self::Memory | Self::Squeezed => "memory",
+            Self::Memory | Self::Squeezed | Self::ReceiveBudget => "memory",
             Self::Damaged => "damaged",
             Self::Stuck => "stuck",
         }

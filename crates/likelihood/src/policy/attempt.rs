@@ -52,6 +52,8 @@ pub struct Attempt {
     pub(crate) deflates: bool,
     /// Whether its dataset has turned out to have no [stored form](Problem::store).
     pub(crate) holds_all_sites: bool,
+    /// Whether it asks for a gang of one, which receives no tiles. It gets more if it needs their memory.
+    pub(crate) keeps_to_one_node: bool,
     /// How many times the memory that such a factor usually takes to ask for.
     pub(crate) memory_factor: f64,
     /// How many earlier tries were [repairs](super::Verdict::after_repair) that ran out of memory.
@@ -106,6 +108,7 @@ impl Attempt {
             probes: Probes::USUAL,
             deflates: true,
             holds_all_sites: false,
+            keeps_to_one_node: false,
             memory_factor: 1.0,
             restarts: 0,
             lesson: None,

@@ -158,7 +158,10 @@ impl Detour {
     /// The detour that this attempt's retries have led to, if any.
     fn taken_by(attempt: &Attempt) -> Option<Self> {
         let is_of_the_numbers = |reason: &Reason| {
-            !matches!(reason, Reason::Memory | Reason::Squeezed | Reason::Damaged | Reason::Stuck)
+            !matches!(
+                reason,
+                Reason::Memory | Reason::Squeezed | Reason::Damaged | Reason::Stuck | Reason::ReceiveBudget
+            )
         };
         let reason = attempt.retries.iter().map(|retry| retry.reason).rfind(is_of_the_numbers)?;
         let way = match (attempt.method, attempt.budget) {
@@ -223,7 +226,9 @@ impl Attempt {
                 lesson.advice.is_short_of_memory = true;
                 true
             }
-            Some(Reason::Memory | Reason::Squeezed | Reason::Damaged) => return verdict,
+            Some(Reason::Memory | Reason::Squeezed | Reason::Damaged | Reason::ReceiveBudget) => {
+                return verdict;
+            }
             _ if next.method != Method::Multiscale => true,
             // An attempt with its own predictors and a tighter budget than usual has done all that the usual one would, so
             // its tuning is not to blame.

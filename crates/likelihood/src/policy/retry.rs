@@ -134,10 +134,19 @@ impl Failed<'_> {
     }
 
     /// A node's receive budget is too small for its tiles. Those of a second pass are the widest, and can be done without.
+    /// Failing that, a node that works alone needs no such budget.
     pub fn short_of_room(self, otherwise: Refusal) -> Verdict {
         match self.attempt.method == Method::Multiscale && self.attempt.deflates {
             true => Verdict::Again(Attempt { deflates: false, ..self.next(Reason::Memory) }),
-            false => Verdict::Refused(otherwise),
+            false if self.attempt.keeps_to_one_node => Verdict::Refused(otherwise),
+            false => {
+                let deflates = self.attempt.memory_factor <= MOST_MEMORY_TO_DEFLATE;
+                Verdict::Again(Attempt {
+                    keeps_to_one_node: true,
+                    deflates,
+                    ..self.next(Reason::ReceiveBudget)
+                })
+            }
         }
     }
 

@@ -118,7 +118,7 @@ pub enum Refusal {
     /// One task's inputs do not fit in the receive budget.
     #[error(
         "tiles of {tile} sites need a receive budget of {needed} bytes, and a node has {budget}; \
-         raise the budget or use smaller tiles"
+         raise its --receive-budget, or use smaller tiles or one node"
     )]
     ReceiveBudget {
         /// Sites in a tile.
