@@ -53,6 +53,8 @@ pub(crate) struct Setup {
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
     pub probes: Probes,
+    /// Whether the pilot must do without the tile kernels, to say the same on every node.
+    pub has_unlike_kernels: bool,
     /// What the pilot said, if it has run.
     pub guess: Option<Guess>,
     /// Only if the attempt was tuned by an earlier evaluation.
@@ -103,6 +105,7 @@ impl Setup {
             precise: OnceLock::new(),
             exponent,
             probes: Probes::FEWEST,
+            has_unlike_kernels: false,
             guess: None,
             aims: None,
             predictors: Source::Chosen,

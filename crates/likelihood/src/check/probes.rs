@@ -47,7 +47,7 @@ impl Probes {
         let second = 2.0 * allowed * rank.sqrt() / self.spread_margin;
         // The quadratic form's term is of third order too (Lemma 16).
         let margins = misfit * self.vector_margin() + self.overlap_margin / 3.0;
-        let third = (allowed * rank.sqrt() / margins).powi(2).cbrt();
+        let third = libm::cbrt((allowed * rank.sqrt() / margins).powi(2));
         second.min(third)
     }
 }

@@ -65,6 +65,9 @@ pub struct Attempt {
     /// Those of its anchor. Each node [supplies](Self::supply_predictors) them to its own attempt.
     #[serde(skip)]
     pub(crate) predictors: Option<Arc<Predictors>>,
+    /// Each node is [told](Self::on_unlike_kernels).
+    #[serde(skip)]
+    pub(crate) has_unlike_kernels: bool,
     /// What the earlier attempts cost.
     pub(crate) spent: Tally,
     #[serde(skip)]
@@ -114,6 +117,7 @@ impl Attempt {
             lesson: None,
             stations: None,
             predictors: None,
+            has_unlike_kernels: false,
             spent: Tally::default(),
             overrides: Overrides::default(),
         }
@@ -137,6 +141,11 @@ impl Attempt {
     pub fn with_new_sites(mut self, columns: Arc<Columns>) -> Self {
         self.request.predict = Some(columns);
         self
+    }
+
+    /// For a gang whose members' kernels round differently. They must still choose the same budget and probes.
+    pub fn on_unlike_kernels(self) -> Self {
+        Self { has_unlike_kernels: true, ..self }
     }
 
     /// Whether it predicts by sweeps with the whole factor. That is the more accurate way, but suits only a few sites.
@@ -212,6 +221,7 @@ impl Attempt {
             self.method,
             self.retries.len() as u32,
         );
+        setup.has_unlike_kernels = self.has_unlike_kernels;
         self.dropped_tuning().inspect(|tuning| tuning.reseed(&mut setup));
         Ok(setup.with_gradient(problem, &self.request))
     }

@@ -7,7 +7,7 @@
 use std::f64::consts::TAU;
 use std::sync::Arc;
 
-use covariance::Design;
+use covariance::{Design, SmallFactor};
 use geometry::stored::{Reader, Writer};
 use geometry::{Bounds, Dataset, Paged, Sites};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use tile::{Dense, Original, Precision};
 
 use crate::problem::{Cached, Curve, Problem};
 use crate::setup::Setup;
-use crate::tiled::kernels::factor;
+use crate::tiled::kernels::{LEAST_PIVOT, factor};
 
 /// Sites in a cell.
 const CELL: usize = 16;
@@ -177,7 +177,7 @@ impl<'a> Pilot<'a> {
         let (mut cells, all) = (0..self.samples.cells(), self.samples.cells());
         let (mut terms, mut squares) = (Vec::new(), 0.0);
         let within = self.setup.within.as_ref().map_or(0.0, |within| (within.constant() + within.gram[0]).hi);
-        let constant = TAU.ln() + self.setup.log_scale() + within / self.dataset.len() as f64;
+        let constant = libm::log(TAU) + self.setup.log_scale() + within / self.dataset.len() as f64;
         loop {
             for cell in cells.by_ref().take(terms.len().max(FEWEST_CELLS)) {
                 let [log_variance, square] = self.whiten(cell)?;
@@ -204,9 +204,9 @@ impl<'a> Pilot<'a> {
     pub fn precision(&self) -> Result<f64, Singular> {
         let (mut trace, mut sites) = (0.0, 0);
         for cell in 0..self.samples.cells().min(FEWEST_CELLS / 2) {
-            let (order, factor) = self.factor(cell)?;
+            let order = self.sample(cell);
             let mut inverse = Dense::from_fn(order.rows.len(), order.rows.len(), |r, c| f64::from(r == c));
-            inverse.solve_transposed(factor.whole());
+            self.solve(&order, &mut inverse)?;
             trace += inverse.strip_squares().iter().sum::<f64>();
             sites += order.rows.len();
         }
@@ -215,26 +215,83 @@ impl<'a> Pilot<'a> {
 
     /// The means over a cell's sites of their conditional variances' logarithms, and of their whitened values' squares.
     fn whiten(&self, cell: usize) -> Result<[f64; 2], Singular> {
-        let (order, factor) = self.factor(cell)?;
+        let order = self.sample(cell);
         // A sample has the values of rows, and not the means of stations.
         let value = |site: usize| match &self.setup.merged {
             Some(merged) => merged.mean(0, order.rows[site] as usize),
             None => order.values[site] / self.setup.unit(),
         };
         let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| value(site));
-        whitened.solve_transposed(factor.whole());
+        let pivots = self.solve(&order, &mut whitened)?;
         let own = (order.rows.len() - 1) / CELL * CELL..order.rows.len();
         let mean = |term: &dyn Fn(usize) -> f64| own.clone().map(term).sum::<f64>() / own.len() as f64;
-        Ok([
-            mean(&|site| 2.0 * factor.whole().get(site, site).ln()),
-            mean(&|site| whitened.get(0, site).powi(2)),
-        ])
+        Ok([mean(&|site| 2.0 * libm::log(pivots[site])), mean(&|site| whitened.get(0, site).powi(2))])
     }
 
-    fn factor(&self, cell: usize) -> Result<(Sample, Original), Singular> {
-        let order = self.samples.get(self.dataset, &self.setup.design, cell);
-        let mut tile = self.setup.covariance.tile(&order.sites, 0..order.rows.len(), 0..order.rows.len());
-        factor(&mut tile).map_err(|site| Singular { row: order.rows[site] as usize })?;
-        Ok((order, Original::new(tile, Precision::F64)))
+    fn sample(&self, cell: usize) -> Sample {
+        self.samples.get(self.dataset, &self.setup.design, cell)
+    }
+
+    /// Multiplies `sides` by the inverse of the transpose of a sample's factor, and returns that factor's diagonal.
+    fn solve(&self, sample: &Sample, sides: &mut Dense) -> Result<Vec<f64>, Singular> {
+        let (n, singular) = (sample.rows.len(), |site: usize| Singular { row: sample.rows[site] as usize });
+        let mut tile = self.setup.covariance.tile(&sample.sites, 0..n, 0..n);
+        if !self.setup.has_unlike_kernels {
+            factor(&mut tile).map_err(singular)?;
+            let factor = Original::new(tile, Precision::F64);
+            sides.solve_transposed(factor.whole());
+            return Ok((0..n).map(|site| factor.whole().get(site, site)).collect());
+        }
+        // Several times as slow, but with the same bits on every CPU.
+        let entry = |r: usize, c| if r < n { tile.get(r, c) } else { sides.get(r - n, c) };
+        let leading = |rows, order| {
+            let is_sound =
+                |it: &SmallFactor| (0..order).all(|site| it.row(site)[site].powi(2) >= LEAST_PIVOT);
+            SmallFactor::new(rows, order, entry).filter(is_sound)
+        };
+        let failed = || (0..n).find(|&site| leading(site + 1, site + 1).is_none()).unwrap_or(n - 1);
+        let factor = leading(n + sides.rows(), n).ok_or_else(|| singular(failed()))?;
+        *sides = Dense::from_fn(sides.rows(), n, |r, c| factor.row(n + r)[c]);
+        Ok((0..n).map(|site| factor.row(site)[site]).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use covariance::Model;
+
+    use super::*;
+    use crate::policy::Attempt;
+    use crate::request::Request;
+
+    fn findings(on_gang: fn(Attempt) -> Attempt) -> [f64; 3] {
+        let row = |nth: i32| format!("{},{},{}\n", nth * 61 % 997, nth * nth % 991, nth % 7);
+        let csv = String::from("x,y,value\n") + &String::from_iter((0..900).map(row));
+        let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
+        let attempt = on_gang(Attempt::first(Request::at(Model::matern(1.0, 300.0, 1.5, 1e-4)), 900));
+        let setup = attempt.setup(&problem, &problem).unwrap();
+        let pilot = Pilot::new(&problem, &setup);
+        let (Ok(Guess { size, misfit }), Ok(precision)) = (pilot.guess(), pilot.precision()) else {
+            panic!()
+        };
+        [size, misfit, precision]
+    }
+
+    /// It runs itself again, with the portable kernels.
+    #[test]
+    fn members_with_unlike_kernels_find_the_same() {
+        const EXPECTED: &str = "CHOLLA_TEST_FINDINGS";
+        let found = findings(Attempt::on_unlike_kernels);
+        if let Ok(expected) = std::env::var(EXPECTED) {
+            return assert_eq!(format!("{found:?}"), expected);
+        }
+        assert!(found.iter().zip(findings(|alike| alike)).all(|(a, b)| (a / b - 1.0).abs() < 1e-8));
+        let other = std::process::Command::new(std::env::current_exe().unwrap())
+            .arg("members_with_unlike_kernels_find_the_same")
+            .envs([(EXPECTED, format!("{found:?}")), ("CHOLLA_KERNELS", "portable".into())])
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&other.stdout);
+        assert!(said.contains("1 passed"), "{said}");
     }
 }

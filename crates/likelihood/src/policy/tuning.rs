@@ -141,14 +141,14 @@ impl Tuning {
     /// The tuning for an evaluation that chooses its own predictors, at this [distance](super::distance) from where the
     /// tuning was learnt. The further that is, the nearer its budget is to the usual one.
     pub(super) fn afresh_at(self, distance: f64) -> Self {
-        let stretch = self.stretch.powf((1.0 + distance * distance).recip());
+        let stretch = libm::pow(self.stretch, (1.0 + distance * distance).recip());
         Self { stretch, ..self }.cautious(distance, 1.0 + CAUTION[0] * distance)
     }
 
     /// The tuning for an evaluation with kept predictors. They cannot adapt to the new point, so the budget is lowered
     /// further. Their error is expected to grow by a factor of `exp(signal)`.
     pub(super) fn kept_at(self, distance: f64, signal: f64) -> Self {
-        self.cautious(distance.max(signal), (1.0 + CAUTION[1] * distance).max(signal.exp()))
+        self.cautious(distance.max(signal), (1.0 + CAUTION[1] * distance).max(libm::exp(signal)))
     }
 
     /// With a budget that is `caution` times smaller.

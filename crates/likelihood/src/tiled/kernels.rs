@@ -8,7 +8,7 @@ use crate::graph::class::{Node, Plan, Ran, Reads, announce, finish};
 use crate::graph::{Failure, Held, Norms, Summary, Tile};
 
 /// The diagonal is near 1, so a smaller pivot is a zero that rounding happened to leave positive.
-const LEAST_PIVOT: f64 = 1e-14;
+pub(crate) const LEAST_PIVOT: f64 = 1e-14;
 
 /// One product `L_ik L_jk'` to subtract.
 #[derive(Clone, Debug)]
