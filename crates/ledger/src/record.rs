@@ -274,9 +274,9 @@ pub struct Evaluation {
     pub request: Bytes,
     /// How far it has come.
     pub state: EvaluationState,
-    /// Attempts started: one, and one more for each [`Verdict::Again`].
+    /// Attempts started: one, and one more for each [`Verdict::Again`], or new start after the quorum was away.
     pub attempts: u32,
-    /// Distinct nodes lost from its gangs.
+    /// Distinct nodes lost from its gangs. Any that were lost while the quorum was away show as one, if there is no other.
     pub nodes_lost: u32,
     /// The size of its latest gang.
     pub nodes: usize,

@@ -12,7 +12,7 @@ pub struct Report {
     pub seconds: f64,
     /// The size of its gang.
     pub nodes: u64,
-    /// How often the matrix was factored, each time more tightly.
+    /// How often the matrix was factored: each time more tightly, or anew after the whole cluster had stopped.
     pub attempts: u64,
     /// Why each attempt before the last gave no answer. One that was cut short by a lost node is not listed.
     #[serde(default)]
@@ -23,7 +23,7 @@ pub struct Report {
     /// The `seq` of the earlier evaluation that chose the predictors of its regressions, if it did not choose its own.
     #[serde(default)]
     pub predictors_from: Option<u64>,
-    /// How many of its nodes were lost.
+    /// How many of its nodes were lost. If the whole cluster stopped meanwhile, it is 1 however many were.
     pub nodes_lost: u64,
     /// The share of worker time in which no task ran.
     pub idle_fraction: f64,

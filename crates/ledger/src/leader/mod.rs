@@ -112,7 +112,7 @@ impl Office {
         self.confirm().await?;
         let last_beat = *self.context.last_beat.lock();
         if last_beat.is_none_or(|beat| beat.elapsed() > self.context.config.failure_timeout * 3 / 2) {
-            drop(self.propose(Command::Pardon).await?);
+            drop(self.propose(Command::PardonOpenly).await?);
         }
         if !self.voter.record.state().has_accounts() {
             drop(self.propose(Command::OpenAccounts(DEFAULT_QUOTAS.into())).await?);

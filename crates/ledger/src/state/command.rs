@@ -65,6 +65,8 @@ pub enum Command {
     RenewHold(HoldId),
     /// From a member or the leader: that backup has ended, or has been silent for too long.
     ReleaseHold(HoldId),
+    /// From the leader: a [`Pardon`](Self::Pardon), after which the evaluations' reports still show what happened.
+    PardonOpenly,
 }
 
 impl Command {

@@ -84,6 +84,12 @@ pub struct Step {
     submitted: Stamp,
     pub started: Option<Stamp>,
     outcome: Option<(Stamp, Result<Bytes, Failure>)>,
+    /// Whether it lost any nodes while the quorum was away.
+    #[serde(default)]
+    pub has_pardoned_loss: bool,
+    /// How often it began again for that.
+    #[serde(default)]
+    pub pardoned_restarts: u32,
 }
 
 impl Step {
@@ -231,6 +237,8 @@ impl State {
             request,
             attempts: 1,
             losses: Vec::new(),
+            has_pardoned_loss: false,
+            pardoned_restarts: 0,
             nodes: 0,
             submitted,
             started: None,
@@ -391,8 +399,8 @@ impl State {
             seq,
             request: step.request.clone(),
             state,
-            attempts: step.attempts,
-            nodes_lost: step.losses.len() as u32,
+            attempts: step.attempts + step.pardoned_restarts,
+            nodes_lost: (step.losses.len() as u32).max(step.has_pardoned_loss.into()),
             nodes: step.nodes,
             run: self.run_of(place),
             gang: Vec::new(),

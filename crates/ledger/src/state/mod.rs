@@ -132,7 +132,8 @@ impl State {
             Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
             Command::Evict(members) => self.evict(&members),
             Command::Exclude { run, member } => self.exclude(run, member),
-            Command::Pardon => self.pardon(),
+            Command::Pardon => self.pardon(false),
+            Command::PardonOpenly => self.pardon(true),
             Command::Shelve => self.shelve(),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
@@ -188,7 +189,7 @@ impl State {
     /// Starts afresh from this record with one voter. Every member has to rejoin under a new identity,
     /// because it may know of runs whose numbers are about to be given out again.
     pub fn restart_with(&mut self, voter: SocketAddr) {
-        self.pardon();
+        self.pardon(true);
         self.evict(&Vec::from_iter(self.members.keys().copied()));
         self.set_voters(BTreeSet::from([voter]));
     }

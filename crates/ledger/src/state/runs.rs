@@ -60,6 +60,9 @@ pub struct Underway {
     pardoned: bool,
     #[serde(default)]
     shares: Arc<[u16]>,
+    /// Its pardoned losses show in its evaluation's report. Those in older logs do not.
+    #[serde(default)]
+    shows_pardoned: bool,
 }
 
 /// A lost node. It is the same node if it comes back with either the same address or the same disk.
@@ -164,6 +167,7 @@ impl State {
             repairable,
             pardoned: false,
             shares,
+            shows_pardoned: false,
         };
         self.runs.insert(run, underway);
         for &id in gang {
@@ -214,16 +218,18 @@ impl State {
             return;
         }
         let member = &self.members[&id].member;
-        let Underway { place, pardoned, repairable, lost, .. } = self.runs[&run];
+        let Underway { place, pardoned, shows_pardoned, repairable, lost, .. } = self.runs[&run];
         if !pardoned && !self.lost_before(member, run) {
             let loss = Loss { address: member.peer.address, disk: member.disk };
             self.step_mut(place).losses.push(loss);
         }
+        self.step_mut(place).has_pardoned_loss |= shows_pardoned;
         if self.step(place).losses.len() > 1 {
             self.end(place, Err(Failure::NodesLost));
         } else if repairable && lost.is_none() {
             self.repair(run, id);
         } else {
+            self.step_mut(place).pardoned_restarts += u32::from(shows_pardoned);
             self.requeue(run);
         }
     }
@@ -252,8 +258,11 @@ impl State {
         self.touch(lost).map(|enrolled| enrolled.runs.remove(&run));
     }
 
-    pub(super) fn pardon(&mut self) {
-        self.runs.values_mut().for_each(|underway| underway.pardoned = true);
+    pub(super) fn pardon(&mut self, is_open: bool) {
+        for underway in self.runs.values_mut() {
+            underway.pardoned = true;
+            underway.shows_pardoned |= is_open;
+        }
     }
 
     pub(super) fn run_of(&self, (fit, seq): Place) -> Option<RunId> {

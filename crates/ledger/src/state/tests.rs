@@ -298,6 +298,18 @@ fn neither_an_outage_nor_a_clean_leave_is_a_loss() {
 }
 
 #[test]
+fn an_outage_shows_in_the_report_and_refuses_nothing() {
+    let mut state = State::sample(3);
+    state.launch(&[1, 2, 3]);
+    state.take(Command::PardonOpenly).unwrap();
+    (11..=13).for_each(|id| drop(state.take(Command::Join(member(id)))));
+    assert_eq!((state.shown(0).1, state.step((1, 0)).pardoned_restarts), (1, 1));
+    state.place(0, &[11, 12]);
+    state.take(Command::Evict(vec![11])).unwrap();
+    assert_eq!(state.shown(0), (EvaluationState::Running, 1));
+}
+
+#[test]
 fn nothing_is_acknowledged_on_one_disk_once_there_were_two_nodes() {
     let mut state = State::sample(3);
     let lone = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 1], era: 0, ..Upload::default() };
