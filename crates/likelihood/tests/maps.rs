@@ -8,8 +8,10 @@ use common::{Trial, assert_well_formed, evaluation, multiscale, problem};
 use covariance::Mean;
 use covariance::simulate::Case;
 use geometry::Columns;
+use likelihood::graph::Class;
 use likelihood::{Answer, Attempt, Places, Request, Verdict};
 use ptg::sim::Faults;
+use ptg::{Graph, ROUTINE};
 
 const SITES: usize = 600;
 
@@ -34,6 +36,21 @@ fn the_graphs_are_well_formed() {
     let problem = problem(Case::Medium, SITES);
     itertools::iproduct!(attempts(), [1, 6])
         .for_each(|(attempt, nodes)| assert_well_formed(&problem, &attempt, nodes));
+}
+
+/// A step on the critical path is sent its inputs, whether or not it reads them.
+#[test]
+fn no_other_node_is_sent_the_map() {
+    let problem = problem(Case::Medium, SITES);
+    for attempt in attempts() {
+        let graph = evaluation(&problem, &attempt, 3).graph();
+        for tile in (1..3).flat_map(|node| graph.tiles(node)) {
+            let awaits_the_map =
+                |&step: &u32| graph.inputs(tile, step).iter().any(|it| it.class == Class::Map);
+            let mut steps = (0..graph.steps(tile)).filter(awaits_the_map);
+            assert!(steps.all(|step| graph.priority(tile, step) >= ROUTINE), "{tile}");
+        }
+    }
 }
 
 #[test]
