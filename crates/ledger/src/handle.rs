@@ -389,6 +389,12 @@ impl Ledger {
         self.context.health.lock().occupied = bytes;
     }
 
+    /// Says whether this node's disk keeps it from doing its part. It is then taken out of its gangs, and is in no later
+    /// one that can do without it.
+    pub fn report_sickness(&self, is_sick: bool) {
+        self.context.health.lock().is_sick = is_sick;
+    }
+
     /// Says which of this node's runs have not begun to compute. Admission may recall those for another analyst.
     pub fn report_preparing(&self, mut runs: impl Iterator<Item = RunId>) {
         self.context.health.lock().preparing = std::array::from_fn(|_| runs.next().unwrap_or(0));

@@ -31,7 +31,7 @@ pub async fn prepare(
         },
         false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),
     };
-    let reservation = Arc::new(node.account.reserve_for_run(&run.analyst, run.memory).await);
+    let reservation = Arc::new(node.datasets.reserve_for_run(&run.analyst, run.memory).await?);
     // Every member of the gang does all of this work, so each has the whole quota for it.
     let mut allotment = Allotment {
         owner: &run.analyst,

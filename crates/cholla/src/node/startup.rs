@@ -131,6 +131,7 @@ pub(crate) fn work(
     tokio::spawn(node.datasets.clone().keep_sweeping());
     tokio::spawn(node.datasets.clone().keep_scrubbing(node.dataset_patience / 2));
     tokio::spawn(node.account.clone().keep_watch(node.ledger.clone()));
+    tokio::spawn(node.datasets.ailments().clone().keep_reporting(node.ledger.clone()));
     tokio::spawn(host::keep_releasing());
     tokio::spawn(speed::keep_measuring(node.clone()));
     tokio::spawn(duties::follow(node.clone(), events))

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
-use super::{Cuts, Job, Node, Queue, Tenant, rates, shares};
+use super::{Capacities, Cuts, Job, Node, Queue, Tenant, rates, shares};
 use crate::record::{Demand, FitId, MemberId, OwnerId, RunId};
 use crate::share_of;
 
@@ -44,6 +44,8 @@ pub struct Cluster<'a> {
     kept: Vec<Option<(FitId, OwnerId)>>,
     cuts: &'a Cuts,
     reserved: Option<Reservation>,
+    /// The nodes that the evaluation in hand keeps away from.
+    shunned: BTreeSet<usize>,
     /// Runs to recall. Their memory is counted on only once they have gone.
     pub giving_way: BTreeSet<RunId>,
 }
@@ -68,7 +70,18 @@ impl<'a> Cluster<'a> {
     ) -> Self {
         let kept: HashMap<_, _> = kept.map(|(node, queue)| (node, (queue.fit, queue.owner))).collect();
         let kept = nodes.iter().map(|node| kept.get(&node.peer.id).copied()).collect();
-        Self { nodes, kept, cuts, reserved: None, giving_way: BTreeSet::new() }
+        Self { nodes, kept, cuts, reserved: None, shunned: BTreeSet::new(), giving_way: BTreeSet::new() }
+    }
+
+    /// Keeps the next gang off some nodes, if the rest can hold this `demand`. It then returns what they have.
+    pub(super) fn shun(&mut self, demand: &Demand, is_unfit: impl Fn(&Node) -> bool) -> Option<Capacities> {
+        self.shunned.clear();
+        let unfit = BTreeSet::from_iter((0..self.nodes.len()).filter(|&i| is_unfit(&self.nodes[i])));
+        unfit.first()?;
+        let rest = Capacities::of(self.nodes.iter().filter(|node| !is_unfit(node)));
+        rest.widths(demand)?;
+        self.shunned = unfit;
+        Some(rest)
     }
 
     pub fn reserve(&mut self, since: RunId, demand: &Demand, width: usize) {
@@ -114,7 +127,7 @@ impl<'a> Cluster<'a> {
         let (narrowest, width) = widths.into_inner();
         let is_quick = job.demand.work > 0 && job.demand.work / width as u64 <= QUICK;
         let room_on = |i: usize| self.room(i, queue.owner, is_quick);
-        let has_room = |i: usize| room_on(i) >= footprint(&job.demand, width);
+        let has_room = |i: usize| !self.shunned.contains(&i) && room_on(i) >= footprint(&job.demand, width);
         let open = (0..self.nodes.len()).filter(|&i| self.has_slot(i, queue, access) && has_room(i));
         let open = Vec::from_iter(open);
         if open.len() < if job.forced.is_some() { width } else { width.div_ceil(2).max(narrowest) } {

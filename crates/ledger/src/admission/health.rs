@@ -31,6 +31,8 @@ pub struct Health {
     pub occupied: u64,
     /// Its runs that have not begun to compute, and then zeros.
     pub preparing: [RunId; MOST_RUNS_PER_NODE],
+    /// Whether its disk hangs, or has lately had no room for what a run needs.
+    pub is_sick: bool,
 }
 
 impl Default for Health {
@@ -42,6 +44,7 @@ impl Default for Health {
             lasting_round_trip: None,
             occupied: 0,
             preparing: [0; _],
+            is_sick: false,
         }
     }
 }
@@ -66,7 +69,7 @@ pub fn grade(nodes: &mut [Node], healths: &[Health]) {
     round_trips.sort_unstable();
     let usual_round_trip = round_trips.get(round_trips.len().saturating_sub(1) / 2);
     for (node, health) in nodes.iter_mut().zip(healths) {
-        node.occupied = health.occupied;
+        (node.occupied, node.is_sick) = (health.occupied, health.is_sick);
         node.preparing = health.preparing.into_iter().filter(|&run| run != 0).collect();
         let speed = health.speed / speeds[speeds.len() / 2];
         node.speed = if speed < SLOW { speed } else { 1.0 };

@@ -59,6 +59,8 @@ pub struct Node {
     pub preparing: Vec<RunId>,
     /// A quiet node is in no new gang, but its memory still counts against a refusal.
     pub answering: bool,
+    /// A [sick](Health::is_sick) node is in no gang that can do without it.
+    pub is_sick: bool,
     /// One, unless it is much slower than the others.
     pub speed: f64,
     /// The work that one of its workers does in a second, over the median's.
@@ -116,6 +118,8 @@ pub struct Queue {
     pub since: RunId,
     /// Where it ran last, or where it searches for its starting point.
     pub last_gang: Vec<MemberId>,
+    /// The members that a waiting evaluation has lost before, by its `seq`. It keeps away from them if it can.
+    pub lost_before: Vec<(u64, MemberId)>,
 }
 
 /// Pairs of nodes that lately could not reach each other, the lower address first.
@@ -134,6 +138,7 @@ impl Node {
             runs,
             preparing,
             answering: true,
+            is_sick: false,
             speed: 1.0,
             throughput: 1.0,
             rate: None,
@@ -159,8 +164,8 @@ impl Job {
 
 impl Queue {
     fn without_evaluations(&self) -> Self {
-        let (jobs, running) = Default::default();
-        Self { jobs, running, unfinished: 0, last_gang: self.last_gang.clone(), ..*self }
+        let (jobs, running, lost_before) = Default::default();
+        Self { jobs, running, lost_before, unfinished: 0, last_gang: self.last_gang.clone(), ..*self }
     }
 }
 
@@ -280,6 +285,9 @@ impl Claim {
     /// What becomes of the fit's first waiting evaluation, unless it has to go on waiting.
     fn decide(&mut self, cluster: &mut Cluster, capacities: &Capacities, access: Access) -> Option<Decision> {
         let job @ Job { place, attempts, demand, forced } = self.queue.jobs.pop_front()?;
+        let without = cluster
+            .shun(&demand, |node| node.is_sick || self.queue.lost_before.contains(&(place.1, node.peer.id)));
+        let capacities = without.as_ref().unwrap_or(capacities);
         let Some(Widths { narrowest, roomy, widest }) = capacities.widths(&demand) else {
             return Some(capacities.refusal(place, &demand));
         };
@@ -322,8 +330,8 @@ struct Widths {
 }
 
 impl Capacities {
-    fn of(nodes: &[Node]) -> Self {
-        let mut memories = Vec::from_iter(nodes.iter().map(|node| node.memory));
+    fn of<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Self {
+        let mut memories = Vec::from_iter(nodes.into_iter().map(|node| node.memory));
         memories.sort_unstable_by(|a, b| b.cmp(a));
         Self(memories)
     }

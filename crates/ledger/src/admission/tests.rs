@@ -66,6 +66,23 @@ fn a_lone_evaluation_is_as_wide_as_is_useful() {
 }
 
 #[test]
+fn a_gang_keeps_off_a_node_that_is_sick_or_that_it_has_lost_unless_it_needs_its_memory() {
+    for is_sick in [true, false] {
+        let gang = |bytes, forced| {
+            let (mut nodes, mut queue) = (nodes(4), queue(1, 1, bytes, 4));
+            (nodes[0].is_sick, queue.jobs[0].forced) = (is_sick, forced);
+            queue.lost_before.extend((!is_sick).then_some((0, 0)));
+            gangs(nodes, vec![queue]).remove(&1).unwrap()
+        };
+        assert_eq!(
+            [None, Some(4), Some(1)].map(|forced| gang(GIB, forced)),
+            [&[1, 2, 3][..], &[1, 2, 3], &[1]]
+        );
+        assert_eq!(gang(11 * GIB, None), [0, 1, 2, 3]);
+    }
+}
+
+#[test]
 fn twelve_fits_have_nodes_to_themselves_and_the_quickest_get_the_spare_ones() {
     let seconds = |fit| [9, 9, 3, 9, 9, 7, 9, 9, 7, 5, 9, 16][fit as usize];
     let twelve = || (0..12).map(|fit| sized(fit, seconds(fit), 8, 24)).collect();

@@ -197,11 +197,12 @@ impl Office {
     }
 
     async fn watch_members(&self) {
-        let mut bad_links = BTreeSet::new();
+        let (mut bad_links, mut sick) = Default::default();
         loop {
             sleep(self.context.config.tick()).await;
             let commands =
                 self.verdicts_on_members().into_iter().chain(self.verdicts_on_links(&mut bad_links));
+            let commands = commands.chain(self.verdicts_on_disks(&mut sick));
             join_all(commands.map(|command| self.propose(command))).await;
         }
     }
@@ -221,6 +222,21 @@ impl Office {
             })
         };
         bad_links.difference(&before).flat_map(exclude).collect()
+    }
+
+    /// Takes a member that has just fallen sick out of its gangs, unless all are sick. A gang that is given the member after
+    /// that needs it.
+    fn verdicts_on_disks(&self, sick: &mut BTreeSet<MemberId>) -> Vec<Command> {
+        let (state, detector) = (self.voter.record.state(), self.detector.lock());
+        let now = state.members().map(|member| member.peer.id).filter(|&id| detector.health(id).is_sick);
+        let before = std::mem::replace(sick, now.collect());
+        let exclude = |&member: &MemberId| {
+            state.runs_of(member).map(move |run| {
+                tracing::warn!(run, member, "taking a member whose disk is full or hangs out of a gang");
+                Command::Exclude { run, member }
+            })
+        };
+        sick.difference(&before).filter(|_| sick.len() < state.members().count()).flat_map(exclude).collect()
     }
 
     fn verdicts_on_members(&self) -> Vec<Command> {

@@ -34,7 +34,7 @@ pub enum Command {
     Admit(Vec<Decision>),
     /// From the leader: these members have gone silent.
     Evict(Vec<MemberId>),
-    /// From the leader: the rest of the gang cannot reach this member, which is alive.
+    /// From the leader: the rest of the gang cannot reach this member, or its disk has failed it. It is alive.
     Exclude { run: RunId, member: MemberId },
     /// From the leader: the quorum was away, so the runs under way are not to blame for their losses.
     Pardon,

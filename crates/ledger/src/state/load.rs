@@ -53,7 +53,14 @@ impl State {
         let jobs = Vec::from_iter(backlog.waiting.range(..=last).take(LOOK_AHEAD).map(job));
         let running = Vec::from_iter(backlog.running.iter().map(running));
         let want = Want::total(jobs.iter().chain(running.iter().map(|it| &it.job)).map(Job::want));
+        let harmed = jobs.iter().map(|job| (job.place.1, &self.step(job.place).losses));
+        let lost_before = harmed
+            .flat_map(|(seq, losses)| losses.iter().map(move |loss| (seq, loss)))
+            .flat_map(|(seq, loss)| {
+                self.members().filter(|member| loss.is(member)).map(move |member| (seq, member.peer.id))
+            });
         Queue {
+            lost_before: lost_before.collect(),
             jobs: jobs.into(),
             running,
             unfinished: backlog.len(),

@@ -73,7 +73,7 @@ pub struct Loss {
 }
 
 impl Loss {
-    fn is(&self, member: &Member) -> bool {
+    pub(super) fn is(&self, member: &Member) -> bool {
         self.address == member.peer.address || self.disk == member.disk
     }
 }
@@ -184,11 +184,15 @@ impl State {
         self.members.get(&member).is_some_and(|enrolled| enrolled.runs.contains(&run))
     }
 
+    /// The runs that count on the member.
+    pub fn runs_of(&self, member: MemberId) -> impl Iterator<Item = RunId> {
+        self.members.get(&member).into_iter().flat_map(|enrolled| enrolled.runs.iter().copied())
+    }
+
     /// The member's runs that would be repaired without it, and did not ask for a gang of their size.
     pub fn runs_that_can_spare(&self, member: MemberId) -> Vec<RunId> {
         let can_spare = |run: &Underway| run.repairable && run.lost.is_none() && run.task.nodes.is_none();
-        let runs = self.members.get(&member).into_iter().flat_map(|enrolled| enrolled.runs.iter().copied());
-        runs.filter(|run| self.runs.get(run).is_some_and(can_spare)).collect()
+        self.runs_of(member).filter(|run| self.runs.get(run).is_some_and(can_spare)).collect()
     }
 
     /// Whether the member, in any incarnation, is the one that the run's evaluation has already lost.
@@ -234,7 +238,7 @@ impl State {
         }
     }
 
-    /// Goes on without a member that is alive but cut off. That costs time, and is not counted as a loss.
+    /// Goes on without a member that is alive but cut off, or sick. That costs time, and is not counted as a loss.
     pub(super) fn exclude(&mut self, run: RunId, id: MemberId) {
         let takes_part = self.takes_part(id, run);
         let Some(underway) = self.runs.get_mut(&run).filter(|_| takes_part) else { return };

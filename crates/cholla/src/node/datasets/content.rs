@@ -14,10 +14,13 @@ use ledger::Digest;
 use parking_lot::RwLock;
 use rustix::fs::{AtFlags, CWD};
 
+use super::ailments::Ailments;
 use crate::node::memory::{Account, Reservation};
 
 /// A longer file goes to disk, unless the disk is full.
 const MOST_IN_MEMORY: usize = 128 << 10;
+/// The owner of the memory that files take for want of a disk.
+pub(super) const FILES: &str = "";
 /// What a reader has in hand.
 const READ_BYTES: usize = 128 << 10;
 
@@ -35,6 +38,8 @@ struct Parts {
     reservation: Option<Reservation>,
     /// A reading has failed, or has found another hash.
     damaged: AtomicBool,
+    /// Of the disk that `file` is on.
+    ailments: Ailments,
 }
 
 /// Content that is arriving.
@@ -78,13 +83,18 @@ impl Content {
             return Ok(rest[..rest.len().min(most)].to_vec());
         };
         let mut chunk = vec![0; (parts.on_disk - offset).min(most as u64) as usize];
-        file.read_exact_at(&mut chunk, offset).map(|()| chunk)
+        parts.ailments.watch(|| file.read_exact_at(&mut chunk, offset)).map(|()| chunk)
     }
 }
 
 impl Draft {
     pub fn new(folder: PathBuf, account: Option<Arc<Account>>) -> Self {
         Self { content: Content::default(), hasher: blake3::Hasher::new(), folder, account }
+    }
+
+    pub(super) fn watched_by(self, ailments: &Ailments) -> Self {
+        self.content.0.write().ailments = ailments.clone();
+        self
     }
 
     pub fn content(&self) -> &Content {
@@ -98,7 +108,8 @@ impl Draft {
         if parts.on_disk == 0 && parts.in_memory.len() <= MOST_IN_MEMORY {
             return Ok(());
         }
-        let mut flush = || -> io::Result<()> {
+        let ailments = parts.ailments.clone();
+        let flush = || -> io::Result<()> {
             let file = match &mut parts.file {
                 Some(file) => file,
                 none => none.insert(
@@ -109,13 +120,13 @@ impl Draft {
             parts.on_disk += std::mem::take(&mut parts.in_memory).len() as u64;
             Ok(())
         };
-        let Err(error) = flush() else { return Ok(()) };
+        let Err(error) = ailments.unless_hung(flush) else { return Ok(()) };
         if parts.reservation.as_ref().is_none_or(|it| it.bytes() < 2 * parts.in_memory.len() as u64) {
             // The vector doubles as it grows, and has both its sizes for a moment.
             parts.reservation = None;
             let bytes = 3 * parts.in_memory.len() as u64;
-            parts.reservation =
-                Some(self.account.as_ref().and_then(|it| it.try_reserve("", bytes)).ok_or(error)?);
+            let reservation = self.account.as_ref().and_then(|it| it.try_reserve(FILES, bytes));
+            parts.reservation = Some(reservation.ok_or(error).inspect_err(|_| ailments.note_shortage())?);
         }
         Ok(())
     }
@@ -133,10 +144,18 @@ impl Draft {
 
 impl Verified {
     /// Fails with [`io::ErrorKind::InvalidData`] if the file has another hash.
-    pub fn open(mut file: File, hash: Digest) -> io::Result<Self> {
-        let mut parts = Parts { on_disk: file.metadata()?.len(), ..Parts::default() };
+    pub fn open(file: File, hash: Digest) -> io::Result<Self> {
+        Self::open_watched(file, hash, &Ailments::default())
+    }
+
+    pub(super) fn open_watched(mut file: File, hash: Digest, ailments: &Ailments) -> io::Result<Self> {
+        let mut parts = Parts {
+            on_disk: ailments.watch(|| file.metadata())?.len(),
+            ailments: ailments.clone(),
+            ..Parts::default()
+        };
         if parts.on_disk <= MOST_IN_MEMORY as u64 {
-            file.read_to_end(&mut parts.in_memory)?;
+            ailments.watch(|| file.read_to_end(&mut parts.in_memory))?;
             parts.on_disk = 0;
         } else {
             parts.file = Some(file);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use ledger::Digest;
 use parking_lot::Mutex;
 
+use super::ailments::Ailments;
 use super::content::{Draft, Verified};
 use crate::node::calls::CHUNK;
 use crate::node::memory::Account;
@@ -17,6 +18,7 @@ const UNFINISHED: &str = "part";
 
 #[derive(Clone)]
 pub struct Disk {
+    pub(super) ailments: Ailments,
     folder: PathBuf,
     /// The files whose saving has begun since the last inventory. Held while erasing.
     saves: Arc<Mutex<HashSet<Digest>>>,
@@ -47,17 +49,18 @@ impl Disk {
         let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
         let drafts = paths.filter(|path| path.extension().is_some_and(|extension| extension == UNFINISHED));
         drafts.for_each(|draft| drop(fs::remove_file(draft)));
-        Self { folder, saves: Arc::default() }
+        Self { ailments: Ailments::default(), folder, saves: Arc::default() }
     }
 
     /// For a file that is about to arrive.
     pub fn draft(&self, account: &Arc<Account>) -> Draft {
-        Draft::new(self.folder.clone(), Some(account.clone()))
+        Draft::new(self.folder.clone(), Some(account.clone())).watched_by(&self.ailments)
     }
 
     /// The whole file, if it is there and undamaged.
     pub fn read(&self, hash: &Digest) -> Option<Verified> {
-        Verified::open(File::open(self.path(hash)).ok()?, *hash).ok()
+        let file = self.ailments.unless_hung(|| File::open(self.path(hash))).ok()?;
+        Verified::open_watched(file, *hash, &self.ailments).ok()
     }
 
     /// Begins to check a file against its hash.
@@ -71,11 +74,13 @@ impl Disk {
 
     /// One piece, unverified: whoever assembles the file checks it.
     pub fn chunk(&self, hash: &Digest, offset: u64) -> io::Result<Vec<u8>> {
-        let mut file = File::open(self.path(hash))?;
-        file.seek(SeekFrom::Start(offset))?;
-        let mut chunk = Vec::new();
-        file.take(CHUNK as u64).read_to_end(&mut chunk)?;
-        Ok(chunk)
+        self.ailments.watch(|| {
+            let mut file = File::open(self.path(hash))?;
+            file.seek(SeekFrom::Start(offset))?;
+            let mut chunk = Vec::new();
+            file.take(CHUNK as u64).read_to_end(&mut chunk)?;
+            Ok(chunk)
+        })
     }
 
     /// Succeeds if the file is here, is sound, and would survive a loss of power.

@@ -183,7 +183,14 @@ impl Files {
     /// Finds a file in use here, on disk, or on another node. Each source is tried once.
     pub async fn obtain(&self, hash: Digest, size: u64, sources: &Sources) -> Option<File> {
         let slot = self.slot(hash);
-        let found = slot.whole.get_or_try_init(async || self.find(hash, size, sources).await.ok_or(())).await;
+        let find = async || loop {
+            // The next try does without the disk.
+            tokio::select! {
+                found = self.find(hash, size, sources) => break found.ok_or(()),
+                () = self.disk.ailments.next_hang() => drop(slot.arriving.lock().take()),
+            }
+        };
+        let found = slot.whole.get_or_try_init(find).await;
         slot.arriving.lock().take();
         let verified = found.ok()?.clone();
         self.arrivals.send_replace(());

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use geometry::DataError;
 use ledger::{Dataset, Digest, Ledger};
@@ -12,8 +13,9 @@ use tokio::sync::{Semaphore, mpsc};
 use transport::{Endpoint, Peer};
 
 use super::Allotment;
+use super::ailments::Ailments;
 use super::cache::{Cache, Lease, Origin};
-use super::content::Verified;
+use super::content::{FILES, Verified};
 use super::disk::Disk;
 use super::files::{File, Files};
 use super::keeping::Keeping;
@@ -21,7 +23,7 @@ use super::spread::Sources;
 use super::view::View;
 use crate::api::{self, Code};
 use crate::node::blocking;
-use crate::node::memory::Account;
+use crate::node::memory::{Account, Reservation};
 use crate::node::shares::Shares;
 
 /// Where the files are, in a data folder and in a backup.
@@ -31,6 +33,8 @@ pub const FOLDER: &str = "datasets";
 const FURTHER_SCANS: u64 = 16;
 /// Copies that are checked or fetched at once. A restarted node is asked to check all of its own.
 const COPIES_AT_ONCE: usize = 4;
+/// How often a run that waits for memory looks whether files have taken it.
+const GLANCE: Duration = Duration::from_secs(1);
 
 pub struct Datasets {
     pub(super) ledger: Ledger,
@@ -97,6 +101,36 @@ impl Datasets {
         Ok(self.obtain(dataset, &[]).await?.verified)
     }
 
+    pub fn ailments(&self) -> &Ailments {
+        &self.files.disk().ailments
+    }
+
+    /// Waits for a run's memory, but not behind files that are in memory for want of a disk. One may be the run's own.
+    pub async fn reserve_for_run(&self, owner: &str, bytes: u64) -> Result<Reservation, api::Error> {
+        let crowded_out = async {
+            loop {
+                tokio::time::sleep(GLANCE).await;
+                let account = self.account.clone();
+                if account.is_in_the_way(FILES) && !blocking(move || account.evict_chores_of(FILES)).await {
+                    return self.ailments().note_shortage();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reservation = self.account.reserve_for_run(owner, bytes) => Ok(reservation),
+            () = crowded_out => Err(self.no_room()),
+        }
+    }
+
+    fn no_room(&self) -> api::Error {
+        let node = self.endpoint.me().address;
+        let message = format!(
+            "the disk of node {node} is full or does not answer, and its memory cannot hold the dataset as well; make room there, or add a node"
+        );
+        api::Error::new(Code::Unavailable, message)
+    }
+
     /// The parsed dataset for a run, whose reservation covers it.
     pub async fn lease(
         &self,
@@ -158,7 +192,11 @@ impl Datasets {
     }
 
     async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
+        let shortages = self.ailments().shortages();
         self.files.obtain(dataset.hash, dataset.size, sources).await.ok_or_else(|| {
+            if self.ailments().shortages() > shortages {
+                return self.no_room();
+            }
             let message =
                 "no copy of the dataset can be reached; bring back a node that held it, or upload it again";
             api::Error::new(Code::Unavailable, message)

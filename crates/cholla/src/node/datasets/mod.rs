@@ -1,5 +1,6 @@
 //! Datasets on a node: uploads, the copies that the ledger asks for, and a cache of parsed ones.
 
+mod ailments;
 mod allotment;
 mod cache;
 mod chores;

@@ -109,6 +109,12 @@ impl Account {
         self.book.lock().is_in_the_way(owner)
     }
 
+    /// Empties caches, which may be all that keeps such chores' memory. Returns whether that was enough. It blocks.
+    pub fn evict_chores_of(&self, owner: &str) -> bool {
+        self.evict_while(|| self.is_in_the_way(owner));
+        !self.is_in_the_way(owner)
+    }
+
     pub fn reserved_bytes(&self) -> u64 {
         self.book.lock().reserved()
     }
