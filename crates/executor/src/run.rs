@@ -75,6 +75,10 @@ impl<P: Program> Run<P> {
         self.engine.set_receive_bytes(bytes);
     }
 
+    pub fn has_member(&self, id: u64) -> bool {
+        self.places.contains_key(&id)
+    }
+
     pub fn take_in(&mut self, from: u64, message: Message<P>) {
         let Some(&from) = self.places.get(&from) else { return };
         match message {

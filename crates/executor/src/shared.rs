@@ -41,7 +41,12 @@ impl<P: Program> Shared<P> {
         let decoded = wire::decode(&head, &body);
         drop((head, body));
         match decoded {
-            Ok((run, Err(error))) => self.undeliverable(run, format!("a message made no sense: {error}")),
+            Ok((run, Err(error))) => {
+                tracing::warn!(from, run, %error, "dropped a parcel that made no sense");
+                if self.board.lock().run(run).is_some_and(|run| run.has_member(from)) {
+                    self.undeliverable(run, format!("a message made no sense: {error}"));
+                }
+            }
             Ok((run, Ok(message))) => {
                 let mut board = self.board.lock();
                 board.deliver(run, from, message);
