@@ -10,7 +10,7 @@ An evaluation went to the same crashing node 15 times of 15, beside three idle o
 - while one short read or write of a dataset's file has gone unanswered for 15 s;
 - for a minute after a run has failed there because a file had room neither on the disk nor in memory. A run no longer waits behind such files.
 
-The leader takes a member that falls sick out of its gangs, which are repaired or start again. That is not counted as a loss. Admission keeps an evaluation off sick nodes, and off a node that it has
+The leader takes a member that falls sick out of its gangs, which are repaired or start again. That is not counted as a loss. Its fits go to other drivers. Admission keeps an evaluation off sick nodes, and off a node that it has
 lost, if the other nodes have the memory for it. This also narrows a gang whose size the request names.
 
 A node whose disk hangs treats it as full: it fetches datasets from others, into memory. So it can still drive a fit, or serve a gang that needs it. If it lacks the memory for that too, the evaluation is refused as
@@ -18,7 +18,7 @@ A node whose disk hangs treats it as full: it fetches datasets from others, into
 
 An evaluation that needs the memory of a node that keeps dying is still started again without limit.
 
-**Tests.** In `tests/bugs/hangs`: the three cases `one_hung_disk_*`, the two `one_full_disk_*`, and `one_restarting_node_takes_an_evaluation_again_and_again`. In Rust:
+**Tests.** In `tests/bugs/hangs`: the three cases `one_hung_disk_*`, the three `one_full_disk_*`, and `one_restarting_node_takes_an_evaluation_again_and_again`. In Rust:
 `a_gang_keeps_off_a_node_that_is_sick_or_that_it_has_lost_unless_it_needs_its_memory` and `a_node_is_sick_while_one_call_hangs_and_for_a_while_after_a_shortage`.
 
-Cost: a heartbeat has one more field. A sick node leaves all its gangs, even those that did not need its disk. An evaluation that starts again has one node fewer, although the lost one is back.
+Cost: a heartbeat has one more field, and the ledger a new command, `HandOver`. A sick node leaves all its gangs, even those that did not need its disk. An evaluation that starts again has one node fewer, although the lost one is back.

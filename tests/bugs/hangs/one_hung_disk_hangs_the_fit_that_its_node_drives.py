@@ -3,7 +3,7 @@
 The driver reads the dataset to find a starting point, and waits for its own copy without limit. A named pipe in the file's
 place stands for the disk. Three fits are started, so that each node drives one.
 
-It breaks promise 3: one bad node may only delay the work. A right program takes the dataset from another node, and ends every fit.
+It breaks promise 3: one bad node may only delay the work. A right program does without that disk, and ends every fit.
 """
 
 import os

@@ -102,11 +102,9 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
             let first = earlier.clone().unwrap_or_else(|| search.warm_start(dataset, threads, stop));
             Ok((search.over(rows), first))
         };
-        match node
-            .datasets
-            .examine(&drive.caller, (&dataset, thinning), (bytes, "the search for a starting point"), chore)
-            .await
-        {
+        let need = (bytes, "the search for a starting point");
+        let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, chore);
+        match node.datasets.ailments().duty(examined).await {
             Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
             begun => return Ok(begun?),
         }

@@ -191,15 +191,10 @@ where
     let tries = async {
         let mut first_failure = None;
         loop {
-            let (ailments, shortages) = (node.datasets.ailments(), node.datasets.ailments().shortages());
-            let error = match step(assigned(node, run)?).await {
+            let error = match node.datasets.ailments().duty(step(assigned(node, run)?)).await {
                 Ok(done) => return Some(done),
                 Err(error) => error,
             };
-            if error.retryable && ailments.shortages() > shortages {
-                // The leader takes this node out of the gang, if others can do the work.
-                ailments.fall_sick();
-            }
             if !error.retryable
                 || first_failure.get_or_insert_with(Instant::now).elapsed() > node.dataset_patience
             {

@@ -31,7 +31,8 @@ pub async fn prepare(
         },
         false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),
     };
-    let reservation = Arc::new(node.datasets.reserve_for_run(&run.analyst, run.memory).await?);
+    let reservation = node.account.reserve_for_run(&run.analyst, run.memory);
+    let reservation = Arc::new(node.datasets.unless_crowded_out(reservation).await?);
     // Every member of the gang does all of this work, so each has the whole quota for it.
     let mut allotment = Allotment {
         owner: &run.analyst,

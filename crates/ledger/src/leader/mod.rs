@@ -225,7 +225,7 @@ impl Office {
     }
 
     /// Takes a member that has just fallen sick out of its gangs, unless all are sick. A gang that is given the member after
-    /// that needs it.
+    /// that needs it. The fits of sick members go to other drivers.
     fn verdicts_on_disks(&self, sick: &mut BTreeSet<MemberId>) -> Vec<Command> {
         let (state, detector) = (self.voter.record.state(), self.detector.lock());
         let now = state.members().map(|member| member.peer.id).filter(|&id| detector.health(id).is_sick);
@@ -236,7 +236,8 @@ impl Office {
                 Command::Exclude { run, member }
             })
         };
-        sick.difference(&before).filter(|_| sick.len() < state.members().count()).flat_map(exclude).collect()
+        let fallen = sick.difference(&before).filter(|_| sick.len() < state.members().count());
+        fallen.flat_map(exclude).chain(state.handovers(sick)).collect()
     }
 
     fn verdicts_on_members(&self) -> Vec<Command> {

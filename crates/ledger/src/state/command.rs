@@ -67,6 +67,8 @@ pub enum Command {
     ReleaseHold(HoldId),
     /// From the leader: a [`Pardon`](Self::Pardon), after which the evaluations' reports still show what happened.
     PardonOpenly,
+    /// From the leader: the fit's driver is sick, and this member takes over.
+    HandOver { fit: FitId, from: MemberId, to: MemberId },
 }
 
 impl Command {

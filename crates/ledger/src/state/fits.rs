@@ -1,5 +1,6 @@
 //! Fits and their evaluations: submission, cancellation, and the order in which outcomes show.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use twox_hash::XxHash3_64;
 
 use super::keys::Subject;
 use super::runs::{Loss, Task};
-use super::{Outcome, PageId, Place, Reply, State, Topic};
+use super::{Command, Outcome, PageId, Place, Reply, State, Topic};
 use crate::record::*;
 use crate::{Error, Kind, Resource, share_of};
 
@@ -195,6 +196,25 @@ impl State {
             self.undriven.remove(&fit);
             self.advance(fit).driver = Some(id);
             self.touch(id).map(|enrolled| enrolled.drives.insert(fit));
+        }
+    }
+
+    /// For each of the `sick` members, one of its fits, and the sound member that drives the fewest.
+    pub fn handovers(&self, sick: &BTreeSet<MemberId>) -> impl Iterator<Item = Command> {
+        sick.iter().filter_map(|&from| {
+            let &fit = self.members.get(&from)?.drives.first()?;
+            let sound = self.members.iter().filter(|(id, it)| !sick.contains(id) && !it.member.leaving);
+            let (&to, _) = sound.min_by_key(|(_, enrolled)| enrolled.drives.len())?;
+            Some(Command::HandOver { fit, from, to })
+        })
+    }
+
+    pub(super) fn hand_over(&mut self, fit: FitId, from: MemberId, to: MemberId) {
+        let drives = self.members.get(&from).is_some_and(|enrolled| enrolled.drives.contains(&fit));
+        if drives && self.member(to).is_some_and(|member| !member.leaving) {
+            self.touch(from).map(|enrolled| enrolled.drives.remove(&fit));
+            self.advance(fit).driver = Some(to);
+            self.touch(to).map(|enrolled| enrolled.drives.insert(fit));
         }
     }
 

@@ -133,6 +133,7 @@ impl State {
             Command::Evict(members) => self.evict(&members),
             Command::Exclude { run, member } => self.exclude(run, member),
             Command::Pardon => self.pardon(false),
+            Command::HandOver { fit, from, to } => self.hand_over(fit, from, to),
             Command::PardonOpenly => self.pardon(true),
             Command::Shelve => self.shelve(),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),

@@ -404,6 +404,19 @@ fn the_copies_of_an_upload_that_is_over_quota_are_erased() {
 }
 
 #[test]
+fn a_sick_driver_hands_over_to_a_sound_member_if_there_is_one() {
+    let mut state = State::sample(3);
+    state.order(Order::CreateFit { dataset: 1, spec: Some("s".into()) }).unwrap();
+    let driver = |state: &State| state.show_fit(3).driver.unwrap().id;
+    assert_eq!((driver(&state), state.handovers(&[1, 2, 3].into()).count()), (1, 0));
+    let handover = state.handovers(&[1, 2].into()).next().unwrap();
+    for _ in 0..2 {
+        state.take(handover.clone()).unwrap();
+        assert_eq!((driver(&state), state.assignments(1).unwrap().drives.len()), (3, 0));
+    }
+}
+
+#[test]
 fn optimizers_beyond_the_quota_wait_for_their_turn() {
     let mut state = State::sample(3);
     limit(&mut state, Resource::Optimizers, 1);

@@ -9,6 +9,8 @@ use ledger::Ledger;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::api;
+
 /// Time is a count of these, so that a process that was paused does not blame its disk.
 const TICK: Duration = Duration::from_millis(250);
 /// The disk hangs once it has taken this many over one short read or write: 15 s.
@@ -74,8 +76,18 @@ impl Ailments {
         self.0.state.lock().shortages
     }
 
-    /// Notes that a run cannot go on here for such a shortage.
-    pub fn fall_sick(&self) {
+    /// Tries something that the ledger has assigned. If it fails for such a shortage, the node is sick, and the leader gives
+    /// the work to others if they can do it.
+    pub async fn duty<T>(&self, step: impl Future<Output = Result<T, api::Error>>) -> Result<T, api::Error> {
+        let before = self.shortages();
+        let outcome = step.await;
+        if outcome.as_ref().is_err_and(|error| error.retryable) && self.shortages() > before {
+            self.fall_sick();
+        }
+        outcome
+    }
+
+    fn fall_sick(&self) {
         let mut state = self.0.state.lock();
         state.sick_until = state.now + SHUNNED;
     }

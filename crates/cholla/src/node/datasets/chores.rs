@@ -58,7 +58,8 @@ impl Datasets {
         let (file, most_seconds) =
             (self.obtain(dataset, &[]).await?, self.ledger.most_seconds(caller).await?);
         loop {
-            let reservation = Arc::new(self.account.reserve(owner, bytes, what).await?);
+            let reservation =
+                Arc::new(self.unless_crowded_out(self.account.reserve(owner, bytes, what)).await??);
             reservation.make_room().await;
             let mut allotment = Allotment { owner, reservation, what, most_seconds, spent: Duration::ZERO };
             let stop = CancellationToken::new();

@@ -183,8 +183,10 @@ impl Datasets {
         let file = self.obtain(&run.dataset, &[]).await?;
         let (owner, what) = (&run.analyst, "putting the sites in order");
         let reservation = Arc::new(match sizes::ordering(run.dataset.n, attempt.request()) {
-            bytes if bytes <= run.memory => self.reserve_for_run(owner, bytes).await?,
-            bytes => self.account.reserve(owner, bytes, what).await?,
+            bytes if bytes <= run.memory => {
+                self.unless_crowded_out(self.account.reserve_for_run(owner, bytes)).await?
+            }
+            bytes => self.unless_crowded_out(self.account.reserve(owner, bytes, what)).await??,
         });
         reservation.make_room().await;
         let mut allotment =

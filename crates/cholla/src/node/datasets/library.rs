@@ -23,7 +23,7 @@ use super::spread::Sources;
 use super::view::View;
 use crate::api::{self, Code};
 use crate::node::blocking;
-use crate::node::memory::{Account, Reservation};
+use crate::node::memory::Account;
 use crate::node::shares::Shares;
 
 /// Where the files are, in a data folder and in a backup.
@@ -33,7 +33,7 @@ pub const FOLDER: &str = "datasets";
 const FURTHER_SCANS: u64 = 16;
 /// Copies that are checked or fetched at once. A restarted node is asked to check all of its own.
 const COPIES_AT_ONCE: usize = 4;
-/// How often a run that waits for memory looks whether files have taken it.
+/// How often work that waits for memory looks whether files have taken it.
 const GLANCE: Duration = Duration::from_secs(1);
 
 pub struct Datasets {
@@ -105,20 +105,20 @@ impl Datasets {
         &self.files.disk().ailments
     }
 
-    /// Waits for a run's memory, but not behind files that are in memory for want of a disk. One may be the run's own.
-    pub async fn reserve_for_run(&self, owner: &str, bytes: u64) -> Result<Reservation, api::Error> {
+    /// Waits for a reservation, but not behind files that are in memory for want of a disk. One may be the caller's own.
+    pub async fn unless_crowded_out<T>(&self, reserve: impl Future<Output = T>) -> Result<T, api::Error> {
         let crowded_out = async {
             loop {
                 tokio::time::sleep(GLANCE).await;
                 let account = self.account.clone();
-                if account.is_in_the_way(FILES) && !blocking(move || account.evict_chores_of(FILES)).await {
+                if account.holds_much(FILES) && !blocking(move || account.evict_chores_of(FILES)).await {
                     return self.ailments().note_shortage();
                 }
             }
         };
         tokio::select! {
             biased;
-            reservation = self.account.reserve_for_run(owner, bytes) => Ok(reservation),
+            reservation = reserve => Ok(reservation),
             () = crowded_out => Err(self.no_room()),
         }
     }

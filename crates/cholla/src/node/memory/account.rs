@@ -109,10 +109,15 @@ impl Account {
         self.book.lock().is_in_the_way(owner)
     }
 
+    /// Whether the chores of this `owner` hold more than fits in the small lane.
+    pub fn holds_much(&self, owner: &str) -> bool {
+        self.book.lock().held_by_chores_of(owner) > self.budget.small_lane / 2
+    }
+
     /// Empties caches, which may be all that keeps such chores' memory. Returns whether that was enough. It blocks.
     pub fn evict_chores_of(&self, owner: &str) -> bool {
-        self.evict_while(|| self.is_in_the_way(owner));
-        !self.is_in_the_way(owner)
+        self.evict_while(|| self.holds_much(owner));
+        !self.holds_much(owner)
     }
 
     pub fn reserved_bytes(&self) -> u64 {

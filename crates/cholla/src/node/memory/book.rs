@@ -78,7 +78,7 @@ impl Book {
         self.has_waiting_run() && self.held_by_chores_of(owner) > self.small_lane / 2
     }
 
-    fn held_by_chores_of(&self, owner: &str) -> u64 {
+    pub fn held_by_chores_of(&self, owner: &str) -> u64 {
         self.held(|entry| entry.kind == Kind::Chore && entry.owner == owner)
     }
 
