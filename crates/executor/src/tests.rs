@@ -1,5 +1,6 @@
 //! Two executors on loopback, with a graph of two tiles: the second node reads the first node's.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
-use transport::{Endpoint, Peer, Secret};
+use transport::{Endpoint, Secret};
 
 use crate::{Config, Duty, Event, Executor, Malformed, Program};
 
@@ -137,12 +138,11 @@ impl Gang {
 
     async fn start(scene: Scene, is_link_slow: bool) -> Self {
         let (scene, secret) = (Arc::new(scene), Secret::new("the secret of both ends").unwrap());
-        let bind = async || Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret.clone()).await.unwrap();
-        let endpoints = [bind().await, bind().await];
-        let gang = vec![
-            endpoints[0].me(),
-            if is_link_slow { slowly(endpoints[1].me()).await } else { endpoints[1].me() },
-        ];
+        let bind = async |listen, advertise| Endpoint::bind(listen, advertise, secret.clone()).await.unwrap();
+        let anywhere = SocketAddr::from(([127, 0, 0, 1], 0));
+        let (listen, advertise) = if is_link_slow { slow_link().await } else { (anywhere, None) };
+        let endpoints = [bind(anywhere, None).await, bind(listen, advertise).await];
+        let gang = Vec::from_iter(endpoints.iter().map(Endpoint::me));
         let config = Config { threads: 1, receive_budget: 1 << 30, link_patience: Duration::MAX };
         let nodes = Vec::from_iter(endpoints.map(|endpoint| Executor::start(config, endpoint)));
         for (executor, _) in &nodes {
@@ -183,14 +183,15 @@ async fn until(holds: impl AsyncFn() -> bool) {
     timeout(PATIENCE, wait).await.expect("the condition never held");
 }
 
-/// The peer behind a link that carries under a megabyte a second.
-async fn slowly(to: Peer) -> Peer {
+/// Where to listen, and what to advertise, to be behind a link that carries under a megabyte a second.
+async fn slow_link() -> (SocketAddr, Option<SocketAddr>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let front = Peer { address: listener.local_addr().unwrap(), ..to };
+    let front = listener.local_addr().unwrap();
+    let back = SocketAddr::from(([127, 0, 0, 2], front.port()));
     tokio::spawn(async move {
         loop {
             let mut near = listener.accept().await.unwrap().0.into_split();
-            let mut far = TcpStream::connect(to.address).await.unwrap().into_split();
+            let mut far = TcpStream::connect(back).await.unwrap().into_split();
             tokio::spawn(async move { tokio::io::copy(&mut far.0, &mut near.1).await });
             tokio::spawn(async move {
                 let mut buffer = vec![0; 1 << 16];
@@ -202,7 +203,7 @@ async fn slowly(to: Peer) -> Peer {
             });
         }
     });
-    front
+    (back, Some(front))
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
+use axum::response::Response;
 use ledger::{DatasetId, HoldId};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -41,10 +42,12 @@ pub async fn copy_ledger(
     let turn = app.backups.lock().await;
     app.holding.reserve(DOWNLOAD_BYTES).await?;
     if let Some(hold) = hold {
+        app.ledger.confirm_token().await?;
         app.ledger.take_hold(hold).await?;
     }
     let file = tokio::fs::File::from_std(app.ledger.back_up().await?);
     drop(turn);
+    app.ledger.confirm_token().await?;
     if let Some(hold) = hold {
         keep_renewing(&app, hold).await?;
     }
@@ -59,7 +62,7 @@ pub async fn copy_dataset(
     Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
     Query(Held { hold }): Query<Held>,
-) -> Result<Body, Error> {
+) -> Result<Response, Error> {
     require_operator(&caller)?;
     let dataset = match hold {
         Some(hold) => {

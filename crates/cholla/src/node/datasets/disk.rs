@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 
 use super::ailments::Ailments;
 use super::content::{Draft, Verified};
-use crate::node::calls::CHUNK;
 use crate::node::memory::Account;
 
 const UNFINISHED: &str = "part";
@@ -72,13 +71,13 @@ impl Disk {
         Ok(Inspection { file, expected: *hash, hasher: blake3::Hasher::new() })
     }
 
-    /// One piece, unverified: whoever assembles the file checks it.
-    pub fn chunk(&self, hash: &Digest, offset: u64) -> io::Result<Vec<u8>> {
+    /// One piece, unverified: whoever uses it checks it.
+    pub fn chunk(&self, hash: &Digest, offset: u64, most: usize) -> io::Result<Vec<u8>> {
         self.ailments.watch(|| {
             let mut file = File::open(self.path(hash))?;
             file.seek(SeekFrom::Start(offset))?;
-            let mut chunk = Vec::new();
-            file.take(CHUNK as u64).read_to_end(&mut chunk)?;
+            let mut chunk = Vec::with_capacity(most.min(file.metadata()?.len() as usize));
+            file.take(most as u64).read_to_end(&mut chunk)?;
             Ok(chunk)
         })
     }
@@ -155,6 +154,7 @@ impl Disk {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::node::calls::CHUNK;
 
     #[test]
     fn a_file_that_was_saved_during_a_sweep_is_spared() {
@@ -178,6 +178,6 @@ mod tests {
         assert!(disk.read(hash).is_none());
         disk.save(file).unwrap();
         assert_eq!(disk.read(hash).unwrap().content.chunk(0, CHUNK).unwrap(), bytes);
-        assert_eq!(disk.chunk(hash, 10).unwrap(), &bytes[10..]);
+        assert_eq!(disk.chunk(hash, 10, CHUNK).unwrap(), &bytes[10..]);
     }
 }
