@@ -52,6 +52,8 @@ pub struct Attempt {
     pub(crate) deflates: bool,
     /// Whether its dataset has turned out to have no [stored form](Problem::store).
     pub(crate) holds_all_sites: bool,
+    /// Whether it asks for a gang of one, which receives no tiles. It gets more if it needs their memory.
+    pub(crate) keeps_to_one_node: bool,
     /// How many times the memory that such a factor usually takes to ask for.
     pub(crate) memory_factor: f64,
     /// How many earlier tries were [repairs](super::Verdict::after_repair) that ran out of memory.
@@ -63,6 +65,9 @@ pub struct Attempt {
     /// Those of its anchor. Each node [supplies](Self::supply_predictors) them to its own attempt.
     #[serde(skip)]
     pub(crate) predictors: Option<Arc<Predictors>>,
+    /// Each node is [told](Self::on_unlike_kernels).
+    #[serde(skip)]
+    pub(crate) has_unlike_kernels: bool,
     /// What the earlier attempts cost.
     pub(crate) spent: Tally,
     #[serde(skip)]
@@ -106,11 +111,13 @@ impl Attempt {
             probes: Probes::USUAL,
             deflates: true,
             holds_all_sites: false,
+            keeps_to_one_node: false,
             memory_factor: 1.0,
             restarts: 0,
             lesson: None,
             stations: None,
             predictors: None,
+            has_unlike_kernels: false,
             spent: Tally::default(),
             overrides: Overrides::default(),
         }
@@ -134,6 +141,11 @@ impl Attempt {
     pub fn with_new_sites(mut self, columns: Arc<Columns>) -> Self {
         self.request.predict = Some(columns);
         self
+    }
+
+    /// For a gang whose members' kernels round differently. They must still choose the same budget and probes.
+    pub fn on_unlike_kernels(self) -> Self {
+        Self { has_unlike_kernels: true, ..self }
     }
 
     /// Whether it predicts by sweeps with the whole factor. That is the more accurate way, but suits only a few sites.
@@ -209,6 +221,7 @@ impl Attempt {
             self.method,
             self.retries.len() as u32,
         );
+        setup.has_unlike_kernels = self.has_unlike_kernels;
         self.dropped_tuning().inspect(|tuning| tuning.reseed(&mut setup));
         Ok(setup.with_gradient(problem, &self.request))
     }
