@@ -194,8 +194,12 @@ impl Evaluation {
             "the bound is {}",
             shares(&checked)
         );
+        let gradient = || {
+            let checked = Checked::new(sums, &self.setting);
+            Gradient::new(setup, self.factor.order(), &checked, &sums.derivatives, request.restricted)
+        };
         if !checked.passes() {
-            return self.failed(spent).inaccurate(&checked.outlook(sums, &self.setting));
+            return self.failed(spent).inaccurate_with(&checked.outlook(sums, &self.setting), gradient);
         } else if !checked.agrees_with_the_first(sums, &self.setting) {
             return self.failed(spent).stopped(Failure::Damaged);
         }
@@ -216,8 +220,7 @@ impl Evaluation {
                 "a coefficient overflows; rescale the covariates".into(),
             ));
         }
-        let gradient =
-            Gradient::new(setup, self.factor.order(), &checked, &sums.derivatives, request.restricted);
+        let gradient = self.attempt.borrowed_gradient.clone().unwrap_or_else(gradient);
         if !gradient.is_finite() {
             return Verdict::Refused(Refusal::Input("the gradient overflows; rescale the data".into()));
         }

@@ -32,7 +32,7 @@ pub struct Options {
     #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
     start: Vec<String>,
 
-    /// Give up after this many evaluations [default: 150]
+    /// Give up after this many evaluations [default: 400]
     #[arg(long, value_name = "N")]
     max_evaluations: Option<u32>,
 

@@ -1,6 +1,6 @@
 //! Runs a fit's optimizer.
 //!
-//! It keeps no state of its own. The search is deterministic from its first model on, and each evaluation is
+//! It keeps no state of its own. The search is deterministic from its start on, and each evaluation is
 //! submitted to a stated place in the fit. So a node that takes over reads that start from the ledger and starts from
 //! the beginning: the ledger hands back what is already there.
 
@@ -60,12 +60,16 @@ enum Halt {
 
 async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     let spec: Optimize = records::decode(&drive.spec)?;
-    let (search, first) = begin(node, drive, &spec).await?;
-    let mut driver =
-        Driver { node, drive, spec, derivatives: search.derivatives(), next_seq: 0, earlier: None };
+    let (search, first, next_seq) = begin(node, drive, &spec).await?;
+    let mut driver = Driver { node, drive, spec, derivatives: search.derivatives(), next_seq, earlier: None };
     // An earlier driver may have submitted its own start meanwhile, and whoever comes next will begin from that.
-    let mut search = search.starting_at(start_of(&driver.submit(first).await?)?);
-    driver.next_seq = 0;
+    let mut search = loop {
+        let start = start_of(&driver.submit(first.clone()).await?)?;
+        if start.leads.is_some() {
+            break search.starting_at(start);
+        }
+    };
+    driver.next_seq -= 1;
     loop {
         match search.ask() {
             Step::Evaluate(points) => {
@@ -78,8 +82,24 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     }
 }
 
-/// The search, and its start.
-async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Start), Halt> {
+/// The start that the ledger has, and the place for it. What an older release began without a survey is passed over.
+async fn saved_start(node: &Node, drive: &Drive) -> Result<(Option<Start>, u64), Halt> {
+    let mut seq = 0;
+    loop {
+        let start =
+            match persist(|| node.ledger.evaluation(&drive.caller, drive.fit, seq, Duration::ZERO)).await {
+                Err(ledger::Error::NotFound(_)) => return Ok((None, seq)),
+                evaluation => start_of(&evaluation?)?,
+            };
+        if start.leads.is_some() {
+            return Ok((Some(start), seq));
+        }
+        seq += 1;
+    }
+}
+
+/// The search, its start, and the place of that in the fit.
+async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Start, u64), Halt> {
     let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
     let (owner, threads) = (&drive.caller.owner, node.machine.threads);
     let (rows, thinning) = (drive.dataset.n, sizes::thinning(drive.dataset.n));
@@ -88,11 +108,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
     loop {
         // Taken first, so that a fit holds no memory while it waits.
         let turn = node.searches.take(owner, 1).await;
-        let first = persist(|| node.ledger.evaluation(&drive.caller, drive.fit, 0, Duration::ZERO)).await;
-        let earlier = match first {
-            Err(ledger::Error::NotFound(_)) => None,
-            first => Some(start_of(&first?)?),
-        };
+        let (earlier, seq) = saved_start(node, drive).await?;
         // The dataset's sources change as nodes come and go.
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
         let dataset = latest.ok_or(ledger::Error::Superseded)?.dataset;
@@ -100,7 +116,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
         let chore = move |dataset: &geometry::Dataset, stop: &CancellationToken| {
             let search = Search::new(dataset, &options)?;
             let first = earlier.clone().unwrap_or_else(|| search.warm_start(dataset, threads, stop));
-            Ok((search.over(rows), first))
+            Ok((search.over(rows), first, seq))
         };
         match node
             .datasets
@@ -154,7 +170,10 @@ impl Driver<'_> {
         Ok(outcomes.into_iter().flatten().collect())
     }
 
-    async fn submit(&mut self, Start { model, correction }: Start) -> Result<ledger::Evaluation, Halt> {
+    async fn submit(
+        &mut self,
+        Start { model, correction, leads }: Start,
+    ) -> Result<ledger::Evaluation, Halt> {
         let Optimize { precision, method, product, tile, mean, .. } = self.spec.clone();
         let gradient = (!self.derivatives.is_empty()).then(|| GradientBy::Some(self.derivatives.clone()));
         let request = NewEvaluation {
@@ -171,9 +190,10 @@ impl Driver<'_> {
             self.earlier.as_ref(),
             self.node.machine,
         )?;
-        if correction.is_some() {
+        submission.attempt = records::for_a_search(&submission.attempt);
+        if leads.is_some() {
             let mut asked: records::Asked = records::decode(&submission.request)?;
-            asked.correction = correction;
+            (asked.correction, asked.leads) = (correction, leads);
             submission.request = records::encode(&asked);
         }
         submission.seq = Some(self.next_seq);
@@ -207,8 +227,8 @@ impl Driver<'_> {
 }
 
 fn start_of(evaluation: &ledger::Evaluation) -> Result<Start, api::Error> {
-    let records::Asked { request, correction, .. } = records::decode(&evaluation.request)?;
-    Ok(Start { model: request.model()?, correction })
+    let records::Asked { request, correction, leads, .. } = records::decode(&evaluation.request)?;
+    Ok(Start { model: request.model()?, correction, leads })
 }
 
 /// Waits out a full queue or a missing quorum.

@@ -20,7 +20,7 @@ use super::memory::sizes;
 use super::secrets::BUILD;
 use super::traces::Location;
 use crate::api::{self, Code, Estimates, Mean, NewEvaluation, Precision};
-use crate::optimizer::Correction;
+use crate::optimizer::{Correction, Leads};
 
 /// The longest side of a tile that one frame can carry in double precision.
 const LARGEST_TILE: usize = 4096;
@@ -45,9 +45,11 @@ pub struct Asked {
     pub request: NewEvaluation,
     #[serde(skip_serializing_if = "Option::is_none")]
     new_sites: Option<String>,
-    /// The first evaluation of a search has this part of its start, for a node that takes over.
+    /// The first evaluation of a search has these parts of its start, for a node that takes over.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub correction: Option<Correction>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leads: Option<Leads>,
 }
 
 /// An evaluation's answer.
@@ -259,8 +261,12 @@ pub fn submission(
     let (attempt, demand) = price(first, n, machine);
     // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
     let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
-    let asked =
-        Asked { request: NewEvaluation { covariance, parameters, ..request }, new_sites, correction: None };
+    let asked = Asked {
+        request: NewEvaluation { covariance, parameters, ..request },
+        new_sites,
+        correction: None,
+        leads: None,
+    };
     let (request, sites) = (encode(&asked), predict_at.map(|sites| ledger::NewSites::Dataset(sites.id)));
     if request.len() > LONGEST_ASKED {
         let message =
@@ -268,6 +274,12 @@ pub fn submission(
         return Err(api::invalid(message));
     }
     Ok((Submission { request, attempt, demand, nodes, seq: None, sites }, apart))
+}
+
+/// A submission's `attempt` for a search, which [may borrow](Attempt::borrowing_gradient) its gradient.
+pub fn for_a_search(record: &[u8]) -> Bytes {
+    let attempt = attempt(record).expect("this build has just stored it").borrowing_gradient();
+    postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data").into()
 }
 
 fn digest(columns: &api::NewSites) -> String {

@@ -1,39 +1,44 @@
 //! What follows the climb: standard errors, intervals and a likelihood-ratio test, side by side, and then the result.
 
-use covariance::{Model, Role};
+use covariance::Model;
 
-use super::hypothesis::Hypothesis;
-use super::intervals::{End, State};
+use super::hypothesis::{Hypothesis, Score};
+use super::intervals::{DEFAULT_LEVEL, End, State};
+use super::peaks::Peaks;
 use super::scales::Scales;
 use super::scoring::{Climb, Next};
 use super::space::{Point, Space};
 use super::uncertainty::{Directions, Isotropy};
 use super::value::Value;
-use super::{Estimate, TOLERANCE, chi_squared};
+use super::{Estimate, Leads, TOLERANCE};
 use crate::api::{
-    Error, Estimates, Inference, Information, Interval, Mean, Optimize, RatioTest, covariance_of, invalid,
+    Error, Estimates, Inference, Information, Interval, Mean, Optimize, Parameters, RatioTest, covariance_of,
+    invalid,
 };
 
-const DEFAULT_LEVEL: f64 = 0.95;
 /// What is promised of every evaluation, relative to its log-likelihood.
 const PROMISED: f64 = 1e-8;
-/// The most evaluations of the climb under a test's hypothesis.
-const MOST_FOR_A_TEST: usize = 50;
+/// The most evaluations of the climbs under a test's hypothesis.
+const MOST_FOR_A_TEST: usize = 300;
 /// A maximum under a hypothesis that is this far above the fit's shows that the fit found a lesser peak.
-const HIGHER_PEAK: f64 = 0.1;
+const HIGHER_PEAK: f64 = 0.01;
 
 /// Below this ratio, a turn of one degree moves a site that is one long range away by about a short range.
 const NARROW: f64 = 0.02;
+
+const NOT_CONVERGED: &str = "the search had not converged; start another from these estimates";
 
 /// What an evaluation after the climb is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Errand {
     /// This point of the observed information's stencil.
     Stencil(usize),
-    /// This end of an interval.
+    /// This search for the end of an interval.
     End(usize),
-    /// The maximum under the test's hypothesis.
-    Test,
+    /// This test's climb with this number.
+    Test(usize, usize),
+    /// This test's score.
+    Score(usize),
 }
 
 /// The work after a climb. There is none unless the climb found a peak.
@@ -46,18 +51,40 @@ pub struct Ending {
     directions: Option<Directions>,
     /// Each model, and its outcome once that is known.
     stencil: Vec<(Model, Option<Result<Point, Error>>)>,
-    /// The lower and the upper end of each interval in turn.
-    ends: Vec<End>,
+    /// Each with the number of its end: the lower and the upper of each interval in turn. Those from the peak come first.
+    ends: Vec<(usize, End)>,
+    level: f64,
     isotropy: Option<Isotropy>,
-    test: Option<Test>,
+    /// As [`tests`] lists them.
+    tests: [Option<Test>; 2],
 }
 
-/// The climb to the maximum under a hypothesis.
+/// The climbs to the maximum under a hypothesis.
 #[derive(Clone, Debug)]
 struct Test {
     hypothesis: Hypothesis,
-    climb: Climb,
-    evaluations: usize,
+    peaks: Peaks,
+    score: Option<Result<Score, Error>>,
+}
+
+impl Test {
+    /// What it needs next, if it is the test with this number.
+    fn wanted(&self, nth: usize) -> Vec<(Errand, Model)> {
+        let climbs = self.peaks.wanted().into_iter().filter(|_| self.peaks.evaluations() < MOST_FOR_A_TEST);
+        let under = self.peaks.summit().and_then(Climb::best).filter(|_| self.score.is_none());
+        let score = under.and_then(|under| self.hypothesis.scored_at(&under.value.model));
+        let climbs = climbs.map(|(climb, model)| (Errand::Test(nth, climb), model));
+        climbs.chain(score.map(|model| (Errand::Score(nth), model))).collect()
+    }
+}
+
+/// The options of each test that a fit over this space makes: the user's, and one of isotropy for any intervals.
+pub fn tests(options: &Optimize, space: &Space) -> [Option<Optimize>; 2] {
+    let isotropy = Optimize { test: Parameters::from_iter([("ratio", 1.0)]), ..options.clone() };
+    [
+        (!options.test.is_empty()).then(|| options.clone()),
+        (!options.intervals.is_empty() && space.polar.is_some()).then_some(isotropy),
+    ]
 }
 
 /// Refuses intervals and tests that could not be carried out.
@@ -81,80 +108,134 @@ pub fn check(options: &Optimize, scales: &Scales, space: &Space) -> Result<(), E
 }
 
 impl Ending {
-    /// After a climb that has a best point.
-    pub fn new(options: &Optimize, scales: &Scales, climb: &Climb) -> Self {
+    /// After climbs of which one has a best point.
+    pub fn new(options: &Optimize, scales: &Scales, peaks: &Peaks, leads: &Leads) -> Self {
+        let climb = peaks.highest();
         let (space, best) = (climb.space.clone(), climb.best().expect("the climb has a point").clone());
-        let (directions, stencil, ends, isotropy, test) = Default::default();
-        let warnings = space.bounds_met(&best.x);
-        let mut ending =
-            Self { space, best, converged: false, warnings, directions, stencil, ends, isotropy, test };
+        let (directions, stencil, ends, isotropy, tests) = Default::default();
+        let (warnings, level) = (space.bounds_met(&best.x), options.level.unwrap_or(DEFAULT_LEVEL));
+        let mut ending = Self {
+            space,
+            best,
+            converged: false,
+            warnings,
+            directions,
+            stencil,
+            ends,
+            level,
+            isotropy,
+            tests,
+        };
         match (climb.next(), climb.refusals().last()) {
-            (Next::Peak(limit), _) => ending.plan(options, scales, limit),
+            (Next::Peak(limit), _) if peaks.summit().is_some() => {
+                ending.plan(options, scales, limit, leads);
+                ending.plan_intervals(options, peaks, leads);
+            }
             (Next::Stuck, Some(error)) => {
                 ending
                     .warnings
                     .push(format!("the peak may lie beyond a refused point beside this one: {error}"));
             }
-            _ => ending
-                .warnings
-                .push("the search had not converged; start another from these estimates".into()),
+            _ => ending.warnings.push(NOT_CONVERGED.into()),
         }
         ending
     }
 
-    fn plan(&mut self, options: &Optimize, scales: &Scales, limit: &[f64]) {
+    fn plan(&mut self, options: &Optimize, scales: &Scales, limit: &[f64], leads: &Leads) {
         let (space, best) = (&self.space, &self.best);
         (self.converged, self.warnings) = (true, space.bounds_met(limit));
+        self.warnings.extend(space.vanished_fields(best));
         let directions = Directions::new(space, best, limit);
-        self.isotropy = Isotropy::of(space, best, directions.as_ref());
+        self.isotropy = Isotropy::of(space, directions.as_ref());
         self.directions = directions.filter(|_| options.standard_errors);
         if let (Some(directions), Some(Information::Observed)) = (&self.directions, options.information) {
             self.stencil = directions.stencil(space, best).into_iter().map(|model| (model, None)).collect();
         }
-        let level = options.level.unwrap_or(DEFAULT_LEVEL);
-        let drop = chi_squared::quantile(level) / 2.0;
-        let axis =
-            |name: &String| space.parameters().iter().position(|&it| space.guess.index(name) == Ok(it));
-        let both_ends = |axis| [-1.0, 1.0].map(|side| End::new(space, best, axis, side, drop));
-        self.ends = options.intervals.iter().filter_map(axis).flat_map(both_ends).collect();
-        if self.isotropy.is_some_and(|it| chi_squared::tail(it.statistic, 2) > 1.0 - level) {
-            self.ends = self.ends.drain(..).map(|end| end.admitting_isotropy(space)).collect();
+        for (nth, options) in tests(options, space).iter().enumerate() {
+            let hypothesis = options.as_ref().and_then(|it| Hypothesis::new(it, scales, space).ok());
+            self.tests[nth] = hypothesis.map(|hypothesis| {
+                let climb = |start: &Model| Climb::from(start, hypothesis.space.clone(), TOLERANCE);
+                let mut peaks = Peaks::new(climb(&best.value.model));
+                leads.under[nth].iter().for_each(|lead| peaks.add(climb(&space.guess.with_values(lead))));
+                Test { hypothesis, peaks, score: None }
+            });
         }
-        let hypothesis = Hypothesis::new(options, scales, space).ok().filter(|_| !options.test.is_empty());
-        self.test = hypothesis.map(|hypothesis| {
-            let mut space = hypothesis.space.clone();
-            space.centre_on(&best.value);
-            let start = space.nearest(&best.value.model);
-            Test { hypothesis, climb: Climb::new(space, start, TOLERANCE), evaluations: 0 }
-        });
+    }
+
+    fn plan_intervals(&mut self, options: &Optimize, peaks: &Peaks, leads: &Leads) {
+        let own = End::all(options, &self.space, &self.best);
+        self.ends = own.iter().cloned().enumerate().collect();
+        for (nth, end) in own.iter().enumerate() {
+            let ridges = leads.ends.iter().filter(|lead| lead.0 == nth);
+            let ridges = ridges.map(|lead| self.space.guess.with_values(&lead.1));
+            self.ends
+                .extend(ridges.chain(peaks.others_above(end.floor)).map(|model| (nth, end.led_to(&model))));
+        }
     }
 
     /// The evaluations that it needs next. None when it is over.
     pub fn wanted(&self) -> Vec<(Errand, Model)> {
         let stencil = self.stencil.iter().enumerate().filter(|(_, (_, outcome))| outcome.is_none());
-        let ends = self.ends.iter().enumerate().filter_map(|(nth, end)| match end.state {
-            State::Try(model) => Some((Errand::End(nth), model)),
+        let [test, isotropy] =
+            [0, 1].map(|nth| self.tests[nth].as_ref().map(|it| it.wanted(nth)).unwrap_or_default());
+        let ends = self.ends.iter().enumerate().filter_map(|(nth, (_, end))| match end.state {
+            State::Try(model) if isotropy.is_empty() => Some((Errand::End(nth), model)),
             _ => None,
         });
-        let test = self.test.iter().filter_map(|test| match test.climb.next() {
-            &Next::Try(model) if test.evaluations < MOST_FOR_A_TEST => Some((Errand::Test, model)),
-            _ => None,
-        });
-        stencil.map(|(nth, &(model, _))| (Errand::Stencil(nth), model)).chain(ends).chain(test).collect()
+        let stencil = stencil.map(|(nth, &(model, _))| (Errand::Stencil(nth), model));
+        stencil.chain(ends).chain(test).chain(isotropy.iter().copied()).collect()
     }
 
     /// Takes the outcome of one of those.
     pub fn tell(&mut self, errand: Errand, outcome: Result<Value, Error>) {
-        let point = |outcome: Result<Value, Error>| outcome.map(|value| self.space.point(value));
-        match (errand, &mut self.test) {
-            (Errand::Stencil(nth), _) => self.stencil[nth].1 = Some(point(outcome)),
-            (Errand::End(nth), _) => self.ends[nth].tell(&self.space, point(outcome)),
-            (Errand::Test, Some(test)) => {
-                test.climb.tell(outcome);
-                test.evaluations += 1;
+        let nth = match errand {
+            Errand::Stencil(nth) => {
+                return self.stencil[nth].1 = Some(outcome.map(|it| self.space.point(it)));
             }
-            (Errand::Test, None) => unreachable!("only a test has such errands"),
+            Errand::End(nth) => return self.ends[nth].1.tell(outcome),
+            Errand::Test(nth, _) | Errand::Score(nth) => nth,
+        };
+        let test = self.tests[nth].as_mut().expect("only a test has such errands");
+        match errand {
+            Errand::Test(_, climb) => test.peaks.tell(climb, outcome),
+            _ => test.score = Some(outcome.map(|value| test.hypothesis.score(value, &self.space))),
         }
+        if nth == 1 && test.wanted(nth).is_empty() {
+            self.weigh_isotropy();
+        }
+    }
+
+    /// Widens the intervals, unless the test of isotropy has rejected it.
+    fn weigh_isotropy(&mut self) {
+        let (test, size) = (self.ratio_test(1), 1.0 - self.level);
+        if test.as_ref().is_some_and(|test| test.p_value <= size) {
+            return;
+        }
+        // The peak may then be one of chance, and its height is no measure for the floor.
+        let isotropic = self.tests[1].as_ref().and_then(|test| test.peaks.highest().best());
+        if let (Some(test), Some(isotropic)) =
+            (test.filter(|it| Hypothesis::plain_p_value(it) <= size), isotropic)
+        {
+            self.ends.iter_mut().for_each(|(_, end)| end.floor -= test.statistic / 2.0);
+            let own = self.ends.iter().enumerate().filter(|(place, (nth, _))| place == nth);
+            self.ends
+                .extend(Vec::from_iter(own.map(|(nth, (_, end))| (nth, end.led_to(&isotropic.value.model)))));
+        }
+        self.ends.iter_mut().for_each(|(_, end)| end.admit_isotropy());
+    }
+
+    /// A model that has turned out higher than the peak, so that the fit must go on from there.
+    pub fn higher(&self) -> Option<Model> {
+        let under = self.tests.iter().flatten().filter_map(|test| Some(&test.peaks.highest().best()?.value));
+        let all = under.chain(self.ends.iter().map(|(_, end)| &end.highest));
+        let highest = all.max_by(|a, b| a.loglik.total_cmp(&b.loglik))?;
+        (highest.loglik > self.best.value.loglik + HIGHER_PEAK).then_some(highest.model)
+    }
+
+    /// Takes back the claim of a peak, and all that rests on it.
+    pub fn give_up(&mut self) {
+        (self.converged, self.stencil, self.ends, self.tests) = Default::default();
+        self.warnings.push(NOT_CONVERGED.into());
     }
 
     /// The result, once nothing more is wanted.
@@ -208,10 +289,11 @@ impl Ending {
     }
 
     fn intervals(&self, options: &Optimize, warnings: &mut Vec<String>) -> Vec<Interval> {
-        let interval = |(name, ends): (&String, &[End])| {
-            let [lower, upper] = [(&ends[0], "lower"), (&ends[1], "upper")].map(|(end, side)| {
-                let why = match end.state {
-                    State::Found(value) => return Some(self.unwrapped(name, value)),
+        let interval = |(nth, name): (usize, &String)| {
+            let [lower, upper] = [(2 * nth, "lower"), (2 * nth + 1, "upper")].map(|(nth, side)| {
+                let searches = self.ends.iter().filter(|it| it.0 == nth).map(|it| &it.1);
+                let why = match self.ends[nth].1.outcome(searches) {
+                    State::Found(value) => return Some(value),
                     State::Anywhere => "does not exist, as the data do not exclude isotropy",
                     State::Open => "lies beyond the bound of the search",
                     State::Try(_) | State::Lost => "was not found; the likelihood may be too flat there",
@@ -219,38 +301,34 @@ impl Ending {
                 warnings.push(format!("the {side} end of the interval for the {name} {why}"));
                 None
             });
-            Interval { name: name.clone(), level: options.level.unwrap_or(DEFAULT_LEVEL), lower, upper }
+            Interval { name: name.clone(), level: self.level, lower, upper }
         };
-        options.intervals.iter().zip(self.ends.chunks(2)).map(interval).collect()
+        options.intervals.iter().enumerate().filter(|_| self.converged).map(interval).collect()
     }
 
-    /// An angle is taken within 90 degrees of its estimate, so that its interval holds the estimate.
-    fn unwrapped(&self, name: &str, value: f64) -> f64 {
-        let model = &self.best.value.model;
-        match model.parameters().zip(model.values()).find(|(its, _)| its.name == name) {
-            Some((its, estimate)) if matches!(its.role, Role::Angle(_)) => {
-                estimate + libm::remainder(value - estimate, 180.0)
-            }
-            _ => value,
-        }
+    /// Nothing unless the test with this number has all that it needs.
+    fn ratio_test(&self, nth: usize) -> Option<RatioTest> {
+        let Test { hypothesis, peaks, score } = self.tests[nth].as_ref()?;
+        let under = (&peaks.summit()?.best()?.value, score.clone().transpose().ok()?);
+        Some(hypothesis.test(under, &self.best, &self.space, self.isotropy))
     }
 
     fn test(&self, warnings: &mut Vec<String>) -> Option<RatioTest> {
-        let Test { hypothesis, climb, .. } = self.test.as_ref()?;
-        let (Next::Peak(_), Some(Point { value, .. })) = (climb.next(), climb.best()) else {
-            let why = climb.refusals().last().map(|error| format!(": {error}")).unwrap_or_default();
+        let Test { hypothesis, peaks, score } = self.tests[0].as_ref()?;
+        let Some(test) = self.ratio_test(0) else {
+            let refusal =
+                score.as_ref().and_then(|it| it.as_ref().err()).or(peaks.highest().refusals().last());
+            let why = refusal.map(|error| format!(": {error}")).unwrap_or_default();
             warnings
                 .push(format!("there is no test, as the maximum under its hypothesis was not found{why}"));
             return None;
         };
-        if value.loglik > self.best.value.loglik + HIGHER_PEAK {
-            warnings.push(
-                "the likelihood is higher under the test's hypothesis, so the fit found a lesser peak; start another \
-                 from the test's parameters"
-                    .into(),
-            );
-        }
-        warnings.extend(hypothesis.warning(&value.model));
-        Some(hypothesis.test(value, &self.best, &self.space, self.isotropy))
+        warnings.extend(hypothesis.warning(&peaks.highest().best()?.value.model, &self.best.value.model));
+        warnings.extend((test.p_value > Hypothesis::plain_p_value(&test)).then(|| {
+            "few pairs of sites show the anisotropy, so the likelihood has peaks of chance; the p-value allows for \
+             them, and is larger than the statistic alone would make it"
+                .into()
+        }));
+        Some(test)
     }
 }

@@ -9,22 +9,47 @@ use itertools::Itertools;
 
 use super::chi_squared;
 use super::scales::Scales;
-use super::space::{Point, Space};
-use super::uncertainty::Isotropy;
+use super::space::{LOG_SHAPE_WEIGHT, Point, Space};
+use super::uncertainty::{Directions, Isotropy};
 use super::value::Value;
 use crate::api::{Error, Optimize, Parameters, RatioTest, invalid};
 
 /// A tested ratio within this many standard errors of 1 leaves the angle too poorly known for one degree of freedom.
 const NEARLY_ISOTROPIC: f64 = 2.0;
 
+/// A range that is this many times shorter than the gaps between sites is far below them.
+const FAR_BELOW: f64 = 10.0;
+/// With a larger standard error than this for the logarithm of the ratio, the highest peak is often one of chance.
+const POORLY_KNOWN: f64 = 0.3;
+/// The highest of all those peaks exceeds a level no more often than one of this many independent ones would.
+const CHANCE_PEAKS: f64 = 1e5;
+/// A larger p-value than this rejects at no level, and needs no second opinion.
+const NO_EVIDENCE: f64 = 0.5;
+/// The score is taken at a ratio of at most this, as the derivative by the angle vanishes at 1.
+const SCORED_RATIO: f64 = 0.999;
+/// How far a parameter that is not tested may move to explain a slope, in the space's coordinates.
+const NUISANCE_RADIUS: f64 = 1.5;
+
 /// That some parameters have given values.
 #[derive(Clone, Debug)]
 pub struct Hypothesis {
     tested: Parameters,
-    /// The models that it allows.
+    /// The models that it allows, and the options of a fit over those.
     pub space: Space,
+    pub held: Optimize,
     /// A variance of at most this is taken for zero.
     least_variance: f64,
+    /// At a shorter range, most sites are uncorrelated with all others.
+    short_range: f64,
+}
+
+/// What the likelihood's slope and information say of the ratio and the angle, at the maximum under a hypothesis.
+#[derive(Clone, Copy, Debug)]
+pub struct Score {
+    /// Rao's statistic. It has the likelihood ratio's null distribution, and knows nothing of other peaks.
+    statistic: f64,
+    /// The largest standard error of the ratio's logarithm, along any angle.
+    error: f64,
 }
 
 /// The distribution that a statistic is referred to.
@@ -47,7 +72,7 @@ impl Hypothesis {
             let index = model.index(name).map_err(invalid)?;
             let is_zero_variance =
                 model.role(index) == Role::Variance && (0.0..=least_variance).contains(&value);
-            let is_zero_range = model.role(index) == Role::Range && value < scales.least_range();
+            let is_zero_range = model.role(index) == Role::Range && value < scales.spacing.short / FAR_BELOW;
             if is_zero_range {
                 return Err(invalid(format!(
                     "a {name} of {value:?} is far below the spacing of the sites, so the field could not be told from \
@@ -65,42 +90,92 @@ impl Hypothesis {
             }
             held.push((name, if is_zero_variance { least_variance } else { value }));
         }
-        Ok(Self {
-            tested: options.test.clone(),
-            space: Space::new(scales, &Optimize { fixed: held.into_iter().collect(), ..options.clone() })?,
-            least_variance,
-        })
+        let held = Optimize { fixed: held.into_iter().collect(), ..options.clone() };
+        let (space, short_range) = (Space::new(scales, &held)?, scales.spacing.median / FAR_BELOW);
+        Ok(Self { tested: options.test.clone(), space, held, least_variance, short_range })
+    }
+
+    /// Where its [`Score`] is to be taken, given the estimate `under` it. Nowhere unless it is of the ratio or the angle.
+    pub fn scored_at(&self, under: &Model) -> Option<Model> {
+        let ratio = under.metric().anisotropy?.ratio;
+        let is_of_shape = ["ratio", "angle"].iter().any(|name| self.tested.get(name).is_some());
+        let is_polar = self.tested.get("ratio").or(self.space.axis("ratio").map(|_| ratio)).is_some();
+        is_of_shape.then(|| if is_polar { under.with("ratio", ratio.min(SCORED_RATIO)) } else { *under })
+    }
+
+    /// From the value there, whose gradient is by all the parameters of the `whole` space.
+    pub fn score(&self, value: Value, whole: &Space) -> Score {
+        let mut space = whole.clone();
+        space.enter(&value.model);
+        space.centre_on(&value);
+        let point = space.point(value);
+        let shape = Vec::from_iter(["ratio", "angle"].into_iter().filter_map(|name| space.axis(name)));
+        let tested = self.tested.iter().filter_map(|(name, _)| space.axis(name)).chain(shape.clone());
+        let (mut without, far) = (space.room(&point.x, NUISANCE_RADIUS), space.room(&point.x, f64::MAX));
+        let mut with = without.clone();
+        tested.for_each(|axis| (with[axis], without[axis]) = (far[axis], (0.0, 0.0)));
+        let [with, without] = [with, without].map(|room| point.local.gain(&point.local.best_step(&room)));
+        let directions = Directions::new(&space, &point, &point.x);
+        let error = match (Isotropy::of(&space, directions.as_ref()), directions) {
+            (Some(isotropy), _) => isotropy.error,
+            (None, Some(directions)) => directions.error(shape[0]) / LOG_SHAPE_WEIGHT,
+            (None, None) => f64::INFINITY,
+        };
+        tracing::debug!(error, statistic = 2.0 * (with - without), "the score of a hypothesis");
+        Score { statistic: 2.0 * (with - without), error }
     }
 
     /// The test, from the maximum `under` the hypothesis and the `peak` of the `whole` space.
-    pub fn test(&self, under: &Value, peak: &Point, whole: &Space, isotropy: Option<Isotropy>) -> RatioTest {
+    ///
+    /// Where few pairs of sites are strongly correlated, some like values line up by chance along one of the many
+    /// angles, and the likelihood has a narrow peak there. So the `score` must then confirm the ratio's verdict, unless
+    /// that is beyond any such chance.
+    pub fn test(
+        &self,
+        (under, score): (&Value, Option<Score>),
+        peak: &Point,
+        whole: &Space,
+        isotropy: Option<Isotropy>,
+    ) -> RatioTest {
         let (model, loglik) = (under.model, under.loglik);
         let statistic = (2.0 * (peak.value.loglik - loglik)).max(0.0);
         let Null { degrees, is_mixture, is_conservative } = self.null(&model, peak, whole, isotropy);
-        let tails = [degrees, degrees - usize::from(is_mixture)].map(|it| chi_squared::tail(statistic, it));
+        let tail = |statistic| tail(statistic, degrees, is_mixture);
+        let doubt = score.filter(|it| it.error > POORLY_KNOWN && tail(statistic) < NO_EVIDENCE);
+        let doubt = doubt.map_or(0.0, |it| tail(it.statistic).min(CHANCE_PEAKS * tail(statistic)));
         RatioTest {
             hypothesis: self.tested.clone(),
             parameters: (&model).into(),
             loglik,
             statistic,
             degrees_of_freedom: degrees as u64,
-            p_value: (tails[0] + tails[1]) / 2.0,
+            p_value: tail(statistic).max(doubt),
             mixture: is_mixture,
-            conservative: is_conservative,
+            conservative: is_conservative || doubt > tail(statistic),
         }
     }
 
-    /// A warning if the estimate under the hypothesis has a range on a bound. Those bounds are only the search's, so the
-    /// hypothesis may allow a higher likelihood beyond them.
-    pub fn warning(&self, model: &Model) -> Option<String> {
+    /// The p-value that a test would have without its score.
+    pub fn plain_p_value(test: &RatioTest) -> f64 {
+        tail(test.statistic, test.degrees_of_freedom as usize, test.mixture)
+    }
+
+    /// A warning if the estimate under the hypothesis has a range on a bound of the search, or one that few sites show.
+    pub fn warning(&self, model: &Model, peak: &Model) -> Option<String> {
         let x = self.space.coordinates(model);
-        let (_, index) = self.space.parameters().into_iter().enumerate().find(|&(axis, index)| {
-            matches!(model.role(index), Role::Range | Role::TimeRange) && self.space.bound(&x, axis).is_some()
-        })?;
-        Some(format!(
-            "under the test's hypothesis the {} ends on a bound of the search, so the p-value may be too small",
-            model.names().nth(index)?
-        ))
+        let warning = |(axis, index): (usize, usize)| {
+            let is_short = |model: &Model| model.values()[index] < self.short_range;
+            let why = match model.role(index) {
+                Role::Range | Role::TimeRange if self.space.bound(&x, axis).is_some() => {
+                    "ends on a bound of the search"
+                }
+                Role::Range if is_short(model) && !is_short(peak) => "is far below the spacing of most sites",
+                _ => return None,
+            };
+            let name = model.names().nth(index)?;
+            Some(format!("under the test's hypothesis the {name} {why}, so the p-value may be too small"))
+        };
+        self.space.parameters().into_iter().enumerate().find_map(warning)
     }
 
     /// `model` is the estimate under the hypothesis. There is an `isotropy` if the fit had both ratio and angle free.
@@ -152,6 +227,12 @@ impl Hypothesis {
         }
         null
     }
+}
+
+/// The chance of exceeding `statistic`.
+fn tail(statistic: f64, degrees: usize, is_mixture: bool) -> f64 {
+    let tails = [degrees, degrees - usize::from(is_mixture)].map(|it| chi_squared::tail(statistic, it));
+    (tails[0] + tails[1]) / 2.0
 }
 
 /// The parameters that mean nothing once the variance at `index` is zero.

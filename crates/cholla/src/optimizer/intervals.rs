@@ -2,16 +2,20 @@
 //!
 //! An end of an interval is the extreme value of its parameter among all models whose log-likelihood reaches a
 //! *floor*. As in Venzon and Moolgavkar (1988), each step solves that problem for the quadratic model, and so moves
-//! all parameters at once. No profile is ever maximized on its own.
+//! all parameters at once. That follows one ridge, so an end is also sought from each other peak above the floor, and
+//! from wherever the warm start has found another ridge. The furthest counts.
 
 use covariance::{Model, Role};
 use tile::dot;
 
+use super::chi_squared;
 use super::quadratic::{Quadratic, Room};
 use super::scoring::{corrected, longest};
 use super::space::{Point, Space, moved};
-use crate::api::Error;
+use super::value::Value;
+use crate::api::{Error, Optimize};
 
+pub const DEFAULT_LEVEL: f64 = 0.95;
 const MOST_EVALUATIONS: usize = 25;
 /// The longest step along an axis.
 const RADIUS: f64 = 2.0;
@@ -25,10 +29,18 @@ const SHOCK: f64 = 20.0;
 /// The search for one end of one interval.
 #[derive(Clone, Debug)]
 pub struct End {
+    space: Space,
     axis: usize,
     /// -1 for the lower end, and 1 for the upper.
     side: f64,
-    floor: f64,
+    pub floor: f64,
+    /// Whether it has yet to evaluate the model that it starts from.
+    is_led: bool,
+    /// The parameter at the peak, and its furthest value in a model that is known to reach the floor.
+    estimate: f64,
+    inside: f64,
+    /// The highest value that it has met. That should be the peak's.
+    pub highest: Value,
     radius: f64,
     evaluations: usize,
     /// The last point that was stepped from.
@@ -56,14 +68,27 @@ pub enum State {
 }
 
 impl End {
+    /// The lower and the upper end of each interval that the options ask for, in turn.
+    pub fn all(options: &Optimize, space: &Space, peak: &Point) -> Vec<Self> {
+        let drop = chi_squared::quantile(options.level.unwrap_or(DEFAULT_LEVEL)) / 2.0;
+        let both_ends = |axis| [-1.0, 1.0].map(|side| Self::new(space, peak, axis, side, drop));
+        options.intervals.iter().filter_map(|name| space.axis(name)).flat_map(both_ends).collect()
+    }
+
     /// For the parameter of an `axis`, where the log-likelihood has fallen by `drop` from the `peak`.
-    pub fn new(space: &Space, peak: &Point, axis: usize, side: f64, drop: f64) -> Self {
+    fn new(space: &Space, peak: &Point, axis: usize, side: f64, drop: f64) -> Self {
         let (floor, last) = (peak.value.loglik - drop, peak.clone());
         let (evaluations, step, tilt, expected) = Default::default();
+        let estimate = peak.value.model.values()[space.parameters()[axis]];
         let mut end = Self {
+            space: space.clone(),
             axis,
             side,
             floor,
+            is_led: false,
+            estimate,
+            inside: estimate,
+            highest: peak.value.clone(),
             radius: RADIUS,
             evaluations,
             last,
@@ -76,20 +101,68 @@ impl End {
         end
     }
 
-    /// The same end, if the data do not exclude isotropy. That is one point in the two dimensions of ratio and angle,
+    /// A search for the same end, from another model.
+    pub fn led_to(&self, model: &Model) -> Self {
+        let mut space = self.space.clone();
+        let state = State::Try(space.enter(model));
+        Self { space, state, is_led: true, radius: RADIUS, evaluations: 0, step: Vec::new(), ..self.clone() }
+    }
+
+    /// That of its parameter.
+    pub fn name(&self) -> &'static str {
+        self.space.guess.names().nth(self.space.parameters()[self.axis]).expect("it is a parameter")
+    }
+
+    /// The parameter's value in a model. An angle is taken within 90 degrees of its estimate, so that its interval holds
+    /// the estimate.
+    fn value_in(&self, model: &Model) -> f64 {
+        let index = self.space.parameters()[self.axis];
+        match (model.role(index), model.values()[index]) {
+            (Role::Angle(_), angle) => self.estimate + libm::remainder(angle - self.estimate, 180.0),
+            (_, value) => value,
+        }
+    }
+
+    /// The end, given the `others` that sought it too. One that is lost matters only if it has got further.
+    pub fn outcome<'a>(&self, others: impl Iterator<Item = &'a Self>) -> State {
+        let combined = |state, other: &Self| match (state, other.state) {
+            (State::Anywhere, _) => state,
+            (_, State::Open) => State::Open,
+            (State::Found(own), State::Found(its)) if self.side * (its - own) > 0.0 => other.state,
+            (State::Found(own), State::Lost) if self.side * (other.inside - own) > 0.0 => State::Lost,
+            _ => state,
+        };
+        others.fold(self.state, combined)
+    }
+
+    /// For data that do not exclude isotropy. That is one point in the two dimensions of ratio and angle,
     /// so a floor for one degree of freedom would miss it too often, and every angle meets there.
-    pub fn admitting_isotropy(self, space: &Space) -> Self {
-        match space.guess.role(space.parameters()[self.axis]) {
-            Role::Ratio(_) if self.side > 0.0 => Self { state: State::Found(1.0), ..self },
-            Role::Angle(_) => Self { state: State::Anywhere, ..self },
-            _ => self,
+    pub fn admit_isotropy(&mut self) {
+        match self.space.guess.role(self.space.parameters()[self.axis]) {
+            Role::Ratio(_) if self.side > 0.0 => self.state = State::Found(1.0),
+            Role::Angle(_) => self.state = State::Anywhere,
+            _ => {}
         }
     }
 
     /// Takes the outcome of what it wanted to try.
-    pub fn tell(&mut self, space: &Space, outcome: Result<Point, Error>) {
+    pub fn tell(&mut self, outcome: Result<Value, Error>) {
         self.evaluations += 1;
-        let point = outcome.ok().filter(|point| point.value.loglik > self.expected - SHOCK);
+        if let Some(reached) = outcome.as_ref().ok().filter(|it| it.loglik >= self.floor) {
+            let value = self.value_in(&reached.model);
+            self.inside = if self.side * (value - self.inside) > 0.0 { value } else { self.inside };
+            if reached.loglik > self.highest.loglik {
+                self.highest = reached.clone();
+            }
+        }
+        if std::mem::take(&mut self.is_led) {
+            let Ok(value) = outcome else { return self.state = State::Lost };
+            self.space.centre_on(&value);
+            self.last = self.space.point(value);
+            return self.state = self.plan(&self.space.clone(), &self.last.local.clone());
+        }
+        let space = &self.space.clone();
+        let point = outcome.ok().filter(|it| it.loglik > self.expected - SHOCK).map(|it| space.point(it));
         let is_as_expected =
             point.as_ref().is_some_and(|point| point.value.loglik > self.expected - SURPRISE);
         self.radius = if is_as_expected { RADIUS.min(1.5 * self.radius) } else { longest(&self.step) / 2.0 };
@@ -126,7 +199,7 @@ impl End {
         let (whole, _) = furthest(model, &outward, needed, &space.room(x, RADIUS));
         let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP;
         if is_on_floor && model.squared_length(&whole) < LAST_STEP && self.evaluations > 0 {
-            return State::Found(space.model(&moved(x, &whole, 1.0)).values()[space.parameters()[self.axis]]);
+            return State::Found(self.value_in(&space.model(&moved(x, &whole, 1.0))));
         }
         // A step that turns back has overshot.
         if model.product(&whole, &self.step) < 0.0 {

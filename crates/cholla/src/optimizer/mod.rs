@@ -3,7 +3,8 @@
 //! | file          | subject                                                                    |
 //! |---------------|----------------------------------------------------------------------------|
 //! | `space`       | the coordinates and their bounds, from the `scales` of the data            |
-//! | `start`       | the warm start, on Vecchia's approximation                                 |
+//! | `start`       | the warm start: a survey of the peaks, on Vecchia's approximation          |
+//! | `peaks`       | the exact climbs to those that may be the highest                          |
 //! | `scoring`     | Fisher scoring, with steps from a `quadratic` model                        |
 //! | `correction`  | the true curvature for those steps, as the warm start has measured it      |
 //! | `tip`         | its steps where the likelihood has no gradient                             |
@@ -12,7 +13,7 @@
 //! | `hypothesis`  | what a likelihood-ratio test assumes, and its null distribution            |
 //! | `ending`      | what follows the climb: those three, and the result                        |
 //!
-//! A [`Search`] does no I/O, and what it asks for depends only on its first model and on what it has been told, on
+//! A [`Search`] does no I/O, and what it asks for depends only on its [`Start`] and on what it has been told, on
 //! any CPU. So a node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
 
 pub mod chi_squared;
@@ -20,6 +21,7 @@ mod correction;
 mod ending;
 mod hypothesis;
 mod intervals;
+mod peaks;
 mod quadratic;
 mod scales;
 mod scoring;
@@ -39,15 +41,18 @@ use serde::{Deserialize, Serialize};
 
 pub use self::correction::Correction;
 use self::ending::{Ending, Errand};
+use self::peaks::Peaks;
 use self::scales::Scales;
 pub use self::scales::unbounded;
-use self::scoring::{Climb, Next};
+use self::scoring::Climb;
 use self::space::Space;
 pub use self::value::{Scale, Value};
 use crate::api::{Code, Error, Inference, Information, Mean, Optimize, Parameters, invalid, model_named};
 
-const DEFAULT_EVALUATIONS: u32 = 150;
+const DEFAULT_EVALUATIONS: u32 = 400;
 const MOST_EVALUATIONS: u32 = 1000;
+/// How often a fit goes on from a higher model that a test or an interval has met.
+const MOST_RESUMPTIONS: u32 = 3;
 /// A climb ends when it predicts less gain in log-likelihood: it is then within 0.06 standard errors of the peak.
 const TOLERANCE: f64 = 0.002;
 /// An evaluation's tolerance is relative, so a log-likelihood below this much for each site is slow to vouch for.
@@ -85,11 +90,24 @@ pub struct Start {
     pub model: Model,
     /// For the steps near it.
     pub correction: Option<Correction>,
+    /// Nothing unless it comes from a survey.
+    pub leads: Option<Leads>,
+}
+
+/// Further models that the warm start has found worth a climb, each by its values. The ledger keeps these field names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Leads {
+    /// Those that may lead to a higher peak than the first.
+    rivals: Vec<Vec<f64>>,
+    /// Those for the maximum under the user's hypothesis, and under isotropy.
+    under: [Vec<Vec<f64>>; 2],
+    /// Those on a ridge that takes the end of an interval further, each with the number of that end.
+    ends: Vec<(usize, Vec<f64>)>,
 }
 
 impl From<Model> for Start {
     fn from(model: Model) -> Self {
-        Self { model, correction: None }
+        Self { model, correction: None, leads: None }
     }
 }
 
@@ -111,8 +129,10 @@ pub struct Search {
     scales: Scales,
     /// Why the likelihood has no maximum, if the data show that.
     unbounded: Option<String>,
-    climb: Climb,
-    /// How many more evaluations the climb may have.
+    peaks: Peaks,
+    leads: Leads,
+    resumptions: u32,
+    /// How many more evaluations the climbs may have.
     budget: u32,
     ending: Option<Ending>,
     asked: VecDeque<Query>,
@@ -123,10 +143,17 @@ pub struct Search {
 /// A model whose likelihood is wanted, and the factor on its matrix in the evaluation.
 #[derive(Clone, Debug)]
 struct Query {
-    /// None for the climb.
-    errand: Option<Errand>,
+    purpose: Purpose,
     model: Model,
     factor: f64,
+}
+
+/// What an evaluation is for.
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    /// The climb with this number.
+    Climb(usize),
+    Ending(Errand),
 }
 
 impl Search {
@@ -143,7 +170,8 @@ impl Search {
             options.noise.as_ref(),
         );
         let marked = marked(dataset, options)?;
-        let scales = Scales::of(&marked, &design.map_err(invalid)?);
+        let unbounded = unbounded(dataset, options);
+        let scales = Scales::of(&marked, &design.map_err(invalid)?, unbounded.is_some());
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;
         let start = space.nearest(&space.guess);
@@ -156,8 +184,10 @@ impl Search {
         Ok(Self {
             options: Optimize { centre, ..options.clone() },
             scales,
-            unbounded: unbounded(dataset, options),
-            climb: if goes_on { climb } else { climb.skipping_last_gradient() },
+            unbounded,
+            peaks: Peaks::new(if goes_on { climb } else { climb.skipping_last_gradient() }),
+            leads: Leads::default(),
+            resumptions: 0,
             budget,
             ending: None,
             asked: VecDeque::new(),
@@ -172,22 +202,32 @@ impl Search {
 
     /// A new search over all the `rows` of a dataset, with the scales and the bounds that this one has from a sample of them.
     pub fn over(mut self, rows: usize) -> Self {
-        (self.scales.sites, self.climb.space.scale) = (rows, value::Scale::new(&self.options, rows));
-        self
+        let mut climb = self.peaks.first().clone();
+        (self.scales.sites, climb.space.scale) = (rows, value::Scale::new(&self.options, rows));
+        Self { peaks: Peaks::new(climb), ..self }
     }
 
     /// Makes a new search begin at its warm start, or at what an earlier driver submitted.
     pub fn starting_at(self, start: impl Into<Start>) -> Self {
-        let Start { model: first, correction } = start.into();
-        let factor = self.climb.space.scale.fixed(&first).map_or(1.0, f64::recip);
-        let query = Query { errand: None, model: first.scaled(1.0 / factor), factor };
-        Self { climb: self.climb.starting_at(query.model, correction), asked: [query].into(), ..self }
+        let Start { model: first, correction, leads } = start.into();
+        let (space, leads) = (self.space(), leads.unwrap_or_default());
+        let factor = space.scale.fixed(&first).map_or(1.0, f64::recip);
+        let query = Query { purpose: Purpose::Climb(0), model: first.scaled(1.0 / factor), factor };
+        let mut peaks = Peaks::new(self.peaks.first().clone().starting_at(query.model, correction));
+        for rival in &leads.rivals {
+            peaks.add(Climb::from(&first.with_values(rival), space.clone(), TOLERANCE));
+        }
+        Self { peaks, leads, asked: [query].into(), ..self }
+    }
+
+    fn space(&self) -> &Space {
+        &self.peaks.first().space
     }
 
     /// The parameters whose derivatives it needs at the models that it has just asked for.
     pub fn derivatives(&self) -> Vec<String> {
-        let space = &self.climb.space;
-        let is_needed = self.ending.is_some() || self.climb.needs_gradient();
+        let space = self.space();
+        let is_needed = self.ending.is_some() || self.peaks.first().needs_gradient();
         space
             .parameters()
             .into_iter()
@@ -202,31 +242,39 @@ impl Search {
         if let Some(error) = &self.failure {
             return Step::Failed(error.clone());
         }
-        if self.asked.is_empty() {
-            let wanted = match (self.climb.next(), self.climb.best()) {
-                (&Next::Try(model), _) if self.budget > 0 => vec![(None, model)],
-                (_, None) => {
-                    let error = &self.climb.refusals()[0];
-                    let message = format!("every starting point was refused; the first because {error}");
-                    return Step::Failed(Error { message, ..error.clone() });
-                }
-                (_, Some(_)) => {
-                    let ending = self
-                        .ending
-                        .get_or_insert_with(|| Ending::new(&self.options, &self.scales, &self.climb));
-                    let wanted = ending.wanted();
-                    if wanted.is_empty() {
-                        let mut estimate = ending.estimate(&self.options);
-                        estimate
-                            .warnings
-                            .extend(self.scales.warning().into_iter().chain(self.unbounded.clone()));
+        while self.asked.is_empty() {
+            let climbs = self.peaks.wanted().into_iter().take(self.budget as usize);
+            let mut wanted = Vec::from_iter(climbs.map(|(nth, model)| (Purpose::Climb(nth), model)));
+            let best = self.peaks.highest().best().map(|best| best.value.loglik);
+            if wanted.is_empty() && best.is_none() {
+                let error = &self.peaks.first().refusals()[0];
+                let message = format!("every starting point was refused; the first because {error}");
+                return Step::Failed(Error { message, ..error.clone() });
+            } else if wanted.is_empty() {
+                let Self { options, scales, peaks, leads, .. } = self;
+                let ending = self.ending.get_or_insert_with(|| Ending::new(options, scales, peaks, leads));
+                wanted.extend(ending.wanted().into_iter().map(|(it, model)| (Purpose::Ending(it), model)));
+                match (wanted.is_empty(), ending.higher()) {
+                    (false, _) => {}
+                    (_, Some(_)) if self.resumptions == MOST_RESUMPTIONS => ending.give_up(),
+                    (_, Some(model)) => {
+                        peaks.add(Climb::from(
+                            &model,
+                            Space::new(scales, options).expect("it was made before"),
+                            TOLERANCE,
+                        ));
+                        (self.ending, self.resumptions) = (None, self.resumptions + 1);
+                    }
+                    (_, None) => {
+                        let mut estimate = ending.estimate(options);
+                        estimate.warnings.extend(scales.warning().into_iter().chain(self.unbounded.clone()));
                         return Step::Done(Box::new(estimate));
                     }
-                    wanted.into_iter().map(|(errand, model)| (Some(errand), model)).collect()
                 }
-            };
-            let factor = self.climb.best().map_or(1.0, |best| self.factor_for(best.value.loglik));
-            self.asked = wanted.into_iter().map(|(errand, model)| Query { errand, model, factor }).collect();
+            }
+            let factor = best.map_or(1.0, |loglik| self.factor_for(loglik));
+            self.asked =
+                wanted.into_iter().map(|(purpose, model)| Query { purpose, model, factor }).collect();
         }
         Step::Evaluate(self.asked.iter().map(|query| query.model.scaled(query.factor)).collect())
     }
@@ -234,12 +282,13 @@ impl Search {
     /// Takes the final outcome of the oldest model that was asked for and not yet told.
     pub fn tell(&mut self, outcome: Result<Value, Error>) {
         let Some(query) = self.asked.pop_front() else { return };
-        self.budget = self.budget.saturating_sub(1);
+        let is_climb = matches!(query.purpose, Purpose::Climb(_));
+        self.budget = self.budget.saturating_sub(is_climb.into());
         match outcome.as_ref().map_err(|error| error.code) {
             Err(Code::Inaccurate)
                 if query.factor != SECOND_CHANCE
-                    && !self.climb.space.scale.is_rigid
-                    && (self.budget > 0 || query.errand.is_some()) =>
+                    && !self.space().scale.is_rigid
+                    && (self.budget as usize > self.asked.len() || !is_climb) =>
             {
                 return self.asked.push_back(Query { factor: SECOND_CHANCE, ..query });
             }
@@ -247,17 +296,18 @@ impl Search {
             Ok(_) | Err(Code::NotPositiveDefinite | Code::Inaccurate | Code::TooLarge) => {}
             Err(_) => self.failure = outcome.as_ref().err().cloned(),
         }
-        let outcome = outcome.map(|value| self.climb.space.scale.times(value, 1.0 / query.factor));
-        match (query.errand, &mut self.ending) {
-            (Some(errand), Some(ending)) => ending.tell(errand, outcome),
-            _ => self.climb.tell(outcome),
+        let outcome = outcome.map(|value| self.space().scale.times(value, 1.0 / query.factor));
+        match (query.purpose, &mut self.ending) {
+            (Purpose::Climb(nth), _) => self.peaks.tell(nth, outcome),
+            (Purpose::Ending(errand), Some(ending)) => ending.tell(errand, outcome),
+            (Purpose::Ending(_), None) => unreachable!("only an ending has errands"),
         }
     }
 
     /// The factor on the matrix for an evaluation whose log-likelihood would otherwise be about this.
     fn factor_for(&self, loglik: f64) -> f64 {
         let is_near_zero = loglik.abs() < NEAR_ZERO * self.scales.sites as f64;
-        if is_near_zero && !self.climb.space.scale.is_rigid { ASIDE } else { 1.0 }
+        if is_near_zero && !self.space().scale.is_rigid { ASIDE } else { 1.0 }
     }
 }
 

@@ -7,8 +7,12 @@ use geometry::{Dataset, MarkedSites, Sites};
 
 use crate::api::Optimize;
 
-/// The sites are halved so many times. The 127 that divide them have their nearest neighbour sought.
-const HALVINGS: usize = 7;
+/// The sites are halved at least so many times. Those that divide them have their nearest neighbour sought.
+const HALVINGS: u32 = 7;
+/// They are halved more often, up to all of them, while that compares no more pairs than this.
+const PAIRS: usize = 1 << 25;
+/// At this many ranges, even the smoothest field is uncorrelated.
+const UNCORRELATED: f64 = 30.0;
 /// That search can be interrupted after each so many sites.
 const SITES_A_CHECKPOINT: usize = 1 << 16;
 /// A second field's variance is sought within this factor of the values' mean square.
@@ -21,18 +25,35 @@ pub struct Scales {
     pub is_planar: bool,
     /// Zero if all rows are at one site.
     pub diameter: f64,
-    /// The median distance to the nearest other site.
-    pub spacing: f64,
+    pub spacing: Gaps,
     /// The same two for the times, if the model has any.
     pub duration: f64,
-    pub time_step: f64,
+    pub time_step: Gaps,
     /// Of the values, less their mean by ordinary least squares if the model has one.
     pub mean: f64,
     pub mean_square: f64,
+    /// Whether the likelihood is [`unbounded`].
+    pub is_unbounded: bool,
+}
+
+/// Of the distances from a site to the nearest other one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Gaps {
+    pub least: f64,
+    /// One in ten is shorter.
+    pub short: f64,
+    pub median: f64,
+}
+
+impl Gaps {
+    /// No shorter range gives another likelihood. The median would not do: a dense town shows what the country cannot.
+    pub fn least_range(&self) -> f64 {
+        self.least / UNCORRELATED
+    }
 }
 
 impl Scales {
-    pub fn of(dataset: &MarkedSites, design: &Design) -> Self {
+    pub fn of(dataset: &MarkedSites, design: &Design, is_unbounded: bool) -> Self {
         let values = &design.vectors()[0];
         // A flagged row's value may be wild. Its weight is squared, so that it adds less the noisier it is.
         let trust = dataset.sites().noise().and_then(|known| covariance::trust(values, known));
@@ -46,11 +67,12 @@ impl Scales {
             sites: values.len(),
             is_planar: dataset.sites().points().all(|site| site[2] == 0.0),
             duration: times.diameter(),
-            time_step: spacing(&times).unwrap_or(1.0),
+            time_step: spacing(&times),
             diameter: dataset.sites().diameter(),
-            spacing: spacing(dataset.sites()).unwrap_or(1.0),
+            spacing: spacing(dataset.sites()),
             mean: sum(1) / sum(0),
             mean_square: sum(2) / sum(0),
+            is_unbounded,
         }
     }
 
@@ -62,11 +84,6 @@ impl Scales {
     /// The greatest variance that a second field is given.
     pub fn greatest_variance(&self) -> f64 {
         self.mean_square * VARIANCES
-    }
-
-    /// At a shorter range, most sites are uncorrelated with all others.
-    pub fn least_range(&self) -> f64 {
-        self.spacing / 10.0
     }
 
     /// A model without an intercept can only explain an offset by a huge variance and range.
@@ -98,7 +115,7 @@ pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
 }
 
 /// The sites of these `rows` at evenly spaced ranks, by their coordinates. The order of the rows does not change them.
-fn quantiles(sites: &Sites, rows: &mut [u32], halvings: usize) -> Vec<[f64; 3]> {
+fn quantiles(sites: &Sites, rows: &mut [u32], halvings: u32) -> Vec<[f64; 3]> {
     if halvings == 0 || rows.is_empty() {
         return Vec::new();
     }
@@ -111,8 +128,10 @@ fn quantiles(sites: &Sites, rows: &mut [u32], halvings: usize) -> Vec<[f64; 3]> 
         .concat()
 }
 
-fn spacing(sites: &Sites) -> Option<f64> {
-    let sample = quantiles(sites, &mut Vec::from_iter(0..sites.len() as u32), HALVINGS);
+/// All are 1 if there is only one site.
+fn spacing(sites: &Sites) -> Gaps {
+    let halvings = (PAIRS / sites.len()).max(1).ilog2().max(HALVINGS);
+    let sample = quantiles(sites, &mut Vec::from_iter(0..sites.len() as u32), halvings);
     let [xs, ys, zs] = [0, 1, 2].map(|axis| Vec::from_iter(sample.iter().map(|point| point[axis])));
     let mut gaps = vec![f64::INFINITY; sample.len()];
     // One pass over the sites, with the sample in vector lanes.
@@ -132,7 +151,9 @@ fn spacing(sites: &Sites) -> Option<f64> {
     }
     gaps.retain(|gap| gap.is_finite());
     gaps.sort_by(f64::total_cmp);
-    gaps.get(gaps.len() / 2).map(|squared| squared.sqrt())
+    let [least, short, median] =
+        [0, gaps.len() / 10, gaps.len() / 2].map(|nth| gaps.get(nth).map_or(1.0, |squared| squared.sqrt()));
+    Gaps { least, short, median }
 }
 
 #[cfg(test)]
@@ -144,7 +165,7 @@ mod tests {
         // No two sites have the same gap, so another sample would have another median.
         let site = |nth: usize| [(nth * nth) as f64, 0.0, 0.0];
         let in_steps_of =
-            |step: usize| spacing(&Sites::from_points((0..1000).map(|nth| site(nth * step % 1000))));
-        assert_eq!([1, 7, 333].map(in_steps_of), [Some(999.0); 3]);
+            |step: usize| spacing(&Sites::from_points((0..10_000).map(|nth| site(nth * step % 10_000))));
+        assert_eq!([1, 7, 333].map(|step| in_steps_of(step).median), [9999.0; 3]);
     }
 }

@@ -2,9 +2,10 @@
 //!
 //! Each step maximizes a quadratic model within the bounds and a trust region. The model's curvature is Fisher's
 //! information, corrected by what the gradient did on the last few steps. The climb ends when the model
-//! predicts too little gain, or when a short last step has gained what the model predicted.
+//! predicts too little gain, or when a short last step has gained what the model predicted. Before that it looks for
+//! what its coordinates hide: a slope in a variance that has all but vanished, and a slope below the nugget's floor.
 
-use covariance::Model;
+use covariance::{Model, Role};
 use tile::dot;
 
 use super::correction::Correction;
@@ -12,7 +13,7 @@ use super::quadratic::Quadratic;
 use super::space::{Point, Space, moved};
 use super::tip::Bundle;
 use super::value::Value;
-use crate::api::Error;
+use crate::api::{Code, Error};
 
 /// The trust region at first and at most, in the space's coordinates. Gains are predicted within the first.
 const RADIUS: (f64, f64) = (1.5, 6.0);
@@ -27,7 +28,17 @@ const NEAR: f64 = 16.0;
 /// How many earlier points correct the curvature.
 const MEMORY: usize = 5;
 /// So many refusals mean a wall, which it is dear to creep up to.
-const MOST_REFUSALS: usize = 6;
+const MOST_REFUSALS: usize = 10;
+/// A refusal is put down to the nugget if that is less than this share of the sill.
+const SMALL_NUGGET: f64 = 1e-3;
+/// The nugget's floor is then this many times as high.
+const ABOVE_REFUSAL: f64 = 3.0;
+/// A point on such a floor is the peak if less than this is to be gained below.
+const BEYOND_FLOOR: f64 = 0.02;
+/// How often a vanished field is brought back, each time half as far.
+const MOST_REVIVALS: u32 = 4;
+/// Two climbs are on one peak if they are within so many squared standard errors, and their ranges within this factor.
+const SAME_PEAK: (f64, f64) = (2.0, 2.0);
 /// So many steps in a row that gain nothing mean that the model is no guide.
 const MOST_SETBACKS: usize = 7;
 /// A step that is expected to gain less than these many tolerances may be the last, and is evaluated without a gradient:
@@ -35,8 +46,9 @@ const MOST_SETBACKS: usize = 7;
 const LAST_GAIN: (f64, f64) = (5.0, 25.0);
 /// Its end takes over the information from its start, so it may be only this long along any axis.
 const LAST_LENGTH: f64 = 0.1;
-/// Where to try when the start is refused: these shares of the way to the plain guess, with this factor on its nugget.
-const RETREATS: [(f64, f64); 3] = [(0.25, 1.0), (1.0, 1.0), (1.0, 1e3)];
+/// Where to try when the start is refused: with its sill this many times smaller, and a nugget of at least this share
+/// of that. The last resort is the plain guess with the last of these shares.
+const RETREATS: [(f64, f64); 3] = [(20.0, 1e-8), (2e3, 1e-5), (1.0, 0.1)];
 
 /// One climb.
 #[derive(Clone, Debug)]
@@ -54,6 +66,11 @@ pub struct Climb {
     /// Whether a short step across a cone's tip has been taken.
     has_met_tip: bool,
     refusals: Vec<Error>,
+    /// Whether refusals have raised the nugget's floor.
+    is_walled: bool,
+    revivals: u32,
+    /// How many outcomes it has been told.
+    pub evaluations: usize,
     /// It holds only near the start.
     correction: Option<Correction>,
     /// Whether the peak may be a point without a gradient.
@@ -94,11 +111,20 @@ impl Climb {
             setbacks: 0,
             has_met_tip: false,
             refusals,
+            is_walled: false,
+            revivals: 0,
+            evaluations: 0,
             correction: None,
             may_skip_gradient: false,
             last_step: None,
             next,
         }
+    }
+
+    /// From the model of the space that is most like `other`.
+    pub fn from(other: &Model, mut space: Space, tolerance: f64) -> Self {
+        let start = space.enter(other);
+        Self::new(space, start, tolerance)
     }
 
     /// For a climb whose peak needs no gradient.
@@ -107,7 +133,8 @@ impl Climb {
     }
 
     /// Starts at `start` instead, where the curvature may be known to need a correction.
-    pub fn starting_at(self, start: Model, correction: Option<Correction>) -> Self {
+    pub fn starting_at(mut self, start: Model, correction: Option<Correction>) -> Self {
+        self.space.enter(&start);
         Self { start, next: Next::Try(start), correction, ..self }
     }
 
@@ -134,6 +161,28 @@ impl Climb {
         self.best.as_ref()
     }
 
+    /// The log-likelihood of its best point, or minus infinity.
+    pub fn height(&self) -> f64 {
+        self.best.as_ref().map_or(f64::NEG_INFINITY, |best| best.value.loglik)
+    }
+
+    /// Whether its best point is on the slope of the peak that an `other` has found, so that it would end there too.
+    pub fn joins(&self, other: &Self) -> bool {
+        let (Some(own), Some(peak)) = (&self.best, &other.best) else { return false };
+        let (model, top) = (own.value.model, peak.value.model);
+        let is_alike = |index: usize| {
+            !matches!(model.role(index), Role::Range | Role::TimeRange)
+                || (1.0 / SAME_PEAK.1..SAME_PEAK.1).contains(&(model.values()[index] / top.values()[index]))
+        };
+        let is_close = |point: &Point, space: &Space, to: &Model| {
+            point.local.squared_length(&moved(&space.coordinates(to), &point.x, -1.0)) < SAME_PEAK.0
+        };
+        own.value.loglik <= peak.value.loglik + self.tolerance
+            && (0..model.values().len()).all(is_alike)
+            && is_close(own, &self.space, &top)
+            && is_close(peak, &other.space, &model)
+    }
+
     pub fn refusals(&self) -> &[Error] {
         &self.refusals
     }
@@ -142,6 +191,7 @@ impl Climb {
     pub fn tell(&mut self, outcome: Result<Value, Error>) {
         let Next::Try(tried) = self.next else { return };
         let last_step = self.last_step.take();
+        self.evaluations += 1;
         self.next = match outcome {
             Ok(value) => {
                 let factor = self.space.scale.best_factor(&value.model, value.quadratic);
@@ -246,9 +296,11 @@ impl Climb {
         let is_short =
             longest(&step) < LAST_LENGTH.min(self.radius) && !self.space.straddles_tip(&point.x, &end);
         tracing::debug!(loglik = point.value.loglik, gain, length = longest(&step), "a step of a climb");
-        let next = if gain < self.tolerance {
-            Next::Peak(end)
-        } else if self.may_skip_gradient && gain < most && is_short {
+        if gain < self.tolerance {
+            return self.finish(point, end);
+        }
+        let may_be_last = self.may_skip_gradient && gain < most && is_short;
+        let next = if may_be_last && self.revived(&point).is_none() && !self.is_on_floor(&end) {
             self.last_step = Some(LastStep { step, gain });
             self.attempt(&end)
         } else {
@@ -259,13 +311,74 @@ impl Climb {
         next
     }
 
+    /// Where a step to `end` promises too little.
+    fn finish(&mut self, point: Point, end: Vec<f64>) -> Next {
+        if let Some(model) = self.revived(&point) {
+            (self.best, self.revivals) = (Some(point), self.revivals + 1);
+            return self.attempt(&self.space.coordinates(&model));
+        }
+        let mut next = Next::Peak(end.clone());
+        if self.is_on_floor(&end) {
+            let mut open = self.space.clone();
+            open.floor = 0.0;
+            open.centre_on(&point.value);
+            let freed = open.point(point.value.clone());
+            let gain = freed.local.gain(&freed.local.best_step(&open.room(&freed.x, RADIUS.0)));
+            if self.is_walled && gain > BEYOND_FLOOR.max(2.0 * self.tolerance) {
+                next = Next::Stuck;
+            } else if !self.is_walled && gain > 2.0 * self.tolerance {
+                (self.space, self.correction, self.has_met_tip) = (open, None, false);
+                return self.step_from(self.model_at(&freed), freed);
+            }
+        }
+        self.best = Some(point);
+        next
+    }
+
+    /// Whether the nugget is on a floor that could be lower.
+    fn is_on_floor(&self, x: &[f64]) -> bool {
+        let is_bound = self.space.axis("nugget").is_some_and(|axis| self.space.bound(x, axis).is_some());
+        is_bound && self.space.floor > 0.0 && !self.space.is_unbounded
+    }
+
+    /// A scoring step in the variances themselves, if that multiplies one of them and gains enough. The logarithm of a
+    /// variance that has all but vanished has no slope, however much the data ask for the field.
+    fn revived(&self, Point { value, .. }: &Point) -> Option<Model> {
+        let (model, known, free) = (value.model, &value.gradient, self.space.parameters());
+        let is_variance = |&nth: &usize| {
+            let index = known.parameters[nth];
+            free.contains(&index) && matches!(model.role(index), Role::Variance | Role::Nugget)
+        };
+        let among: Vec<_> = (0..known.parameters.len()).filter(is_variance).collect();
+        // In standard errors, so that the units of the values leave no trace.
+        let (unit, slopes) = (|nth: usize| known.information[nth][nth].sqrt().recip(), known.of_loglik());
+        let row = |&a: &usize| among.iter().map(|&b| known.information[a][b] * unit(a) * unit(b)).collect();
+        let linear = Quadratic {
+            gradient: among.iter().map(|&nth| slopes[nth] * unit(nth)).collect(),
+            curvature: among.iter().map(row).collect(),
+        };
+        let room = |&nth: &usize| (-0.9 * model.values()[known.parameters[nth]] / unit(nth), f64::MAX);
+        let step = linear.best_step(&among.iter().map(room).collect());
+        let (mut values, mut has_grown) = (model.values().to_vec(), false);
+        for (&nth, along) in among.iter().zip(&step) {
+            let (index, change) = (known.parameters[nth], along * unit(nth) / f64::from(1 << self.revivals));
+            has_grown |= model.role(index) == Role::Variance && change > values[index];
+            values[index] += change;
+        }
+        (has_grown && linear.gain(&step) > 2.0 * self.tolerance && self.revivals < MOST_REVIVALS)
+            .then(|| model.with_values(&values))
+    }
+
     fn step_round_tip(&mut self, best: Point) -> Next {
         let others = self.seen.iter().map(|value| self.space.point(value.clone()));
         let points: Vec<_> = others.filter(|other| is_near(&best, other)).chain([best.clone()]).collect();
         let (step, gain) = Bundle::new(&best, &points).best_step(&self.space.room(&best.x, RADIUS.0));
         let end = moved(&best.x, &step, 1.0);
+        if gain < self.tolerance {
+            return self.finish(best, end);
+        }
         self.best = Some(best);
-        if gain < self.tolerance { Next::Peak(end) } else { self.attempt(&end) }
+        self.attempt(&end)
     }
 
     fn backtrack(&mut self, from: &Point, step: &[f64], share: f64) -> Next {
@@ -279,14 +392,46 @@ impl Climb {
         if has_hope && model.validate().is_ok() { Next::Try(model) } else { Next::Stuck }
     }
 
+    /// Most refusals are of a matrix that is too nearly singular. So they raise the nugget's floor, and the climb goes
+    /// on along that.
     fn after_refusal(&mut self, tried: &Model) -> Next {
-        if let Some(best) = self.best.clone() {
-            return self.backtrack(&best, &moved(&self.space.coordinates(tried), &best.x, -1.0), 1.0 / 3.0);
+        let share = |model: &Model| model.nugget() / model.sill();
+        let is_singular = share(tried) < SMALL_NUGGET
+            && self.space.axis("nugget").is_some()
+            && self.refusals.last().is_some_and(|error| error.code != Code::TooLarge);
+        let Some(best) = self.best.clone() else {
+            let Some(model) = self.retreat() else { return Next::Stuck };
+            if is_singular {
+                self.raise_floor((ABOVE_REFUSAL * share(tried)).min(share(&model)));
+            }
+            return self.attempt(&self.space.coordinates(&model));
+        };
+        let (refused, safe) = (share(tried), share(&best.value.model));
+        if is_singular && refused < 0.99 * safe {
+            self.raise_floor((ABOVE_REFUSAL * refused).max(safe / 100.0).min(safe));
+            self.space.centre_on(&best.value);
+            let best = self.space.point(best.value);
+            return self.step_from(self.model_at(&best), best);
         }
-        let Some(&(share, noise)) = RETREATS.get(self.refusals.len() - 1) else { return Next::Stuck };
-        let guess = self.space.guess.with("nugget", noise * self.space.guess.nugget());
-        let [from, to] = [self.start, guess].map(|model| self.space.coordinates(&model));
-        self.attempt(&moved(&from, &moved(&to, &from, -1.0), share))
+        self.backtrack(&best, &moved(&self.space.coordinates(tried), &best.x, -1.0), 1.0 / 3.0)
+    }
+
+    fn raise_floor(&mut self, floor: f64) {
+        (self.space.floor, self.is_walled, self.correction) = (floor, true, None);
+    }
+
+    /// A better conditioned model than the start. Its ranges shrink with its sill, so that a smooth field keeps its slopes.
+    fn retreat(&self) -> Option<Model> {
+        let &(factor, least) = RETREATS.get(self.refusals.len() - 1)?;
+        let from = if self.refusals.len() < RETREATS.len() { self.start } else { self.space.guess };
+        let shrunk = |(index, value): (usize, &f64)| match from.role(index) {
+            Role::Variance => value / factor,
+            Role::Range | Role::TimeRange => value / factor.sqrt(),
+            _ => *value,
+        };
+        let model = from.with_values(&Vec::from_iter(from.values().iter().enumerate().map(shrunk)));
+        let model = self.space.holding(&model);
+        Some(self.space.holding(&model.with("nugget", model.nugget().max(least * model.sill()))))
     }
 }
 

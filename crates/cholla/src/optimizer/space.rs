@@ -23,7 +23,7 @@ use crate::api::{Error, Optimize, invalid, model_named};
 /// In diameters. Values that were not centred have their maximum far out, or at no finite range.
 const LONGEST_RANGE: f64 = 1e6;
 /// The likelihood is about this much more sensitive to the logarithm of a shape than to the rest.
-const LOG_SHAPE_WEIGHT: f64 = 2.0;
+pub const LOG_SHAPE_WEIGHT: f64 = 2.0;
 /// The length of the axis of a shape that is searched on its own scale.
 const PLAIN_SHAPE_LENGTH: f64 = 4.0;
 /// On evenly scattered sites, the field is as strong as the nugget where that is this many times the density.
@@ -32,12 +32,16 @@ const DROWNING_NOISE: f64 = 11.0;
 const FIRST_NOISE: f64 = 0.5;
 /// The offset is at least this share of the nugget, so that no nugget is a few steps away and not at infinity.
 const LEAST_OFFSET: f64 = 0.01;
-/// The least nugget over variance that is tried, which keeps the matrix positive definite.
+/// The least nugget over the sill that is tried at first, which keeps the matrix positive definite.
 const LEAST_RATIO: f64 = 1e-8;
 /// Within the domain of a variance, with room for an evaluation at another scale.
 const VARIANCES: (f64, f64) = (1e-98, 1e98);
 /// The ratio that a search starts from at most. At 1 the derivative by a free angle vanishes, and it would never leave.
 const ROUNDEST_START: f64 = 0.99;
+/// The same where a climb goes on from an isotropic peak, and must lose next to nothing.
+const ROUNDEST: f64 = 1.0 - 1e-6;
+/// A field has vanished if the information on the logarithm of its variance is less than this.
+const VANISHED: f64 = 0.01;
 /// The step of the differences that take a gradient from parameters to coordinates.
 const DIFFERENCE: f64 = 1e-4;
 /// And the shortest that it gets near isotropy.
@@ -53,6 +57,10 @@ pub struct Space {
     spacing: f64,
     /// The square of the frequency at which the density is taken, in units of one over two spacings. At most 1.
     pivot: f64,
+    /// The least nugget over the sill. A climb lowers it where the data ask for less, and raises it above refused points.
+    pub floor: f64,
+    /// Whether the likelihood grows without limit as the nugget falls. The floor then stays.
+    pub is_unbounded: bool,
     /// The axes of the ratio and the angle, if both are free.
     pub polar: Option<[usize; 2]>,
     /// Whether the models near isotropy form a cone, and not a plane. They do if a ratio below 1 also changes something
@@ -100,13 +108,13 @@ fn first_guess(model: Model, scales: &Scales) -> Model {
     let mut guess = model.with("variance", scales.mean_square).with("range", scales.diameter / 15.0);
     if model.has(Extension::Nested) {
         let (half, long) = (scales.mean_square / 2.0, scales.diameter / 5.0);
-        let short = (2.0 * scales.spacing).clamp(long / 100.0, long / 4.0);
+        let short = (2.0 * scales.spacing.median).clamp(long / 100.0, long / 4.0);
         guess =
             guess.with("variance", half).with("range", short).with("variance2", half).with("range2", long);
     }
     if model.has(Extension::Spacetime) {
-        guess = guess
-            .with("time_range", (scales.duration / 15.0 * scales.time_step).sqrt().max(scales.time_step));
+        let step = scales.time_step.median;
+        guess = guess.with("time_range", (scales.duration / 15.0 * step).sqrt().max(step));
     }
     guess
 }
@@ -139,8 +147,10 @@ impl Space {
             guess,
             scale,
             axes: Vec::new(),
-            spacing: scales.spacing,
+            spacing: scales.spacing.median,
             pivot: 1.0,
+            floor: LEAST_RATIO,
+            is_unbounded: scales.is_unbounded,
             polar: None,
             is_conical,
         };
@@ -163,11 +173,12 @@ impl Space {
                     as_shape(by_logarithm(scales.least_variance(), scales.greatest_variance()))
                 }
                 Role::TimeRange => {
-                    as_shape(by_logarithm(scales.time_step / 10.0, scales.duration * LONGEST_RANGE))
+                    as_shape(by_logarithm(scales.time_step.least_range(), scales.duration * LONGEST_RANGE))
                 }
                 Role::Variance => (its.role, [f64::NEG_INFINITY, f64::INFINITY]),
                 Role::Range => {
-                    let ends = [value.min(scales.least_range()), value.max(scales.diameter * LONGEST_RANGE)];
+                    let ends =
+                        [value.min(scales.spacing.least_range()), value.max(scales.diameter * LONGEST_RANGE)];
                     (its.role, ends.map(log))
                 }
                 Role::Shape(it) | Role::Ratio(it) | Role::Angle(it) => as_shape(it),
@@ -175,8 +186,7 @@ impl Space {
             };
             space.axes.push(Axis { parameter, role, lower, upper });
         }
-        let axis_of = |name| space.axes.iter().position(|axis| guess.index(name) == Ok(axis.parameter));
-        if let (Some(ratio), Some(angle)) = (axis_of("ratio"), axis_of("angle")) {
+        if let (Some(ratio), Some(angle)) = (space.axis("ratio"), space.axis("angle")) {
             let most = -space.axes[ratio].lower / LOG_SHAPE_WEIGHT;
             for axis in [ratio, angle] {
                 (space.axes[axis].lower, space.axes[axis].upper) = (-most, most);
@@ -193,10 +203,11 @@ impl Space {
     /// The finest scale is that of the sites' spacing, or where the nugget drowns the field. The nugget plus its offset
     /// is `tr Q / tr Q^2`, for the inverse matrix `Q`: the variance of those contrasts that tell about the nugget.
     pub fn centre_on(&mut self, Value { model, gradient, .. }: &Value) {
+        let excess = self.excess(model);
         if let Some(axis) = self.axes.iter_mut().find(|axis| axis.role == Role::Nugget) {
             let at = gradient.parameters.iter().position(|&it| it == axis.parameter).expect("it is free");
-            let offset = gradient.of_logdet[at] / (2.0 * gradient.information[at][at]) - excess(model);
-            let offset = offset.max(LEAST_OFFSET * model.nugget()).min(model.variance() + model.nugget());
+            let offset = gradient.of_logdet[at] / (2.0 * gradient.information[at][at]) - excess;
+            let offset = offset.max(LEAST_OFFSET * model.nugget()).min(model.sill() + model.nugget());
             axis.lower = log(offset);
         }
         let (smoothness, square) = self.spectrum(model);
@@ -234,7 +245,7 @@ impl Space {
                 Role::Shape(it) => it.transform.inverse(x / weight(it)).clamp(it.least, it.most),
                 _ => {
                     let excess = exp(axis.lower) * libm::expm1(x - axis.lower).max(0.0);
-                    (LEAST_RATIO * model.variance() + excess).min(VARIANCES.1)
+                    (self.floor * model.sill() + excess).min(VARIANCES.1)
                 }
             };
         }
@@ -255,7 +266,7 @@ impl Space {
                 Role::Variance => log(value * self.density(model)),
                 Role::Range => log(value * typical(model)),
                 Role::Shape(it) => weight(it) * it.transform.forward(value),
-                _ => axis.lower + libm::log1p(excess(model).max(0.0) / exp(axis.lower)),
+                _ => axis.lower + libm::log1p(self.excess(model).max(0.0) / exp(axis.lower)),
             };
             x.max(axis.lower).min(axis.upper)
         };
@@ -265,6 +276,49 @@ impl Space {
     /// The model here that is most like `other`, which may have other values where this space's are fixed.
     pub fn nearest(&self, other: &Model) -> Model {
         self.model(&self.coordinates(other))
+    }
+
+    /// `other`, but for the values that are fixed here.
+    pub fn holding(&self, other: &Model) -> Model {
+        let mut values = self.guess.values().to_vec();
+        self.axes.iter().for_each(|axis| values[axis.parameter] = other.values()[axis.parameter]);
+        self.guess.with_values(&values)
+    }
+
+    /// Where a climb from `other` starts. The floor goes if it would keep that model out.
+    pub fn enter(&mut self, other: &Model) -> Model {
+        let mut model = self.holding(other);
+        if model.nugget() < self.floor * model.sill() / 2.0 && !self.is_unbounded {
+            self.floor = 0.0;
+        }
+        if let (Some(_), Some(Anisotropy { ratio, .. })) = (self.polar, model.metric().anisotropy) {
+            model = model.with("ratio", ratio.min(ROUNDEST));
+        }
+        self.nearest(&model)
+    }
+
+    /// The same covariance with its two fields exchanged, if this space allows that and the guess has them the other way
+    /// round. So the second field is the longer, unless the user has chosen otherwise.
+    pub fn exchanged(&self, model: &Model) -> Option<Model> {
+        let ((first, second), (short, long)) =
+            (model.fields().collect_tuple()?, self.guess.fields().collect_tuple()?);
+        let named = |field: Model, names: [&'static str; 3]| names.into_iter().zip(field.values().to_vec());
+        let lag = model.metric().speed.map(|[_, lag]| ("time_range", lag * second.range() / first.range()));
+        let values = named(second, ["variance", "range", "smoothness"])
+            .chain(named(first, ["variance2", "range2", "smoothness2"]));
+        let other = model.with_some(values.chain(lag)).ok()?;
+        let is_reversed = (first.range() > second.range()) != (short.range() > long.range());
+        (is_reversed && self.holding(&other) == other && other.validate().is_ok()).then_some(other)
+    }
+
+    /// The axis of the parameter with this name, unless that is fixed.
+    pub fn axis(&self, name: &str) -> Option<usize> {
+        self.axes.iter().position(|axis| self.guess.index(name) == Ok(axis.parameter))
+    }
+
+    /// Of the nugget over the least that is tried.
+    fn excess(&self, model: &Model) -> f64 {
+        model.nugget() - self.floor * model.sill()
     }
 
     /// How far a step from `x` may go, within the bounds and within `radius` along every axis.
@@ -339,6 +393,21 @@ impl Space {
         (-down < ROUNDING).then_some(-1.0).or((up < ROUNDING).then_some(1.0))
     }
 
+    /// A warning for each field whose variance is within a small part of its standard error of zero.
+    pub fn vanished_fields(&self, peak: &Point) -> Vec<String> {
+        let warning = |name| {
+            let axis = self.axis(name).filter(|&axis| self.bound(&peak.x, axis).is_none())?;
+            let meaning = if self.guess.has(Extension::Nested) {
+                "one field may be enough"
+            } else {
+                "the sites look uncorrelated"
+            };
+            (peak.local.curvature[axis][axis] < VANISHED)
+                .then(|| format!("the {name} is next to zero: {meaning}"))
+        };
+        ["variance", "variance2"].into_iter().filter_map(warning).collect()
+    }
+
     /// A warning for each bound that `x` is on.
     pub fn bounds_met(&self, x: &[f64]) -> Vec<String> {
         let warning = |(nth, axis): (usize, &Axis)| {
@@ -361,11 +430,6 @@ impl Space {
         };
         self.axes.iter().enumerate().filter_map(warning).collect()
     }
-}
-
-/// Of the nugget over the least that is tried.
-fn excess(model: &Model) -> f64 {
-    model.nugget() - LEAST_RATIO * model.variance()
 }
 
 /// `x + share * step`.

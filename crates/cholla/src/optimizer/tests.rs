@@ -138,6 +138,54 @@ fn a_misleading_start_costs_only_evaluations() {
     }
 }
 
+/// It has no slope in the search's coordinates, and there is no warm start to go round it.
+#[test]
+fn a_vanished_field_is_brought_back() {
+    let data = Problem::new(1.0);
+    let search = data.search(&Optimize::default()).starting_at(Model::matern(1e-12, 0.1, 1.0, 1.0));
+    let estimate = run(search, |point| data.evaluate(point)).0.unwrap();
+    assert!(estimate.converged && (estimate.loglik - data.maximum().loglik).abs() < 0.01, "{estimate:?}");
+}
+
+#[test]
+fn a_fit_goes_on_from_a_hypothesis_that_beats_it() {
+    let data = Problem::new(1.0);
+    let options = Optimize { test: Parameters::from_iter([("range", 0.05)]), ..Optimize::default() };
+    let search = data.search(&options).starting_at(Model::matern(1.0, 1e-9, 1.0, 1.0));
+    let estimate = run(search, |point| data.evaluate(point)).0.unwrap();
+    assert!(estimate.converged && (estimate.loglik - data.maximum().loglik).abs() < 0.01, "{estimate:?}");
+    let statistic = 2.0 * (estimate.loglik - data.profile("range", 0.05));
+    assert!((estimate.inference.test.unwrap().statistic - statistic).abs() < 0.02);
+}
+
+#[test]
+fn a_rival_that_is_higher_wins_unless_the_budget_ends_first() {
+    let data = Problem::new(1.0);
+    let leads = Some(Leads { rivals: vec![vec![1.0, 2.0, 0.3, 1.0]], ..Leads::default() });
+    let start = Start { leads, ..Model::matern(1.0, 1e-9, 1.0, 1.0).into() };
+    for (max_evaluations, converged) in [(None, true), (Some(2), false)] {
+        let search = data.search(&Optimize { max_evaluations, ..Optimize::default() });
+        let estimate = run(search.starting_at(start.clone()), |point| data.evaluate(point)).0.unwrap();
+        let is_at_peak = estimate.loglik > data.maximum().loglik - 0.01;
+        assert_eq!((estimate.converged, is_at_peak), (converged, converged));
+    }
+}
+
+#[test]
+fn a_climb_follows_refusals_of_a_small_nugget_as_a_bound() {
+    const WALL: f64 = 1e-5;
+    let data = Problem::with_mean(Model::matern(1.0, 0.3, 2.5, 1e-7), None);
+    let objective = |point: Model| match point.nugget() < WALL * point.variance() {
+        true => Err(Error::new(Code::Inaccurate, "too nearly singular")),
+        false => data.evaluate(point),
+    };
+    let search = data.search(&Optimize::default()).starting_at(top(&data.maximum()));
+    let estimate = run(search, objective).0.unwrap();
+    let fixed = Parameters::from_iter([("variance", 1.0), ("nugget", 4.0 * WALL)]);
+    assert!(estimate.loglik > data.fit(&Optimize { fixed, ..Optimize::default() }).loglik, "{estimate:?}");
+    assert!(!estimate.converged && estimate.warnings.concat().contains("refused"), "{estimate:?}");
+}
+
 #[test]
 fn fixing_any_parameters_at_their_estimates_finds_the_same_peak() {
     // In the second, the maximum is near zero.
@@ -342,11 +390,11 @@ fn misinformed(data: &Problem, multiple: f64, is_corrected: bool) -> (Estimate, 
     };
     let (peak, mut search) = (top(&data.maximum()), data.search(&Optimize::default()));
     let model = peak.with("smoothness", 1.01 * peak.shape()[0]);
-    let mut space = search.climb.space.clone();
+    let mut space = search.space().clone();
     space.centre_on(&objective(model).unwrap());
     let correction =
         Correction::measure(&space, model, |model| objective(model).ok()).filter(|_| is_corrected);
-    search = search.starting_at(Start { model, correction });
+    search = search.starting_at(Start { model, correction, leads: None });
     let (mut all, mut plain) = (0, 0);
     loop {
         let is_plain = match search.ask() {

@@ -25,24 +25,18 @@ pub struct Directions {
 pub struct Isotropy {
     /// The largest standard error along any direction of that plane.
     pub error: f64,
-    /// Wald's statistic for isotropy, which has two degrees of freedom.
-    pub statistic: f64,
 }
 
 impl Isotropy {
     /// Nothing unless the ratio and the angle are both free. Without `directions`, isotropy cannot be excluded.
-    pub fn of(space: &Space, peak: &Point, directions: Option<&Directions>) -> Option<Self> {
+    pub fn of(space: &Space, directions: Option<&Directions>) -> Option<Self> {
         let [a, b] = space.polar?;
         let Some(Directions { steps, .. }) = directions else {
-            return Some(Self { error: f64::INFINITY, statistic: 0.0 });
+            return Some(Self { error: f64::INFINITY });
         };
         let covariance = |a: usize, b: usize| steps.iter().map(|step| step[a] * step[b]).sum::<f64>();
-        let ([aa, ab, bb], x) = ([covariance(a, a), covariance(a, b), covariance(b, b)], &peak.x);
-        Some(Self {
-            error: ((aa + bb) / 2.0 + libm::hypot((aa - bb) / 2.0, ab)).sqrt(),
-            // An axis on its bound has no variance. The statistic is then infinite, as befits so extreme a ratio.
-            statistic: (bb * x[a] * x[a] - 2.0 * ab * x[a] * x[b] + aa * x[b] * x[b]) / (aa * bb - ab * ab),
-        })
+        let [aa, ab, bb] = [covariance(a, a), covariance(a, b), covariance(b, b)];
+        Some(Self { error: ((aa + bb) / 2.0 + libm::hypot((aa - bb) / 2.0, ab)).sqrt() })
     }
 }
 
@@ -105,6 +99,11 @@ impl Directions {
         let rows: Vec<Vec<f64>> = self.steps.iter().map(along).collect::<Option<_>>()?;
         let all = || 0..rows.len();
         Some(all().map(|a| all().map(|b| (rows[a][b] + rows[b][a]) / 2.0).collect()).collect())
+    }
+
+    /// The standard error of one coordinate.
+    pub fn error(&self, axis: usize) -> f64 {
+        self.steps.iter().map(|step| step[axis] * step[axis]).sum::<f64>().sqrt()
     }
 
     /// Those that the directions move along.

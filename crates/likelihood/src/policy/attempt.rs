@@ -14,6 +14,7 @@ use crate::methods::multiscale::Shape;
 use crate::methods::{extended, whole};
 use crate::predictors::Predictors;
 use crate::problem::Problem;
+use crate::queries::Gradient;
 use crate::report::{Reason, Retry};
 use crate::request::{Method, Mode, Request};
 use crate::setup::Setup;
@@ -60,6 +61,10 @@ pub struct Attempt {
     pub(crate) lesson: Option<Lesson>,
     /// How many stations the rows make, if they are known to be merged. Its forecast goes by that.
     pub(crate) stations: Option<usize>,
+    /// Whether all double may supply the gradient and leave the value to double-double, which has no gradient.
+    pub(crate) may_borrow_gradient: bool,
+    /// The gradient that all double has then supplied.
+    pub(crate) borrowed_gradient: Option<Gradient>,
     /// Those of its anchor. Each node [supplies](Self::supply_predictors) them to its own attempt.
     #[serde(skip)]
     pub(crate) predictors: Option<Arc<Predictors>>,
@@ -110,6 +115,8 @@ impl Attempt {
             restarts: 0,
             lesson: None,
             stations: None,
+            may_borrow_gradient: false,
+            borrowed_gradient: None,
             predictors: None,
             spent: Tally::default(),
             overrides: Overrides::default(),
@@ -123,6 +130,12 @@ impl Attempt {
         let goes_by_site = request.marks.replicate.is_none() && !request.model.has(Extension::Spacetime);
         let stations = Some(sites).filter(|&sites| goes_by_site && Stations::are_few(sites, rows));
         Self { stations, ..Self::first(request, stations.unwrap_or(rows)) }
+    }
+
+    /// For a search, which must follow a smooth surface to matrices that are nearly singular. If the value needs
+    /// double-double, the answer has the gradient from the attempt in all double, with that attempt's bound.
+    pub fn borrowing_gradient(self) -> Self {
+        Self { may_borrow_gradient: true, ..self }
     }
 
     /// About how many stations it is expected to merge the rows into, if that is known.

@@ -8,6 +8,7 @@ use crate::check::{Checked, Probes, ProductRounding, TOLERANCE};
 use crate::graph::{Failure, Tally};
 use crate::methods::extended;
 use crate::problem::Ordered;
+use crate::queries::Gradient;
 use crate::report::{Reason, Retry};
 use crate::request::{Method, Places, Product};
 
@@ -46,6 +47,9 @@ const MOST_MEMORY_FACTOR: f64 = 30.0;
 const SQUEEZED_GROWTH: f64 = 1.1;
 /// A refusal blames the size of the log-likelihood if the bound would have passed with this much for each site.
 const NEAR_ZERO: f64 = 0.02;
+
+/// An attempt in all double gives no gradient if its log-likelihood may be off by more than this.
+const MOST_ERROR_FOR_GRADIENT: f64 = 0.1;
 
 /// An attempt that has ended without an answer.
 pub(crate) struct Failed<'a> {
@@ -110,6 +114,18 @@ impl Failed<'_> {
             }
         }
         self.tightened([AIM * allowed / checked.factor_error, as_it_is], reason, checked)
+    }
+
+    /// The same, where the sums also give a `gradient`. That needs far fewer digits than the value does.
+    pub fn inaccurate_with(self, checked: &Checked, gradient: impl FnOnce() -> Gradient) -> Verdict {
+        let is_wanted = self.attempt.may_borrow_gradient && !self.attempt.request.gradient.is_empty();
+        let is_sound = is_wanted && self.is_double() && checked.error() < MOST_ERROR_FOR_GRADIENT;
+        let Some(gradient) = is_sound.then(gradient).filter(Gradient::is_finite) else {
+            return self.inaccurate(checked);
+        };
+        let mut attempt = Attempt { borrowed_gradient: Some(gradient), ..self.attempt.clone() };
+        attempt.request.gradient.clear();
+        Failed { attempt: &attempt, ..self }.inaccurate(checked)
     }
 
     /// Its first pass missed, as `checked`, and memory ran out after the second had begun. Better regressions take far less

@@ -3,6 +3,7 @@
 //! Each block of neighbouring sites is conditioned on the nearest earlier sites, in a coarse-to-fine order. It only
 //! guides the search; nothing that a fit reports comes from it.
 
+use std::cmp::Ordering;
 use std::f64::consts::{SQRT_2, TAU};
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,6 +26,11 @@ pub const BLOCK: usize = 32;
 const GIVEN: [usize; 3] = [96, 32, 16];
 /// With more blocks than this, it is fewer. More would hardly better the start there, and a whole gang waits for it.
 const GIVEN_OF_MANY: (usize, [usize; 3]) = (8_192, [64, 32, 16]);
+/// With at most this many blocks, each is conditioned on all earlier sites, and the likelihood is exact.
+const EXACT_BLOCKS: usize = 10;
+/// Up to this many rows are sorted first, so that the order of the file leaves no trace. That matters where the
+/// likelihood has several peaks of like height, as it has only with few sites.
+const SORTED_ROWS: usize = 1 << 14;
 /// How much sparser each coarser set of sites is.
 const COARSER: usize = 16;
 /// Neighbours are sought in this many of the nearest blocks.
@@ -51,8 +57,9 @@ pub struct Blocks {
     design: Arc<Design>,
 }
 
+#[derive(Clone)]
 pub struct Vecchia {
-    terms: Vec<Term>,
+    terms: Arc<[Term]>,
     /// The sites in blocks, and the row of each in the dataset.
     marked: Arc<MarkedSites>,
     rows: Arc<[u32]>,
@@ -79,7 +86,19 @@ impl Blocks {
     /// Neighbours are those that are nearest under this model.
     pub fn new(marked: &MarkedSites, model: &Model, design: &Arc<Design>) -> Result<Self, DataError> {
         let sites = marked.place(&model.metric())?;
-        let rows = geometry::tile_order(&sites, BLOCK);
+        let rows = if sites.len() <= SORTED_ROWS {
+            let key =
+                |row: u32| (sites.placed(row as usize).map(|it| it.hi), design.vectors()[0][row as usize]);
+            let sorted = (0..sites.len() as u32)
+                .sorted_by(|&a, &b| key(a).partial_cmp(&key(b)).unwrap_or(Ordering::Equal))
+                .collect_vec();
+            geometry::tile_order(&sites.select(&sorted), BLOCK)
+                .iter()
+                .map(|&nth| sorted[nth as usize])
+                .collect()
+        } else {
+            geometry::tile_order(&sites, BLOCK)
+        };
         let (marked, sites) = (Arc::new(marked.select(&rows)), sites.select(&rows));
         let [bounds, group_bounds] = [BLOCK, GROUP * BLOCK].map(|size| {
             let from = |first: usize| {
@@ -100,6 +119,11 @@ impl Blocks {
         self.bounds.len()
     }
 
+    /// Whether their likelihood is the exact one, but for rounding.
+    pub fn are_exact(&self) -> bool {
+        self.count() <= EXACT_BLOCKS
+    }
+
     /// The likelihood from about `most` blocks. Each level gets a like share, as each tells of its own scale.
     pub fn vecchia(
         &self,
@@ -118,7 +142,7 @@ impl Blocks {
             start = end;
         }
         let sample = sample.par_iter().filter(|_| !stop.is_cancelled());
-        let terms = sample.map(|&(block, weight)| self.term(block, weight)).collect();
+        let terms = sample.map(|&(block, weight)| self.term(block, weight)).collect::<Vec<_>>().into();
         let width = self.design.vectors().len();
         let coefficients = if restricted { width - 1 } else { 0 };
         Vecchia {
@@ -138,6 +162,13 @@ impl Blocks {
     }
 
     fn term(&self, block: usize, weight: f64) -> Term {
+        if self.are_exact() {
+            return Term {
+                sites: (0..self.members(block).end as u32).collect(),
+                given: block * BLOCK,
+                weight,
+            };
+        }
         let (mut chosen, mut among) = (Vec::new(), self.count());
         for count in if self.count() > GIVEN_OF_MANY.0 { GIVEN_OF_MANY.1 } else { GIVEN } {
             chosen.extend(self.nearest(block, among.min(block), count, &chosen));
@@ -259,6 +290,17 @@ impl Term {
         let rows: Vec<_> = self.sites.iter().map(|&site| rows[site as usize] as usize).collect();
         let mut whitened = Dense::from_fn(all.len(), size, |r, c| all[(r + 1) % all.len()][rows[c]]);
         whitened.solve_transposed(factor.whole());
+        let width = whitened.rows();
+        let with_block = |other: &Dense, first: usize| -> Vec<f64> {
+            let entry = |(a, b)| {
+                (0..size - given).map(|c| whitened.get(a, given + c) * other.get(b, first + c)).sum()
+            };
+            iproduct!(0..width, 0..width).map(entry).collect()
+        };
+        let gram = with_block(&whitened, given);
+        if derivatives.is_empty() {
+            return Some(Sums { logdet, gram, derivatives: Vec::new(), information: Vec::new() });
+        }
         let mut identity = Dense::zeros(size - given, size);
         (given..size).for_each(|c| identity.set(c - given, c, 1.0));
         let mut inverse = identity.clone();
@@ -269,7 +311,8 @@ impl Term {
         let rows_of_b = |(role, derivative): &(Role, Covariance)| {
             self.doubled(match role {
                 Role::Nugget => by_nugget.clone(),
-                Role::Variance if !has_more_terms => {
+                // The difference cancels if the field is faint.
+                Role::Variance if !has_more_terms && model.variance() > 1e-3 * model.nugget() => {
                     let (mut rows, nugget, scale) =
                         (by_nugget.clone(), model.nugget(), model.variance().recip());
                     for (panel, ones) in rows.panels_mut().zip(identity.panels()) {
@@ -289,13 +332,7 @@ impl Term {
             })
         };
         let all: Vec<_> = derivatives.iter().map(rows_of_b).collect();
-        let (width, weighted) = (whitened.rows(), self.doubled(whitened.clone()));
-        let with_block = |other: &Dense, first: usize| -> Vec<f64> {
-            let entry = |(a, b)| {
-                (0..size - given).map(|c| whitened.get(a, given + c) * other.get(b, first + c)).sum()
-            };
-            iproduct!(0..width, 0..width).map(entry).collect()
-        };
+        let weighted = self.doubled(whitened.clone());
         let trace = |rows: &Original| (0..size - given).map(|r| rows.whole().get(r, given + r)).sum();
         let mut information = vec![0.0; all.len().pow(2)];
         for (a, b) in (0..all.len()).flat_map(|a| (0..=a).map(move |b| (a, b))) {
@@ -304,7 +341,7 @@ impl Term {
         }
         Some(Sums {
             logdet,
-            gram: with_block(&whitened, given),
+            gram,
             derivatives: all
                 .iter()
                 .map(|rows| {
@@ -325,6 +362,11 @@ impl Term {
 }
 
 impl Vecchia {
+    /// The same, with its gradient by other parameters. It is several times quicker with none.
+    pub fn by(&self, parameters: Vec<usize>) -> Self {
+        Self { parameters, ..self.clone() }
+    }
+
     /// Under REML the information is still that of the whole likelihood, which is larger.
     pub fn evaluate(&self, model: Model) -> Result<Value, Error> {
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");

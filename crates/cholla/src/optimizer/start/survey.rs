@@ -1,0 +1,183 @@
+//! A survey of one space on the approximation: climbs from the best points of coarse grids, and from the peaks of the
+//! models that are nested in it. See `journal/bug-lesser-peaks.md`.
+
+use covariance::{Extension, Model};
+use itertools::Itertools;
+
+use super::seeds::{self, Ladder};
+use super::vecchia::Vecchia;
+use crate::api::Optimize;
+use crate::optimizer::TOLERANCE;
+use crate::optimizer::intervals::{End, State};
+use crate::optimizer::scales::Scales;
+use crate::optimizer::scoring::{Climb, Next};
+use crate::optimizer::space::Space;
+
+/// The most evaluations of one climb.
+const MOST_EVALUATIONS: usize = 60;
+/// The most climbs from one ladder.
+const MOST_CLIMBS: usize = 3;
+/// The grids are laid round the highest peak again, at most so often, while that finds one that is higher by this much.
+const PASSES: (usize, f64) = (3, 0.05);
+
+/// The data are weak if a field that is hardly there comes within this much of the peak.
+const WEAK: f64 = 60.0;
+/// How often the end of an interval is sought again on another ridge.
+const MOST_RIDGES: usize = 3;
+/// Another ridge counts if it is this much above the interval's floor, where the last one has fallen to that.
+const ABOVE_FLOOR: f64 = 0.03;
+
+/// What is surveyed.
+pub struct Ground<'a> {
+    pub scales: &'a Scales,
+    pub likelihood: Vecchia,
+    /// How many blocks each term of the likelihood stands for.
+    pub weight: f64,
+}
+
+/// The peaks of one space.
+pub struct Survey<'a> {
+    pub space: Space,
+    ground: &'a Ground<'a>,
+    /// Climbs that ended apart, the highest first.
+    pub peaks: Vec<Climb>,
+    /// For each range, the best model of the last grids, and its log-likelihood, if that has the faintest field.
+    pub faint: Vec<(Model, f64)>,
+}
+
+impl<'a> Survey<'a> {
+    /// Of the models that the options allow, with further climbs from the `seeds`.
+    pub fn new(options: &Optimize, ground: &'a Ground, seeds: &[Model]) -> Option<Self> {
+        let (scales, space) = (ground.scales, Space::new(ground.scales, options).ok()?);
+        let mut survey = Self { space, ground, peaks: Vec::new(), faint: Vec::new() };
+        let (guess, mut ladders) = (survey.space.guess, Vec::new());
+        [guess].iter().chain(seeds).for_each(|seed| survey.climb_from(seed));
+        if survey.space.axis("ratio").is_some() {
+            let isotropic = Self::new(&fixing(options, "ratio", 1.0), ground, &[])?.highest();
+            isotropic.iter().for_each(|peak| survey.climb_from(peak));
+            ladders.extend(
+                isotropic.iter().take(1).flat_map(|&peak| seeds::metrics(peak, &survey.space, scales)),
+            );
+        }
+        ladders.extend(seeds::pairs(guess, &survey.space, scales));
+        survey.climb_ladders(ladders);
+        // The grid of a single isotropic field is the same round any base.
+        let is_plain = !guess.has(Extension::Nested)
+            && survey.space.parameters().iter().all(|&it| guess.field_of(it).0 == 0);
+        for _ in 0..if is_plain { 1 } else { PASSES.0 } {
+            let before = survey.height();
+            let base = survey.highest().first().copied().unwrap_or(guess);
+            survey.faint = survey.climb_ladders(seeds::fields(base, &survey.space, scales));
+            let base = survey.highest().first().copied().unwrap_or(guess);
+            survey.climb_ladders(seeds::metrics(base, &survey.space, scales));
+            if survey.height() <= before + PASSES.1 * ground.weight {
+                break;
+            }
+        }
+        Some(survey)
+    }
+
+    /// The models at the few highest peaks.
+    pub fn highest(&self) -> Vec<Model> {
+        self.peaks.iter().filter_map(|climb| Some(climb.best()?.value.model)).take(MOST_CLIMBS).collect()
+    }
+
+    /// Whether a field is so hard to tell from none that its likelihood may have any shape.
+    pub fn is_weak(&self) -> bool {
+        self.faint.iter().any(|(_, loglik)| *loglik > self.height() - WEAK)
+    }
+
+    /// For each end of an interval that another ridge takes further than the peak's own: its number, and a model there.
+    pub fn further_ends(&self, options: &Optimize) -> Vec<(usize, Model)> {
+        let Some((top, peak)) = self.peaks.first().and_then(|top| Some((top, top.best()?))) else {
+            return Vec::new();
+        };
+        let likelihood = self.ground.likelihood.by(self.space.parameters());
+        let finished = |mut end: End| {
+            while let State::Try(model) = end.state {
+                end.tell(likelihood.evaluate(model));
+            }
+            end
+        };
+        let further = |own: End| {
+            let (mut end, mut lead) = (finished(own), None);
+            for _ in 0..MOST_RIDGES {
+                let State::Found(value) = end.state else { break };
+                let held = Survey::new(&fixing(options, end.name(), value), self.ground, &self.highest());
+                let above =
+                    held.iter().flat_map(|it| &it.peaks).filter(|it| it.height() > end.floor + ABOVE_FLOOR);
+                let mut models = above.filter_map(|climb| Some(climb.best()?.value.model));
+                let Some(model) = models.find(|model| self.space.exchanged(model).is_none()) else { break };
+                (end, lead) = (finished(end.led_to(&model)), Some(model));
+            }
+            lead
+        };
+        let ends = End::all(options, &top.space, peak).into_iter().map(further).enumerate();
+        ends.filter_map(|(nth, lead)| Some((nth, lead?))).collect()
+    }
+
+    /// The log-likelihood of the highest peak.
+    pub fn height(&self) -> f64 {
+        self.peaks.first().map_or(f64::NEG_INFINITY, Climb::height)
+    }
+
+    /// Adds the peak above `seed`, if it is a new one.
+    pub fn climb_from(&mut self, seed: &Model) {
+        let Some(mut climb) = self.climb(&self.space.exchanged(seed).unwrap_or(*seed)) else { return };
+        if let Some(exchanged) = climb.best().and_then(|best| self.space.exchanged(&best.value.model)) {
+            let Some(again) = self.climb(&exchanged) else { return };
+            climb = again;
+        }
+        self.peaks.retain(|peak| !peak.joins(&climb));
+        self.peaks.push(climb);
+        self.peaks.sort_by(|a, b| b.height().total_cmp(&a.height()));
+    }
+
+    /// Nothing if it is refused everywhere, or would end on a known peak.
+    fn climb(&self, seed: &Model) -> Option<Climb> {
+        let mut climb = Climb::from(seed, self.space.clone(), TOLERANCE * self.ground.weight);
+        let likelihood = self.ground.likelihood.by(self.space.parameters());
+        while let (&Next::Try(model), true) = (climb.next(), climb.evaluations < MOST_EVALUATIONS) {
+            climb.tell(likelihood.evaluate(model));
+            if self.peaks.iter().any(|peak| climb.joins(peak)) {
+                return None;
+            }
+        }
+        climb.best().is_some().then_some(climb)
+    }
+
+    /// Climbs from the highest rungs that are above both their neighbours. Returns those whose first model is their best.
+    fn climb_ladders(&mut self, ladders: Vec<Ladder>) -> Vec<(Model, f64)> {
+        let (plain, space) = (self.ground.likelihood.by(Vec::new()), self.space.clone());
+        let held = |rung: Vec<Model>| rung.iter().map(|model| space.holding(model)).dedup().collect_vec();
+        let ladders = ladders.into_iter().map(|ladder| ladder.into_iter().map(held).dedup().collect_vec());
+        let mut faint: Vec<(usize, Model, f64)> = Vec::new();
+        for ladder in ladders.dedup() {
+            let measure = |(nth, model): (usize, &Model)| {
+                let value = plain.evaluate(model.validate().ok().map(|()| *model)?).ok()?;
+                let (model, loglik) = space.scale.best(value.model, value.loglik, value.quadratic);
+                Some((nth, model, loglik))
+            };
+            let best = |rung: &Vec<Model>| {
+                rung.iter().enumerate().filter_map(measure).max_by(|a, b| a.2.total_cmp(&b.2))
+            };
+            let rungs = ladder.iter().filter_map(best).collect_vec();
+            let is_above = |nth: usize, other: usize| rungs.get(other).is_none_or(|it| rungs[nth].2 >= it.2);
+            let tops =
+                (0..rungs.len()).filter(|&nth| is_above(nth, nth.wrapping_sub(1)) && is_above(nth, nth + 1));
+            for nth in tops.sorted_by(|&a, &b| rungs[b].2.total_cmp(&rungs[a].2)).take(MOST_CLIMBS) {
+                self.climb_from(&rungs[nth].1);
+            }
+            faint.extend(
+                rungs.iter().enumerate().filter(|(_, it)| it.0 == 0).map(|(nth, it)| (nth, it.1, it.2)),
+            );
+        }
+        faint.sort_by(|a, b| b.0.cmp(&a.0).then(b.2.total_cmp(&a.2)));
+        faint.into_iter().dedup_by(|a, b| a.0 == b.0).map(|it| (it.1, it.2)).collect()
+    }
+}
+
+/// The options with one more parameter fixed.
+fn fixing(options: &Optimize, name: &str, value: f64) -> Optimize {
+    Optimize { fixed: options.fixed.iter().chain([(name, value)]).collect(), ..options.clone() }
+}

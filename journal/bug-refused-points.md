@@ -1,0 +1,19 @@
+# A plane with a little noise was fitted as pure noise
+
+**How it showed.** The fit of a plane or a bowl ended hundreds to a thousand below a plain guess, often as `converged` and without a warning.
+
+**Cause.** The maximum of such data has a nugget of 1e-7 to 1e-11 of the variance, where double precision cannot vouch for the value. Double-double can, but has no
+gradient, so the point was refused. The search then retreated in coordinates that took the variance to 1e-12, or gave up after six refusals.
+
+**Fix.**
+
+- For a search's evaluations, the attempt in all double hands its gradient on to the attempt in double-double (`Failed::inaccurate_with`). A gradient needs a few
+  digits where the value needs eight, and it keeps its own bound. So up to 10,000 sites these fits now reach their maximum.
+- A refused start is tried again with a smaller sill and shorter ranges, which keeps a smooth field's slopes.
+- A refusal with a small nugget raises the nugget's floor, and the climb goes on along that as along any bound. If more than 0.02 is to be gained below it, the
+  fit has not converged, and says why.
+
+**Tests.** `a_trend_is_fitted_as_pure_noise`, `refused_points_strand_the_search` and `a_plane_with_little_noise_never_converges` in `tests/bugs/fits`, and
+`a_climb_follows_refusals_of_a_small_nugget_as_a_bound` in `optimizer/tests.rs`.
+
+Cost: speed. Such an evaluation is no longer refused but takes double-double, which is about a core-minute at 10,000 sites.

@@ -1,0 +1,14 @@
+# Profile intervals that stopped short, or admitted rejected isotropy
+
+**How it showed.** A 95% interval left out a model that was only 0.44 below the peak. The interval of a ratio near 0.001 reached 1, though isotropy was 37 below.
+
+**Cause.** Each end followed one ridge from the estimate. Whether the data exclude isotropy was decided by Wald's test, which sees nothing when the standard error is huge.
+
+**Fix.** The warm start finds each end on the approximation, and [surveys](bug-lesser-peaks.md) the models with that value. If one is above the floor, the exact search
+for the end also starts there. It does that up to 320 rows, and for a weak field up to 3,072. At any size an end is also sought from every other peak above the floor. The furthest counts.
+
+Isotropy is now judged by [the test of `ratio=1`](bug-chance-anisotropy.md) itself. If that puts the fit's peak down to chance, the floor is measured from the isotropic maximum.
+
+**Tests.** `a_profile_interval_stops_short` and `the_ratios_interval_admits_rejected_isotropy` in `tests/bugs/fits`.
+
+Cost: speed. Up to three surveys for each end at those sizes, and an isotropic fit for the intervals of an anisotropic one.
