@@ -113,7 +113,7 @@ the statistic changes by 109, and there is no warning. f32db99 does the same. We
   derivative counted as 0.035 standard errors. The program's own bound was honest there. We now cap a standard error at 10,000 times its parameter.
 - The reference rounded a centre of exactly half a degree as NumPy does. It now follows the documented rule.
 - A test of a range far below the sites' spacing is refused, as documented, so the search no longer asks for one.
-- We required the fit to beat the hypothesis to within 0.02. The program warns of a lesser peak from 0.1, and the search now uses that.
+- We required the fit to beat the hypothesis to within 0.02. For a while it allowed 0.1. It is 0.02 again, now that [a fit goes on from a hypothesis that beats it](bug-lesser-peaks.md).
 - Our first hour was stopped after 2,088 cases with one finding: a variance of zero, at a site without noise, came out as 3e-9 of the field's.
   That was on the route of the whole factor, and within its bound. We had asked for 1e-9, which only the other route promises. Where
   the whole factor may be used, we now ask for 1% or 1e-6 of the field's variance, whichever is more. The bound is checked as before.

@@ -14,21 +14,12 @@ from .question import Question, beyond
 GAIN, STEP = 0.02, 0.03
 # The nugget is also raised by this share of the variance, since a share of a nugget that is next to zero changes nothing.
 NUGGET_STEP = 1e-4
-# A warning excuses only what it speaks of. These are the words that we know each by.
-AT_BOUND, NULL_AT_BOUND = r"the (\w+) is at its (lower|upper) bound", r"hypothesis the (\w+) ends on a bound"
-NARROW_PEAKS, LESSER_PEAK, NO_TEST = "many narrow peaks", "the fit found a lesser peak", "there is no test, as"
+# No warning excuses a fit. These two only say which null distribution a test has taken.
+NULL_AT_BOUND, CHANCE_PEAKS = r"hypothesis the (\w+) ends on a bound", "the likelihood has peaks of chance"
 
 
 def warned(answer, pattern):
     return re.findall(pattern, "\n".join(answer["warnings"]))
-
-
-def excused_steps(bounds):
-    """The steps, as a name and a sign, that would pass one of these bounds, each a name and "lower" or "upper"."""
-    steps = {(name, -1 if end == "lower" else 1) for name, end in bounds}
-    # The range's bounds are on its geometric mean over directions, and the ratio's lower bound depends on the angle.
-    angles = {("angle", -1), ("angle", 1)} if ("ratio", -1) in steps else set()
-    return steps | angles | {("ratio", sign) for name, sign in steps if name == "range"}
 
 
 def wide_spacing(problem):
@@ -70,13 +61,15 @@ class RatioTest(Question):
         least, null, others = self.p_value(answer["statistic"]), answer["null_parameters"], self.free - set(self.hypothesis)
         lost = {"angle", *warned(answer, NULL_AT_BOUND), *["nugget"] * (null["nugget"] < 2e-8 * null["variance"])}
         most = stats.chi2.sf(answer["statistic"], len(self.hypothesis) + len(lost & others)) if answer["conservative"] else least
+        if answer["conservative"] and "ratio" in self.hypothesis and warned(answer, CHANCE_PEAKS):
+            most = min(1e5 * most, 1)
         yield from beyond("the p-value is off", max(least - answer["p_value"], answer["p_value"] - most), 1e-6)
 
     def loglik(self, parameters):
         return dense.Solution(self.problem, parameters).loglik()
 
-    def check_peak(self, what, parameters, free, loglik, excused):
-        steps = [(name, sign) for name in sorted(free) for sign in (-1, 1) if (name, sign) not in excused]
+    def check_peak(self, what, parameters, free, loglik):
+        steps = [(name, sign) for name in sorted(free) for sign in (-1, 1)]
         moves = [(name, sign * STEP * (30 if name == "angle" else parameters[name])) for name, sign in steps]
         for name, move in moves + [("nugget", NUGGET_STEP * parameters["variance"])] * ("nugget" in free):
             if (moved := parameters[name] + move) <= {"ratio": 1, "smoothness": 10}.get(name, moved):
@@ -96,25 +89,20 @@ class RatioTest(Question):
         yield from beyond("the fit's log-likelihood is off", abs(answer["loglik"] - loglik), allowed)
         yield from self.check_held(answer["parameters"], self.fixed)
         if not answer["converged"]:
-            yield from ["it has not converged, and does not warn"] * (not warned(answer, "had not converged|beyond a refused point"))
+            yield "it has not converged"
             return
-        excused = excused_steps(warned(answer, AT_BOUND)) | {("angle", sign) for sign in (-1, 1) if warned(answer, NARROW_PEAKS)}
-        yield from self.check_peak("the fit", answer["parameters"], self.free, loglik, excused)
+        yield from self.check_peak("the fit", answer["parameters"], self.free, loglik)
         if "statistic" not in answer:
-            yield from ["there is no test, and no warning"] * (not warned(answer, NO_TEST))
+            yield "there is no test"
             return
         null, null_error = self.loglik(answer["null_parameters"])
         yield from self.check_held(answer["null_parameters"], self.fixed | self.hypothesis)
         yield from beyond("the statistic is off", abs(answer["statistic"] - max(2 * (loglik - null), 0)), 4 * allowed + 2 * null_error)
-        if not warned(answer, LESSER_PEAK):
-            yield from beyond("the hypothesis fits better than the fit", null - loglik, 5 * GAIN)
-        excused = excused_steps((name, end) for name in warned(answer, NULL_AT_BOUND) for end in ("lower", "upper"))
-        yield from self.check_peak("the hypothesis", answer["null_parameters"], self.free - set(self.hypothesis), null, excused)
+        yield from beyond("the hypothesis fits better than the fit", null - loglik, GAIN)
+        yield from self.check_peak("the hypothesis", answer["null_parameters"], self.free - set(self.hypothesis), null)
         yield from self.check_p_value(answer)
 
     def compare(self, one, other):
-        if not all(it["converged"] and not warned(it, f"{NARROW_PEAKS}|{LESSER_PEAK}") for it in (one, other)):
-            return
         yield from beyond("the maximum changed", abs(one["loglik"] - other["loglik"]), 5 * GAIN)
         if "statistic" in one and "statistic" in other:
             yield from beyond("the statistic changed", abs(one["statistic"] - other["statistic"]), 10 * GAIN)
