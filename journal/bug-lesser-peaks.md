@@ -18,6 +18,9 @@ of the *median* spacing, and the least nugget 1e-8 of the variance.
 - If a hypothesis or an interval meets a higher model, the fit goes on from there.
 - Up to 16,384 rows are sorted before they are cut into blocks, so that the order of the file does not choose between peaks.
 
+With `--fix smoothness2=1.5` the survey found a peak that was a little higher, with the *shorter* field as the second. That answers another question than was asked.
+So two fields that each have a tenth of the sill trade places only for a gain above 2. Where nothing tells them apart, the longer is simply named second.
+
 The survey's bits depend on the CPU. So all that it finds is saved with the fit's first evaluation, as `leads`, and the search is deterministic from there.
 A fit that an older release began has no leads. It is surveyed afresh, and its old evaluations are passed over.
 

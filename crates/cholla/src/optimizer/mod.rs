@@ -258,11 +258,9 @@ impl Search {
                     (false, _) => {}
                     (_, Some(_)) if self.resumptions == MOST_RESUMPTIONS => ending.give_up(),
                     (_, Some(model)) => {
-                        peaks.add(Climb::from(
-                            &model,
-                            Space::new(scales, options).expect("it was made before"),
-                            TOLERANCE,
-                        ));
+                        let mut space = Space::new(scales, options).expect("it was made before");
+                        space.keeps_order = false;
+                        peaks.add(Climb::from(&model, space, TOLERANCE));
                         (self.ending, self.resumptions) = (None, self.resumptions + 1);
                     }
                     (_, None) => {

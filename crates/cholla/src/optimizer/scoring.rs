@@ -161,9 +161,10 @@ impl Climb {
         self.best.as_ref()
     }
 
-    /// The log-likelihood of its best point, or minus infinity.
+    /// The log-likelihood of its best point less any [handicap](Space::handicap), or minus infinity.
     pub fn height(&self) -> f64 {
-        self.best.as_ref().map_or(f64::NEG_INFINITY, |best| best.value.loglik)
+        let height = |Point { value, .. }: &Point| value.loglik - self.space.handicap(&value.model);
+        self.best.as_ref().map_or(f64::NEG_INFINITY, height)
     }
 
     /// Whether its best point is on the slope of the peak that an `other` has found, so that it would end there too.

@@ -40,6 +40,8 @@ const VARIANCES: (f64, f64) = (1e-98, 1e98);
 const ROUNDEST_START: f64 = 0.99;
 /// The same where a climb goes on from an isotropic peak, and must lose next to nothing.
 const ROUNDEST: f64 = 1.0 - 1e-6;
+/// The handicap of two fields that have traded places, if each has this share of the sill.
+const TRADED: (f64, f64) = (2.0, 0.1);
 /// A field has vanished if the information on the logarithm of its variance is less than this.
 const VANISHED: f64 = 0.01;
 /// The step of the differences that take a gradient from parameters to coordinates.
@@ -61,6 +63,8 @@ pub struct Space {
     pub floor: f64,
     /// Whether the likelihood grows without limit as the nugget falls. The floor then stays.
     pub is_unbounded: bool,
+    /// Whether two fields that trade places have a [handicap](Self::handicap).
+    pub keeps_order: bool,
     /// The axes of the ratio and the angle, if both are free.
     pub polar: Option<[usize; 2]>,
     /// Whether the models near isotropy form a cone, and not a plane. They do if a ratio below 1 also changes something
@@ -151,6 +155,7 @@ impl Space {
             pivot: 1.0,
             floor: LEAST_RATIO,
             is_unbounded: scales.is_unbounded,
+            keeps_order: ["range", "range2"].iter().all(|name| fixed.get(name).is_none()),
             polar: None,
             is_conical,
         };
@@ -300,15 +305,27 @@ impl Space {
     /// The same covariance with its two fields exchanged, if this space allows that and the guess has them the other way
     /// round. So the second field is the longer, unless the user has chosen otherwise.
     pub fn exchanged(&self, model: &Model) -> Option<Model> {
-        let ((first, second), (short, long)) =
-            (model.fields().collect_tuple()?, self.guess.fields().collect_tuple()?);
+        let (first, second) = model.fields().collect_tuple().filter(|_| self.is_reversed(model))?;
         let named = |field: Model, names: [&'static str; 3]| names.into_iter().zip(field.values().to_vec());
         let lag = model.metric().speed.map(|[_, lag]| ("time_range", lag * second.range() / first.range()));
         let values = named(second, ["variance", "range", "smoothness"])
             .chain(named(first, ["variance2", "range2", "smoothness2"]));
         let other = model.with_some(values.chain(lag)).ok()?;
-        let is_reversed = (first.range() > second.range()) != (short.range() > long.range());
-        (is_reversed && self.holding(&other) == other && other.validate().is_ok()).then_some(other)
+        (self.holding(&other) == other && other.validate().is_ok()).then_some(other)
+    }
+
+    /// By how much a model must beat the others. With `smoothness2` fixed, say, the fields can trade places and fit about as
+    /// well, but the user meant that value for the longer one.
+    pub fn handicap(&self, model: &Model) -> f64 {
+        let has_both = || model.fields().all(|field| field.variance() > TRADED.1 * model.sill());
+        let has_traded = self.keeps_order && self.is_reversed(model) && has_both();
+        if has_traded && self.exchanged(model).is_none() { TRADED.0 } else { 0.0 }
+    }
+
+    /// Whether it has two fields, and the longer is the shorter of the guess.
+    fn is_reversed(&self, model: &Model) -> bool {
+        let falls = |it: &Model| it.fields().tuple_windows().any(|(a, b)| a.range() > b.range());
+        falls(model) != falls(&self.guess)
     }
 
     /// The axis of the parameter with this name, unless that is fixed.
