@@ -80,18 +80,27 @@ impl DerivativeSums {
         sums
     }
 
-    /// From `X` and `Y = L X` on a region, where `L + L'` is `D`. They have a row of `width` for each site. Of these `vectors` the first
-    /// few are the `data`'s, and their product has errors of these [`norms`](farfield::Errors::norms).
+    /// From `X` on a region, and from a rough and a fine `L X` there, where `L + L'` is `D`. Each has rows of some width, a row
+    /// for each site, and `X` is as wide as the rough product. Of these `vectors` the first few are the `data`'s. The fine product
+    /// has only those, with errors of these [`norms`](farfield::Errors::norms).
+    ///
+    /// The two operators cut `D` into different halves, so `a'Lb` and `b'La` must come from the same one.
     pub fn of_region(
         term: Term,
-        (x, width): (&[f64], usize),
-        y: &[f64],
+        x: &[f64],
+        halves: [(&[f64], usize); 2],
         [vectors, data]: [usize; 2],
         norms: f64,
     ) -> Self {
-        let mut form = vec![0.0; vectors * width];
-        tile::add_matrix_product(&mut form, Strided::by_rows(x, width).transposed(), y, width);
-        let form = form.chunks(width).flat_map(|row| &row[..vectors]).map(|half| 2.0 * half).collect();
+        let [(_, width), (_, fine_width)] = halves;
+        let [rough, fine] = halves.map(|(y, its_width)| {
+            let mut form = vec![0.0; width * its_width];
+            tile::add_matrix_product(&mut form, Strided::by_rows(x, width).transposed(), y, its_width);
+            form
+        });
+        let half =
+            |(a, b)| if a < data && b < data { fine[a * fine_width + b] } else { rough[a * width + b] };
+        let form = itertools::iproduct!(0..vectors, 0..vectors).map(|at| 2.0 * half(at)).collect();
         let bound = |a: usize| norms * x[a..].iter().step_by(width).map(|x| x * x).sum::<f64>();
         Self { forms: [(term, form)].into(), interpolated: (0..data).map(bound).collect(), ..Self::default() }
     }

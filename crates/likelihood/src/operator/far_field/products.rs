@@ -177,20 +177,19 @@ impl Collector<2> for Products {
         });
         let [Some(Product { x, mut y, errors }), Some(fine)] = products else { return Err(Failure::Damaged) };
         let (widths, data) = (matrix.widths(), matrix.vectors[1]);
+        if let Some(term) = matrix.derivative {
+            let halves = [(&y[..], widths[0]), (&fine.y[..], widths[1])];
+            let derivatives = DerivativeSums::of_region(term, &x, halves, matrix.vectors, fine.errors.norms);
+            return announce(Summary::of_sums(Sums { derivatives, ..Sums::default() }));
+        }
         let mut differences = Vec::with_capacity(y.len() / widths[0] * data);
         for (rough, fine) in y.chunks_mut(widths[0]).zip(fine.y.chunks(widths[1])) {
             let pairs = rough.iter_mut().zip(&fine[..data]);
             differences.extend(pairs.map(|(rough, &fine)| fine - std::mem::replace(rough, fine)));
         }
-        if matrix.derivative.is_none() {
-            let of_sill = matrix.of_sill(tolerances);
-            y.chunks_mut(widths[0]).for_each(|row| add(row, &of_sill));
-        }
+        let of_sill = matrix.of_sill(tolerances);
+        y.chunks_mut(widths[0]).for_each(|row| add(row, &of_sill));
         let x = (&x[..], widths[0]);
-        if let Some(term) = matrix.derivative {
-            let derivatives = DerivativeSums::of_region(term, x, &y, matrix.vectors, fine.errors.norms);
-            return announce(Summary::of_sums(Sums { derivatives, ..Sums::default() }));
-        }
         let (FarField { setup, regions, .. }, probes) = (&matrix.field, matrix.vectors[0] - data);
         let first = regions.tree.run(span).start;
         let large_noises = regions
