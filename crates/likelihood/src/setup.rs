@@ -243,6 +243,11 @@ impl Setup {
         self.generated.contains(&index)
     }
 
+    /// Whether the derivative by the variance is asked for, and is worked out from the covariance itself.
+    pub fn implies_a_derivative(&self) -> bool {
+        self.gradient.iter().any(|&index| !self.is_generated(index) && index != self.nugget_index())
+    }
+
     /// The derivatives whose entries must be [generated](Request::generated).
     pub fn derivatives(&self) -> impl Iterator<Item = (Term, &Arc<Covariance>)> {
         self.generated.iter().map(|&index| (Term::By(index), &self.by_parameter[index]))

@@ -35,6 +35,9 @@ pub(crate) const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// roundoff of the squared distance (Lemma 27 of `docs/method.md`).
 const CENTRED_ROUNDINGS: f64 = 8.0;
 
+/// The [swing](Covariance::swing) is taken at this many distances, each half of the last.
+const SWING_HALVINGS: i32 = 24;
+
 /// A generated entry is off by at most `relative` times its own size, plus `absolute`.
 #[derive(Clone, Copy, Debug)]
 #[expect(missing_docs, reason = "the sentence above defines both")]
@@ -201,6 +204,18 @@ impl Covariance {
             self.profiles.iter().map(of_field).sum::<Option<f64>>()?
                 + self.directed.as_deref().map_or(Some(0.0), directed)?,
         )
+    }
+
+    /// About the most by which two of its entries off the diagonal differ, among sites that are at most `diameter` apart.
+    pub fn swing(&self, diameter: f64) -> f64 {
+        let distances = (0..SWING_HALVINGS).map(|halvings| libm::scalbn(diameter, -halvings));
+        let swing = |it: &Self| {
+            let change = |distance: f64| {
+                (it.at_squared_distance(distance * distance) - it.at_squared_distance(0.0)).abs()
+            };
+            distances.clone().map(change).fold(0.0, f64::max)
+        };
+        swing(self) + self.directed.as_ref().map_or(0.0, |it| it.size() * swing(&it.slope))
     }
 
     /// Whether it depends on the direction between two sites, as a derivative by a parameter of the metric does. Some of

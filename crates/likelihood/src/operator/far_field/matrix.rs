@@ -90,8 +90,15 @@ impl Matrix {
             let sampling = tolerances[2 + self.field.setup.vectors()..]
                 .split_first()
                 .filter(|_| self.derivative.is_none());
-            let tolerances = if self.derivative.is_some() { for_a_derivative(of_sigma) } else { of_sigma };
             let tree = &self.field.regions.tree;
+            let as_derivative = || for_a_derivative(of_sigma, self.covariance.swing(tree.diameter()));
+            let tolerances = match self.derivative {
+                Some(_) => as_derivative(),
+                None if self.field.setup.implies_a_derivative() => {
+                    std::array::from_fn(|nth| as_derivative()[nth].min(of_sigma[nth]))
+                }
+                None => of_sigma,
+            };
             let trees = [Arc::new(tree.loosened()), tree.clone()];
             let operator = |nth: usize| {
                 let whole = Operator::new(

@@ -34,6 +34,8 @@ const LITTLE_NOISE: f64 = 1e-5;
 const ROUGHEST: f64 = 1e-4;
 /// At its worst, the rounding of entries moves `x' Sigma x` by about this many times `|x|^2` and the error of one entry.
 const ENTRIES_A_SITE: f64 = 2e4;
+/// A derivative of a field that is not weak varies by at least this much, beside a variance of about 1.
+const USUAL_SWING: f64 = 0.1;
 
 /// What the far field should be accurate enough for.
 #[derive(Clone, Copy, Debug)]
@@ -47,10 +49,14 @@ pub(crate) struct Aim {
     pub precision: Option<f64>,
 }
 
-/// A derivative's tolerances, from those of `Sigma`. Its rough product gives only the information, and its fine one a
-/// gradient that need be good to only a small share of a standard error.
-pub(super) fn for_a_derivative([rough, fine]: [f64; 2]) -> [f64; 2] {
-    [1_000.0 * rough, 100.0 * fine]
+/// The tolerances of a matrix that a gradient is taken from, given those of `Sigma`. Its rough product gives only the
+/// information, and its fine one a gradient that need be good to only a small share of a standard error.
+///
+/// Both are in proportion to the matrix, so the errors must be too. A weak field's [`swing`](covariance::Covariance::swing)
+/// is far below the diagonal of `Sigma`, which is near 1.
+pub(super) fn for_a_derivative([rough, fine]: [f64; 2], swing: f64) -> [f64; 2] {
+    let size = if swing > 0.0 { (swing / USUAL_SWING).min(1.0) } else { 1.0 };
+    [1_000.0 * size * rough, 100.0 * size * fine]
 }
 
 /// Sums over sites of `v x`, `x^2`, `x^4` and what that is [expected](SolutionSizes::expected_fourths) to be; and then of each vector.
