@@ -45,6 +45,11 @@ def parts(points, geographic, values, parameters, design=None, reml=False):
 
 def parts_of(sigma, derivatives, values, design, reml):
     """The same for any matrix and its derivatives. The matrix is overwritten."""
+    return sums_of(*whiten(sigma, derivatives, values, design, reml))
+
+
+def whiten(sigma, derivatives, values, design, reml):
+    """The derivatives and the values, by the matrix's factor."""
     lower = reference.factor(sigma)
     whitened = [solve_triangular(lower, solve_triangular(lower, d, lower=True).T, lower=True) for d in derivatives]
     white = solve_triangular(lower, values, lower=True)
@@ -54,8 +59,27 @@ def parts_of(sigma, derivatives, values, design, reml):
         for matrix in whitened if reml else ():
             matrix -= basis @ (basis.T @ matrix)
             matrix -= (matrix @ basis) @ basis.T
+    return whitened, white
+
+
+def sums_of(whitened, white):
     forms, traces = np.array([(white @ matrix @ white, np.trace(matrix)) for matrix in whitened]).T
     return forms, traces, np.array([[np.vdot(a, b) for a in whitened] for b in whitened]) / 2
+
+
+def probes_deviations(whitened, information, probes=30):
+    """The standard deviation of the logarithm of each standard error, if the information is taken from so many probes alone.
+
+    A standard error goes by `tr B^2` for one combination `B` of the derivatives. That is the mean of `(g'Bh)^2` over the pairs
+    of probes, whose variance is known.
+    """
+    found = []
+    for weights in inverse(information):
+        combination = sum(weight * matrix for weight, matrix in zip(weights, whitened))
+        square = combination @ combination
+        concentration = np.vdot(square, square) / np.trace(square) ** 2
+        found.append(np.sqrt((8 * (probes - 2) * concentration + 4 + 12 * concentration) / (probes * (probes - 1))) / 2)
+    return np.array(found)
 
 
 def inverse(information):

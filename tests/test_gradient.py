@@ -7,69 +7,130 @@ import secrets
 from concurrent.futures import ThreadPoolExecutor
 
 import cases
+import dense_models
 import numpy as np
+import pandas as pd
 import pytest
+import test_models
 from cluster import as_flags, printed, refusal
-from dense_gradient import NAMES, inverse, score
+from dense_gradient import NAMES, inverse, matrices, probes_deviations, sums_of, whiten
 
 # What the reference's own derivatives may be off by, in standard errors.
 REFERENCE_ERROR = 1e-5
+# A gradient is good to this many standard errors. Far from the maximum, where it is long, it is good to this share of itself.
+GRADIENT_ERROR, GRADIENT_SHARE = 0.003, 1e-4
+# A standard error may be off by this many of the deviations that its probes have.
+DEVIATIONS = 4
+# With the same probes, the two products may differ by this share of a standard error.
+BETWEEN_PRODUCTS = 0.02
 POINT = {"variance": 1.5, "range": 0.2, "smoothness": 0.8, "nugget": 0.1}
 
 
-def compare(cluster, seed, index):
-    """The error and its bound in standard errors, the largest relative error of a standard error, and the length."""
-    method, rng = "multiscale" if index // 8 % 4 else "cholesky", np.random.default_rng([seed, index, 2])
+def plain(seed, index, rng):
+    """A case's name, its file, its parameters, further fields, its matrix with the derivatives, its values and a coordinate."""
     case = cases.make("varied", seed, index)
-    n, mean, design = len(case.values), None, None
+    dense = lambda: matrices(*case.sites, case.parameters)
+    return str(case), case.csv(), case.parameters, {"tile": case.tile}, dense, case.values, (case.axes[0], case.coordinates[:, 0])
+
+
+def rich(seed, index, rng):
+    """The same for the other covariances. In some a field is weak, or its range is far beyond the sites."""
+    features = [(), *test_models.MODELS][rng.integers(1 + len(test_models.MODELS))]
+    layout = test_models.LAYOUTS[index % len(test_models.LAYOUTS)]
+    table, parameters, fields = test_models.draw(rng, features, layout, int(rng.integers(400, 700)))
+    field = "2" * ("nested" in features)
+    if rng.random() < 0.4:
+        name, factor = [("variance", 10 ** -rng.uniform(2, 8)), ("range", 10 ** rng.uniform(1, 3))][rng.integers(2)]
+        parameters[name + field] *= factor
+    table = test_models.observe(rng, table, parameters)
+    dense = lambda: (dense_models.matrix(table, parameters).astype(float), list(dense_models.derivatives(table, parameters)))
+    name, axis = f"{seed}/{index}: {layout}, {features}, {len(table)} rows, {parameters}", table.columns[0]
+    return name, table.to_csv(index=False), parameters, fields, dense, table.value.to_numpy(), (axis, table[axis].to_numpy())
+
+
+def standard_errors(answer, names):
+    return np.sqrt(inverse(np.array([[answer["information"][a][b] for b in names] for a in names])).diagonal())
+
+
+def compare(cluster, make, seed, index):
+    """The gradient's error, bound and length in standard errors, and how far those are off at worst."""
+    way, rng = index // 8 % 4 if make is plain else index % 4, np.random.default_rng([seed, index, 2])
+    case, csv, parameters, fields, dense, values, (axis, along) = make(seed, index, rng)
+    n, mean, design = len(values), None, None
     if n < 100:
         return None
     if rng.random() < 2 / 3:
-        mean = {"covariates": [case.axes[0]] * (rng.random() < 0.5), "reml": bool(rng.random() < 0.5)}
-        design = np.column_stack([np.ones(n)] + [case.coordinates[:, 0] - case.coordinates[:, 0].mean()] * len(mean["covariates"]))
-    fit = cluster.new_fit(cluster.upload(case.csv()))
-    fields = {"method": method, "tile": case.tile, "nodes": 1 + index % 3, "mean": mean}
-    fields |= {"product": "far_field"} if index // 8 % 4 == 3 else {}
-    answer = cluster.evaluate(fit, case.parameters, gradient=True, **fields)
+        mean = {"covariates": [axis] * (rng.random() < 0.5), "reml": bool(rng.random() < 0.5)}
+        design = np.column_stack([np.ones(n)] + [along - along.mean()] * len(mean["covariates"]))
+    fit = cluster.new_fit(cluster.upload(csv))
+    fields |= {"method": "multiscale" if way else "cholesky", "nodes": 1 + index % 3, "mean": mean, "gradient": True}
+    answer = cluster.evaluate(fit, parameters, **fields, product="far_field" if way >= 2 else None)
     if answer["state"] != "saved":
         # Only the last resort, double-double, has no gradient.
         assert answer["error"]["code"] in ("inaccurate", "not_positive_definite"), f"{case}: {answer['error']}"
         print("refused", case)
         return None
-    gradient, information = score(*case.sites, case.values, case.parameters, design, mean and mean["reml"])
-    lengths = np.sqrt(information.diagonal())
+    whitened, white = whiten(*dense(), values, design, mean and mean["reml"])
+    forms, traces, information = sums_of(whitened, white)
+    gradient, lengths = (forms - traces) / 2, np.sqrt(information.diagonal())
     if not lengths.all() or np.linalg.cond(information / np.outer(lengths, lengths)) > 1e12:
         print("no standard errors exist", case)
         return None
     assert "gradient_error_bound" in answer, case
-    error = np.array([answer["gradient"][name] for name in NAMES]) - gradient
-    reported = np.array([[answer["information"][a][b] for b in NAMES] for a in NAMES])
-    ratios = np.sqrt(inverse(reported).diagonal() / inverse(information).diagonal())
-    size = np.sqrt(error @ inverse(information) @ error)
-    length = np.sqrt(gradient @ inverse(information) @ gradient)
-    found = answer["report"]["method"], size, answer["gradient_error_bound"], abs(ratios - 1).max(), length
-    print("{} error {:.1e} bound {:.1e} standard errors off {:.3f} length {:.0e}".format(*found), mean, case)
+    error = np.array([answer["gradient"][name] for name in parameters]) - gradient
+    ratios = standard_errors(answer, parameters) / np.sqrt(inverse(information).diagonal())
+    found = {
+        "method": answer["report"]["method"],
+        "error": np.sqrt(error @ inverse(information) @ error),
+        "bound": answer["gradient_error_bound"],
+        "length": np.sqrt(gradient @ inverse(information) @ gradient),
+        "off": abs(ratios - 1).max(),
+        "deviations": max(abs(np.log(ratios)) / probes_deviations(whitened, information)),
+        "between": 0.0,
+    }
+    if answer["report"]["product"] == "far_field":
+        twin = cluster.evaluate(fit, parameters, **fields, product="every_entry")
+        if twin["state"] == "saved" and twin["report"]["attempts"] == answer["report"]["attempts"] == 1:
+            found["between"] = abs(standard_errors(answer, parameters) / standard_errors(twin, parameters) - 1).max()
+    print(*(f"{name} {value:.2g}" for name, value in list(found.items())[1:]), found["method"], answer["report"]["product"], mean, case)
     return found
 
 
-def test_gradients_are_within_their_bounds(cluster, pytestconfig):
+@pytest.mark.parametrize("make", [plain, rich])
+def test_gradients_are_within_their_bounds(cluster, pytestconfig, make):
     seed, count = pytestconfig.getoption("--case-seed"), pytestconfig.getoption("--gradient-cases")
-    seed = secrets.randbelow(10**6) if seed == "fresh" else int(seed)
+    seed, count = secrets.randbelow(10**6) if seed == "fresh" else int(seed), count if make is plain else count // 2
     with ThreadPoolExecutor(4) as pool:
-        found = [each for each in pool.map(lambda index: compare(cluster, seed, index), range(count)) if each]
+        found = pd.DataFrame([each for each in pool.map(lambda index: compare(cluster, make, seed, index), range(count)) if each])
     assert len(found) > 0.6 * count
-    methods, errors, bounds, off, _ = map(np.array, zip(*found))
-    for method in "cholesky", "multiscale":
-        its = methods == method
-        print(
-            f"seed {seed}, {method}: {its.sum()} cases; error at most {errors[its].max():.1e}; bound: median {np.median(bounds[its]):.1e},"
-            f" at most {bounds[its].max():.1e}; worst standard error: median {np.median(off[its]):.1%} off, at most {off[its].max():.1%},"
-            f" {(off[its] > 0.1).sum()} over 10%"
-        )
-    assert (errors <= bounds + REFERENCE_ERROR).all()
-    assert errors.max() < 0.01
-    # The information is an estimate from random probes.
-    assert np.median(off) < 0.05 and np.quantile(off, 0.75) < 0.1
+    print(f"seed {seed}, {len(found)} of {count} cases; at most:\n{found.groupby('method').max()}")
+    assert (found.error <= found.bound + REFERENCE_ERROR).all()
+    assert (found.error < np.maximum(GRADIENT_ERROR, GRADIENT_SHARE * found.length)).all()
+    # The information is an estimate from random probes. No standard error is off by more than they explain, and most by far less.
+    assert (found.deviations < DEVIATIONS).all() and (found.between < BETWEEN_PRODUCTS).all()
+    assert found.off.median() < 0.05 and found.off.quantile(0.75) < 0.1
+
+
+SMALL_DERIVATIVES = {
+    "weak": {"variance": 1e-7},
+    "long": {"range": 1e4, "smoothness": 0.4},
+    "weak and smooth": {"variance": 1e-4, "smoothness": 2.5},
+    "weak and anisotropic": {"variance": 1e-6, "ratio": 0.3, "angle": 20},
+    "weak second field": {"variance2": 1e-6, "range2": 0.05, "smoothness2": 1.5},
+    "long second field": {"variance2": 1, "range2": 1e3, "smoothness2": 0.4},
+}
+
+
+@pytest.mark.parametrize("name", SMALL_DERIVATIVES)
+def test_the_far_field_keeps_the_information_of_a_small_derivative(cluster, name):
+    """Both products get the same probes, so they must agree far better than either does with the exact information."""
+    rng, parameters = np.random.default_rng(1), POINT | SMALL_DERIVATIVES[name]
+    table = pd.DataFrame({"x": rng.random(3000), "y": rng.random(3000), "value": 0.3 * rng.standard_normal(3000)})
+    covariance = "nested" if "variance2" in parameters else "anisotropic" if "ratio" in parameters else None
+    fit, fields = cluster.new_fit(cluster.upload(table.to_csv(index=False))), {"method": "multiscale", "covariance": covariance}
+    far, every = (cluster.evaluate(fit, parameters, gradient=True, product=it, **fields) for it in ("far_field", "every_entry"))
+    assert far["report"]["product"] == "far_field"
+    assert standard_errors(far, parameters) == pytest.approx(standard_errors(every, parameters), rel=BETWEEN_PRODUCTS)
 
 
 @pytest.fixture
