@@ -48,8 +48,8 @@ class Fit:
         ends = pd.DataFrame(json.get("intervals", []), columns=["name", "lower", "upper", "level"])
         self.intervals = ends.set_index("name").rename_axis(None).astype(float)
         self.test = RatioTest(**json["test"]) if "test" in json else None
-        self.loglik: float = json["loglik"]
-        self.aic: float = json["aic"]
+        self.loglik: float = json.get("loglik", float("nan"))
+        self.aic: float = json.get("aic", float("nan"))
         self.degrees_of_freedom: int = json["degrees_of_freedom"]
         self.converged: bool = json["converged"]
         self.evaluations: int = json["evaluations"]

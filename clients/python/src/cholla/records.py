@@ -74,6 +74,6 @@ class RatioTest:
     degrees_of_freedom: int
     p_value: float
     parameters: Mapping[str, float] = field(repr=False)
-    loglik: float = field(repr=False)
+    loglik: float = field(default=float("nan"), repr=False)
     mixture: bool = False
     conservative: bool = False

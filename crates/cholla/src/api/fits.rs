@@ -139,7 +139,7 @@ pub struct Fit {
     /// The estimate once it is done; until then, the best point so far.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parameters: Option<Parameters>,
-    /// The log-likelihood at `parameters`.
+    /// The log-likelihood at `parameters`. A fit that has ended has none if it could not be vouched for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loglik: Option<f64>,
     /// Once it is done: whether the optimizer met its tolerance.

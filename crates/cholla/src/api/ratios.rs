@@ -25,8 +25,9 @@ pub struct RatioTest {
     pub hypothesis: Parameters,
     /// The estimates under the hypothesis.
     pub parameters: Parameters,
-    /// The log-likelihood there.
-    pub loglik: f64,
+    /// The log-likelihood there, unless it could not be vouched for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loglik: Option<f64>,
     /// Twice the amount by which that is below the fit's.
     pub statistic: f64,
     /// Of the chi-squared distribution: one for each tested parameter, and one for each other that the hypothesis

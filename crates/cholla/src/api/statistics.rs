@@ -87,7 +87,7 @@ pub struct Inference {
     /// Akaike's criterion. With REML, it only compares fits that have the same mean.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub aic: Option<f64>,
-    /// On the error of the fit's `loglik`, relative to its size. A warning says if that is above 1e-8.
+    /// On the error of the fit's `loglik`, relative to its size. It is at most 1e-8.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error_bound: Option<f64>,
     /// The profile likelihood intervals that were asked for.

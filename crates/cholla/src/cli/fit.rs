@@ -183,8 +183,8 @@ pub struct Concluded<'a> {
 /// Prints the estimates of a fit that is over, or says why it has none.
 pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
     let fit = concluded.fit;
-    let (parameters, loglik) = match (fit.state, &fit.parameters, fit.loglik) {
-        (FitState::Done | FitState::Open, Some(parameters), Some(loglik)) => (parameters, loglik),
+    let parameters = match (fit.state, &fit.parameters) {
+        (FitState::Done | FitState::Open, Some(parameters)) => parameters,
         (FitState::Cancelled, ..) => {
             return Err(Failure::of(fit, Error::new(Code::Cancelled, "the fit was cancelled")));
         }
@@ -198,7 +198,10 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
         let mut rows: Vec<_> = coefficients.iter().flat_map(model::rows).collect();
         rows.extend(parameters.iter().map(|(name, value)| model::row(name, value, uncertainty.as_ref())));
         let kind = if mean.as_ref().is_some_and(|mean| mean.reml) { " (REML)" } else { "" };
-        rows.push([format!("  log-likelihood{kind}"), format!("{loglik:.4}"), String::new()]);
+        rows.extend(
+            fit.loglik
+                .map(|loglik| [format!("  log-likelihood{kind}"), format!("{loglik:.4}"), String::new()]),
+        );
         rows.extend(aic.map(|aic| ["  AIC".into(), format!("{aic:.2}"), String::new()]));
         let verdict = match fit.converged {
             Some(true) => "Converged after",

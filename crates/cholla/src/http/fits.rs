@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::response::Response;
-use covariance::Model;
 use futures_util::{Stream, TryStreamExt};
 use ledger::{Caller, DatasetId, FitId};
 use serde::Deserialize;
@@ -19,7 +18,7 @@ use super::listing::{self, Range};
 use crate::api::{self, DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
 use crate::node::memory::sizes;
 use crate::node::records;
-use crate::optimizer::{Estimate, Scale, Search};
+use crate::optimizer::{Estimate, Scale, Search, Value};
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
 #[utoipa::path(post, path = "/v1/fits", tag = "fits", request_body = NewFit, responses((status = OK, body = Fit)))]
@@ -128,16 +127,18 @@ pub async fn follow_fit(
     let (wait, _place) = app.wait(&caller, follow.wait)?;
     let fit = app.ledger.fit_beyond(&caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
     let mut shown = show(&fit)?;
-    if shown.loglik.is_none() && fit.settled > 0 {
+    if shown.parameters.is_none() && fit.settled > 0 {
         let spec: Option<Optimize> = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
         let (mut pages, mut best) = (pin!(evaluations::pages(&app, &caller, id, 0)), None);
         while let Some(page) = pages.try_next().await? {
             let peaks = page.iter().filter_map(|(_, it)| peak(spec.as_ref(), fit.n, it));
-            best = best.into_iter().chain(peaks).max_by(|a, b| a.1.total_cmp(&b.1));
+            best = best.into_iter().chain(peaks).max_by(|a, b| a.loglik.total_cmp(&b.loglik));
         }
-        if let Some((model, loglik)) = best {
-            shown.covariance = api::covariance_of(&model);
-            (shown.parameters, shown.loglik) = (Some((&model).into()), Some(loglik));
+        if let Some(best) = best {
+            shown.covariance = api::covariance_of(&best.model);
+            shown.parameters = Some((&best.model).into());
+            // While the search runs, this only shows its progress.
+            shown.loglik = if shown.state == FitState::Running { Some(best.loglik) } else { best.vouched() };
         }
     }
     if shown.state == FitState::Running && fit.settled < fit.submitted {
@@ -152,12 +153,14 @@ pub async fn follow_fit(
 
 /// A saved evaluation's model and log-likelihood. The optimizer evaluates any multiple of the matrix that suits it, so
 /// for its evaluations these are of the best multiple.
-pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<(Model, f64)> {
+pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Value> {
     let (model, loglik) = (it.parameters.model(it.covariance.as_deref()).ok()?, it.loglik?);
-    match spec {
-        Some(spec) => Some(Scale::new(spec, n).best(model, loglik, it.quadratic?)),
-        None => Some((model, loglik)),
-    }
+    let (quadratic, error) = (it.quadratic?, it.error_bound? * loglik.abs());
+    let value = Value { model, loglik, quadratic, error, gradient: Default::default(), coefficients: None };
+    Some(match spec {
+        Some(spec) => Scale::new(spec, n).best(value),
+        None => value,
+    })
 }
 
 /// Cancel a fit and its unfinished evaluations. What is saved stays.
@@ -215,11 +218,19 @@ pub fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
         }
         ledger::FitState::Cancelled => Fit { state: FitState::Cancelled, ..open },
         ledger::FitState::Finished(result) => match records::decode(result)? {
-            Ok(Estimate { covariance, parameters, loglik, converged, warnings, inference }) => Fit {
+            Ok(Estimate {
+                covariance,
+                parameters,
+                loglik,
+                withholds_loglik,
+                converged,
+                warnings,
+                inference,
+            }) => Fit {
                 state: FitState::Done,
                 covariance,
                 parameters: Some(parameters),
-                loglik: Some(loglik),
+                loglik: (!withholds_loglik).then_some(loglik),
                 converged: Some(converged),
                 inference,
                 warnings,

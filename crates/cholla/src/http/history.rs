@@ -45,7 +45,7 @@ pub async fn history(app: App, Bearer(caller): Bearer, Path(id): Path<FitId>) ->
     let parts = evaluations::pages(&app, &caller, id, 0).and_then(move |page| {
         let shown = page.iter().filter(|(seq, it)| *seq < end && it.state.is_final());
         ready(table(
-            shown.map(|(_, it)| row(it, &names, fits::peak(spec.as_ref(), n, it).map(|peak| peak.1))),
+            shown.map(|(_, it)| row(it, &names, fits::peak(spec.as_ref(), n, it).map(|peak| peak.loglik))),
         ))
     });
     listing::respond(&app, "text/csv", header, parts).await

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::memory::sizes;
 use super::records::Earlier;
 use super::{Node, records};
-use crate::api::{self, Code, GradientBy, Mean, NewEvaluation, Optimize};
+use crate::api::{self, Code, GradientBy, Mean, NewEvaluation, Optimize, Parameters};
 use crate::optimizer::{Estimate, Search, Start, Step, Value};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -72,7 +72,7 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
                 driver.derivatives = search.derivatives();
                 driver.evaluate(&points).await?.into_iter().for_each(|told| search.tell(told))
             }
-            Step::Done(estimate) => return Ok(*estimate),
+            Step::Done(estimate) => return driver.vouch_for(*estimate).await,
             Step::Failed(error) => return Err(error.into()),
         }
     }
@@ -127,6 +127,46 @@ struct Driver<'a> {
 }
 
 impl Driver<'_> {
+    /// A search's log-likelihoods are rescaled from other evaluations. Where that leaves too wide a bound, this evaluates the
+    /// estimate itself, and likewise that under a test's hypothesis.
+    async fn vouch_for(&mut self, mut estimate: Estimate) -> Result<Estimate, Halt> {
+        let Estimate { covariance, parameters, loglik, withholds_loglik, warnings, inference, .. } =
+            &mut estimate;
+        let model_of = |parameters: &Parameters| {
+            let out_of_range =
+                |why| api::invalid(format!("the estimate is out of range ({why}); rescale the values"));
+            let model = parameters.model(covariance.as_deref())?;
+            model.validate().map(|()| model).map_err(out_of_range)
+        };
+        let model = model_of(parameters)?;
+        if *withholds_loglik {
+            let value = self.plainly(model, "the log-likelihood", warnings).await?;
+            let freedom = inference.degrees_of_freedom.unwrap_or(0) as f64;
+            inference.aic = value.as_ref().map(|it| 2.0 * (freedom - it.loglik));
+            inference.error_bound = value.as_ref().map(|it| it.error / it.loglik.abs());
+            *withholds_loglik = value.is_none();
+            *loglik = value.map_or(0.0, |it| it.loglik);
+        }
+        if let Some(test) = inference.test.as_mut().filter(|test| test.loglik.is_none()) {
+            let what = "the log-likelihood under the test's hypothesis";
+            test.loglik =
+                self.plainly(model_of(&test.parameters)?, what, warnings).await?.map(|it| it.loglik);
+        }
+        Ok(estimate)
+    }
+
+    /// Evaluates one model without a gradient. If it is refused, a warning says why `what` is missing.
+    async fn plainly(
+        &mut self,
+        model: Model,
+        what: &str,
+        warnings: &mut Vec<String>,
+    ) -> Result<Option<Value>, Halt> {
+        self.derivatives.clear();
+        let warn = |error| warnings.push(format!("the estimates stand, but {what} is not given: {error}"));
+        Ok(self.evaluate(&[model]).await?.remove(0).map_err(warn).ok())
+    }
+
     /// A lasting outcome for each point, which are computed side by side.
     async fn evaluate(&mut self, points: &[Model]) -> Result<Vec<Result<Value, api::Error>>, Halt> {
         let mut outcomes = vec![None; points.len()];

@@ -15,8 +15,6 @@ use crate::api::{
 };
 
 const DEFAULT_LEVEL: f64 = 0.95;
-/// What is promised of every evaluation, relative to its log-likelihood.
-const PROMISED: f64 = 1e-8;
 /// The most evaluations of the climb under a test's hypothesis.
 const MOST_FOR_A_TEST: usize = 50;
 /// A maximum under a hypothesis that is this far above the fit's shows that the fit found a lesser peak.
@@ -161,12 +159,6 @@ impl Ending {
     pub fn estimate(&self, options: &Optimize) -> Estimate {
         let (Value { model, loglik, error, coefficients, .. }, mut warnings) =
             (self.best.value.clone(), self.warnings.clone());
-        if error > PROMISED * loglik.abs() {
-            warnings.push(format!(
-                "the log-likelihood is rescaled from an evaluation at another variance, and is vouched for to \
-                 {error:.0e}, which is more than 1e-8 of it; the estimates are not affected"
-            ));
-        }
         let wants_errors = self.converged && options.standard_errors;
         if self.space.polar.is_some() && model.metric().anisotropy.is_some_and(|it| it.ratio < NARROW) {
             warnings.push(format!(
@@ -189,7 +181,8 @@ impl Ending {
             test: self.test(&mut warnings),
         };
         let (covariance, parameters) = (covariance_of(&model), (&model).into());
-        Estimate { covariance, parameters, loglik, converged: self.converged, warnings, inference }
+        let (converged, withholds_loglik) = (self.converged, self.best.value.vouched().is_none());
+        Estimate { covariance, parameters, loglik, withholds_loglik, converged, warnings, inference }
     }
 
     fn uncertainty(&self) -> Result<Estimates, String> {

@@ -81,7 +81,7 @@ impl Hypothesis {
         RatioTest {
             hypothesis: self.tested.clone(),
             parameters: (&model).into(),
-            loglik,
+            loglik: under.vouched(),
             statistic,
             degrees_of_freedom: degrees as u64,
             p_value: (tails[0] + tails[1]) / 2.0,

@@ -59,6 +59,9 @@ const ASIDE: f64 = 0.25;
 /// site, and shrinks the quadratic form with its rounding errors.
 const SECOND_CHANCE: f64 = 16.0;
 
+/// A value is too blurred to steer by if rescaling leaves an error above this share of the log-likelihood and the sites.
+const BLURRED: f64 = 1e-6;
+
 /// The end of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Estimate {
@@ -69,6 +72,9 @@ pub struct Estimate {
     pub parameters: Parameters,
     /// The log-likelihood there.
     pub loglik: f64,
+    /// Whether that is not to be shown, because it could not be vouched for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withholds_loglik: bool,
     /// Whether the optimizer met its tolerance.
     pub converged: bool,
     /// What to know before trusting it.
@@ -127,6 +133,8 @@ struct Query {
     errand: Option<Errand>,
     model: Model,
     factor: f64,
+    /// Whether an evaluation has shown that factor to be the best.
+    is_best: bool,
 }
 
 impl Search {
@@ -180,7 +188,7 @@ impl Search {
     pub fn starting_at(self, start: impl Into<Start>) -> Self {
         let Start { model: first, correction } = start.into();
         let factor = self.climb.space.scale.fixed(&first).map_or(1.0, f64::recip);
-        let query = Query { errand: None, model: first.scaled(1.0 / factor), factor };
+        let query = Query { errand: None, model: first.scaled(1.0 / factor), factor, is_best: false };
         Self { climb: self.climb.starting_at(query.model, correction), asked: [query].into(), ..self }
     }
 
@@ -226,20 +234,33 @@ impl Search {
                 }
             };
             let factor = self.climb.best().map_or(1.0, |best| self.factor_for(best.value.loglik));
-            self.asked = wanted.into_iter().map(|(errand, model)| Query { errand, model, factor }).collect();
+            self.asked = wanted
+                .into_iter()
+                .map(|(errand, model)| Query { errand, model, factor, is_best: false })
+                .collect();
         }
         Step::Evaluate(self.asked.iter().map(|query| query.model.scaled(query.factor)).collect())
     }
 
     /// Takes the final outcome of the oldest model that was asked for and not yet told.
-    pub fn tell(&mut self, outcome: Result<Value, Error>) {
+    pub fn tell(&mut self, mut outcome: Result<Value, Error>) {
         let Some(query) = self.asked.pop_front() else { return };
         self.budget = self.budget.saturating_sub(1);
+        let may_repeat = !query.is_best && (self.budget > 0 || query.errand.is_some());
+        if let Some(factor) = outcome.as_ref().ok().and_then(|value| self.sharpening(value)) {
+            let best = Query { factor: query.factor * factor, is_best: true, ..query };
+            match best.model.scaled(best.factor).validate() {
+                Ok(()) if may_repeat => return self.asked.push_back(best),
+                Ok(()) => {}
+                Err(why) => {
+                    let message = format!("the best variance is out of range ({why}); rescale the values");
+                    outcome = Err(Error::new(Code::Inaccurate, message));
+                }
+            }
+        }
         match outcome.as_ref().map_err(|error| error.code) {
             Err(Code::Inaccurate)
-                if query.factor != SECOND_CHANCE
-                    && !self.climb.space.scale.is_rigid
-                    && (self.budget > 0 || query.errand.is_some()) =>
+                if query.factor != SECOND_CHANCE && !self.climb.space.scale.is_rigid && may_repeat =>
             {
                 return self.asked.push_back(Query { factor: SECOND_CHANCE, ..query });
             }
@@ -252,6 +273,14 @@ impl Search {
             (Some(errand), Some(ending)) => ending.tell(errand, outcome),
             _ => self.climb.tell(outcome),
         }
+    }
+
+    /// The best factor on an evaluated matrix, if that is so far from 1 that the likelihood there does not follow from this one.
+    fn sharpening(&self, value: &Value) -> Option<f64> {
+        let scale = &self.climb.space.scale;
+        let best = scale.best(value.clone());
+        let is_sharp = best.error / (best.loglik.abs() + scale.observations) <= BLURRED;
+        (!is_sharp).then(|| scale.best_factor(&value.model, value.quadratic))
     }
 
     /// The factor on the matrix for an evaluation whose log-likelihood would otherwise be about this.

@@ -209,7 +209,17 @@ fn a_maximum_of_zero_is_found_without_an_evaluation_near_zero() {
     assert!(estimate.converged && estimate.loglik.abs() < 0.01, "{estimate:?}");
     assert!(path.iter().all(|&point| data.loglik(point) < -0.5 * SITES as f64));
     assert!((data.loglik(top(&estimate)) - estimate.loglik).abs() < 1e-8);
-    assert!(estimate.warnings[0].contains("rescaled"));
+    assert!(estimate.withholds_loglik, "until the estimate itself is evaluated");
+}
+
+#[test]
+fn a_start_at_quite_another_scale_is_evaluated_again_at_the_best() {
+    let data = Problem::new(1e60);
+    let objective =
+        |point| data.evaluate(point).map(|value| Value { error: 1e-9 * value.loglik.abs(), ..value });
+    let search = data.search(&Optimize::default()).starting_at(Model::matern(1.0, 0.02, 0.5, 0.5));
+    let estimate = run(search, objective).0.unwrap();
+    assert!(estimate.converged && (estimate.loglik - data.maximum().loglik).abs() < 0.01, "{estimate:?}");
 }
 
 #[test]

@@ -5,6 +5,9 @@ use likelihood::Gradient;
 
 use crate::api::{Estimates, Mean, Optimize};
 
+/// What is promised of every log-likelihood that is reported, relative to its size.
+const PROMISED: f64 = 1e-8;
+
 /// The likelihood at one model.
 #[derive(Clone, Debug)]
 pub struct Value {
@@ -20,6 +23,13 @@ pub struct Value {
     pub gradient: Gradient,
     /// Of the mean, unless it is zero.
     pub coefficients: Option<Estimates>,
+}
+
+impl Value {
+    /// The log-likelihood, if its bound keeps the promise. Rescaling keeps an absolute error, and not a relative one.
+    pub fn vouched(&self) -> Option<f64> {
+        (self.error <= PROMISED * self.loglik.abs()).then_some(self.loglik)
+    }
 }
 
 /// Which multiple of an evaluated matrix a fit is after. The likelihood of one multiple gives that of all.
@@ -48,10 +58,10 @@ impl Scale {
         self.is_rigid.then_some(1.0).or_else(|| self.anchor.and_then(restoring))
     }
 
-    /// The best multiple of an evaluated model that the fit allows, and the log-likelihood there.
-    pub fn best(&self, model: Model, loglik: f64, quadratic: f64) -> (Model, f64) {
-        let factor = self.best_factor(&model, quadratic);
-        (model.scaled(factor), loglik + self.change(quadratic, factor))
+    /// The best multiple of an evaluated model that the fit allows.
+    pub fn best(&self, value: Value) -> Value {
+        let factor = self.best_factor(&value.model, value.quadratic);
+        self.times(value, factor)
     }
 
     pub(super) fn best_factor(&self, model: &Model, quadratic: f64) -> f64 {

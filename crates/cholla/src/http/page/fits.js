@@ -59,7 +59,7 @@ function showFit(fit, csv) {
   const rows = lines.map((line) => Object.fromEntries(names.map((name, column) => [name, line[column]])));
   const points = rows.filter((row) => row.profile_loglik).map((row) => ({ seq: +row.seq, loglik: +row.profile_loglik }));
   const parameters = Object.entries(fit.parameters ?? {}).map(([name, value]) => [name, +value.toPrecision(4)]);
-  fillList($("estimate"), fit.parameters ? { "log-likelihood": fit.loglik.toFixed(3), ...Object.fromEntries(parameters) } : {});
+  fillList($("estimate"), fit.parameters ? { "log-likelihood": fit.loglik?.toFixed(3) ?? "", ...Object.fromEntries(parameters) } : {});
   $("convergence").replaceChildren(...(points.length ? chart(points) : []));
   $("fit-title").textContent = `fit ${fit.id} of ${fit.owner}, after ${count(fit.ended, "evaluation")}`;
   const remark = fit.error?.message ?? fit.warnings?.join(" ");
