@@ -10,7 +10,6 @@ have the bits of its fault-free twin, unless its fit lost three nodes, or an eva
 import argparse
 import functools
 import itertools
-import math
 import sys
 import threading
 import time
@@ -40,16 +39,10 @@ KINDS = ["kill", "restart", "wipe", "pause", "isolate", "mute", "link"]
 ROLES = ["keeper", "second keeper", "orderer", "driver", "member"]
 # A fault excuses a loss for this long after it is healed.
 SLACK = 5
-# The whole factor has the same bits on any gang, but the sums of its solves and its check are taken in any order.
-# These fields may then differ by these fractions.
-REORDERED = {"loglik": 1e-14, "quadratic": 1e-14, "error_bound": 1e-3}
 
 
 def are_twins(one, other):
-    loose = REORDERED if one["report"]["method"] == "cholesky" else {}
-    rest = lambda step: {key: part for key, part in essence(step).items() if key not in loose}
-    are_close = all(math.isclose(one[key], other[key], rel_tol=fraction) for key, fraction in loose.items())
-    return one["report"]["checksum"] == other["report"]["checksum"] and rest(one) == rest(other) and are_close
+    return one["report"]["checksum"] == other["report"]["checksum"] and essence(one) == essence(other)
 
 
 class Sample:

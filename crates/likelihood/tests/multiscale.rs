@@ -44,7 +44,7 @@ fn the_factor_has_the_same_bits_on_any_gang() {
         for nodes in gangs {
             let answer = Trial::on(nodes).answer(&problem, attempt.clone());
             assert_eq!((answer.report.method, answer.checksum), (Method::Multiscale, alone.checksum));
-            assert!((answer.loglik / alone.loglik - 1.0).abs() < 1e-12, "{levels} levels, {nodes} nodes");
+            assert_eq!(answer.loglik, alone.loglik, "{levels} levels, {nodes} nodes");
         }
     }
 }

@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{Spy, Trial, assert_well_formed, evaluation, problem};
+use common::{Spy, Trial, assert_well_formed, evaluation, multiscale, problem};
 use covariance::Mean;
 use covariance::simulate::Case;
 use geometry::Columns;
@@ -120,5 +120,32 @@ fn predictions_survive_faults_in_the_least_receive_budget() {
         let stormy = trial.answer(&problem, attempt(Mode::Mixed));
         let [calm, stormy] = [calm, stormy].map(|it| it.prediction.map(|it| (it.mean, it.variance)));
         assert_eq!(calm, stormy, "seed {seed}");
+    }
+}
+
+/// A fit's next point comes from these bits, and seeds the probes there.
+#[test]
+fn an_answer_has_the_same_bits_on_any_gang() {
+    let problem = problem(Case::Medium, 700);
+    let with_gradient =
+        |precision| Request { gradient: vec![0, 1, 2, 3], ..attempt(precision).request().clone() };
+    let attempts = [
+        Attempt::first(with_gradient(Mode::Mixed), 0),
+        Attempt::first(with_gradient(Mode::Double), 0),
+        // With so many tiles the factor is sparse.
+        Attempt::first(Request { tile: Some(10), ..Request::at(Case::Medium.model()) }, 0),
+        attempt(Mode::Double).extended(),
+        multiscale(with_gradient(Mode::Mixed), 1, 16),
+    ];
+    for (nth, attempt) in attempts.into_iter().enumerate() {
+        let numbers = |nodes| {
+            let Answer { loglik, quadratic, error_bound, gradient, coefficients, prediction, .. } =
+                Trial::on(nodes).answer(&problem, attempt.clone());
+            format!("{:?}", (loglik, quadratic, error_bound, gradient, coefficients, prediction))
+        };
+        let alone = numbers(1);
+        for nodes in [2, 3, 12] {
+            assert!(numbers(nodes) == alone, "attempt {nth} on {nodes} nodes");
+        }
     }
 }

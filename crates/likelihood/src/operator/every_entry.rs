@@ -3,26 +3,29 @@
 //! | class     | a step for each     | reads          | holds                             |
 //! |-----------|---------------------|----------------|-----------------------------------|
 //! | `Product` | pair of spans       | their `Probes` | `Sigma_ij X_j` and `Sigma_ji X_i` |
-//! | `Share`   | product of one node | that product   | their sum on a span               |
+//! | `Share`   | product on its span | a slice of it  | their sum on a span               |
+//!
+//! How the pairs are cut into products depends only on the sites. So the sums have one order, and the same bits, on any gang.
 
 use std::sync::Arc;
 
 use geometry::SIBLINGS;
 use itertools::iproduct;
-use ptg::{Form, Grid, Home};
+use ptg::{Form, Home, Slice};
 use tile::{BLANK, Cast, Dense, Fingerprint, PANEL, Precision};
 
 use super::entries::Entries;
 use super::forms::Forms;
 use super::sampling::{EntrySample, Solved};
-use super::spans::{Spans, add_squares};
+use super::spans::{Spans, add};
 use super::{Operator, mean_fit};
 use crate::check::Sums;
 use crate::faults::{self, Place};
-use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs};
+use crate::graph::class::{
+    Inputs, Node, Plan, Ran, Step, TaskClass, announce, columns_in, doubles, finish, inputs, sliced,
+};
 use crate::graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
 use crate::setup::Setup;
-use crate::tiled::grid;
 
 /// The cells along a side of what is generated at once. It stays in the second-level cache.
 pub(super) const SIDE: usize = 2 * SIBLINGS;
@@ -35,49 +38,41 @@ const FEWEST_PRODUCTS: usize = 64;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Products {
     pub(super) spans: Spans,
-    pub grid: Grid,
-    /// A node's pairs are cut into this many parts each way.
-    parts: usize,
+    /// The pairs are cut into this many products each way.
+    pub side: usize,
 }
 
 impl Products {
     pub fn new(spans: Spans) -> Self {
-        let (grid, n) = (grid(spans.nodes), spans.sites);
-        let products = ((n as f64).powi(2) / 2.0 / PRODUCT_ENTRIES).max(FEWEST_PRODUCTS as f64);
-        let parts = (products / grid.nodes() as f64).sqrt().ceil() as usize;
-        Self { spans, grid, parts: parts.clamp(1, n.div_ceil(spans.size * grid.cols)) }
-    }
-
-    /// The products, counted over the whole grid, along its rows and along its columns.
-    pub fn counts(&self) -> [usize; 2] {
-        [self.grid.rows * self.parts, self.grid.cols * self.parts]
+        let products = ((spans.sites as f64).powi(2) / 2.0 / PRODUCT_ENTRIES).max(FEWEST_PRODUCTS as f64);
+        Self { spans, side: (products.sqrt().ceil() as usize).min(spans.count()) }
     }
 
     /// The most sites on which one product has vectors.
     pub fn most_read(&self) -> usize {
-        let (spans, [rows, columns]) = (self.spans.count(), self.counts());
-        (spans.div_ceil(rows) + spans.div_ceil(columns)).min(spans) * self.spans.size
+        let spans = self.spans.count();
+        (2 * spans.div_ceil(self.side)).min(spans) * self.spans.size
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = [usize; 2]> + Send + use<> {
-        let [rows, columns] = self.counts();
-        iproduct!(0..rows, 0..columns).map(Into::into)
+        iproduct!(0..self.side, 0..self.side).map(Into::into)
     }
 
     /// The pairs of spans of a product. Of `(i, j)` and `(j, i)` just one is in any: each span takes the half
     /// that follow it round a ring, so that every product has about as many.
     pub(super) fn pairs(&self, [row, column]: [usize; 2]) -> impl Iterator<Item = [usize; 2]> + use<> {
-        let (spans, [rows, columns]) = (self.spans.count(), self.counts());
-        let all = iproduct!((row..spans).step_by(rows), (column..spans).step_by(columns));
+        let spans = self.spans.count();
+        let all = iproduct!((row..spans).step_by(self.side), (column..spans).step_by(self.side));
         all.map(Into::into).filter(move |&[i, j]: &[usize; 2]| {
             let twice_ahead = 2 * ((j + spans - i) % spans);
             twice_ahead < spans || (twice_ahead == spans && i < j)
         })
     }
 
+    /// A node has a run of products, most of which share their row's spans.
     pub(super) fn home(&self, [row, column]: [usize; 2]) -> Home {
-        let home = self.grid.home(row, column);
-        Home { strand: home.strand * self.parts + column / self.grid.cols, ..home }
+        let nth = row * self.side + column;
+        Home { node: nth * self.spans.nodes / self.side.pow(2), strand: nth }
     }
 
     /// The vectors on the spans of a product's pair, if it has so many.
@@ -85,18 +80,10 @@ impl Products {
         inputs(self.pairs(at).nth(nth).into_iter().flatten().map(|span| Class::Probes.at([span])))
     }
 
-    /// Whether a node's products can give anything to a span: it is in the span's row or column of the grid.
-    fn has_share(&self, [span, node]: [usize; 2]) -> bool {
-        self.grid
-            .position(node)
-            .is_some_and(|(r, c)| r == span % self.grid.rows || c == span % self.grid.cols)
-    }
-
-    /// Those products.
-    fn in_share(&self, [span, node]: [usize; 2]) -> impl Iterator<Item = [usize; 2]> {
-        let ((r, c), [rows, columns]) = (self.grid.position(node).expect("it is on the grid"), self.counts());
-        let own = iproduct!((r..rows).step_by(self.grid.rows), (c..columns).step_by(self.grid.cols));
-        own.filter(move |&(row, column)| row == span % rows || column == span % columns).map(Into::into)
+    /// The products that can give anything to a span.
+    fn in_share(&self, span: usize) -> impl Iterator<Item = [usize; 2]> {
+        let line = span % self.side;
+        self.all().filter(move |at| at.contains(&line))
     }
 }
 
@@ -131,8 +118,7 @@ impl Operator for EveryEntry {
     }
 
     fn terms(&self, span: usize) -> Vec<Tile> {
-        let shares = (0..self.products.grid.nodes()).map(|node| [span, node]);
-        shares.filter(|&at| self.products.has_share(at)).map(|at| Class::Share.at(at)).collect()
+        vec![Class::Share.at([span])]
     }
 }
 
@@ -168,7 +154,7 @@ impl TaskClass<2> for EveryEntry {
     }
 
     fn progress(&self, [row, _]: [usize; 2]) -> f64 {
-        row as f64 / self.products.counts()[0] as f64
+        row as f64 / self.products.side as f64
     }
 
     fn steps(&self, at: [usize; 2]) -> usize {
@@ -183,8 +169,8 @@ impl TaskClass<2> for EveryEntry {
         Plan::Run(self.products.pairs(at).nth(step))
     }
 
-    fn bytes(&self, _: [usize; 2], _: Form<Precision>, summary: &Summary) -> u64 {
-        doubles(self.setup.vectors(), summary.parts().len() * self.products.spans.size)
+    fn bytes(&self, _: [usize; 2], form: Form<Precision>, summary: &Summary) -> u64 {
+        doubles(self.setup.vectors(), columns_in(&form, summary.parts().len() * self.products.spans.size))
     }
 
     fn run(&self, node: &Node, at: [usize; 2], open: &mut Open, steps: &[Step<Self::Task>]) -> Ran {
@@ -267,72 +253,72 @@ impl EveryEntry {
     }
 }
 
-/// The sum of one node's products on a span. Its indices are the span and the node.
+/// The sum of the products on a span.
 struct Share {
     products: Products,
     setup: Arc<Setup>,
 }
 
-impl TaskClass<2> for Share {
-    /// The span's place among those of the step's product. The last step has none.
-    type Task = Option<usize>;
+impl TaskClass<1> for Share {
+    /// The span's columns in the step's product. The last step has none.
+    type Task = Option<Slice>;
     type State = Option<Dense>;
 
     const CLASS: Class = Class::Share;
 
-    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
-        let products = self.products;
-        (0..products.spans.count()).map(move |span| [span, node]).filter(move |&at| products.has_share(at))
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        self.products.spans.of_node(node).map(|span| [span])
     }
 
-    fn home(&self, [span, node]: [usize; 2]) -> Home {
-        Home { node, strand: span % self.products.counts()[0] }
+    fn home(&self, [span]: [usize; 1]) -> Home {
+        self.products.spans.home(span)
     }
 
-    fn rank(&self, [span, node]: [usize; 2]) -> u64 {
-        Stage::Share.rank(span, node, 0)
+    fn rank(&self, [span]: [usize; 1]) -> u64 {
+        Stage::Share.rank(span, 0, 0)
     }
 
-    fn last_reader(&self, [span, _]: [usize; 2]) -> u64 {
+    fn last_reader(&self, [span]: [usize; 1]) -> u64 {
         Stage::Residual.rank(span, 0, 0)
     }
 
-    fn steps(&self, at: [usize; 2]) -> usize {
-        self.products.in_share(at).count() + 1
+    fn steps(&self, [span]: [usize; 1]) -> usize {
+        self.products.in_share(span).count() + 1
     }
 
-    fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
-        inputs(self.products.in_share(at).nth(step).map(|product| Class::Product.at(product)))
+    fn inputs(&self, [span]: [usize; 1], step: usize) -> Inputs {
+        inputs(self.products.in_share(span).nth(step).map(|product| Class::Product.at(product)))
     }
 
-    fn plan(&self, [span, _]: [usize; 2], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+    fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
         let Some(product) = inputs.first() else { return Plan::Run(None) };
-        product.parts().binary_search(&(span as u32)).map_or(Plan::Skip, |place| Plan::Run(Some(place)))
+        let Ok(place) = product.parts().binary_search(&(span as u32)) else { return Plan::Skip };
+        let spans = self.products.spans;
+        let first = place * spans.size;
+        let slice = Slice::new(std::iter::once(first..first + spans.range(span).len()));
+        Plan::RunOn(Some(slice.clone()), sliced(self.inputs([span], step)[0], &slice))
     }
 
-    fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
         doubles(self.setup.vectors(), self.products.spans.size)
     }
 
     fn run(
         &self,
         node: &Node,
-        [span, _]: [usize; 2],
+        [span]: [usize; 1],
         open: &mut Self::State,
         steps: &[Step<Self::Task>],
     ) -> Ran {
-        let spans = self.products.spans;
         for step in steps {
-            let Some(place) = step.task else {
+            let Some(slice) = step.task else {
                 let Some(share) = open.take() else { return announce(Summary::Nothing) };
                 return finish(Summary::Something, node.keep(share)?);
             };
-            let share = open.get_or_insert_with(|| self.setup.zeros(spans.cells(span).len()));
+            let share = open.get_or_insert_with(|| self.setup.zeros(self.products.spans.cells(span).len()));
             for panel in 0..self.setup.panels() {
-                add_squares(
-                    share.squares_mut(panel),
-                    &step.operand(0).squares(panel)[place * spans.size / PANEL..],
-                );
+                let sums = share.squares_mut(panel).as_flattened_mut().iter_mut();
+                sums.zip(step.operands[0].columns(slice, panel)).for_each(|(sum, more)| add(sum, more));
             }
         }
         Ok(None)

@@ -31,12 +31,14 @@ impl ProductCost {
     pub fn new(spans: Spans, threads: usize, vectors: usize, asked: Option<Product>) -> Self {
         let (n, multiplying) = (spans.sites as f64, 3.0 * vectors.next_multiple_of(PANEL) as f64);
         if asked.map_or(spans.sites < FEWEST_SITES, |asked| asked == Product::EveryEntry) {
-            let products = Products::new(spans);
-            let workers = (products.grid.nodes() * threads).min(spans.count().pow(2));
+            let side = Products::new(spans).side;
+            let (nodes, kept) = (spans.nodes as f64, 2.0 * side as f64);
+            let workers = (spans.nodes * threads).min(side * side);
             return Self {
                 flops: n * n / 2.0 * (2.0 * GENERATING + multiplying) / workers as f64,
-                kept: products.counts().iter().sum::<usize>() as f64,
-                sent: 2.0 * products.grid.readers() as f64,
+                kept,
+                // The vectors go out to the products, and the products come back.
+                sent: (nodes.min(kept) + kept) * (nodes - 1.0) / nodes,
             };
         }
         let ([generated, multiplied], regions) = (FAR_FIELD_ENTRIES, spans.count());

@@ -40,7 +40,7 @@ impl TaskClass<2> for Forms {
     }
 
     fn progress(&self, [row, _]: [usize; 2]) -> f64 {
-        row as f64 / self.products.counts()[0] as f64
+        row as f64 / self.products.side as f64
     }
 
     fn steps(&self, at: [usize; 2]) -> usize {

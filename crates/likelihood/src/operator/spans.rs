@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ptg::Home;
-use tile::{PANEL, Square};
+use tile::PANEL;
 
 use super::partition::Partition;
 
@@ -60,9 +60,4 @@ impl Spans {
 /// Adds `more` to the first of `sums`.
 pub(crate) fn add(sums: &mut [f64], more: &[f64]) {
     sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
-}
-
-/// As [`add`], for vectors on cells.
-pub(crate) fn add_squares(sums: &mut [Square], more: &[Square]) {
-    add(sums.as_flattened_mut().as_flattened_mut(), more.as_flattened().as_flattened());
 }

@@ -1,12 +1,15 @@
 //! Triangular solves with the factor, on blocks of vectors. All arithmetic here is in double.
 //!
-//! The factor stays where it is. Each node adds up what its own tiles contribute to block `t` of the result, in a
-//! *part*, and the owner of `L_tt` adds up the parts and solves. A block is stored transposed, a vector to a row.
+//! What the other blocks contribute to block `t` of the result is its *part*. The owner of `L_tt` adds that and solves. A block
+//! is stored transposed, a vector to a row.
+//!
+//! One chain sums a part, and fetches the tiles of the factor that its node lacks. Summing them where they lie would move less,
+//! but the order of the sum, and so the answer's last bits, would then depend on the gang.
 //!
 //! | tile    | steps                                                                       |
 //! |---------|-----------------------------------------------------------------------------|
-//! | a part  | MULTIPLY by each of its tiles of the matrix, if the sweep does; ELIMINATE with each of its tiles of the factor; CLOSE |
-//! | a block | START from the right-hand side; GATHER each part; SOLVE; MEASURE, if the sweep does |
+//! | a part  | MULTIPLY by each tile in its row of the matrix, if the sweep does; ELIMINATE with each block solved before; CLOSE |
+//! | a block | START from the right-hand side; GATHER its part; SOLVE; MEASURE, if the sweep does |
 
 use std::sync::Arc;
 
@@ -77,28 +80,17 @@ pub(crate) trait Sweep: Send + Sync + 'static {
 
 /// Adds a sweep's two task classes to a graph.
 pub(crate) fn add_to<S: Sweep>(graph: &mut LikelihoodGraph, tiling: Tiling, sweep: S) {
-    let mut lines = vec![Vec::new(); if S::IS_BACKWARD { tiling.grid.rows } else { tiling.grid.cols }];
-    for k in 0..tiling.tiles() {
-        lines[Layout::<S>::line_of(&tiling, k)].push(k);
-    }
-    let layout = Arc::new(Layout { tiling, lines, sweep });
+    let layout = Arc::new(Layout { tiling, sweep });
     graph.add(Parts(layout.clone()));
     graph.add(Blocks(layout));
 }
 
 struct Layout<S> {
     tiling: Tiling,
-    /// The blocks that each column of the grid multiplies by, or each row if the sweep runs backward. A block has a part
-    /// for each such *line*.
-    lines: Vec<Vec<usize>>,
     sweep: S,
 }
 
 impl<S: Sweep> Layout<S> {
-    fn line_of(tiling: &Tiling, k: usize) -> usize {
-        if S::IS_BACKWARD { tiling.grid_row(k) } else { k % tiling.grid.cols }
-    }
-
     /// Each batch's blocks, in the order in which they are solved.
     fn blocks(&self) -> impl Iterator<Item = [usize; 2]> + Send + use<S> {
         let count = self.tiling.tiles();
@@ -149,7 +141,7 @@ impl Block {
     }
 }
 
-/// One node's contribution to a block. Its indices are the block, the line of the grid, and the batch.
+/// What the other blocks contribute to one. Its indices are the block and the batch.
 struct Parts<S>(Arc<Layout<S>>);
 
 #[derive(Clone, Copy)]
@@ -167,49 +159,45 @@ enum PartTask {
 
 impl<S: Sweep> Parts<S> {
     /// How many products, and then how many eliminations, a part has.
-    fn counts(&self, t: usize, line: usize) -> (usize, usize) {
-        let blocks = &self.0.lines[line];
-        let (all, before) = (blocks.len(), |end: usize| blocks.partition_point(|&k| k < end));
-        (if S::MULTIPLIES { all } else { 0 }, if S::IS_BACKWARD { all - before(t + 1) } else { before(t) })
+    fn counts(&self, t: usize) -> (usize, usize) {
+        let all = self.0.tiling.tiles();
+        (if S::MULTIPLIES { all } else { 0 }, if S::IS_BACKWARD { all - 1 - t } else { t })
     }
 
     /// A chain takes its inputs in the order in which they are finished.
-    fn task(&self, [t, line, _]: [usize; 3], step: usize) -> PartTask {
-        let ((products, eliminations), blocks) = (self.counts(t, line), &self.0.lines[line]);
-        let (upwards, downwards) = (|nth: usize| blocks[nth], |nth: usize| blocks[blocks.len() - 1 - nth]);
+    fn task(&self, [t, _]: [usize; 2], step: usize) -> PartTask {
+        let (products, eliminations) = self.counts(t);
+        let downwards = |nth: usize| self.0.tiling.tiles() - 1 - nth;
         match step.checked_sub(products) {
             None => PartTask::Multiply { k: downwards(step) },
             // The engine also asks for the priority of a chain that is planned to its end.
             Some(nth) if nth >= eliminations => PartTask::Close,
-            Some(nth) => {
-                PartTask::Eliminate { k: if S::IS_BACKWARD { downwards(nth) } else { upwards(nth) } }
-            }
+            Some(nth) => PartTask::Eliminate { k: if S::IS_BACKWARD { downwards(nth) } else { nth } },
         }
     }
 }
 
-impl<S: Sweep> TaskClass<3> for Parts<S> {
+impl<S: Sweep> TaskClass<2> for Parts<S> {
     type Task = PartTask;
     type State = Option<Block>;
 
     const CLASS: Class = S::PART;
 
-    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 3]> + Send + 'static {
-        let line = self.0.tiling.grid.position(node).map(|(r, c)| if S::IS_BACKWARD { r } else { c });
-        self.0.blocks().map_while(move |[t, batch]| Some([t, line?, batch]))
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        self.0.blocks()
     }
 
-    fn home(&self, [t, line, _]: [usize; 3]) -> Home {
-        let tiling = &self.0.tiling;
-        if S::IS_BACKWARD { Home { strand: t, ..tiling.grid.home(line, t) } } else { tiling.home(t, line) }
+    /// The nodes that have its row of the factor take turns.
+    fn home(&self, [t, _]: [usize; 2]) -> Home {
+        self.0.tiling.home(t, t / self.0.tiling.grid.rows)
     }
 
-    fn rank(&self, [t, line, batch]: [usize; 3]) -> u64 {
-        self.0.sweep.rank(t, batch, line)
+    fn rank(&self, [t, batch]: [usize; 2]) -> u64 {
+        self.0.sweep.rank(t, batch, 0)
     }
 
     /// A step is critical if the next block waits for it as soon as the last is solved.
-    fn priority(&self, at: [usize; 3], step: usize) -> u64 {
+    fn priority(&self, at: [usize; 2], step: usize) -> u64 {
         let is_critical = match self.task(at, step) {
             PartTask::Multiply { .. } => false,
             PartTask::Eliminate { k } => !S::FOLLOWS_FACTOR && k.abs_diff(at[0]) <= CRITICAL_BAND,
@@ -218,20 +206,20 @@ impl<S: Sweep> TaskClass<3> for Parts<S> {
         self.rank(at) + if is_critical { 0 } else { ROUTINE }
     }
 
-    fn last_reader(&self, [t, _, batch]: [usize; 3]) -> u64 {
-        self.0.sweep.rank(t, batch, self.0.tiling.nodes)
+    fn last_reader(&self, [t, batch]: [usize; 2]) -> u64 {
+        self.0.sweep.rank(t, batch, 1)
     }
 
-    fn progress(&self, [t, _, batch]: [usize; 3]) -> f64 {
+    fn progress(&self, [t, batch]: [usize; 2]) -> f64 {
         self.0.progress(t, batch)
     }
 
-    fn steps(&self, [t, line, _]: [usize; 3]) -> usize {
-        let (products, eliminations) = self.counts(t, line);
+    fn steps(&self, [t, _]: [usize; 2]) -> usize {
+        let (products, eliminations) = self.counts(t);
         products + eliminations + 1
     }
 
-    fn inputs(&self, at @ [t, _, batch]: [usize; 3], step: usize) -> Inputs {
+    fn inputs(&self, at @ [t, batch]: [usize; 2], step: usize) -> Inputs {
         match self.task(at, step) {
             PartTask::Multiply { k } => self.0.sweep.product_inputs(t, k),
             PartTask::Eliminate { k } => {
@@ -241,22 +229,22 @@ impl<S: Sweep> TaskClass<3> for Parts<S> {
         }
     }
 
-    fn needs_both(&self, at: [usize; 3], step: usize) -> bool {
+    fn needs_both(&self, at: [usize; 2], step: usize) -> bool {
         matches!(self.task(at, step), PartTask::Eliminate { .. })
     }
 
-    fn plan(&self, at: [usize; 3], step: usize, inputs: &[&Summary]) -> Plan<PartTask> {
+    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<PartTask> {
         if let [Summary::Nothing, ..] = inputs { Plan::Skip } else { Plan::Run(self.task(at, step)) }
     }
 
-    fn bytes(&self, [_, _, batch]: [usize; 3], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, [_, batch]: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
         doubles(self.0.sweep.width(batch), self.0.tiling.tile)
     }
 
     fn run(
         &self,
         node: &Node,
-        [t, _, batch]: [usize; 3],
+        [t, batch]: [usize; 2],
         open: &mut Self::State,
         steps: &[Step<PartTask>],
     ) -> Ran {
@@ -313,7 +301,7 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
     }
 
     fn rank(&self, [t, batch]: [usize; 2]) -> u64 {
-        self.0.sweep.rank(t, batch, self.0.tiling.nodes)
+        self.0.sweep.rank(t, batch, 1)
     }
 
     fn priority(&self, at: [usize; 2], _: usize) -> u64 {
@@ -329,19 +317,14 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
     }
 
     fn steps(&self, [t, _]: [usize; 2]) -> usize {
-        self.0.lines.len() + 2 + usize::from(self.0.sweep.measured_with(t).is_some())
+        3 + usize::from(self.0.sweep.measured_with(t).is_some())
     }
 
     fn inputs(&self, [t, batch]: [usize; 2], step: usize) -> Inputs {
-        let parts = self.0.lines.len();
         match step {
             0 => inputs(self.0.sweep.right_hand_input(t)),
-            // The part that holds the block solved last comes last.
-            _ if step <= parts => {
-                let line = if S::IS_BACKWARD { t + 1 + parts - step } else { t + step - 1 };
-                inputs([S::PART.at([t, line % parts, batch])])
-            }
-            _ if step == parts + 1 => inputs([Class::Factor.at([t, t])]),
+            1 => inputs([S::PART.at([t, batch])]),
+            2 => inputs([Class::Factor.at([t, t])]),
             _ => self.0.sweep.measured_with(t).unwrap_or_default(),
         }
     }
@@ -354,8 +337,8 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
         };
         Plan::Run(match step {
             0 => BlockTask::Start,
-            _ if step <= self.0.lines.len() => BlockTask::Gather { checksum },
-            _ if step == self.0.lines.len() + 1 => BlockTask::Solve,
+            1 => BlockTask::Gather { checksum },
+            2 => BlockTask::Solve,
             _ => BlockTask::Measure { checksum, seal: Seal::of_last(inputs) },
         })
     }
