@@ -9,6 +9,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::family::matern::Matern;
 use crate::{Domain, Extension, FAMILIES, Family, Parameter, Role};
 
+/// The generator's tables end at a tenth of this distance, in ranges.
+const LEAST_IN_RANGES: f64 = 1e-149;
+/// Below this range no placed sites can be so near. All such models have one resolution, so that they can share a placement.
+const USUAL_RANGE: f64 = 1e19;
+
 /// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
 ///
 /// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
@@ -146,6 +151,7 @@ impl Model {
     pub fn metric(&self) -> Metric {
         let value = |name| self.index(name).ok().map(|index| self.values[index]);
         let reach = |field: Self| field.range() * field.family.reach(field.shape()).sqrt();
+        let longest = self.fields().map(|field| field.range()).fold(0.0, f64::max);
         Metric {
             anisotropy: value("ratio").zip(value("angle")).map(|(ratio, angle)| Anisotropy { ratio, angle }),
             speed: value("time_range").map(|lag| [self.range(), lag]),
@@ -154,6 +160,7 @@ impl Model {
                 1.0,
                 (libm::ilogb(self.fields().map(reach).fold(0.0, f64::max)) | 3).saturating_add(1),
             ),
+            resolution: if longest < USUAL_RANGE { 0.0 } else { LEAST_IN_RANGES * longest },
         }
     }
 

@@ -87,7 +87,7 @@ impl Profile {
 
     /// The `t` at which the squared distances with this biased exponent start, unless all their values are zero.
     pub(super) fn start_of_octave(&self, exponent: usize) -> Option<Twofold> {
-        /// Keeps a family's arithmetic finite. No valid dataset reaches it.
+        /// Keeps a family's arithmetic finite. Sites that are nearer are [refused](geometry::Metric::resolution).
         const FLOOR: f64 = 1e-300;
         let (square, range) = (f64::from_bits((exponent as u64) << OCTAVE_SHIFT), self.model.range());
         let rounded = self.in_ranges(square);

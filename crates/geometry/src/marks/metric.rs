@@ -27,6 +27,8 @@ pub struct Metric {
     pub speed: Option<[f64; 2]>,
     /// Rows this far apart are independent.
     pub reach: f64,
+    /// The model cannot tell shorter distances apart, so different rows must not come so near.
+    pub resolution: f64,
 }
 
 /// Distances across one direction count for more than those along it.
@@ -104,7 +106,7 @@ impl MarkedSites {
             (self.schema.extent.size(metric), self.joint_extent.unwrap_or(self.schema.extent));
         let (size, least) = (extent.size(metric), extent.least(metric));
         let reach = self.replicates.as_ref().map_or(0.0, |_| metric.reach);
-        if size + reach > LIMITS[1] || least < LIMITS[0] {
+        if size + reach > LIMITS[1] || least < LIMITS[0].max(metric.resolution) {
             return Err(DataError::OutOfScale);
         }
         // A new site beyond this size is out of the data's reach, so its rounding changes no covariance with the data.
