@@ -18,8 +18,8 @@ use crate::predictors::Predictors;
 use crate::problem::Problem;
 use crate::queries::map::Mapping;
 use crate::queries::{Coefficients, Gradient, Kriging, Targets};
-use crate::report::Report;
-use crate::request::Product;
+use crate::report::{Reason, Report};
+use crate::request::{Method, Product};
 use crate::setup::Setup;
 use crate::tiled::{Rule, Tiling};
 
@@ -107,6 +107,9 @@ impl Evaluation {
 
     /// The verdict, if it is known without running the graph. It is the same on every node.
     pub fn foregone(&self) -> Option<Verdict> {
+        if self.attempt.method == Method::Multiscale && self.budget == 0.0 {
+            return Some(self.failed(self.attempt.spent.clone()).give_way(Reason::Pivot, None));
+        }
         let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.retries.is_empty();
         (is_free_to_choose && self.factor.is_hopeless()).then(|| {
             self.attempt.unlearning(&self.setup, self.failed(Tally::default()).stopped(Failure::Crowded))

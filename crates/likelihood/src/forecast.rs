@@ -221,6 +221,8 @@ impl Difficulty {
         let (mut setup, layout) = (attempt.setup(rows, problem)?, attempt.layout(problem.dataset().len(), 1));
         let Layout::Multiscale(shape) = layout else { return Ok(None) };
         let budget = budget::choose(problem, &mut setup, attempt, &layout)?;
-        Ok(Multiscale::new(problem, Arc::new(setup), shape, budget).difficulty())
+        Ok((budget > 0.0)
+            .then(|| Multiscale::new(problem, Arc::new(setup), shape, budget).difficulty())
+            .flatten())
     }
 }

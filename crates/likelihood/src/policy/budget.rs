@@ -9,6 +9,7 @@ use super::repeats;
 use super::tuning::{Tuning, dearness_of_vectors};
 use super::verdict::Refusal;
 use crate::check::{self, NORM_MARGIN, Probes, TOLERANCE, VARIANCE_TOLERANCE};
+use crate::methods::extended;
 use crate::operator::Aim;
 use crate::problem::Problem;
 use crate::setup::Setup;
@@ -46,7 +47,8 @@ const MOST_FOR_GRADIENT: f64 = 100.0;
 /// may then be tightened by the cube of that.
 const FEW_SITES: f64 = 1_200.0;
 
-/// Also sets how many probes the check takes. A budget of zero stands for all double. Fails if the matrix is plainly singular.
+/// Also sets how many probes the check takes. A budget of zero stands for all double, to which the multiscale method must give way.
+/// Fails if the matrix is plainly singular in double, and too large for double-double.
 pub(crate) fn choose(
     problem: &Problem,
     setup: &mut Setup,
@@ -72,8 +74,11 @@ pub(crate) fn choose(
     let guess = known.map_or_else(|| pilot.guess(), Ok);
     match layout {
         Layout::Multiscale(_) => {
-            let guess @ Guess { size, misfit } =
-                guess.map_err(|Singular { row }| Refusal::NotPositiveDefinite { row: row + 1 })?;
+            let guess @ Guess { size, misfit } = match guess {
+                Ok(guess) => guess,
+                Err(_) if n <= extended::MOST_SITES as f64 => return Ok(0.0),
+                Err(Singular { row }) => return Err(Refusal::NotPositiveDefinite { row: row + 1 }),
+            };
             if setup.probes == Probes::USUAL && size < SMALL / dearness_of_vectors(n) {
                 setup.probes = Probes::MANY;
             }

@@ -180,7 +180,7 @@ impl Failed<'_> {
     }
 
     /// The multiscale method gives way to the whole factor, and that to all double. Each has its own forecast of memory.
-    fn give_way(self, reason: Reason, measured: Option<&Checked>) -> Verdict {
+    pub fn give_way(self, reason: Reason, measured: Option<&Checked>) -> Verdict {
         let budget = match self.attempt.method {
             Method::Multiscale => measured.map_or(Budget::Predicted, budget_after),
             Method::Cholesky => Budget::AllDouble,
