@@ -36,6 +36,16 @@ def test_a_map_and_leave_one_out_are_within_their_bounds(cluster, table, dense, 
     agree(*maps.run(cluster, fit, PARAMETERS, mean=BOTH, nodes=3, **options), dense.leave_one_out())
 
 
+@pytest.mark.parametrize("method", ["cholesky", "multiscale"])
+def test_a_map_is_the_same_in_tiny_units(cluster, table, method):
+    unit, new = 2.0**-160, sites(50, 2)
+    tiny = PARAMETERS | {name: PARAMETERS[name] * unit**2 for name in ("variance", "nugget")}
+    _, usual = maps.run(cluster, open_fit(cluster, table[:500]), PARAMETERS, new, method=method)
+    _, found = maps.run(cluster, open_fit(cluster, table[:500].assign(value=table.value * unit)), tiny, new, method=method)
+    assert np.allclose(found["mean"] / unit, usual["mean"], atol=1e-3)
+    assert np.allclose(found["variance"] / unit**2, usual["variance"], rtol=0.01, atol=0)
+
+
 @pytest.mark.parametrize("index", range(6))
 def test_the_richer_models(cluster, index):
     rng, features = np.random.default_rng(index), (*test_models.MODELS[:5], test_models.FEATURES)[index]

@@ -52,6 +52,11 @@ impl Original {
         Self::holding(Cast::new(Header::dense(shape, precision, scale), buffer))
     }
 
+    /// Finishes a tile that only carries its numbers. They are kept bit for bit, however tiny.
+    pub fn verbatim(Dense { shape, buffer }: Dense) -> Self {
+        Self::holding(Cast::new(Header::dense(shape, Precision::F64, Scale::default()), buffer))
+    }
+
     /// Finishes a lower triangular tile in double. It travels without its zeros.
     ///
     /// # Panics

@@ -68,6 +68,9 @@ pub(crate) const TOLERANCE: f64 = 5e-9;
 /// `F` is tiny, and we can afford a margin that fails with a chance of only `4 exp(-40)`.
 const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
+/// Tiles and solves drop numbers below 5e-91, which no probe sees. This allows for that, magnified by any factor that passes. It
+/// counts only for predictions from values that are next to nothing beside the model's deviation.
+const FLUSHED: f64 = 1e-60;
 /// For each rotation `R` of the wavelet basis, no computed entry of `R R' - I` may exceed this. That is tested after use.
 pub(crate) const ORTHOGONALITY: f64 = 1e-14;
 /// A bound on the log-determinant of `W'W` for each site, where `W` is the wavelet basis (Lemma 12). All its rotations
@@ -419,7 +422,7 @@ impl Defects {
         let of_product = self.far_field.as_ref().map_or(by_every_entry, |far| far.slack(along));
         let [plain, noisy] = self.data_error(along);
         let of_data = self.unseen.whitened / self.entry_error * plain + 2.0 * noisy;
-        along.z_error + of_product + of_data + 2.0 * self.noise_error * self.energy(along)
+        along.z_error + of_product + of_data + 2.0 * self.noise_error * self.energy(along) + FLUSHED
     }
 
     /// Bounds what the computed quadratic form leaves out of `z' inv(I + F) z`, between two directions (Lemmas 16 and 8a).

@@ -192,6 +192,13 @@ impl Node {
         Ok(tile)
     }
 
+    /// The same for results in the data's own units, where no number is too small to matter.
+    pub fn keep_verbatim(&self, tile: Dense) -> Result<Original, Failure> {
+        let tile = Original::verbatim(tile);
+        self.memory.take(tile.bytes() as u64)?;
+        Ok(tile)
+    }
+
     /// Counts the columns, or the pairs, of tile updates, for the report.
     pub fn count_columns(&self, precision: Precision, columns: usize) {
         self.columns[precision as usize].fetch_add(columns as u64, Relaxed);

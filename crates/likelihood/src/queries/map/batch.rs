@@ -184,7 +184,7 @@ impl TaskClass<1> for Batches {
         let (checked, seal) = steps[0].task;
         let (rows, checksum) = self.rows(index, checked, steps[0].operand(0).carried())?;
         seal.check_with(|| checksum)?;
-        Seal::finish(node.keep(Dense::carrying_numbers(&[&rows]))?)
+        Seal::finish(node.keep_verbatim(Dense::carrying_numbers(&[&rows]))?)
     }
 }
 

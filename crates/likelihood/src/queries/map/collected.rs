@@ -66,7 +66,7 @@ impl TaskClass<0> for Collected {
             }
             step.task.check(step.operand(0))?;
             if step.index + 1 == self.0.batches() {
-                return finish(Summary::Something, node.keep(tile)?);
+                return finish(Summary::Something, node.keep_verbatim(tile)?);
             }
         }
         *open = Some(tile);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use covariance::simulate::joint_draws;
 use ptg::{Form, Home};
-use tile::{Cast, Dense, Precision};
+use tile::{Cast, Dense, Original, Precision};
 
 use super::Mapping;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
@@ -94,7 +94,7 @@ impl TaskClass<1> for Solutions {
                 }
                 return Seal::finish_with(
                     self.mapping.checksum(&tile.carried_mut()[..2 * half]),
-                    tile.into(),
+                    Original::verbatim(tile),
                 );
             };
             self.add(part, step.operand(0), if part.is_image { residuals } else { x });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use ptg::{Form, Home};
-use tile::{Dense, Precision};
+use tile::{Dense, Original, Precision};
 
 use super::Mapping;
 use super::parcels::{Layout, Parcels, wanted};
@@ -152,7 +152,7 @@ impl TaskClass<1> for Surroundings {
             let Some(Source { parcel, is_image, .. }) = self.source(step.index) else {
                 (0..parcels.count())
                     .for_each(|parcel| parcels.subtract_data(parcel, &mut all[layout.rows(parcel, true)]));
-                return Seal::finish_with(checksum(&parcels.mapping, &layout, all), tile.into());
+                return Seal::finish_with(checksum(&parcels.mapping, &layout, all), Original::verbatim(tile));
             };
             match is_image {
                 Some(is_image) => parcels.add(step.operand(0), &mut all[layout.rows(parcel, is_image)]),

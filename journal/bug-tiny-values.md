@@ -1,0 +1,12 @@
+# Tiny values were blamed on the hardware
+
+**How it showed.** Any map from values near 1e-100 failed as `internal`, and rang the alarm for damaged memory.
+
+**Cause.** Finishing a tile drops numbers below 5e-91, since subnormal products stall a CPU. A map's copy of the solution got its checksum before that. The tiles
+with the results dropped such numbers too, though they are in the data's own units: with a variance of 1e-95, every predicted variance was zero.
+
+**Fix.** Those tiles only carry numbers, and now keep them bit for bit. The solves still drop what is so small beside the matrix, and a prediction's bound now allows for that.
+
+**Test.** `tests/bugs/numbers/tiny_values_are_blamed_on_the_hardware.py`, and `test_a_map_is_the_same_in_tiny_units` in `tests/test_maps.py`.
+
+Cost: none.
