@@ -23,13 +23,17 @@ const BATCH: usize = 1 << 16;
 /// The share of the variance that is moved from the nugget to the field, so that smooth fields factor.
 const JITTER: f64 = 1e-11;
 
+/// Whether the nearest sites screen off the rest. They do for one rough Matérn field that is alike in all directions. With
+/// a smoothness of 1.5, the whitened values in a cube already have a mean square of 1.04.
+pub(super) fn suits(model: &Model) -> bool {
+    model.name() == "matern" && model.shape()[0] <= 1.0
+}
+
 /// Noisy neighbours screen badly, so the noise is added last.
 pub(super) fn draw(sites: &Sites, model: &Model, random: &mut impl Rng) -> Vec<f64> {
-    let field = field(&sites.clone().with_noise(None), model, random);
-    let noise = |site: usize| model.nugget() + sites.noise().map_or(0.0, |all| all[site]);
-    let deviation = |site| (noise(site) - JITTER * model.sill()).max(0.0).sqrt();
-    let noisy = |(site, value)| value + deviation(site) * random.sample::<f64, _>(StandardNormal);
-    field.into_iter().enumerate().map(noisy).collect()
+    let deviation = (model.nugget() - JITTER * model.sill()).max(0.0).sqrt();
+    let field = field(sites, model, random);
+    field.into_iter().map(|value| value + deviation * random.sample::<f64, _>(StandardNormal)).collect()
 }
 
 fn field(sites: &Sites, model: &Model, random: &mut impl Rng) -> Vec<f64> {
@@ -63,19 +67,7 @@ struct Conditional {
 }
 
 fn conditionals(covariance: &Covariance, sites: &Sites, batch: Range<usize>) -> Vec<Conditional> {
-    if sites.has_fourth() {
-        conditionals_by(|site| sites.placed(site).map(|it| it.hi), covariance, sites, batch)
-    } else {
-        conditionals_by(|site| sites.point(site), covariance, sites, batch)
-    }
-}
-
-fn conditionals_by<const N: usize>(
-    point: impl Fn(usize) -> [f64; N] + Sync,
-    covariance: &Covariance,
-    sites: &Sites,
-    batch: Range<usize>,
-) -> Vec<Conditional> {
+    let point = |site| sites.point(site);
     let points = (0..batch.end).map(&point).zip(0..batch.end as u32);
     let tree = RTree::bulk_load(points.map(|(point, site)| GeomWithData::new(point, site)).collect());
     let conditional = |site: usize| {

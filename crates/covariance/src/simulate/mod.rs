@@ -1,7 +1,8 @@
 //! Seeded data sets drawn from the model, the benchmark cases among them.
 //!
-//! There are two simulators. `field` draws the built-in layouts, with the same bits on every CPU and in every version.
-//! `joint` draws at a user's sites, however they lie, and is accurate enough for conditional draws.
+//! There are two simulators. `field` draws a rough field on the built-in layouts, as the benchmark cases are, with the same
+//! bits on every CPU and in every version. `joint` draws any other model, and at a user's sites however they lie. It is accurate
+//! enough for conditional draws.
 
 mod blocks;
 mod conditional;
@@ -63,7 +64,10 @@ impl Simulation {
         let mut sample = Sample { layout: self.layout, coordinates, times, values: Vec::new() };
         let placed =
             MarkedSites::at_times(sample.sites(), sample.times.clone()).place(&self.model.metric())?;
-        sample.values = field::draw(&placed, &self.model, &mut random);
+        sample.values = match field::suits(&self.model) {
+            true => field::draw(&placed, &self.model, &mut random),
+            false => draws_at(&placed, self.model, 1, random.random()).remove(0),
+        };
         Ok(sample)
     }
 }
