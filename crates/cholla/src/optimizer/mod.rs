@@ -64,6 +64,9 @@ const ASIDE: f64 = 0.25;
 /// site, and shrinks the quadratic form with its rounding errors.
 const SECOND_CHANCE: f64 = 16.0;
 
+/// A value is too blurred to steer by if rescaling leaves an error above this share of the log-likelihood and the sites.
+const BLURRED: f64 = 1e-6;
+
 /// The end of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Estimate {
@@ -74,6 +77,9 @@ pub struct Estimate {
     pub parameters: Parameters,
     /// The log-likelihood there.
     pub loglik: f64,
+    /// Whether that is not to be shown, because it could not be vouched for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withholds_loglik: bool,
     /// Whether the optimizer met its tolerance.
     pub converged: bool,
     /// What to know before trusting it.
@@ -146,6 +152,8 @@ struct Query {
     purpose: Purpose,
     model: Model,
     factor: f64,
+    /// Whether an evaluation has shown that factor to be the best.
+    is_best: bool,
 }
 
 /// What an evaluation is for.
@@ -212,7 +220,8 @@ impl Search {
         let Start { model: first, correction, leads } = start.into();
         let (space, leads) = (self.space(), leads.unwrap_or_default());
         let factor = space.scale.fixed(&first).map_or(1.0, f64::recip);
-        let query = Query { purpose: Purpose::Climb(0), model: first.scaled(1.0 / factor), factor };
+        let query =
+            Query { purpose: Purpose::Climb(0), model: first.scaled(1.0 / factor), factor, is_best: false };
         let mut peaks = Peaks::new(self.peaks.first().clone().starting_at(query.model, correction));
         for rival in &leads.rivals {
             peaks.add(Climb::from(&first.with_values(rival), space.clone(), TOLERANCE));
@@ -271,22 +280,34 @@ impl Search {
                 }
             }
             let factor = best.map_or(1.0, |loglik| self.factor_for(loglik));
-            self.asked =
-                wanted.into_iter().map(|(purpose, model)| Query { purpose, model, factor }).collect();
+            self.asked = wanted
+                .into_iter()
+                .map(|(purpose, model)| Query { purpose, model, factor, is_best: false })
+                .collect();
         }
         Step::Evaluate(self.asked.iter().map(|query| query.model.scaled(query.factor)).collect())
     }
 
     /// Takes the final outcome of the oldest model that was asked for and not yet told.
-    pub fn tell(&mut self, outcome: Result<Value, Error>) {
+    pub fn tell(&mut self, mut outcome: Result<Value, Error>) {
         let Some(query) = self.asked.pop_front() else { return };
         let is_climb = matches!(query.purpose, Purpose::Climb(_));
         self.budget = self.budget.saturating_sub(is_climb.into());
+        let may_repeat = !query.is_best && (self.budget as usize > self.asked.len() || !is_climb);
+        if let Some(factor) = outcome.as_ref().ok().and_then(|value| self.sharpening(value)) {
+            let best = Query { factor: query.factor * factor, is_best: true, ..query };
+            match best.model.scaled(best.factor).validate() {
+                Ok(()) if may_repeat => return self.asked.push_back(best),
+                Ok(()) => {}
+                Err(why) => {
+                    let message = format!("the best variance is out of range ({why}); rescale the values");
+                    outcome = Err(Error::new(Code::Inaccurate, message));
+                }
+            }
+        }
         match outcome.as_ref().map_err(|error| error.code) {
             Err(Code::Inaccurate)
-                if query.factor != SECOND_CHANCE
-                    && !self.space().scale.is_rigid
-                    && (self.budget as usize > self.asked.len() || !is_climb) =>
+                if query.factor != SECOND_CHANCE && !self.space().scale.is_rigid && may_repeat =>
             {
                 return self.asked.push_back(Query { factor: SECOND_CHANCE, ..query });
             }
@@ -300,6 +321,14 @@ impl Search {
             (Purpose::Ending(errand), Some(ending)) => ending.tell(errand, outcome),
             (Purpose::Ending(_), None) => unreachable!("only an ending has errands"),
         }
+    }
+
+    /// The best factor on an evaluated matrix, if that is so far from 1 that the likelihood there does not follow from this one.
+    fn sharpening(&self, value: &Value) -> Option<f64> {
+        let scale = &self.space().scale;
+        let best = scale.best(value.clone());
+        let is_sharp = best.error / (best.loglik.abs() + scale.observations) <= BLURRED;
+        (!is_sharp).then(|| scale.best_factor(&value.model, value.quadratic))
     }
 
     /// The factor on the matrix for an evaluation whose log-likelihood would otherwise be about this.

@@ -7,11 +7,11 @@ use itertools::Itertools;
 use super::seeds::{self, Ladder};
 use super::vecchia::Vecchia;
 use crate::api::Optimize;
-use crate::optimizer::TOLERANCE;
 use crate::optimizer::intervals::{End, State};
 use crate::optimizer::scales::Scales;
 use crate::optimizer::scoring::{Climb, Next};
 use crate::optimizer::space::Space;
+use crate::optimizer::{TOLERANCE, Value};
 
 /// The most evaluations of one climb.
 const MOST_EVALUATIONS: usize = 60;
@@ -155,7 +155,7 @@ impl<'a> Survey<'a> {
         for ladder in ladders.dedup() {
             let measure = |(nth, model): (usize, &Model)| {
                 let value = plain.evaluate(model.validate().ok().map(|()| *model)?).ok()?;
-                let (model, loglik) = space.scale.best(value.model, value.loglik, value.quadratic);
+                let Value { model, loglik, .. } = space.scale.best(value);
                 Some((nth, model, loglik))
             };
             let best = |rung: &Vec<Model>| {
