@@ -42,8 +42,10 @@ def correlation(distance, smoothness, is_exact):
     if is_exact:
         return matern(distance, smoothness)
     logs = np.log(np.clip(distance, 1e-12, 700))
-    knots = np.linspace(logs[distance > 0].min() - 0.1, logs.max() + 0.1, 3000)
-    return np.where(distance > 0, interpolate.CubicSpline(knots, matern(np.exp(knots), smoothness))(logs), 1)
+    knots, step = np.linspace(logs.min() - 0.1, logs.max() + 0.1, 3000, retstep=True)
+    piece = ((logs - knots[0]) / step).astype(int)
+    (a, b, c, d), x = (row[piece] for row in interpolate.CubicSpline(knots, matern(np.exp(knots), smoothness)).c), logs - knots[piece]
+    return np.where(distance > 0, ((a * x + b) * x + c) * x + d, 1)
 
 
 class Dense:

@@ -4,7 +4,11 @@ test_that("optim climbs by the gradient to the fit's maximum", {
   fit <- cholla(depth ~ 1, some, coords = ~ long + lat)
   objective <- cholla_objective(cholla_likelihood(depth ~ 1, some, coords = ~ long + lat))
   start <- rev(1.3 * coef(fit, "covariance"))
-  found <- optim(start, objective$fn, objective$gr, method = "L-BFGS-B", lower = start / 3, upper = start * 2,
+  upper <- start * 2
+  # The maximum has a smoothness of 10, which is the end of its domain.
+  start["smoothness"] <- 7
+  upper["smoothness"] <- 10
+  found <- optim(start, objective$fn, objective$gr, method = "L-BFGS-B", lower = start / 3, upper = upper,
                  control = list(parscale = start))
   expect_lt(abs(found$value + fit$loglik), 0.01)
 })
