@@ -62,7 +62,7 @@ class RatioTest(Question):
         lost = {"angle", *warned(answer, NULL_AT_BOUND), *["nugget"] * (null["nugget"] < 2e-8 * null["variance"])}
         most = stats.chi2.sf(answer["statistic"], len(self.hypothesis) + len(lost & others)) if answer["conservative"] else least
         if answer["conservative"] and "ratio" in self.hypothesis and warned(answer, CHANCE_PEAKS):
-            most = min(1e5 * most, 1)
+            most = min(1e4 * most, 1)
         yield from beyond("the p-value is off", max(least - answer["p_value"], answer["p_value"] - most), 1e-6)
 
     def loglik(self, parameters):

@@ -22,7 +22,7 @@ const FAR_BELOW: f64 = 10.0;
 /// With a larger standard error than this for the logarithm of the ratio, the highest peak is often one of chance.
 const POORLY_KNOWN: f64 = 0.3;
 /// The highest of all those peaks exceeds a level no more often than one of this many independent ones would.
-const CHANCE_PEAKS: f64 = 1e5;
+const CHANCE_PEAKS: f64 = 1e4;
 /// A larger p-value than this rejects at no level, and needs no second opinion.
 const NO_EVIDENCE: f64 = 0.5;
 /// The score is taken at a ratio of at most this, as the derivative by the angle vanishes at 1.

@@ -20,6 +20,8 @@ const SPLITS: [(f64, f64); 6] =
 const SECOND_SPLITS: ([f64; 3], [f64; 3]) = ([0.05, 0.5, 0.95], [0.02, 0.2, 1.0]);
 /// Each ratio, and how many angles are tried with it.
 const RATIOS: [(f64, usize); 3] = [(0.4, 6), (0.12, 12), (0.03, 24)];
+/// Below this ratio a peak has close neighbours. So many angles are then tried on either side, each a peak's width apart.
+const NARROW: (f64, i32) = (0.05, 8);
 
 /// Models that differ in one parameter from each rung to the next, such as a range. Each rung has a few to choose from,
 /// the faintest field first.
@@ -107,6 +109,14 @@ pub fn metrics(base: Model, space: &Space, scales: &Scales) -> Vec<Ladder> {
         };
         if space.axis("ratio").or(space.axis("angle")).is_some() {
             ladders.extend(RATIOS.map(ladder));
+        }
+        if space.axis("angle").is_some() && now.ratio < NARROW.0 {
+            let rung = |nth: i32| {
+                let angle = (now.angle + (f64::from(nth) * now.ratio).to_degrees()).rem_euclid(180.0);
+                let narrower = stretched(base, 2.0).with("ratio", now.ratio / 2.0);
+                [base, narrower].map(|model| model.with("angle", angle)).into()
+            };
+            ladders.push((-NARROW.1..=NARROW.1).map(rung).collect());
         }
     }
     if space.axis("time_range").is_some() {

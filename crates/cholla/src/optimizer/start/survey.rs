@@ -1,6 +1,8 @@
 //! A survey of one space on the approximation: climbs from the best points of coarse grids, and from the peaks of the
 //! models that are nested in it. See `journal/bug-lesser-peaks.md`.
 
+use std::collections::BTreeMap;
+
 use covariance::{Extension, Model};
 use itertools::Itertools;
 
@@ -20,6 +22,8 @@ const MOST_CLIMBS: usize = 3;
 /// The grids are laid round the highest peak again, at most so often, while that finds one that is higher by this much.
 const PASSES: (usize, f64) = (3, 0.05);
 
+/// Log-likelihoods this close are level. On a plain, rounding would otherwise choose the way, and with it the units.
+const LEVEL: f64 = 1e-5;
 /// The data are weak if a field that is hardly there comes within this much of the peak.
 const WEAK: f64 = 60.0;
 /// How often the end of an interval is sought again on another ridge.
@@ -41,7 +45,7 @@ pub struct Survey<'a> {
     ground: &'a Ground<'a>,
     /// Climbs that ended apart, the highest first.
     pub peaks: Vec<Climb>,
-    /// For each range, the best model of the last grids, and its log-likelihood, if that has the faintest field.
+    /// For each range from the longest, the best model of the last grids, and its log-likelihood, if that has the faintest field.
     pub faint: Vec<(Model, f64)>,
 }
 
@@ -129,8 +133,7 @@ impl<'a> Survey<'a> {
             climb = again;
         }
         self.peaks.retain(|peak| !peak.joins(&climb));
-        self.peaks.push(climb);
-        self.peaks.sort_by(|a, b| b.height().total_cmp(&a.height()));
+        insert_by_height(&mut self.peaks, climb, Climb::height);
     }
 
     /// Nothing if it is refused everywhere, or would end on a known peak.
@@ -151,30 +154,50 @@ impl<'a> Survey<'a> {
         let (plain, space) = (self.ground.likelihood.by(Vec::new()), self.space.clone());
         let held = |rung: Vec<Model>| rung.iter().map(|model| space.holding(model)).dedup().collect_vec();
         let ladders = ladders.into_iter().map(|ladder| ladder.into_iter().map(held).dedup().collect_vec());
-        let mut faint: Vec<(usize, Model, f64)> = Vec::new();
+        let measure = |(choice, &model): (usize, &Model)| {
+            model.validate().ok()?;
+            let Value { model, loglik, .. } = space.scale.best(plain.evaluate(model).ok()?);
+            Some(Rung { choice, model, loglik })
+        };
+        let best = |choices: &Vec<Model>| choices.iter().enumerate().filter_map(measure).reduce(Rung::higher);
+        let mut faint = BTreeMap::new();
         for ladder in ladders.dedup() {
-            let measure = |(nth, model): (usize, &Model)| {
-                let value = plain.evaluate(model.validate().ok().map(|()| *model)?).ok()?;
-                let Value { model, loglik, .. } = space.scale.best(value);
-                Some((nth, model, loglik))
-            };
-            let best = |rung: &Vec<Model>| {
-                rung.iter().enumerate().filter_map(measure).max_by(|a, b| a.2.total_cmp(&b.2))
-            };
-            let rungs = ladder.iter().filter_map(best).collect_vec();
-            let is_above = |nth: usize, other: usize| rungs.get(other).is_none_or(|it| rungs[nth].2 >= it.2);
-            let tops =
-                (0..rungs.len()).filter(|&nth| is_above(nth, nth.wrapping_sub(1)) && is_above(nth, nth + 1));
-            for nth in tops.sorted_by(|&a, &b| rungs[b].2.total_cmp(&rungs[a].2)).take(MOST_CLIMBS) {
-                self.climb_from(&rungs[nth].1);
+            let (rungs, mut tops) = (ladder.iter().filter_map(best).collect_vec(), Vec::new());
+            for (nth, rung) in rungs.iter().enumerate() {
+                // Of a level stretch, only the last counts.
+                let is_top = !rungs[..nth].last().is_some_and(|before| before.loglik > rung.loglik + LEVEL)
+                    && rungs.get(nth + 1).is_none_or(|after| rung.loglik > after.loglik + LEVEL);
+                if is_top {
+                    insert_by_height(&mut tops, rung, |it| it.loglik);
+                }
+                if rung.choice == 0 {
+                    faint.entry(nth).and_modify(|it: &mut Rung| *it = it.higher(*rung)).or_insert(*rung);
+                }
             }
-            faint.extend(
-                rungs.iter().enumerate().filter(|(_, it)| it.0 == 0).map(|(nth, it)| (nth, it.1, it.2)),
-            );
+            tops.iter().take(MOST_CLIMBS).for_each(|top| self.climb_from(&top.model));
         }
-        faint.sort_by(|a, b| b.0.cmp(&a.0).then(b.2.total_cmp(&a.2)));
-        faint.into_iter().dedup_by(|a, b| a.0 == b.0).map(|it| (it.1, it.2)).collect()
+        faint.into_values().rev().map(|it| (it.model, it.loglik)).collect()
     }
+}
+
+/// One of the models that a rung of a ladder has to choose from, at its best scale.
+#[derive(Clone, Copy)]
+struct Rung {
+    choice: usize,
+    model: Model,
+    loglik: f64,
+}
+
+impl Rung {
+    fn higher(self, other: Self) -> Self {
+        if other.loglik > self.loglik + LEVEL { other } else { self }
+    }
+}
+
+/// Into a list that has the highest first, after any that are level with it.
+fn insert_by_height<T>(list: &mut Vec<T>, new: T, height: impl Fn(&T) -> f64) {
+    let place = list.iter().position(|other| height(&new) > height(other) + LEVEL);
+    list.insert(place.unwrap_or(list.len()), new);
 }
 
 /// The options with one more parameter fixed.
