@@ -36,9 +36,10 @@ pub struct End {
     pub floor: f64,
     /// Whether it has yet to evaluate the model that it starts from.
     is_led: bool,
-    /// The parameter at the peak, and its furthest value in a model that is known to reach the floor.
+    /// The parameter at the peak.
     estimate: f64,
-    inside: f64,
+    /// The furthest model that is known to reach the floor.
+    pub inside: Model,
     /// The highest value that it has met. That should be the peak's.
     pub highest: Value,
     radius: f64,
@@ -87,7 +88,7 @@ impl End {
             floor,
             is_led: false,
             estimate,
-            inside: estimate,
+            inside: peak.value.model,
             highest: peak.value.clone(),
             radius: RADIUS,
             evaluations,
@@ -115,12 +116,17 @@ impl End {
 
     /// The parameter's value in a model. An angle is taken within 90 degrees of its estimate, so that its interval holds
     /// the estimate.
-    fn value_in(&self, model: &Model) -> f64 {
+    pub fn value_in(&self, model: &Model) -> f64 {
         let index = self.space.parameters()[self.axis];
         match (model.role(index), model.values()[index]) {
             (Role::Angle(_), angle) => self.estimate + libm::remainder(angle - self.estimate, 180.0),
             (_, value) => value,
         }
+    }
+
+    /// Whether the parameter is further out in this model than `value` is.
+    pub fn is_beyond(&self, model: &Model, value: f64) -> bool {
+        self.side * (self.value_in(model) - value) > 0.0
     }
 
     /// The end, given the `others` that sought it too. One that is lost matters only if it has got further.
@@ -129,7 +135,7 @@ impl End {
             (State::Anywhere, _) => state,
             (_, State::Open) => State::Open,
             (State::Found(own), State::Found(its)) if self.side * (its - own) > 0.0 => other.state,
-            (State::Found(own), State::Lost) if self.side * (other.inside - own) > 0.0 => State::Lost,
+            (State::Found(own), State::Lost) if self.is_beyond(&other.inside, own) => State::Lost,
             _ => state,
         };
         others.fold(self.state, combined)
@@ -149,8 +155,9 @@ impl End {
     pub fn tell(&mut self, outcome: Result<Value, Error>) {
         self.evaluations += 1;
         if let Some(reached) = outcome.as_ref().ok().filter(|it| it.loglik >= self.floor) {
-            let value = self.value_in(&reached.model);
-            self.inside = if self.side * (value - self.inside) > 0.0 { value } else { self.inside };
+            if self.is_beyond(&reached.model, self.value_in(&self.inside)) {
+                self.inside = reached.model;
+            }
             if reached.loglik > self.highest.loglik {
                 self.highest = reached.clone();
             }

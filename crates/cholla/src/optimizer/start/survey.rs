@@ -106,18 +106,31 @@ impl<'a> Survey<'a> {
         let further = |own: End| {
             let (mut end, mut lead) = (finished(own), None);
             for _ in 0..MOST_RIDGES {
-                let State::Found(value) = end.state else { break };
-                let held = Survey::new(&fixing(options, end.name(), value), self.ground, &self.highest());
-                let above =
-                    held.iter().flat_map(|it| &it.peaks).filter(|it| it.height() > end.floor + ABOVE_FLOOR);
-                let mut models = above.filter_map(|climb| Some(climb.best()?.value.model));
-                let Some(model) = models.find(|model| self.space.exchanged(model).is_none()) else { break };
+                let value = match end.state {
+                    State::Found(value) => value,
+                    State::Lost => end.value_in(&end.inside),
+                    _ => break,
+                };
+                let beyond = self.above(end.floor).find(|model| end.is_beyond(model, value));
+                let ridge = beyond.or_else(|| {
+                    let held =
+                        Survey::new(&fixing(options, end.name(), value), self.ground, &self.highest())?;
+                    held.above(end.floor).find(|model| self.space.exchanged(model).is_none())
+                });
+                let Some(model) = ridge else { break };
                 (end, lead) = (finished(end.led_to(&model)), Some(model));
             }
-            lead
+            // The exact search from the peak takes other steps, and may stop on the way here.
+            if matches!(end.state, State::Found(_)) { lead } else { Some(end.inside) }
         };
         let ends = End::all(options, &top.space, peak).into_iter().map(further).enumerate();
         ends.filter_map(|(nth, lead)| Some((nth, lead?))).collect()
+    }
+
+    /// The models at the peaks that are clearly above the floor of an interval.
+    fn above(&self, floor: f64) -> impl Iterator<Item = Model> {
+        let peaks = self.peaks.iter().filter(move |climb| climb.height() > floor + ABOVE_FLOOR);
+        peaks.filter_map(|climb| Some(climb.best()?.value.model))
     }
 
     /// The log-likelihood of the highest peak.
