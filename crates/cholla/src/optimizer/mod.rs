@@ -133,7 +133,7 @@ struct Query {
     errand: Option<Errand>,
     model: Model,
     factor: f64,
-    /// Whether an evaluation has shown that factor to be the best.
+    /// Whether the model is the best multiple of one that was just evaluated.
     is_best: bool,
 }
 
@@ -247,10 +247,13 @@ impl Search {
         let Some(query) = self.asked.pop_front() else { return };
         self.budget = self.budget.saturating_sub(1);
         let may_repeat = !query.is_best && (self.budget > 0 || query.errand.is_some());
-        if let Some(factor) = outcome.as_ref().ok().and_then(|value| self.sharpening(value)) {
-            let best = Query { factor: query.factor * factor, is_best: true, ..query };
-            match best.model.scaled(best.factor).validate() {
-                Ok(()) if may_repeat => return self.asked.push_back(best),
+        if let (None, Ok(value)) = (query.errand, &outcome)
+            && let Some(model) = self.sharpening(value)
+        {
+            match model.validate() {
+                Ok(()) if may_repeat => {
+                    return self.asked.push_back(Query { model, factor: 1.0, is_best: true, ..query });
+                }
                 Ok(()) => {}
                 Err(why) => {
                     let message = format!("the best variance is out of range ({why}); rescale the values");
@@ -275,12 +278,12 @@ impl Search {
         }
     }
 
-    /// The best factor on an evaluated matrix, if that is so far from 1 that the likelihood there does not follow from this one.
-    fn sharpening(&self, value: &Value) -> Option<f64> {
+    /// The best multiple of an evaluated model, if that is so far away that the likelihood there does not follow from this one.
+    fn sharpening(&self, value: &Value) -> Option<Model> {
         let scale = &self.climb.space.scale;
         let best = scale.best(value.clone());
         let is_sharp = best.error / (best.loglik.abs() + scale.observations) <= BLURRED;
-        (!is_sharp).then(|| scale.best_factor(&value.model, value.quadratic))
+        (!is_sharp).then_some(best.model)
     }
 
     /// The factor on the matrix for an evaluation whose log-likelihood would otherwise be about this.
