@@ -1,6 +1,7 @@
 """Repeated sites and unequal noise: the answers are those of the unmerged rows, and they come at the first attempt."""
 
 import dense_gradient
+import dense_models
 import maps
 import numpy as np
 import pandas as pd
@@ -66,6 +67,65 @@ def test_the_first_budget_allows_for_the_merging(cluster):
     table = observed(rng, at_stations(rng, 3_000, 9_000), np.zeros(9_000))
     for method in "cholesky", "multiscale":
         assert not evaluate(cluster, table, method=method)["report"]["retries"]
+
+
+WAYS = [
+    {"method": "cholesky", "tile": 64},
+    {"precision": "double", "tile": 64},
+    {"method": "multiscale", "product": "every_entry"},
+    {"method": "multiscale", "product": "far_field"},
+]
+
+
+def wild_noise(rng, n, pattern):
+    """Over at least twenty orders of magnitude."""
+    usual, huge = 10 ** rng.uniform(-3, 0), 10 ** rng.uniform(20, 90)
+    return [
+        10 ** rng.uniform(-6, 14, n),
+        10 ** rng.uniform(-16, 4, n),
+        np.where(np.arange(n) == 7, huge, usual),
+        np.where(rng.random(n) < 0.7, huge, usual),
+        usual * np.where(rng.random(n) < 0.1, 10 ** rng.uniform(0, 30, n), 1),
+    ][pattern]
+
+
+def compare_wild(cluster, seed, index, has_more=True):
+    """A log-likelihood; and if it `has_more`, a gradient, some listed sites and leave-one-out. None may be refused."""
+    rng = np.random.default_rng([seed, index])
+    n, reml = int(rng.integers(300, 900)), bool(rng.integers(2))
+    point = POINT | {"smoothness": rng.uniform(0.4, 2.5), "nugget": 10 ** rng.uniform(-3, -1)}
+    sites = at_stations(rng, n // 2, n) if rng.random() < 0.25 else rng.random((n, 2))
+    table = observed(rng, sites, wild_noise(rng, n, index % 5), point["nugget"])
+    solution = dense.Solution(Problem("wild", layouts.Surface(rng, "plane"), [], point, True, ["height"], reml, table))
+    fields = WAYS[index % 4] | {"mean": {"covariates": ["height"], "reml": reml}, "noise": "noise", "nodes": 1 + index % 3}
+    sigma, terms, values = solution.sigma, solution.terms(table), table.value.to_numpy()
+    # Each row in units of its own deviation, in long double.
+    scales = np.sqrt(sigma.diagonal().astype(np.longdouble))
+    logdet, white = dense_models.eliminate(sigma / np.outer(scales, scales), np.column_stack([terms, values]) / scales[:, None])
+    gram, plain = white.T @ white, np.linalg.slogdet(terms.T @ terms)[1]
+    of_terms, parts = dense_models.eliminate(gram[:-1, :-1].copy(), gram[:-1, -1:])
+    constant = (n - reml * terms.shape[1]) * np.log(2 * np.pi) + reml * (of_terms - plain)
+    loglik = -(constant + logdet + 2 * np.log(scales).sum() + gram[-1, -1] - (parts**2).sum()) / 2
+    answer = evaluate(cluster, table, point, **fields)
+    assert abs(answer["loglik"] - loglik) <= answer["error_bound"] * abs(loglik) + 1e-15 * n / point["nugget"], (seed, index)
+    if not has_more:
+        return
+
+    answer, (gradient, information) = evaluate(cluster, table, point, gradient=True, **fields), solution.score()
+    error = np.array([answer["gradient"][name] for name in point]) - gradient
+    assert np.sqrt(error @ dense_gradient.inverse(information) @ error) <= min(answer["gradient_error_bound"] + 1e-5, 0.01), (seed, index)
+    assert np.allclose([answer["information"][name][name] for name in point], information.diagonal(), rtol=0.3, atol=0), (seed, index)
+    new = pd.DataFrame({"x": rng.random(20), "y": rng.random(20), "height": 900.0})
+    listed = evaluate(cluster, table, point, predict=new.to_dict("list"), **fields)["prediction"]
+    _, left_out = maps.run(cluster, cluster.new_fit(cluster.upload(table.to_csv(index=False))), point, **fields)
+    for found, (mean, variance, *_) in (listed, solution.predict(new)), (left_out, solution.leave_one_out()):
+        assert (abs(found["mean"] - mean) <= 0.01 * np.sqrt(variance)).all(), (seed, index)
+        assert np.allclose(found["variance"], variance, rtol=0.01, atol=0), (seed, index)
+
+
+@pytest.mark.parametrize("index", range(10))
+def test_noise_over_twenty_orders_of_magnitude_spoils_nothing(cluster, index):
+    compare_wild(cluster, 1, index)
 
 
 NOISES = {
