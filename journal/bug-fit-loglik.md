@@ -14,7 +14,7 @@ and nothing checked that its variance was in range.
   out of range fails the fit.
 
 **Test.** In `tests/bugs/numbers`: `a_fits_loglik_is_not_that_of_its_parameters.py`, `a_fits_loglik_near_zero_breaks_the_promise.py` and `fit_with_huge_values_is_wrong_or_unreadable.py`.
-Also `a_start_at_quite_another_scale_is_evaluated_again_at_the_best` in the optimizer's tests.
+Also the two `test_a_loglik_` tests in `tests/test_fit.py`, and `a_start_at_quite_another_scale_is_evaluated_again_at_the_best` in the optimizer's tests.
 
-Cost: one more evaluation, without a gradient, for a fit whose log-likelihood is within about a quarter of its number of sites from zero. The benchmark's
-medium case is one. A finished fit's `loglik` and `aic`, and a test's `loglik`, may now be absent.
+Cost: one more evaluation, without a gradient, for a fit whose log-likelihood is near zero. On 100,000 sites that was not needed at -0.07 a site, and at -0.01 it doubled the fit's work.
+Very near zero it can take as long as any evaluation there. A finished fit's `loglik` and `aic`, and a test's `loglik`, may now be absent.

@@ -91,6 +91,32 @@ def test_simulated_data_reach_scipys_maximum(tmp_path):
     check("cities", result, points, values, DenseProfile(points, values).maximum([0.05, 0.8, 0.1]))
 
 
+def near_zero(path, target, *flags):
+    """Writes data in such units that the fit with these flags ends at the target."""
+    points, values = simulate(path, 300)
+    values = values * np.exp((fit(path, *flags)["loglik"] - target) / len(values))
+    pd.DataFrame({"x": points[:, 0], "y": points[:, 1], "value": values}).to_csv(path, index=False)
+    return points, values
+
+
+def test_a_loglik_near_zero_keeps_the_promise_under_a_hypothesis_too(tmp_path):
+    points, values = near_zero(tmp_path / "data.csv", 0.01)
+    result = fit(tmp_path / "data.csv", "--test", "smoothness=0.6", "--method", "multiscale")
+    assert result["error_bound"] <= 1e-8 and result["aic"] == pytest.approx(8 - 2 * result["loglik"], rel=1e-12)
+    for found in result, result["test"]:
+        assert found["loglik"] == pytest.approx(dense(points, values, found["parameters"]), rel=1e-8)
+
+
+def test_a_loglik_that_cannot_be_vouched_for_is_left_out(tmp_path):
+    path, flags = tmp_path / "data.csv", ["--fix", "range=0.1,smoothness=0.5,nugget=0", "--precision", "double"]
+    near_zero(path, 0, *flags)
+    result = fit(path, *flags)
+    assert result["converged"] and not {"loglik", "aic", "error_bound"} & set(result)
+    assert "the log-likelihood is not given" in "".join(result["warnings"])
+    shown = cholla("fit", path, "--no-intercept", *flags)
+    assert shown.returncode == 0 and "variance" in shown.stdout and "log-likelihood" not in shown.stdout
+
+
 def test_real_data_reach_scipys_maximum(real_data, tmp_path):
     for path in real_data:
         # A repeated row makes the likelihood unbounded, and the model's mean is zero.
