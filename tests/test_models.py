@@ -117,6 +117,13 @@ def test_sites_that_differ_by_a_rounding_do_not_spoil_the_bound(cluster, smoothn
     assert abs(answer["loglik"] / Dense(table, parameters).loglik - 1) <= answer["error_bound"] + OWN_ERRORS[0]
 
 
+def test_sites_by_a_pole_that_the_model_cannot_tell_apart_are_refused(cluster):
+    table = pd.DataFrame({"lon": [1e-80, np.nextafter(1e-80, 1)], "lat": np.nextafter(90, 0), "value": [1, -1]})
+    fit, parameters = cluster.new_fit(cluster.upload(table.to_csv(index=False))), {"variance": 1, "smoothness": 0.001, "nugget": 0.1}
+    assert cluster.evaluate(fit, parameters | {"range": 1e30})["state"] == "saved"
+    assert cluster.evaluate(fit, parameters | {"range": 1e50})["error"]["code"] == "invalid_input"
+
+
 @pytest.mark.parametrize("layout", ["projected", "region"])
 @pytest.mark.parametrize("features", [("noise", "anisotropic"), ("replicate", "nested"), ("spacetime",)], ids=",".join)
 def test_the_far_field_agrees_with_the_whole_factor(cluster, layout, features):

@@ -200,7 +200,9 @@ impl Problem {
         let (metric, has_time) = (model.metric(), model.has(Extension::Spacetime));
         let uses_reach = marks.replicate.is_some() || !metric.is_euclidean();
         let metric = if uses_reach { metric } else { Metric { reach: 0.0, ..metric } };
-        if metric.is_euclidean() && *marks == Marks::default() {
+        // Only by a pole can sites as they are given be nearer than a model resolves.
+        let is_resolved = metric.resolution == 0.0 || !self.dataset.is_geographic();
+        if metric.is_euclidean() && *marks == Marks::default() && is_resolved {
             return Ok(None);
         }
         let mut kept = lock(&self.placements);

@@ -99,14 +99,16 @@ impl MarkedSites {
     /// height is the part of a chord that is vertical at the centre of the data.
     pub fn place(&self, metric: &Metric) -> Result<Sites, DataError> {
         self.centre_for(metric)?;
-        if metric.is_euclidean() && self.replicates.is_none() {
-            return Ok(self.sites.clone());
-        }
         let (data_size, extent) =
             (self.schema.extent.size(metric), self.joint_extent.unwrap_or(self.schema.extent));
         let (size, least) = (extent.size(metric), extent.least(metric));
+        if least < metric.resolution {
+            return Err(DataError::OutOfScale);
+        } else if metric.is_euclidean() && self.replicates.is_none() {
+            return Ok(self.sites.clone());
+        }
         let reach = self.replicates.as_ref().map_or(0.0, |_| metric.reach);
-        if size + reach > LIMITS[1] || least < LIMITS[0].max(metric.resolution) {
+        if size + reach > LIMITS[1] || least < LIMITS[0] {
             return Err(DataError::OutOfScale);
         }
         // A new site beyond this size is out of the data's reach, so its rounding changes no covariance with the data.
