@@ -171,3 +171,10 @@ def test_loglik_has_a_zero_mean_unless_asked(tmp_path):
     found = command(*arguments, "--covariates", "height,year")
     assert found["coefficients"]["names"] == ["intercept", "height", "year"]
     agree(found, Dense(table, PARAMETERS, BOTH))
+
+
+def test_huge_values_are_not_blamed_on_the_hardware(cluster):
+    table = draw(700)
+    fit = open_fit(cluster, table.assign(value=1e45 * table.value))
+    answer = cluster.evaluate(fit, PARAMETERS, mean={}, method="multiscale", product="every_entry")
+    assert answer["state"] == "saved" and "damaged" not in [retry["reason"] for retry in answer["report"]["retries"]]

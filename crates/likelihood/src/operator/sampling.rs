@@ -180,7 +180,9 @@ impl TaskClass<0> for EntrySample {
             if step.index == 0 {
                 *combination = its.to_vec();
             }
-            if x.len() != self.spans.range(step.index).start || its != combination {
+            // After an overflow the weights are not numbers, which is no damage.
+            let is_same = its.iter().zip(&*combination).all(|(a, b)| a.to_bits() == b.to_bits());
+            if x.len() != self.spans.range(step.index).start || !is_same {
                 return Err(Failure::Damaged);
             }
             x.extend_from_slice(more);
