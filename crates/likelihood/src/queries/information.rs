@@ -14,6 +14,9 @@ use crate::check::{Checked, DerivativeSums, Direction, Term, form};
 use crate::problem::Ordered;
 use crate::setup::Setup;
 
+/// A direction of the mean, of length 1, has no part at the landmarks if what is left of it there is shorter than this.
+const UNSEEN: f64 = 1e-10;
+
 /// What the probes have seen of each derivative.
 pub(super) struct Probed<'a> {
     /// `X' Sigma X`.
@@ -68,18 +71,17 @@ impl<'a> Probed<'a> {
             weights
         };
         let probes: Vec<_> = (self.data..self.vectors).map(contrast).collect();
+        let landmarks = self.landmarks.as_ref().map(|it| it.without(removed));
         let products = |(nth, whole): (usize, &Vec<f64>)| -> Vec<f64> {
-            let explained = self.landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
+            let explained = landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
             let rest: Vec<_> = whole.iter().zip(explained).map(|(whole, part)| whole - part).collect();
             probes.iter().tuple_combinations().map(|(g, h)| form(&rest, g, h)).collect()
         };
         let products: Vec<_> = self.forms.iter().enumerate().map(products).collect();
-        let exact = self.landmarks.as_ref().map(|it| it.projected(removed));
         let entry = |a: usize, b: usize| {
-            let known = exact.as_ref().map_or(0.0, |it| {
-                let pairs = itertools::iproduct!(0..it[a].rows(), 0..it[a].cols());
-                pairs.map(|(r, c)| it[a].get(r, c) * it[b].get(c, r)).sum()
-            });
+            let known = landmarks
+                .as_ref()
+                .map_or(0.0, |it| it.derivatives[a].whole().inner_product(it.derivatives[b].whole()));
             (known + dot(&products[a], &products[b]) / products[a].len() as f64) / 2.0
         };
         let all = || 0..self.forms.len();
@@ -139,22 +141,34 @@ impl Whitened {
         itertools::iproduct!(0..whole.rows(), 0..whole.cols()).map(|(a, b)| whole.get(a, b)).collect()
     }
 
-    /// Each derivative times `I - HH'`, where `H` is their part of some orthonormal directions.
-    fn projected(&self, removed: &[Direction]) -> Vec<Dense> {
-        let vectors = self.vectors.whole();
-        let entry = |r: usize, c| {
-            removed[r].weights.iter().enumerate().map(|(at, weight)| weight * vectors.get(at, c)).sum()
-        };
-        let parts = (!removed.is_empty())
-            .then(|| Original::from(Dense::from_fn(removed.len(), vectors.cols(), entry)));
-        let project = |derivative: &Original| {
-            let mut tile = derivative.whole().to_dense();
-            if let Some(parts) = &parts {
-                let images = Dense::product_transposed(derivative.whole(), parts.whole());
-                tile.add_product(-1.0, Original::from(images).whole(), parts.whole());
+    /// For the contrasts among the landmarks that some directions of the mean do not enter. Those lie within the contrasts
+    /// among all sites, so that their information and the rest's still add up to the whole.
+    fn without(&self, removed: &[Direction]) -> Self {
+        let (vectors, count) = (self.vectors.whole(), self.vectors.whole().cols());
+        let mut basis = Vec::<Vec<f64>>::new();
+        for along in removed {
+            let entry =
+                |c| along.weights.iter().enumerate().map(|(at, weight)| weight * vectors.get(at, c)).sum();
+            let mut part: Vec<f64> = (0..count).map(entry).collect();
+            for unit in basis.iter().chain(&basis) {
+                let overlap = dot(unit, &part);
+                part.iter_mut().zip(unit).for_each(|(entry, its)| *entry -= overlap * its);
             }
-            tile
+            let length = dot(&part, &part).sqrt();
+            basis.extend((length > UNSEEN).then(|| part.iter().map(|entry| entry / length).collect()));
+        }
+        let basis = (!basis.is_empty())
+            .then(|| Original::from(Dense::from_fn(basis.len(), count, |r, c| basis[r][c])));
+        // Projects the rows of a matrix, and transposes it.
+        let half = |matrix: &Original| {
+            let mut tile = matrix.whole().to_dense();
+            if let Some(basis) = &basis {
+                let images = Dense::product_transposed(matrix.whole(), basis.whole());
+                tile.add_product(-1.0, Original::from(images).whole(), basis.whole());
+            }
+            Original::from(Dense::from_fn(count, count, |r, c| tile.get(c, r)))
         };
-        self.derivatives.iter().map(project).collect()
+        let derivatives = self.derivatives.iter().map(|derivative| half(&half(derivative))).collect();
+        Self { vectors: Original::from(vectors.to_dense()), derivatives }
     }
 }
