@@ -3,7 +3,9 @@
 use std::io;
 use std::time::Duration;
 
+use ledger::Hindrance;
 use rustix::fs::Mode;
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -14,6 +16,7 @@ use crate::node::{self, Error, Options};
 const TERMINATION_GRACE: Duration = Duration::from_secs(20);
 
 /// Runs a node on a runtime of its own. SIGINT stops it at once, and SIGTERM after it has left the cluster.
+/// A node that has been told to leave succeeds only if it has, and so its folder can be destroyed.
 pub fn run(options: Options) -> Result<(), Error> {
     let filter = EnvFilter::try_from_env("CHOLLA_LOG").unwrap_or_else(|_| "info,openraft=off".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(false);
@@ -23,41 +26,55 @@ pub fn run(options: Options) -> Result<(), Error> {
     // Datasets and the ledger are for the analysts whom the API admits, not for other users of the machine.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let threads = options.threads.map_or_else(node::cores, usize::from);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    // Clients are served by threads of their own, so that nothing that they send can delay a heartbeat.
+    let (own, for_clients) = (runtime("cholla-io", threads)?, runtime("cholla-http", threads)?);
+    let outcome = own.block_on(live(&options, threads, for_clients.handle()));
+    for runtime in [for_clients, own] {
+        runtime.shutdown_timeout(Duration::from_millis(500));
+    }
+    outcome
+}
+
+fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {
+    tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.min(2))
         .max_blocking_threads(64 + 2 * threads)
         // A sleeping thread keeps pages that others have freed.
         .thread_keep_alive(Duration::from_secs(1))
-        .thread_name("cholla-io")
+        .thread_name(name)
         .enable_all()
         .build()
-        .map_err(Error::doing("start threads"))?;
-    let outcome = runtime.block_on(live(&options, threads));
-    runtime.shutdown_timeout(Duration::from_millis(500));
-    outcome
+        .map_err(Error::doing("start threads"))
 }
 
-async fn live(options: &Options, threads: usize) -> Result<(), Error> {
+async fn live(options: &Options, threads: usize, for_clients: &Handle) -> Result<(), Error> {
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::doing("catch SIGINT"))?;
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::doing("catch SIGTERM"))?;
     let tls = node::tls::acceptor(options)?;
     let (node, events, listener) = tokio::select! {
         started = node::start(options, threads) => started?,
         _ = interrupt.recv() => return Ok(()),
-        _ = terminate.recv() => return Ok(()),
+        _ = terminate.recv() => return Err(Error::NotLeft(Hindrance::OutOfTouch)),
     };
     let work = node::work(&node, events);
-    tokio::spawn(http::serve(listener, tls, node.clone()));
+    for_clients.spawn(http::serve(listener, tls, node.clone()));
 
+    let hindrance = || *node.ledger.hindrance().borrow();
     let outcome = tokio::select! {
         _ = work => Err(Error::Broken),
-        _ = interrupt.recv() => Ok(()),
-        () = node.leave_when_asked() => Ok(()),
+        _ = interrupt.recv() => hindrance().map_or(Ok(()), |why| Err(Error::NotLeft(why))),
+        left = node.leave_when_asked() => left,
         () = async {
             terminate.recv().await;
             node.ask_to_leave();
-            drop(tokio::time::timeout(TERMINATION_GRACE, terminate.recv()).await);
-        } => Ok(()),
+            let mut hindrance = node.ledger.hindrance();
+            tokio::select! {
+                () = tokio::time::sleep(TERMINATION_GRACE) => {}
+                _ = terminate.recv() => {}
+                // The whole cluster is being stopped, so there is nobody to wait for.
+                _ = hindrance.wait_for(|why| *why == Some(Hindrance::TooFewStay(0))) => {}
+            }
+        } => Err(Error::NotLeft(hindrance().unwrap_or(Hindrance::OutOfTouch))),
     };
     drop(tokio::time::timeout(Duration::from_secs(1), node.ledger.shutdown()).await);
     tracing::info!("stopped");
