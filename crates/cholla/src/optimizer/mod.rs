@@ -152,7 +152,7 @@ struct Query {
     purpose: Purpose,
     model: Model,
     factor: f64,
-    /// Whether an evaluation has shown that factor to be the best.
+    /// Whether the model is the best multiple of one that was just evaluated.
     is_best: bool,
 }
 
@@ -294,10 +294,13 @@ impl Search {
         let is_climb = matches!(query.purpose, Purpose::Climb(_));
         self.budget = self.budget.saturating_sub(is_climb.into());
         let may_repeat = !query.is_best && (self.budget as usize > self.asked.len() || !is_climb);
-        if let Some(factor) = outcome.as_ref().ok().and_then(|value| self.sharpening(value)) {
-            let best = Query { factor: query.factor * factor, is_best: true, ..query };
-            match best.model.scaled(best.factor).validate() {
-                Ok(()) if may_repeat => return self.asked.push_back(best),
+        if let (true, Ok(value)) = (is_climb, &outcome)
+            && let Some(model) = self.sharpening(value)
+        {
+            match model.validate() {
+                Ok(()) if may_repeat => {
+                    return self.asked.push_back(Query { model, factor: 1.0, is_best: true, ..query });
+                }
                 Ok(()) => {}
                 Err(why) => {
                     let message = format!("the best variance is out of range ({why}); rescale the values");
@@ -323,12 +326,12 @@ impl Search {
         }
     }
 
-    /// The best factor on an evaluated matrix, if that is so far from 1 that the likelihood there does not follow from this one.
-    fn sharpening(&self, value: &Value) -> Option<f64> {
+    /// The best multiple of an evaluated model, if that is so far away that the likelihood there does not follow from this one.
+    fn sharpening(&self, value: &Value) -> Option<Model> {
         let scale = &self.space().scale;
         let best = scale.best(value.clone());
         let is_sharp = best.error / (best.loglik.abs() + scale.observations) <= BLURRED;
-        (!is_sharp).then(|| scale.best_factor(&value.model, value.quadratic))
+        (!is_sharp).then_some(best.model)
     }
 
     /// The factor on the matrix for an evaluation whose log-likelihood would otherwise be about this.
