@@ -30,5 +30,5 @@ A fit that an older release began has no leads. It is surveyed afresh, and its o
 `bench/peaks.py` holds fresh fits against the truth, a dense grid, a dense optimizer and their own shuffled rows.
 
 Cost: speed. A plain survey takes 0.3 core-seconds at 100 sites, 2 at 1,500, and 3.5 from 3,000 on, on the driver's node. An anisotropic or nested one takes three to ten
-times that, and a test as much again. A plain field takes no more exact evaluations than before. A faint one, or few stations, can take dozens, so
+times that, and a test as much again. A plain field takes no more exact evaluations than before. A faint one can take dozens (53 for 5 at 6,200 sites, and 18 for 1 on 30,000 of pure noise), so
 `max_evaluations` is now 400 unless given. Format: a fit's first evaluation has the new field `leads`.

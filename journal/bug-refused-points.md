@@ -16,4 +16,5 @@ gradient, so the point was refused. The search then retreated in coordinates tha
 **Tests.** `a_trend_is_fitted_as_pure_noise`, `refused_points_strand_the_search` and `a_plane_with_little_noise_never_converges` in `tests/bugs/fits`, and
 `a_climb_follows_refusals_of_a_small_nugget_as_a_bound` in `optimizer/tests.rs`.
 
-Cost: speed. Such an evaluation is no longer refused but takes double-double, which is about a core-minute at 10,000 sites.
+Cost: speed. Such an evaluation is no longer refused but takes double-double, which is about a core-minute at 10,000 sites. A plane at 6,500 sites
+took 12 evaluations and five minutes on a crowded machine. Above 10,000 sites, such a fit ends on the floor and has not converged.

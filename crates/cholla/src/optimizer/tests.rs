@@ -271,6 +271,15 @@ fn a_start_at_quite_another_scale_is_evaluated_again_at_the_best() {
 }
 
 #[test]
+fn a_survey_is_not_misled_by_a_start_at_quite_another_scale() {
+    let data = Problem::new(1e60);
+    let start = Parameters::from_iter([("variance", 1.0), ("range", 0.02), ("nugget", 0.5)]);
+    let search = data.search(&Optimize { start, ..Optimize::default() });
+    let first = search.warm_start(&data.dataset, 1, &Default::default());
+    assert!((data.loglik(first.model) - data.maximum().loglik).abs() < 0.01, "{first:?}");
+}
+
+#[test]
 fn one_point_that_is_too_large_or_inaccurate_does_not_end_the_search() {
     let data = Problem::new(1.0);
     for (code, nth) in itertools::iproduct!([Code::TooLarge, Code::Inaccurate], 0..3) {

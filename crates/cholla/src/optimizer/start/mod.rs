@@ -240,7 +240,7 @@ impl Round {
     fn climb(&self, mut climb: Climb, likelihood: &Vecchia) -> Climb {
         for _ in 0..self.most_evaluations {
             let &Next::Try(model) = climb.next() else { break };
-            climb.tell(likelihood.evaluate(model));
+            climb.tell(likelihood.evaluate_sharply(model, &climb.space.scale));
         }
         climb
     }

@@ -154,7 +154,7 @@ impl<'a> Survey<'a> {
         let mut climb = Climb::from(seed, self.space.clone(), TOLERANCE * self.ground.weight);
         let likelihood = self.ground.likelihood.by(self.space.parameters());
         while let (&Next::Try(model), true) = (climb.next(), climb.evaluations < MOST_EVALUATIONS) {
-            climb.tell(likelihood.evaluate(model));
+            climb.tell(likelihood.evaluate_sharply(model, &self.space.scale));
             if self.peaks.iter().any(|peak| climb.joins(peak)) {
                 return None;
             }

@@ -17,7 +17,7 @@ use tile::{Dense, Original, PANEL};
 use tokio_util::sync::CancellationToken;
 
 use crate::api::{Code, Error};
-use crate::optimizer::Value;
+use crate::optimizer::{Scale, Value};
 
 /// The sites in a block.
 pub const BLOCK: usize = 32;
@@ -42,6 +42,8 @@ const GROUP: usize = 16;
 const TERMS_AT_ONCE: usize = 256;
 /// And fewer, if theirs would take more numbers than this.
 const NUMBERS_AT_ONCE: usize = 1 << 20;
+/// A log-likelihood with a larger error than this is no guide.
+const BLURRED: f64 = 1e-5;
 
 /// The coordinates of a block's sites, axis by axis. A short block repeats its last site.
 type Points = [[f64; BLOCK]; 4];
@@ -365,6 +367,18 @@ impl Vecchia {
     /// The same, with its gradient by other parameters. It is several times quicker with none.
     pub fn by(&self, parameters: Vec<usize>) -> Self {
         Self { parameters, ..self.clone() }
+    }
+
+    /// The value at the model's best multiple, if that is too far away to follow from the value at the model itself.
+    /// A user's start may be in any units.
+    pub fn evaluate_sharply(&self, model: Model, scale: &Scale) -> Result<Value, Error> {
+        let value = self.evaluate(model)?;
+        let best = scale.best(value.clone());
+        if best.error > BLURRED && best.model.validate().is_ok() {
+            self.evaluate(best.model)
+        } else {
+            Ok(value)
+        }
     }
 
     /// Under REML the information is still that of the whole likelihood, which is larger.
