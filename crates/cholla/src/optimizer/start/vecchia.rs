@@ -293,11 +293,13 @@ impl Term {
         let mut whitened = Dense::from_fn(all.len(), size, |r, c| all[(r + 1) % all.len()][rows[c]]);
         whitened.solve_transposed(factor.whole());
         let width = whitened.rows();
+        let columns = |of: &Dense, first: usize| {
+            Original::from(Dense::from_fn(width, size - given, |r, c| of.get(r, first + c)))
+        };
+        let own = columns(&whitened, given);
         let with_block = |other: &Dense, first: usize| -> Vec<f64> {
-            let entry = |(a, b)| {
-                (0..size - given).map(|c| whitened.get(a, given + c) * other.get(b, first + c)).sum()
-            };
-            iproduct!(0..width, 0..width).map(entry).collect()
+            let product = Dense::product_transposed(own.whole(), columns(other, first).whole());
+            iproduct!(0..width, 0..width).map(|(a, b)| product.get(a, b)).collect()
         };
         let gram = with_block(&whitened, given);
         if derivatives.is_empty() {
