@@ -31,7 +31,8 @@ pub async fn prepare(
         },
         false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),
     };
-    let reservation = Arc::new(node.account.reserve_for_run(&run.analyst, run.memory).await);
+    let reservation = node.account.reserve_for_run(&run.analyst, run.memory);
+    let reservation = Arc::new(node.datasets.unless_crowded_out(reservation).await?);
     // Every member of the gang does all of this work, so each has the whole quota for it.
     let mut allotment = Allotment {
         owner: &run.analyst,
@@ -55,6 +56,9 @@ pub async fn prepare(
     }
     if !node.anchors.supply(&node.ledger, run, &mut attempt).await? {
         return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
+    }
+    if run.gang.len() > 1 && !run.is_alike {
+        attempt = attempt.on_unlike_kernels();
     }
     let holdings = Holdings { lease, _subscription: subscription, _reservation: reservation };
     let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.gang.len());

@@ -34,7 +34,7 @@ pub enum Command {
     Admit(Vec<Decision>),
     /// From the leader: these members have gone silent.
     Evict(Vec<MemberId>),
-    /// From the leader: the rest of the gang cannot reach this member, which is alive.
+    /// From the leader: the rest of the gang cannot reach this member, or its disk has failed it. It is alive.
     Exclude { run: RunId, member: MemberId },
     /// From the leader: the quorum was away, so the runs under way are not to blame for their losses.
     Pardon,
@@ -70,6 +70,10 @@ pub enum Command {
     Bearer { token: Digest, caller: Caller, key: Key, order: Order },
     /// From a member that is leaving: it goes, unless something still depends on it. That is no loss.
     Retire(MemberId),
+    /// From the leader: a [`Pardon`](Self::Pardon), after which the evaluations' reports still show what happened.
+    PardonOpenly,
+    /// From the leader: the fit's driver is sick, and this member takes over.
+    HandOver { fit: FitId, from: MemberId, to: MemberId },
 }
 
 impl Command {

@@ -335,6 +335,18 @@ fn an_upload_does_not_count_on_a_disk_that_has_left_meanwhile() {
 }
 
 #[test]
+fn an_outage_shows_in_the_report_and_refuses_nothing() {
+    let mut state = State::sample(3);
+    state.launch(&[1, 2, 3]);
+    state.take(Command::PardonOpenly).unwrap();
+    (11..=13).for_each(|id| drop(state.take(Command::Join(member(id)))));
+    assert_eq!((state.shown(0).1, state.step((1, 0)).pardoned_restarts), (1, 1));
+    state.place(0, &[11, 12]);
+    state.take(Command::Evict(vec![11])).unwrap();
+    assert_eq!(state.shown(0), (EvaluationState::Running, 1));
+}
+
+#[test]
 fn nothing_is_acknowledged_on_one_disk_once_there_were_two_nodes() {
     let mut state = State::sample(3);
     let lone = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 1], era: 0, ..Upload::default() };
@@ -426,6 +438,19 @@ fn the_copies_of_an_upload_that_is_over_quota_are_erased() {
     assert!(matches!(state.order(upload([2; 32])), Err(Error::OverQuota { .. })));
     assert_eq!(state.condemned(&[HASH, [2; 32]]), [[2; 32]]);
     state.order(upload(HASH)).unwrap();
+}
+
+#[test]
+fn a_sick_driver_hands_over_to_a_sound_member_if_there_is_one() {
+    let mut state = State::sample(3);
+    state.order(Order::CreateFit { dataset: 1, spec: Some("s".into()) }).unwrap();
+    let driver = |state: &State| state.show_fit(3).driver.unwrap().id;
+    assert_eq!((driver(&state), state.handovers(&[1, 2, 3].into()).count()), (1, 0));
+    let handover = state.handovers(&[1, 2].into()).next().unwrap();
+    for _ in 0..2 {
+        state.take(handover.clone()).unwrap();
+        assert_eq!((driver(&state), state.assignments(1).unwrap().drives.len()), (3, 0));
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use bytes::Bytes;
 use geometry::DataError;
@@ -13,8 +14,9 @@ use tokio::sync::{Semaphore, mpsc};
 use transport::{Endpoint, Peer};
 
 use super::Allotment;
+use super::ailments::Ailments;
 use super::cache::{Cache, Lease, Origin};
-use super::content::Verified;
+use super::content::{FILES, Verified};
 use super::disk::Disk;
 use super::files::{File, Files, no_copy};
 use super::keeping::Keeping;
@@ -33,6 +35,8 @@ pub const FOLDER: &str = "datasets";
 const FURTHER_SCANS: u64 = 16;
 /// Copies that are checked or fetched at once. A restarted node is asked to check all of its own.
 const COPIES_AT_ONCE: usize = 4;
+/// How often work that waits for memory looks whether files have taken it.
+const GLANCE: Duration = Duration::from_secs(1);
 
 pub struct Datasets {
     pub(super) ledger: Ledger,
@@ -106,6 +110,36 @@ impl Datasets {
         let (_turn, mut download) = (self.transfers.take(reader, 1).await, self.parts.download(dataset));
         let first = if from < dataset.size { download.read(from).await? } else { Bytes::new() };
         Ok((first, download))
+    }
+
+    pub fn ailments(&self) -> &Ailments {
+        &self.files.disk().ailments
+    }
+
+    /// Waits for a reservation, but not behind files that are in memory for want of a disk. One may be the caller's own.
+    pub async fn unless_crowded_out<T>(&self, reserve: impl Future<Output = T>) -> Result<T, api::Error> {
+        let crowded_out = async {
+            loop {
+                tokio::time::sleep(GLANCE).await;
+                let account = self.account.clone();
+                if account.holds_much(FILES) && !blocking(move || account.evict_chores_of(FILES)).await {
+                    return self.ailments().note_shortage();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reservation = reserve => Ok(reservation),
+            () = crowded_out => Err(self.no_room()),
+        }
+    }
+
+    fn no_room(&self) -> api::Error {
+        let node = self.endpoint.me().address;
+        let message = format!(
+            "the disk of node {node} is full or does not answer, and its memory cannot hold the dataset as well; make room there, or add a node"
+        );
+        api::Error::new(Code::Unavailable, message)
     }
 
     /// The parsed dataset for a run, whose reservation covers it.
@@ -186,7 +220,9 @@ impl Datasets {
     }
 
     async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
-        self.files.obtain(dataset.hash, dataset.size, sources).await.ok_or_else(no_copy)
+        let shortages = self.ailments().shortages();
+        let file = self.files.obtain(dataset.hash, dataset.size, sources).await;
+        file.ok_or_else(|| if self.ailments().shortages() > shortages { self.no_room() } else { no_copy() })
     }
 }
 
