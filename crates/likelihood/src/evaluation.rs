@@ -18,8 +18,8 @@ use crate::predictors::Predictors;
 use crate::problem::Problem;
 use crate::queries::map::Mapping;
 use crate::queries::{Coefficients, Gradient, Kriging, Targets};
-use crate::report::Report;
-use crate::request::Product;
+use crate::report::{Reason, Report};
+use crate::request::{Method, Product};
 use crate::setup::Setup;
 use crate::tiled::{Rule, Tiling};
 
@@ -107,6 +107,9 @@ impl Evaluation {
 
     /// The verdict, if it is known without running the graph. It is the same on every node.
     pub fn foregone(&self) -> Option<Verdict> {
+        if self.attempt.method == Method::Multiscale && self.budget == 0.0 {
+            return Some(self.failed(self.attempt.spent.clone()).give_way(Reason::Pivot, None));
+        }
         let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.retries.is_empty();
         (is_free_to_choose && self.factor.is_hopeless()).then(|| {
             self.attempt.unlearning(&self.setup, self.failed(Tally::default()).stopped(Failure::Crowded))
@@ -194,8 +197,12 @@ impl Evaluation {
             "the bound is {}",
             shares(&checked)
         );
+        let gradient = || {
+            let checked = Checked::new(sums, &self.setting);
+            Gradient::new(setup, self.factor.order(), &checked, &sums.derivatives, request.restricted)
+        };
         if !checked.passes() {
-            return self.failed(spent).inaccurate(&checked.outlook(sums, &self.setting));
+            return self.failed(spent).inaccurate_with(&checked.outlook(sums, &self.setting), gradient);
         } else if !checked.agrees_with_the_first(sums, &self.setting) {
             return self.failed(spent).stopped(Failure::Damaged);
         }
@@ -216,8 +223,7 @@ impl Evaluation {
                 "a coefficient overflows; rescale the covariates".into(),
             ));
         }
-        let gradient =
-            Gradient::new(setup, self.factor.order(), &checked, &sums.derivatives, request.restricted);
+        let gradient = self.attempt.borrowed_gradient.clone().unwrap_or_else(gradient);
         if !gradient.is_finite() {
             return Verdict::Refused(Refusal::Input("the gradient overflows; rescale the data".into()));
         }

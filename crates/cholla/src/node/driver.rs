@@ -1,6 +1,6 @@
 //! Runs a fit's optimizer.
 //!
-//! It keeps no state of its own. The search is deterministic from its first model on, and each evaluation is
+//! It keeps no state of its own. The search is deterministic from its start on, and each evaluation is
 //! submitted to a stated place in the fit. So a node that takes over reads that start from the ledger and starts from
 //! the beginning: the ledger hands back what is already there.
 
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::memory::sizes;
 use super::records::Earlier;
 use super::{Node, records};
-use crate::api::{self, Code, GradientBy, Mean, NewEvaluation, Optimize};
+use crate::api::{self, Code, GradientBy, Mean, NewEvaluation, Optimize, Parameters};
 use crate::optimizer::{Estimate, Search, Start, Step, Value};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -60,26 +60,46 @@ enum Halt {
 
 async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
     let spec: Optimize = records::decode(&drive.spec)?;
-    let (search, first) = begin(node, drive, &spec).await?;
-    let mut driver =
-        Driver { node, drive, spec, derivatives: search.derivatives(), next_seq: 0, earlier: None };
+    let (search, first, next_seq) = begin(node, drive, &spec).await?;
+    let mut driver = Driver { node, drive, spec, derivatives: search.derivatives(), next_seq, earlier: None };
     // An earlier driver may have submitted its own start meanwhile, and whoever comes next will begin from that.
-    let mut search = search.starting_at(start_of(&driver.submit(first).await?)?);
-    driver.next_seq = 0;
+    let mut search = loop {
+        let start = start_of(&driver.submit(first.clone()).await?)?;
+        if start.leads.is_some() {
+            break search.starting_at(start);
+        }
+    };
+    driver.next_seq -= 1;
     loop {
         match search.ask() {
             Step::Evaluate(points) => {
                 driver.derivatives = search.derivatives();
                 driver.evaluate(&points).await?.into_iter().for_each(|told| search.tell(told))
             }
-            Step::Done(estimate) => return Ok(*estimate),
+            Step::Done(estimate) => return driver.vouch_for(*estimate).await,
             Step::Failed(error) => return Err(error.into()),
         }
     }
 }
 
-/// The search, and its start.
-async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Start), Halt> {
+/// The start that the ledger has, and the place for it. What an older release began without a survey is passed over.
+async fn saved_start(node: &Node, drive: &Drive) -> Result<(Option<Start>, u64), Halt> {
+    let mut seq = 0;
+    loop {
+        let start =
+            match persist(|| node.ledger.evaluation(&drive.caller, drive.fit, seq, Duration::ZERO)).await {
+                Err(ledger::Error::NotFound(_)) => return Ok((None, seq)),
+                evaluation => start_of(&evaluation?)?,
+            };
+        if start.leads.is_some() {
+            return Ok((Some(start), seq));
+        }
+        seq += 1;
+    }
+}
+
+/// The search, its start, and the place of that in the fit.
+async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Start, u64), Halt> {
     let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
     let (owner, threads) = (&drive.caller.owner, node.machine.threads);
     let (rows, thinning) = (drive.dataset.n, sizes::thinning(drive.dataset.n));
@@ -88,11 +108,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
     loop {
         // Taken first, so that a fit holds no memory while it waits.
         let turn = node.searches.take(owner, 1).await;
-        let first = persist(|| node.ledger.evaluation(&drive.caller, drive.fit, 0, Duration::ZERO)).await;
-        let earlier = match first {
-            Err(ledger::Error::NotFound(_)) => None,
-            first => Some(start_of(&first?)?),
-        };
+        let (earlier, seq) = saved_start(node, drive).await?;
         // The dataset's sources change as nodes come and go.
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
         let dataset = latest.ok_or(ledger::Error::Superseded)?.dataset;
@@ -100,7 +116,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
         let chore = move |dataset: &geometry::Dataset, stop: &CancellationToken| {
             let search = Search::new(dataset, &options)?;
             let first = earlier.clone().unwrap_or_else(|| search.warm_start(dataset, threads, stop));
-            Ok((search.over(rows), first))
+            Ok((search.over(rows), first, seq))
         };
         let need = (bytes, "the search for a starting point");
         let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, chore);
@@ -125,6 +141,46 @@ struct Driver<'a> {
 }
 
 impl Driver<'_> {
+    /// A search's log-likelihoods are rescaled from other evaluations. Where that leaves too wide a bound, this evaluates the
+    /// estimate itself, and likewise that under a test's hypothesis.
+    async fn vouch_for(&mut self, mut estimate: Estimate) -> Result<Estimate, Halt> {
+        let Estimate { covariance, parameters, loglik, withholds_loglik, warnings, inference, .. } =
+            &mut estimate;
+        let model_of = |parameters: &Parameters| {
+            let out_of_range =
+                |why| api::invalid(format!("the estimate is out of range ({why}); rescale the values"));
+            let model = parameters.model(covariance.as_deref())?;
+            model.validate().map(|()| model).map_err(out_of_range)
+        };
+        let model = model_of(parameters)?;
+        if *withholds_loglik {
+            let value = self.plainly(model, "the log-likelihood", warnings).await?;
+            let freedom = inference.degrees_of_freedom.unwrap_or(0) as f64;
+            inference.aic = value.as_ref().map(|it| 2.0 * (freedom - it.loglik));
+            inference.error_bound = value.as_ref().map(|it| it.error / it.loglik.abs());
+            *withholds_loglik = value.is_none();
+            *loglik = value.map_or(0.0, |it| it.loglik);
+        }
+        if let Some(test) = inference.test.as_mut().filter(|test| test.loglik.is_none()) {
+            let what = "the log-likelihood under the test's hypothesis";
+            test.loglik =
+                self.plainly(model_of(&test.parameters)?, what, warnings).await?.map(|it| it.loglik);
+        }
+        Ok(estimate)
+    }
+
+    /// Evaluates one model without a gradient. If it is refused, a warning says why `what` is missing.
+    async fn plainly(
+        &mut self,
+        model: Model,
+        what: &str,
+        warnings: &mut Vec<String>,
+    ) -> Result<Option<Value>, Halt> {
+        self.derivatives.clear();
+        let warn = |error| warnings.push(format!("the estimates stand, but {what} is not given: {error}"));
+        Ok(self.evaluate(&[model]).await?.remove(0).map_err(warn).ok())
+    }
+
     /// A lasting outcome for each point, which are computed side by side.
     async fn evaluate(&mut self, points: &[Model]) -> Result<Vec<Result<Value, api::Error>>, Halt> {
         let mut outcomes = vec![None; points.len()];
@@ -152,7 +208,10 @@ impl Driver<'_> {
         Ok(outcomes.into_iter().flatten().collect())
     }
 
-    async fn submit(&mut self, Start { model, correction }: Start) -> Result<ledger::Evaluation, Halt> {
+    async fn submit(
+        &mut self,
+        Start { model, correction, leads }: Start,
+    ) -> Result<ledger::Evaluation, Halt> {
         let Optimize { precision, method, product, tile, mean, .. } = self.spec.clone();
         let gradient = (!self.derivatives.is_empty()).then(|| GradientBy::Some(self.derivatives.clone()));
         let request = NewEvaluation {
@@ -169,9 +228,10 @@ impl Driver<'_> {
             self.earlier.as_ref(),
             self.node.machine,
         )?;
-        if correction.is_some() {
+        submission.attempt = records::for_a_search(&submission.attempt);
+        if leads.is_some() {
             let mut asked: records::Asked = records::decode(&submission.request)?;
-            asked.correction = correction;
+            (asked.correction, asked.leads) = (correction, leads);
             submission.request = records::encode(&asked);
         }
         submission.seq = Some(self.next_seq);
@@ -205,8 +265,8 @@ impl Driver<'_> {
 }
 
 fn start_of(evaluation: &ledger::Evaluation) -> Result<Start, api::Error> {
-    let records::Asked { request, correction, .. } = records::decode(&evaluation.request)?;
-    Ok(Start { model: request.model()?, correction })
+    let records::Asked { request, correction, leads, .. } = records::decode(&evaluation.request)?;
+    Ok(Start { model: request.model()?, correction, leads })
 }
 
 /// Waits out a full queue or a missing quorum.

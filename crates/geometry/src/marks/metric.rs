@@ -27,6 +27,8 @@ pub struct Metric {
     pub speed: Option<[f64; 2]>,
     /// Rows this far apart are independent.
     pub reach: f64,
+    /// The model cannot tell shorter distances apart, so different rows must not come so near.
+    pub resolution: f64,
 }
 
 /// Distances across one direction count for more than those along it.
@@ -97,12 +99,14 @@ impl MarkedSites {
     /// height is the part of a chord that is vertical at the centre of the data.
     pub fn place(&self, metric: &Metric) -> Result<Sites, DataError> {
         self.centre_for(metric)?;
-        if metric.is_euclidean() && self.replicates.is_none() {
-            return Ok(self.sites.clone());
-        }
         let (data_size, extent) =
             (self.schema.extent.size(metric), self.joint_extent.unwrap_or(self.schema.extent));
         let (size, least) = (extent.size(metric), extent.least(metric));
+        if least < metric.resolution {
+            return Err(DataError::OutOfScale);
+        } else if metric.is_euclidean() && self.replicates.is_none() {
+            return Ok(self.sites.clone());
+        }
         let reach = self.replicates.as_ref().map_or(0.0, |_| metric.reach);
         if size + reach > LIMITS[1] || least < LIMITS[0] {
             return Err(DataError::OutOfScale);
