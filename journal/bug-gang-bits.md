@@ -14,5 +14,6 @@ An accumulator that is exact in any order would have left the factor where it li
 **Test.** `tests/bugs/numbers/the_gradient_depends_on_the_gang.py`, and `an_answer_has_the_same_bits_on_any_gang` in `crates/likelihood/tests/statistics.rs`.
 The audit's `same_bits` and `tests/fit_losses.py` now ask for the same bits at any width.
 
-Cost: on a gang, the whole factor travels once more for the backward sweep, and on a grid of several columns for each forward sweep too. Below 280,000 sites the product
+Cost: on a gang, the whole factor travels once more for the backward sweep, and on a grid of several columns for each forward sweep too. On 14,000 sites that was 5% more bytes on 4 nodes and 40% more on 12, and about a sixth more time.
+Below 280,000 sites the product
 by every entry has 64 tasks, so it gains nothing from more workers, and it moves about 16 more copies of the vectors.
