@@ -86,7 +86,7 @@ impl GivenOptions {
                 return Err(invalid(format!("the fit's `data` is not as `cholla fit` writes it: {error}")));
             }
             None => {
-                (ColumnOptions::of_fit(&fit), Terms { covariates: covariates.clone(), factors: Vec::new() })
+                (ColumnOptions::of_fit(&fit), Terms { covariates: covariates.clone(), ..Terms::default() })
             }
         };
         let model = parameters.model(fit.covariance.as_deref())?;

@@ -101,7 +101,12 @@ enum Command {
     },
     /// Print a Parquet file as CSV, for the R client
     #[command(hide = true)]
-    Csv { file: std::path::PathBuf },
+    Csv {
+        file: std::path::PathBuf,
+        /// First say how each column is stored
+        #[arg(long)]
+        kinds: bool,
+    },
     /// Make a temporary folder, print its path, and remove it when standard input closes
     #[command(hide = true)]
     Scratch,
@@ -170,9 +175,9 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
             clap_complete::generate(shell, &mut Cli::command(), "cholla", &mut script);
             Ok(std::io::stdout().write_all(&script).map_err(cannot("write the script"))?)
         }
-        Command::Csv { file } => {
-            Ok(std::io::stdout().write_all(&data::as_csv(&file)?).map_err(cannot("write the table"))?)
-        }
+        Command::Csv { file, kinds } => Ok(std::io::stdout()
+            .write_all(&data::as_csv(&file, kinds)?)
+            .map_err(cannot("write the table"))?),
         Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),
         Command::Embed(options) => block_on(local::embed::run(options, output)),
     }

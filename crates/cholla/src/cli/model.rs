@@ -124,7 +124,11 @@ impl MeanOptions {
     }
 
     pub fn terms(&self) -> Terms {
-        Terms { covariates: self.covariates.clone(), factors: self.factors.clone() }
+        Terms {
+            covariates: self.covariates.clone(),
+            factors: self.factors.clone(),
+            every_level: self.no_intercept,
+        }
     }
 
     /// Nothing for a zero mean.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 pub use columns::Columns;
 pub use error::{CellProblem, DataError};
-pub use table::{MAX_ROWS, Table};
+pub use table::{MAX_ROWS, Table, is_gap};
 
 use crate::marks::Distinct;
 use crate::{MarkedSites, Metric, Sites};

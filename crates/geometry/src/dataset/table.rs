@@ -108,15 +108,13 @@ impl<'a> Table<'a> {
 
     pub(super) fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
         let text = self.text(column);
-        let missing = || ["", "na", "n/a", "null", "none"].iter().any(|word| text.eq_ignore_ascii_case(word));
         let problem = match text.parse::<f64>() {
-            Ok(number) if number.is_nan() => CellProblem::Missing,
+            _ if is_gap(&text) => CellProblem::Missing,
             Ok(number) if number.is_infinite() => CellProblem::TooLarge,
             Ok(number) => match domain(number) {
                 None => return Ok(number),
                 Some(problem) => problem,
             },
-            Err(_) if missing() => CellProblem::Missing,
             Err(_) => CellProblem::NotANumber,
         };
         let column = self.header[column].clone();
@@ -148,6 +146,13 @@ impl<'a> Table<'a> {
         }
         Ok(more)
     }
+}
+
+/// Whether a cell among numbers stands for a missing one.
+pub fn is_gap(text: &str) -> bool {
+    ["", "na", "n/a", "null", "none", "nan", "+nan", "-nan"]
+        .iter()
+        .any(|word| text.eq_ignore_ascii_case(word))
 }
 
 fn excerpt(text: &str) -> String {

@@ -9,27 +9,14 @@ const INEXACT: f64 = (1_u64 << 53) as f64;
 
 /// Numbers labels from 0, in the order in which they first appear. A label is any text, but `1` and `1.0` are the same.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Labels {
+pub(super) struct Labels {
     numbers: HashMap<String, u32>,
-    has_text: bool,
 }
 
 impl Labels {
     /// The number of the label in this column of the table's current row. A new label gets the next number.
-    pub fn add(&mut self, table: &Table, column: usize) -> Result<u32, DataError> {
-        let (label, is_text) = read(table, column)?;
-        self.has_text |= is_text;
-        Ok(self.number(label))
-    }
-
-    /// The same, but nothing for a new label.
-    pub fn find(&self, table: &Table, column: usize) -> Option<u32> {
-        self.numbers.get(&read(table, column).ok()?.0).copied()
-    }
-
-    /// Whether a column of doubles could not hold them: some are text, or serial numbers with too many digits.
-    pub fn has_text(&self) -> bool {
-        self.has_text
+    pub(super) fn add(&mut self, table: &Table, column: usize) -> Result<u32, DataError> {
+        Ok(self.number(read(table, column)?))
     }
 
     pub(super) fn count(&self) -> usize {
@@ -64,12 +51,12 @@ impl Labels {
     }
 }
 
-/// A cell's label, and whether it had to be kept as text.
-fn read(table: &Table, column: usize) -> Result<(String, bool), DataError> {
+/// A cell's label.
+fn read(table: &Table, column: usize) -> Result<String, DataError> {
     match table.measurement(column) {
-        Ok(number) if number.abs() < INEXACT => Ok((label_of(number), false)),
+        Ok(number) if number.abs() < INEXACT => Ok(label_of(number)),
         Err(gap @ DataError::Cell { problem: CellProblem::Missing, .. }) => Err(gap),
-        _ => Ok((shortened(table.text(column).into()), true)),
+        _ => Ok(shortened(table.text(column).into())),
     }
 }
 

@@ -14,10 +14,10 @@ mod stack;
 use std::sync::Arc;
 
 pub use centre::Centre;
-pub use labels::Labels;
 pub use metric::{Anisotropy, Metric};
 use serde::{Deserialize, Serialize};
 
+use self::labels::Labels;
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;
 pub(crate) use self::stack::Stack;

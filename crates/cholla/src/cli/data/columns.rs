@@ -1,12 +1,15 @@
 //! How the user's columns become those that the cluster reads: renamed, without gaps, and with factors expanded.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::path::Path;
+use std::slice::from_ref;
 
 use covariance::MAX_COVARIATES;
-use geometry::{CellProblem, DataError, Labels, Table};
+use geometry::{CellProblem, DataError, Table, is_gap};
 
-use super::File;
+use super::labels::{Census, Labels, check_encoding};
+use super::{File, moments};
 use crate::api::{Error, invalid};
 
 /// A covariate under one of these names would be read as something else.
@@ -19,46 +22,122 @@ pub struct Column {
     pub source: String,
     /// Its name for the cluster.
     name: String,
-    /// For a factor, in order. The first is the reference, and each other becomes a column of zeros and ones.
-    levels: Option<Vec<String>>,
-    /// For labels that are text, the number that stands for each.
-    codes: Option<Labels>,
-    /// Whether its numbers are squared.
-    is_squared: bool,
+    kind: Kind,
+    /// Whether the file that is being read stores it as text, and marks its gaps otherwise than by words.
+    is_typed_text: bool,
+}
+
+/// It is learnt from the data, and holds for new sites too.
+#[derive(Clone, PartialEq)]
+enum Kind {
+    Number,
+    /// Standard deviations, which become variances.
+    Squared,
+    /// Dates or moments, which become days.
+    Days,
+    /// Each level becomes a column of zeros and ones, but for the first if that is the reference.
+    Factor {
+        levels: Labels,
+        has_reference: bool,
+    },
+    /// Unless the labels can stay `as_they_are`, their places stand for them: new sites and folds have only doubles.
+    Replicate {
+        labels: Labels,
+        as_they_are: bool,
+        has_number_gaps: bool,
+    },
 }
 
 impl Column {
     pub fn renamed(source: &str, name: &str) -> Self {
-        Self { source: source.into(), name: name.into(), levels: None, codes: None, is_squared: false }
+        Self { source: source.into(), name: name.into(), kind: Kind::Number, is_typed_text: false }
     }
 
     /// Standard deviations, which become variances.
     pub fn squared(source: &str, name: &str) -> Self {
-        Self { is_squared: true, ..Self::renamed(source, name) }
+        Self { kind: Kind::Squared, ..Self::renamed(source, name) }
     }
 
-    /// Numbers its labels if any is text or a long serial number, as new sites and folds can have only doubles.
-    pub fn code_labels(&mut self, csv: &[u8]) -> Result<(), DataError> {
-        let mut table = Table::open(csv)?;
-        let (place, mut codes) = (table.find(&self.source)?, Labels::default());
-        while table.advance()? {
-            if !self.is_missing(&table, place) {
-                codes.add(&table, place)?;
-            }
-        }
-        self.codes = Some(codes).filter(Labels::has_text);
+    /// The same column, in this file.
+    pub(super) fn within(self, file: &File) -> Self {
+        Self { is_typed_text: file.stores_as_text(&self.source), ..self }
+    }
+
+    /// Its cells are the labels of replicates.
+    pub fn make_replicate(&mut self, csv: &[u8]) -> Result<(), Error> {
+        let census = self.census(csv)?;
+        let has_number_gaps = !self.is_typed_text && census.has_numbers() && census.word.is_none();
+        self.kind = Kind::Replicate { labels: Labels::default(), as_they_are: false, has_number_gaps };
         Ok(())
     }
 
-    /// A cell of a column that is not a factor, as the cluster reads it.
-    fn converted(&self, table: &Table, place: usize) -> Result<String, CellProblem> {
-        match (&self.codes, table.measurement(place)) {
-            (Some(codes), _) => {
-                codes.find(table, place).map(|code| code.to_string()).ok_or(CellProblem::UnknownReplicate)
-            }
-            (None, Ok(number)) if self.is_squared && number >= 0.0 => Ok(format!("{:?}", number * number)),
-            (None, _) => Ok(table.text(place).into()),
+    /// Its cells are times: numbers, or else dates.
+    pub fn make_time(&mut self, csv: &[u8]) -> Result<(), Error> {
+        let census = self.census(csv)?;
+        if !census.has_numbers() && census.word.is_some() {
+            self.kind = Kind::Days;
         }
+        Ok(())
+    }
+
+    /// Whether it is a factor without being declared one. Numbers with a mistake among them are refused.
+    pub fn holds_text(&self, csv: &[u8]) -> Result<bool, Error> {
+        let census = self.census(csv)?;
+        let (looks_numeric, word) = match self.is_typed_text {
+            true => (census.has_many_numbers(), census.word.as_ref().or(census.gap_word.as_ref())),
+            false => (census.has_numbers(), census.word.as_ref()),
+        };
+        match word {
+            Some((row, word)) if looks_numeric => Err(self.refusal(
+                *row,
+                format!("{word:?} is not a number, as other cells are; correct it, or name the column in --factors"),
+            )),
+            _ => Ok(self.is_typed_text || !census.has_numbers()),
+        }
+    }
+
+    fn census(&self, csv: &[u8]) -> Result<Census, Error> {
+        let ((mut table, places), mut census, mut row) = (open(csv, from_ref(self))?, Census::default(), 0);
+        while table.advance().map_err(invalid)? {
+            row += 1;
+            let text = table.text(places[0]);
+            if !text.is_empty() {
+                census.add(row, &text);
+            }
+        }
+        Ok(census)
+    }
+
+    fn refusal(&self, row: usize, reason: impl Display) -> Error {
+        invalid(format!("row {row}, column `{}`: {reason}", self.source))
+    }
+
+    /// What the cluster reads for one of its cells.
+    fn converted(&self, text: &str) -> Result<Vec<String>, String> {
+        let cell = match &self.kind {
+            Kind::Factor { levels, has_reference } => {
+                let all = levels.spellings();
+                let place = levels.place(text).ok_or_else(|| {
+                    format!("{text:?} is not among the levels of the data ({})", all.join(", "))
+                })?;
+                let indicator = |level| u8::from(level == place).to_string();
+                return Ok((usize::from(*has_reference)..all.len()).map(indicator).collect());
+            }
+            Kind::Replicate { labels, as_they_are, .. } => match labels.place(text) {
+                Some(_) if *as_they_are => text.into(),
+                Some(place) => place.to_string(),
+                None => return Err(format!("{text:?} {}", CellProblem::UnknownReplicate)),
+            },
+            Kind::Squared => match text.parse::<f64>() {
+                Ok(number) if number >= 0.0 => format!("{:?}", number * number),
+                _ => text.into(),
+            },
+            Kind::Days => moments::days(text).map(|days| format!("{days:?}")).ok_or_else(|| {
+                format!("{text:?} is not a date; write every time as a number, or as in 2021-03-04 05:06:07 and in UTC")
+            })?,
+            Kind::Number => text.into(),
+        };
+        Ok(vec![cell])
     }
 
     /// A covariate. `others` are the coordinates and the value, which it may repeat.
@@ -66,36 +145,49 @@ impl Column {
         let is_itself = others.iter().any(|other| other.source == source && other.name == source);
         let is_reserved = RESERVED.contains(&source) && !is_itself;
         let name = if is_reserved && !is_factor { format!("({source})") } else { source.into() };
-        Self { levels: is_factor.then(Vec::new), ..Self::renamed(source, &name) }
+        let factor = Kind::Factor { levels: Labels::default(), has_reference: true };
+        Self { kind: if is_factor { factor } else { Kind::Number }, ..Self::renamed(source, &name) }
     }
 
     /// The columns that it becomes.
     pub fn names(&self) -> Vec<String> {
-        match &self.levels {
-            None => vec![self.name.clone()],
-            Some(levels) => levels.iter().skip(1).map(|level| format!("{}={level}", self.name)).collect(),
-        }
+        let Kind::Factor { levels, has_reference } = &self.kind else { return vec![self.name.clone()] };
+        let levels = levels.spellings().iter().skip(usize::from(*has_reference));
+        levels.map(|level| format!("{}={level}", self.name)).collect()
     }
 
     /// Whether the cluster can read it as it is.
     pub fn is_unchanged(&self) -> bool {
-        self.levels.is_none() && self.codes.is_none() && self.source == self.name
+        self.keeps_its_cells() && self.source == self.name
+    }
+
+    fn keeps_its_cells(&self) -> bool {
+        matches!(self.kind, Kind::Number | Kind::Replicate { as_they_are: true, .. })
+    }
+
+    /// Whether the cluster gets the same cells for both.
+    fn repeats(&self, other: &Self) -> bool {
+        let are_alike = self.kind == other.kind || self.keeps_its_cells() && other.keeps_its_cells();
+        are_alike && self.source == other.source && self.name == other.name
     }
 
     pub fn is_factor(&self) -> bool {
-        self.levels.is_some()
+        matches!(self.kind, Kind::Factor { .. })
     }
 
-    /// The level that the others are compared with, if this is a factor.
+    /// The level that the others are compared with, if this is a factor that has one.
     pub fn reference(&self) -> Option<&String> {
-        self.levels.as_ref()?.first()
+        let Kind::Factor { levels, has_reference: true } = &self.kind else { return None };
+        levels.spellings().first()
     }
 
-    fn is_missing(&self, table: &Table, place: usize) -> bool {
-        match self.levels {
-            // `none` and `null` may well be levels.
-            Some(_) => ["", "NA", "NaN"].contains(&&*table.text(place)),
-            None => is_gap(&table.measurement(place)),
+    fn is_missing(&self, text: &str) -> bool {
+        match self.kind {
+            Kind::Number | Kind::Squared | Kind::Days | Kind::Replicate { has_number_gaps: true, .. } => {
+                is_gap(text)
+            }
+            // `none` and `null` may well be labels.
+            _ => text.is_empty() || !self.is_typed_text && ["NA", "NaN"].contains(&text),
         }
     }
 }
@@ -108,7 +200,7 @@ pub fn name_apart(columns: &mut [Column]) {
             let names = column.names();
             earlier
                 .iter()
-                .filter(|other| *other != column)
+                .filter(|other| !other.repeats(column))
                 .flat_map(Column::names)
                 .any(|name| names.contains(&name))
         };
@@ -116,24 +208,6 @@ pub fn name_apart(columns: &mut [Column]) {
             column.name = format!("({})", column.name);
         }
     }
-}
-
-fn is_gap(cell: &Result<f64, DataError>) -> bool {
-    matches!(cell, Err(DataError::Cell { problem: CellProblem::Missing, .. }))
-}
-
-/// Whether the column has text and no number. One that has both is a column of numbers with a mistake in it.
-pub fn holds_only_text(csv: &[u8], name: &str) -> Result<bool, DataError> {
-    let mut table = Table::open(csv)?;
-    let (place, mut has_text) = (table.find(name)?, false);
-    while table.advance()? {
-        match table.measurement(place) {
-            Err(DataError::Cell { problem: CellProblem::NotANumber, .. }) => has_text = true,
-            cell if is_gap(&cell) => {}
-            _ => return Ok(false),
-        }
-    }
-    Ok(has_text)
 }
 
 /// The rows of a file that have every column.
@@ -151,8 +225,9 @@ impl Rows {
         let mut rows = Self { kept: Vec::new(), gaps: vec![0; columns.len()], total: 0 };
         while table.advance().map_err(invalid)? {
             rows.total += 1;
-            let missing =
-                Vec::from_iter((0..columns.len()).filter(|&at| columns[at].is_missing(&table, places[at])));
+            let missing = Vec::from_iter(
+                (0..columns.len()).filter(|&at| columns[at].is_missing(&table.text(places[at]))),
+            );
             match missing.first() {
                 None => rows.kept.push(rows.total),
                 Some(_) if drop_missing => missing.iter().for_each(|&at| rows.gaps[at] += 1),
@@ -177,12 +252,38 @@ impl Rows {
 
     /// Their cells in any column of the file.
     pub fn texts(&self, path: &Path, name: &str) -> Result<Vec<String>, Error> {
-        let (name, mut texts) = (name.trim(), Vec::new());
-        self.visit(&File::open(path)?.csv(&[name])?, &[Column::renamed(name, name)], |_, table, places| {
-            texts.push(table.text(places[0]).into_owned());
+        self.cells(path, name, |_, text| check_encoding(text).map(|()| text.into()))
+    }
+
+    /// The same as labels, with nothing for a gap.
+    pub fn labels(&self, path: &Path, name: &str) -> Result<Vec<Option<String>>, Error> {
+        let mut labels = Labels::default();
+        self.cells(path, name, |column, text| match column.is_missing(text) {
+            true => Ok(None),
+            false => labels.add(text).map(|()| Some(text.into())),
+        })
+    }
+
+    fn cells<T>(
+        &self,
+        path: &Path,
+        name: &str,
+        mut read: impl FnMut(&Column, &str) -> Result<T, String>,
+    ) -> Result<Vec<T>, Error> {
+        let (file, mut cells) = (File::open(path)?, Vec::new());
+        let column = Column::covariate(name.trim(), true, &[]).within(&file);
+        self.visit(&file.csv(&[&column.source])?, from_ref(&column), |row, table, places| {
+            cells.push(read(&column, &table.text(places[0])).map_err(|reason| column.refusal(row, reason))?);
             Ok(())
         })?;
-        Ok(texts)
+        Ok(cells)
+    }
+
+    /// A number for each row of the file, from one for each of these.
+    pub fn spread(&self, numbers: &[f64]) -> Vec<Option<f64>> {
+        let mut all = vec![None; self.total];
+        self.kept.iter().zip(numbers).for_each(|(row, &number)| all[row - 1] = Some(number));
+        all
     }
 
     pub fn dropped(&self) -> usize {
@@ -197,24 +298,35 @@ impl Rows {
         (dropped > 0).then(|| format!("Dropped {dropped} of {total} rows for missing values: {gaps}"))
     }
 
-    /// Gives each factor the levels that these rows have.
-    pub fn find_levels(&self, csv: &[u8], columns: &mut [Column]) -> Result<(), Error> {
-        for column in columns.iter_mut().filter(|column| column.is_factor()) {
-            let mut levels = BTreeSet::new();
-            self.visit(csv, std::slice::from_ref(column), |_, table, places| {
-                levels.insert(table.text(places[0]).into_owned());
-                Ok(())
+    /// Gives the factors and the replicate the labels that these rows have. In a mean with no constant term, each
+    /// level of the first factor gets a coefficient.
+    pub fn find_labels(
+        &self,
+        csv: &[u8],
+        columns: &mut [Column],
+        mut has_constant: bool,
+    ) -> Result<(), Error> {
+        for column in columns
+            .iter_mut()
+            .filter(|column| matches!(column.kind, Kind::Factor { .. } | Kind::Replicate { .. }))
+        {
+            let mut found = Labels::default();
+            self.visit(csv, from_ref(column), |row, table, places| {
+                found.add(&table.text(places[0])).map_err(|reason| column.refusal(row, reason))
             })?;
-            if !(2..=MAX_COVARIATES + 1).contains(&levels.len()) {
-                let (name, count, most) = (&column.source, levels.len(), MAX_COVARIATES + 1);
+            if let Kind::Replicate { labels, as_they_are, .. } = &mut column.kind {
+                (*as_they_are, *labels) = (found.are_doubles(), found);
+                continue;
+            }
+            let [least, most] = [1, MAX_COVARIATES].map(|count| count + usize::from(has_constant));
+            let (name, count) = (&column.source, found.spellings().len());
+            if !(least..=most).contains(&count) {
                 return Err(invalid(format!(
-                    "a factor needs 2 to {most} levels, and `{name}` has {count}; drop it"
+                    "a factor needs {least} to {most} levels, and `{name}` has {count}; drop it"
                 )));
             }
-            let mut levels = Vec::from_iter(levels);
-            let number = |level: &String| level.parse().unwrap_or(f64::INFINITY);
-            levels.sort_by(|a, b| number(a).total_cmp(&number(b)));
-            column.levels = Some(levels);
+            column.kind = Kind::Factor { levels: found.sorted(), has_reference: has_constant };
+            has_constant = true;
         }
         Ok(())
     }
@@ -227,27 +339,10 @@ impl Rows {
         out.write_record(columns.iter().flat_map(Column::names)).map_err(invalid)?;
         self.visit(csv, &columns, |row, table, places| {
             for (column, &place) in columns.iter().zip(places) {
-                let text = table.text(place);
-                let Some(levels) = &column.levels else {
-                    let cell = column.converted(table, place).map_err(|problem| {
-                        invalid(DataError::Cell {
-                            row,
-                            column: column.source.clone(),
-                            text: text.into(),
-                            problem,
-                        })
-                    });
-                    out.write_field(cell?).map_err(invalid)?;
-                    continue;
-                };
-                if !levels.iter().any(|level| *level == text) {
-                    let (name, levels) = (&column.source, levels.join(", "));
-                    return Err(invalid(format!(
-                        "row {row}, column `{name}`: {text:?} is not among the levels of the data ({levels})"
-                    )));
-                }
-                for level in &levels[1..] {
-                    out.write_field(if *level == text { "1" } else { "0" }).map_err(invalid)?;
+                for cell in
+                    column.converted(&table.text(place)).map_err(|reason| column.refusal(row, reason))?
+                {
+                    out.write_field(cell).map_err(invalid)?;
                 }
             }
             out.write_record(None::<&[u8]>).map_err(invalid)

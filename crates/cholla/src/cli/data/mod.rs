@@ -1,6 +1,9 @@
 //! The user's files: CSV or Parquet, with any names for the columns, gaps and factors.
 
 mod columns;
+mod labels;
+mod lines;
+mod moments;
 mod parquet;
 
 use std::path::Path;
@@ -11,7 +14,7 @@ use geometry::{Centre, Columns, Dataset, MarkedSites, Marks, TIME, Table};
 use serde::{Deserialize, Serialize};
 
 pub use self::columns::Rows;
-use self::columns::{Column, holds_only_text, name_apart};
+use self::columns::{Column, name_apart};
 use self::parquet::{Parquet, is_parquet};
 use super::output::note;
 use super::{invalid, read};
@@ -76,6 +79,9 @@ fn centre(text: &str) -> Result<Centre, String> {
 pub struct Terms {
     pub covariates: Vec<String>,
     pub factors: Vec<String>,
+    /// Whether the first factor has a coefficient for each level, as it must in a mean with no constant term.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub every_level: bool,
 }
 
 /// Measurements that are ready for the cluster.
@@ -116,18 +122,22 @@ impl Data {
         }
         let csv =
             file.csv(&Vec::from_iter(columns.iter().map(|it| &*it.source).chain(named.iter().copied())))?;
+        let mut columns = Vec::from_iter(columns.into_iter().map(|column| column.within(&file)));
+        if has_time {
+            columns[beside.start].make_time(&csv)?;
+        }
         if has_replicate {
-            columns[beside.end - 1].code_labels(&csv).map_err(invalid)?;
+            columns[beside.end - 1].make_replicate(&csv)?;
         }
         for name in named {
             let is_declared = terms.factors.iter().any(|factor| factor.trim() == name);
             if !is_declared || !columns[first_term..].iter().any(|column| column.source == name) {
-                let is_factor = is_declared || holds_only_text(&csv, name).map_err(invalid)?;
-                columns.push(Column::covariate(name, is_factor, &columns[..first_term]));
+                let is_factor = is_declared || Column::renamed(name, name).within(&file).holds_text(&csv)?;
+                columns.push(Column::covariate(name, is_factor, &columns[..first_term]).within(&file));
             }
         }
         let rows = Rows::find(&csv, &columns, options.drop_missing)?;
-        rows.find_levels(&csv, &mut columns)?;
+        rows.find_labels(&csv, &mut columns, !terms.every_level)?;
         name_apart(&mut columns);
         rows.report(&columns).into_iter().for_each(note);
         for (column, level) in columns.iter().filter_map(|column| Some((&column.source, column.reference()?)))
@@ -174,7 +184,7 @@ impl Data {
         Ok(data)
     }
 
-    /// The mean's covariates as the cluster names them, with a column for each level of a factor but the first.
+    /// The mean's covariates as the cluster names them, with a column for each level of a factor but its reference.
     pub fn covariates(&self) -> Vec<String> {
         self.terms.iter().flat_map(Column::names).collect()
     }
@@ -194,6 +204,7 @@ impl Data {
     /// New sites, from a file with the same coordinates and covariates.
     pub fn new_sites(&self, path: &Path) -> Result<(Columns, Rows), Error> {
         let (file, columns) = (File::open(path)?, [&self.axes[..], &self.beside, &self.terms].concat());
+        let columns = Vec::from_iter(columns.into_iter().map(|column| column.within(&file)));
         let csv = file.csv(&Vec::from_iter(columns.iter().map(|column| &*column.source)))?;
         let rows = Rows::find(&csv, &columns, self.columns.drop_missing)?;
         rows.report(&columns).into_iter().for_each(|report| note(format_args!("In the new sites: {report}")));
@@ -272,6 +283,9 @@ impl ColumnOptions {
                 axes.iter().map(|axis| Column::renamed(axis, axis)).collect()
             }
             (2 | 3, 0) => pair(&self.coordinates, &["x", "y", "z"]),
+            (0, 2) if ["lat", "latitude"].contains(&&*self.lon_lat[0].trim().to_lowercase()) => {
+                return Err(invalid("--lon-lat takes the longitude first"));
+            }
             (0, 2) => pair(&self.lon_lat, &["lon", "lat"]),
             _ => return Err(invalid("--coordinates takes two or three columns, and --lon-lat two")),
         };
@@ -297,10 +311,17 @@ fn no_column(name: &str, header: &[String]) -> String {
     format!("no column is named `{name}` in the header {header:?}")
 }
 
-/// A whole Parquet file as CSV, for a client that cannot read Parquet.
-pub fn as_csv(path: &Path) -> Result<Bytes, Error> {
+/// A whole Parquet file as CSV, for a client that cannot read Parquet. `with_kinds` puts a line before it, which says
+/// of each column whether it is stored as `text` or as something `other`.
+pub fn as_csv(path: &Path, with_kinds: bool) -> Result<Bytes, Error> {
     let file = File::open(path)?;
-    file.csv(&Vec::from_iter(file.header.iter().map(String::as_str)))
+    let csv = file.csv(&Vec::from_iter(file.header.iter().map(String::as_str)))?;
+    let kinds = file.header.iter().map(|name| if file.stores_as_text(name) { "text" } else { "other" });
+    Ok(if with_kinds {
+        [Vec::from_iter(kinds).join(",").as_bytes(), b"\n", &csv].concat().into()
+    } else {
+        csv
+    })
 }
 
 struct File {
@@ -320,8 +341,13 @@ impl File {
             let parquet = Parquet::open(bytes).map_err(unreadable)?;
             return Ok(Self { header: parquet.header(), contents: Contents::Parquet(parquet) });
         }
+        let bytes = lines::one_for_each_row(bytes).map_err(invalid)?;
         let header = Table::open(&*bytes).map_err(invalid)?.header().to_vec();
         Ok(Self { header, contents: Contents::Csv(bytes) })
+    }
+
+    fn stores_as_text(&self, name: &str) -> bool {
+        matches!(&self.contents, Contents::Parquet(parquet) if parquet.stores_as_text(name))
     }
 
     /// CSV with at least these columns.

@@ -1,10 +1,13 @@
 //! Parquet files. They are turned into CSV, with every bit of every number, and then read as any other file.
 
 use bytes::Bytes;
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type as Physical};
 use parquet::errors::Result;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use parquet::schema::types::Type;
+
+use super::lines::on_one_line;
 
 pub fn is_parquet(file: &[u8]) -> bool {
     file.starts_with(b"PAR1")
@@ -23,6 +26,18 @@ impl Parquet {
         plain.map(|field| field.name().to_owned()).collect()
     }
 
+    /// Whether its cells are text or bytes, even if they look like numbers.
+    pub fn stores_as_text(&self, name: &str) -> bool {
+        self.schema().get_fields().iter().filter(|field| field.is_primitive() && field.name() == name).any(
+            |field| {
+                let about = field.get_basic_info();
+                matches!(field.get_physical_type(), Physical::BYTE_ARRAY | Physical::FIXED_LEN_BYTE_ARRAY)
+                    && about.converted_type() != ConvertedType::DECIMAL
+                    && about.logical_type_ref() != Some(&LogicalType::Float16)
+            },
+        )
+    }
+
     /// Those columns of the header that are wanted. The others are not even decompressed.
     pub fn to_csv(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<u8>> {
         let mut fields = self.schema().get_fields().to_vec();
@@ -30,9 +45,15 @@ impl Parquet {
         let mut csv = csv::Writer::from_writer(Vec::new());
         let unwritable = |error: csv::Error| std::io::Error::from(error);
         csv.write_record(fields.iter().map(|field| field.name())).map_err(unwritable)?;
-        let projection = Type::group_type_builder(self.schema().name()).with_fields(fields).build()?;
+        let projection =
+            Type::group_type_builder(self.schema().name()).with_fields(fields.clone()).build()?;
         for row in self.0.get_row_iter(Some(projection))? {
-            csv.write_record(row?.get_column_iter().map(|(_, field)| text(field))).map_err(unwritable)?;
+            let row = row?;
+            let cells = row.get_column_iter().zip(&fields);
+            csv.write_record(
+                cells.map(|((_, cell), field)| text(cell, field.get_basic_info().logical_type_ref())),
+            )
+            .map_err(unwritable)?;
         }
         Ok(csv.into_inner().map_err(csv::IntoInnerError::into_error)?)
     }
@@ -42,13 +63,30 @@ impl Parquet {
     }
 }
 
-fn text(field: &Field) -> String {
-    match field {
-        Field::Null | Field::Bytes(_) => String::new(),
-        Field::Double(number) => format!("{number:?}"),
-        Field::Float(number) => format!("{:?}", f64::from(*number)),
-        Field::Float16(number) => format!("{:?}", f64::from(*number)),
-        Field::Str(text) => text.replace(['\n', '\r'], " "),
-        other => other.to_string(),
+fn text(cell: &Field, kind: Option<&LogicalType>) -> String {
+    match (cell, kind) {
+        (Field::Null, _) => String::new(),
+        (Field::Double(number), _) => format!("{number:?}"),
+        (Field::Float(number), _) => format!("{:?}", f64::from(*number)),
+        (Field::Float16(number), _) => format!("{:?}", f64::from(*number)),
+        (Field::Str(text), _) => on_one_line(text),
+        (Field::Bytes(bytes), Some(LogicalType::Uuid)) if bytes.len() == 16 => {
+            [0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hexadecimal(&bytes.data()[part])).join("-")
+        }
+        // Some programs store text as plain bytes.
+        (Field::Bytes(bytes), _) => match str::from_utf8(bytes.data()) {
+            Ok(text) if !text.contains(char::is_control) => text.into(),
+            _ => format!("0x{}", hexadecimal(bytes.data())),
+        },
+        // The library knows moments only down to microseconds, and would give a count that passes for a measurement.
+        (&Field::Long(nanos), Some(LogicalType::Timestamp(moment))) if moment.unit == TimeUnit::NANOS => {
+            let rough = Field::TimestampMicros(nanos.div_euclid(1000)).to_string();
+            rough.replace(" +", &format!("{:03} +", nanos.rem_euclid(1000)))
+        }
+        (other, _) => other.to_string(),
     }
+}
+
+fn hexadecimal(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }

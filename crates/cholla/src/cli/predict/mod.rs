@@ -163,8 +163,12 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
             let bounds =
                 [("mean_error_bound", mean_error_bound), ("variance_error_bound", variance_error_bound)];
             let bounds = bounds.map(|(name, bound)| (name.into(), bound.into()));
-            summary.prediction =
-                Some(columns.into_iter().map(|(name, it)| (name, it.into())).chain(bounds).collect());
+            // Only its place says whose number it is, so a row that was dropped gets a null.
+            let listed = |(name, numbers): Column| match &places.file {
+                Some((_, rows)) => (name, rows.spread(&numbers).into()),
+                None => (name, numbers.into()),
+            };
+            summary.prediction = Some(columns.into_iter().map(listed).chain(bounds).collect());
         }
         _ => {}
     }

@@ -30,10 +30,8 @@ impl Regions {
     pub fn read(path: &Path, rows: &Rows, labels: &str, weights: Option<&str>) -> Result<Self, Error> {
         let texts = weights.map(|column| rows.texts(path, column)).transpose()?;
         let mut regions = BTreeMap::<_, Vec<_>>::new();
-        for (site, label) in rows.texts(path, labels)?.into_iter().enumerate() {
-            if ["", "NA"].contains(&&*label) {
-                continue;
-            }
+        for (site, label) in rows.labels(path, labels)?.into_iter().enumerate() {
+            let Some(label) = label else { continue };
             let text = texts.as_ref().map_or("1", |texts| &texts[site]);
             let weight =
                 text.parse().ok().filter(|weight| (0.0..1e100).contains(weight)).ok_or_else(|| {

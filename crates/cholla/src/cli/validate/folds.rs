@@ -46,7 +46,7 @@ impl Options {
     /// Nothing for leave-one-out. The data were read from `path`.
     pub fn deal(&self, data: &Data, path: &Path) -> Result<Option<Folds>, Error> {
         let (scheme, units) = match (&self.group, self.blocks, self.folds) {
-            (Some(column), ..) => ("group", numbered(data.rows.texts(path, column)?)),
+            (Some(column), ..) => ("group", numbered(data.rows.labels(path, column)?)),
             (_, Some(side), _) if side > 0.0 => {
                 let cube = |point: [f64; 3]| point.map(|x| (x / side).floor() as i64);
                 ("blocks", numbered(data.dataset.sites().points().map(cube)))
