@@ -58,7 +58,7 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
     with = paste0(names(object$parameters), "=", exact(object$parameters), collapse = ","),
     vapply(mark_fields(object$spatial), paste, "", collapse = ",")
   )
-  draws <- table_from_program(c("simulate", paste0("--", names(flags), "=", flags))) + fitted_rows(object)
+  draws <- with_output(c("simulate", paste0("--", names(flags), "=", flags)), utils::read.csv) + fitted_rows(object)
   dimnames(draws) <- list(rownames(object$spatial$frame), paste0("sim_", seq_len(nsim)))
   structure(draws, seed = if (is.null(seed)) state else structure(seed, kind = as.list(RNGkind())))
 }

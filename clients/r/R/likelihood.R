@@ -9,7 +9,8 @@ EVALUATIONS_IN_FLIGHT <- 32
 #'   covariance), or of a matrix or data
 #'   frame with such a point in each row, which the cluster evaluates side by side. It returns `-Inf` outside the
 #'   parameters' domain and where the matrix is numerically singular, so that a search backs away. With
-#'   `strict = TRUE` it stops there instead, and says why. With `gradient = TRUE` the result has an attribute `gradient`,
+#'   `strict = TRUE` it stops there instead, and says why. A finite log-likelihood that cannot be vouched for is always
+#'   an error, of class `cholla_inaccurate`. With `gradient = TRUE` the result has an attribute `gradient`,
 #'   with a row for each point; [cholla_objective()] hands that to [optim()].
 #' @examplesIf nzchar(Sys.which(Sys.getenv("CHOLLA_BIN", "cholla")))
 #' loglik <- cholla_likelihood(depth ~ 1, quakes[1:200, ], coords = ~ long + lat)
@@ -39,7 +40,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
       ))
     })
     value <- function(evaluation) {
-      singular <- isTRUE(evaluation[["error"]]$code %in% c("not_positive_definite", "inaccurate"))
+      singular <- identical(evaluation[["error"]]$code, "not_positive_definite")
       if (singular && !strict) -Inf else stop_if_failed(evaluation)$loglik
     }
     evaluations <- run_series(cluster, series, requests, EVALUATIONS_IN_FLIGHT)

@@ -7,15 +7,18 @@ choose_marks <- function(covariance, time, replicate, noise) {
   if (!has_time && !is.null(time)) invalid("only covariance = \"spacetime\" reads times; add that, or drop `time`")
   if (has_time && is.null(time)) time <- "time"
   as_formula <- function(mark) if (is.character(mark)) stats::reformulate(sprintf("`%s`", mark), env = baseenv()) else mark
-  lapply(Filter(Negate(is.null), list(time = time, replicate = replicate, noise = noise)), as_formula)
+  marks <- lapply(Filter(Negate(is.null), list(time = time, replicate = replicate, noise = noise)), as_formula)
+  for (role in names(marks)) {
+    if (!inherits(marks[[role]], "formula") || length(marks[[role]]) != 2) invalid("give `", role, "` as a one-sided formula, as in ~ day")
+  }
+  marks
 }
 
 read_marks <- function(marks, data) {
   read <- function(mark, role) {
-    if (!inherits(mark, "formula") || length(mark) != 2) invalid("give `", role, "` as a one-sided formula, as in ~ day")
     column <- eval(mark[[2]], data, environment(mark))
     if (is.function(column) || length(column) != nrow(data)) invalid("`", role, "` needs a value for each row, from ", deparse1(mark))
-    column
+    if (role == "time" && is.character(column)) as_moments(column, deparse1(mark[[2]])) else column
   }
   Map(read, marks, names(marks))
 }
@@ -27,7 +30,7 @@ has_dates <- function(columns) inherits(columns[["time"]], c("Date", "POSIXt"))
 
 # A column for each. Dates become days, and replicates their places among the `labels` of the data.
 mark_matrix <- function(columns, labels) {
-  as_numbers <- function(column, role) {
+  as_column <- function(column, role) {
     if (role == "replicate") {
       places <- match(if (is.character(labels)) as.character(column) else as_labels(column), labels)
       unknown <- !is.na(column) & is.na(places)
@@ -38,7 +41,7 @@ mark_matrix <- function(columns, labels) {
     if (!is.numeric(column) && !inherits(column, "Date")) invalid("`", role, "` must be numeric")
     as.double(column)
   }
-  if (length(columns)) do.call(cbind, stats::setNames(Map(as_numbers, columns, names(columns)), MARKS[names(columns)]))
+  if (length(columns)) do.call(cbind, stats::setNames(Map(as_column, columns, names(columns)), MARKS[names(columns)]))
 }
 
 # What every request says about the rows, so that a fit, its folds and its maps are of one model.

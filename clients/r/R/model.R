@@ -1,29 +1,35 @@
 # A covariate under one of these names would be read as something else.
 RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
+# On how many evenly spread rows, beside the extreme ones, a formula's variables are tried alone.
+ROWS_TRIED <- 8
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
 new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL) {
-  located <- locate(as_source(data), coords, geographic, crs)
+  formula <- stats::as.formula(formula)
+  located <- locate(as_source(data), coords, geographic, crs, formula, marks)
+  uses <- c(uses_of_terms(formula, located$data, "term"), uses_of_marks(marks))
+  located$data <- read_data(located$data, uses)
   sites <- located$sites
   marked <- read_marks(marks, located$data)
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   dated <- has_dates(marked)
   marked <- mark_matrix(marked, replicates)
-  frame <- do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE))
+  frame <- refusing(do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE)))
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete")
   response <- stats::model.response(frame)
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
   terms <- attr(frame, "terms")
-  design <- stats::model.matrix(terms, frame)
+  design <- refusing(stats::model.matrix(terms, frame))
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
-    coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added,
+    coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
     sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
     marks = marks, replicates = replicates, dated = dated, centre = if (!is.null(centre)) as.double(centre)
   )
   evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
   model$tied <- unlist(lapply(evaluated_again, tied_variables, located$data), use.names = FALSE)
+  model$learnt <- learn_columns(with_outside(located$data, evaluated_again), uses_at_new_sites(model))
   values <- list(value = as.vector(response - offset_of(frame)))
   model$columns <- c(cluster_columns(model, model$sites, frame[["(marks)"]], design), values)
   if (ncol(design)) {
@@ -33,8 +39,27 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   model
 }
 
+# R's own complaints about a formula and its data are refusals like any other.
+refusing <- function(result) {
+  tryCatch(result, simpleError = function(error) invalid("the formula cannot be evaluated: ", conditionMessage(error)))
+}
+
+uses_at_new_sites <- function(model) {
+  c(uses_of_terms(stats::delete.response(model$terms), NULL, "term"), uses_of_marks(model[["marks"]][names(model[["marks"]]) != "noise"]))
+}
+
+# The data, with the variables that the formulas find elsewhere and that have a number for each row. New sites need their own.
+with_outside <- function(data, formulas) {
+  columns <- as.list(data)
+  for (formula in formulas) for (name in setdiff(all.vars(formula), names(columns))) {
+    found <- get0(name, environment(formula))
+    if (!is.function(found) && NROW(found) == nrow(data)) columns[[name]] <- found
+  }
+  columns
+}
+
 # The variables of a formula whose value in one row depends on the other rows, as that of `I(x - mean(x))` does. They
-# would mean something else at new sites. That shows when they are evaluated on a few rows of the data.
+# would mean something else at new sites. That shows when the extreme rows of the data, and a few others, stand alone.
 tied_variables <- function(formula, data) {
   # Of a mark there is one expression, which need not be valid as the terms of a model.
   variables <- list(formula[[2]])
@@ -53,38 +78,68 @@ tied_variables <- function(formula, data) {
       part <- tryCatch(evaluate(variable, lapply(inputs, rows_of, rows)), error = function(...) NULL)
       NROW(part) == length(rows) && !isTRUE(all.equal(plain(part), plain(rows_of(whole, rows)), tolerance = 1e-10))
     }
-    differs(utils::head(seq_len(nrow(data)), 2)) || differs(utils::tail(seq_len(nrow(data)), 2))
+    extremes <- function(column) {
+      if (!is.atomic(column)) return(NULL)
+      numbers <- as.matrix(if (is.numeric(column)) unclass(column) else xtfrm(column))
+      unlist(c(apply(numbers, 2, which.min), apply(numbers, 2, which.max)))
+    }
+    rows <- c(round(seq(1, nrow(data), length.out = ROWS_TRIED)), unlist(lapply(c(inputs, list(whole)), extremes)))
+    # A row is taken twice, as poly() would read a lone number as its degree.
+    any(vapply(unique(rows), function(row) differs(c(row, row)), NA)) ||
+      differs(rev(seq_len(nrow(data)))) || differs(seq_len(ceiling(nrow(data) / 2)))
   }
   vapply(Filter(is_tied, Filter(is.call, variables)), deparse1, "")
 }
 
-# Finds the sites and their coordinate system. A geometry's coordinates are `added` to the data, for a trend in them.
-locate <- function(source, coords, geographic, crs) {
+# Finds the sites and their coordinate system. Their `origin` is the data's "geometry", columns that were chosen "instead"
+# of that, or else the "table". A geometry's coordinates are added to the data, for a trend in them, and `added` names
+# every column that is a coordinate.
+locate <- function(source, coords, geographic, crs, formula, marks) {
   data <- source$frame
-  is_geometry <- is.null(coords) && !is.null(source[["sites"]])
-  if (is_geometry && !is.null(source[["crs"]])) {
+  origin <- if (is.null(source[["sites"]])) "table" else if (is.null(coords)) "geometry" else "instead"
+  if (origin == "geometry" && !is.null(source[["crs"]])) {
     if (!is.null(crs)) invalid("the data has a coordinate system already; drop `crs`, or reproject the data")
     crs <- source$crs
+  }
+  if (origin != "geometry") {
+    if (is.null(coords)) coords <- usual_coords(names(data), formula, marks)
+    sites <- site_matrix(coords, data)
+    if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
+      origin <- "table"
+      if (is.null(crs) && !is.null(source[["crs"]]) && !isTRUE(geographic != is_in_degrees(source$crs))) crs <- source$crs
+    }
   }
   if (!is.null(crs)) {
     if (isTRUE(geographic != is_in_degrees(crs))) invalid("`geographic` contradicts the coordinate system")
     geographic <- is_in_degrees(crs)
+    if (geographic && tolower(as_crs(crs)$units_gdal) != "degree") {
+      invalid(as_crs(crs)$Name, " is not in degrees; reproject the data to EPSG:4326")
+    }
     crs <- as_crs(crs)$wkt
   }
-  if (is.null(coords)) {
-    in_degrees <- if (is_geometry) isTRUE(geographic) else all(c("lon", "lat") %in% names(data))
-    coords <- stats::reformulate(if (in_degrees) c("lon", "lat") else c("x", "y"), env = baseenv())
-    if (!is_geometry && !all(all.vars(coords) %in% names(data))) {
-      invalid("say which of ", toString(names(data)), " hold the sites, as in coords = ~ east + north")
-    }
+  if (origin == "geometry") {
+    coords <- stats::reformulate(if (isTRUE(geographic)) c("lon", "lat") else c("x", "y"), env = baseenv())
+    sites <- `colnames<-`(source$sites, all.vars(coords))
+    for (name in setdiff(colnames(sites), names(data))) data[[name]] <- sites[, name]
   }
-  sites <- if (is_geometry) `colnames<-`(source$sites, all.vars(coords)) else site_matrix(coords, data)
-  added <- if (is_geometry) setdiff(colnames(sites), names(data)) else character()
-  for (name in added) data[[name]] <- sites[, name]
+  is_coordinate <- function(name) origin != "geometry" || is.numeric(data[[name]]) && are_alike(data[[name]], sites[, name])
+  added <- Filter(is_coordinate, intersect(colnames(sites), names(data)))
   geographic <- is_geographic(colnames(sites), geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
-  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added)
+  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin)
 }
+
+# `lon, lat`, `x, y` or `x, y, z`. A `z` that has another role is no coordinate.
+usual_coords <- function(columns, formula, marks) {
+  free <- setdiff(columns, if (length(formula) == 3) all.vars(formula[[2]]))
+  found <- Filter(function(pair) all(pair %in% free), list(c("lon", "lat"), c("x", "y")))
+  if (length(found) != 1) invalid("say which of ", toString(columns), " hold the sites, as in coords = ~ east + north")
+  others <- unlist(lapply(c(formula, marks), all.vars))
+  stats::reformulate(c(found[[1]], if (found[[1]][1] == "x") intersect("z", setdiff(free, others))), env = baseenv())
+}
+
+# In every row that has both.
+are_alike <- function(columns, sites) all(abs(columns - sites) <= 1e-12 * abs(sites), na.rm = TRUE)
 
 count_gaps <- function(gaps, rows, fate) {
   if (gaps) message(sprintf("%d of %d rows are %s, for missing values", gaps, rows, fate))
@@ -98,7 +153,8 @@ distance_unit <- function(model) {
 }
 
 site_matrix <- function(coords, data) {
-  sites <- stats::model.frame(coords, data, na.action = stats::na.pass)
+  data <- read_data(data, uses_of_terms(coords, data, "number"))
+  sites <- refusing(stats::model.frame(coords, data, na.action = stats::na.pass))
   if (!all(vapply(sites, is.numeric, NA))) invalid("the coordinates must be numeric")
   as.matrix(sites)
 }
@@ -112,6 +168,7 @@ is_geographic <- function(names, geographic) {
   if (!length(names) %in% if (geographic) 2 else 2:3) {
     invalid("sites need a longitude and a latitude, or two or three Euclidean coordinates")
   }
+  if (geographic && tolower(names[1]) %in% c("lat", "latitude")) invalid("give longitude before latitude")
   geographic
 }
 

@@ -71,14 +71,16 @@ new_sites <- function(model, source) {
     invalid("`", model$tied[1], "` depends on the other rows, so it would mean something else at new sites; make it a column of the data")
   }
   data <- source$frame
-  is_geometry <- !is.null(source[["sites"]])
-  if (is_geometry && ncol(model$sites) == 3) invalid("a model in three dimensions needs its new sites in a data frame")
-  sites <- if (is_geometry) project(source, model) else site_matrix(model$coords, data)
+  sites <- locate_new_sites(model, source)
   # A trend in the coordinates is a trend in the model's own coordinates.
-  if (is_geometry) for (name in union(model$added, setdiff(colnames(sites), names(data)))) data[[name]] <- sites[, name]
+  for (name in union(model$added, setdiff(colnames(sites), names(data)))) data[[name]] <- sites[, name]
+  # A fit that an earlier version saved has learnt only what its model frame holds.
+  learnt <- if (is.null(model[["learnt"]])) learn_columns(model$frame, uses_at_new_sites(model)) else model$learnt
+  data <- read_new_sites(data, uses_at_new_sites(model), learnt)
+  for (name in setdiff(names(uses_at_new_sites(model)), names(learnt))) data[[name]] <- as_evident(data[[name]])
   terms <- stats::delete.response(model$terms)
-  frame <- stats::model.frame(terms, data, na.action = stats::na.pass, xlev = model$xlevels)
-  stats::.checkMFClasses(attr(terms, "dataClasses"), frame)
+  frame <- refusing(stats::model.frame(terms, data, na.action = stats::na.pass, xlev = model$xlevels))
+  refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
   marks <- read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data)
   if (isTRUE(model[["dated"]] != has_dates(marks))) {
@@ -87,6 +89,29 @@ new_sites <- function(model, source) {
   }
   marked <- mark_matrix(marks, model$replicates)
   list(sites = sites, marks = marks, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
+}
+
+# In the model's coordinate system.
+locate_new_sites <- function(model, source) {
+  names <- all.vars(model$coords)
+  missing <- setdiff(names, names(source$frame))
+  # A name that is no column, and has no number for each row, is a constant.
+  missing <- Filter(function(name) name %in% colnames(model$sites) || length(get0(name, environment(model$coords))) != 1, missing)
+  # Coordinates that are worked out from columns are no geometry's.
+  origin <- if (all(colnames(model$sites) %in% names)) c(model[["origin"]], "table")[1] else "instead"
+  can_project <- !is.null(model[["crs"]]) && !is.null(source[["crs"]])
+  is_geometry <- !is.null(source[["sites"]]) && switch(origin,
+    geometry = TRUE, table = can_project || any(names[1:2] %in% missing), instead = can_project && length(missing) > 0
+  )
+  if (!is_geometry) {
+    if (length(missing)) invalid("the model's sites are the columns ", toString(names), ", so the new sites need them too")
+    return(site_matrix(model$coords, source$frame))
+  }
+  sites <- project(source, model)
+  if (ncol(model$sites) == 2) return(sites)
+  third <- stats::reformulate(labels(stats::terms(model$coords))[3], env = environment(model$coords))
+  if (!all(all.vars(third) %in% names(source$frame))) invalid("the new sites need the column ", colnames(model$sites)[3])
+  cbind(sites, site_matrix(third, source$frame))
 }
 
 krige <- function(fit, columns, options, cluster, progress) {

@@ -8,15 +8,11 @@ find_program <- function() {
   invalid("the `cholla` program is missing: `pip install --user` a Cholla wheel, or set CHOLLA_BIN or CHOLLA_SERVER")
 }
 
-# Runs a command of the program that prints CSV.
-table_from_program <- function(arguments) {
+# Runs a command of the program, and has `read` read the file with what it printed.
+with_output <- function(arguments, read) {
   file <- tempfile(fileext = ".csv")
   on.exit(unlink(file))
   done <- processx::run(find_program(), arguments, error_on_status = FALSE, stdout = file)
   if (done$status != 0) invalid(trimws(sub("^error: ", "", done$stderr)))
-  read_csv(file)
-}
-
-read_csv <- function(file) {
-  utils::read.csv(file, check.names = FALSE, na.strings = c("", "NA"), blank.lines.skip = FALSE, encoding = "UTF-8")
+  read(file)
 }

@@ -5,8 +5,10 @@
 #' `cholla_write()` writes one to a file. If the grid was predicted at several times, replicates or heights, each has its
 #' own layers, with names such as `mean_time_3`.
 #'
-#' Parquet is read by the `cholla` program, whose columns of text become numbers if they all look like numbers. Points and
-#' coordinate systems need the package sf, rasters terra, and writing NetCDF ncdf4.
+#' Tables are read by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
+#' words, or if numbers would not tell its cells apart, as with `2021.1` and `2021.10`. A model then reads it as its use
+#' demands, or names the cell that it cannot read. Parquet is read by the `cholla` program. Points and coordinate systems
+#' need the package sf, rasters terra, and writing NetCDF ncdf4.
 #'
 #' @param path To read: `.csv`, `.csv.gz` or `.parquet`; points in `.gpkg`, `.shp`, `.geojson` or `.fgb`; a raster in `.tif`
 #'   or `.nc`. To write: `.tif` (GeoTIFF) or `.nc` (NetCDF).
@@ -15,9 +17,14 @@
 #'   `cholla_write()` returns that raster, invisibly.
 #' @export
 cholla_read <- function(path) {
+  data <- read_file(path)
+  if (identical(class(data), "data.frame")) for (place in seq_along(data)) data[[place]] <- as_evident(data[[place]])
+  data
+}
+
+read_file <- function(path) {
   if (!file.exists(path)) invalid("there is no file ", path)
   switch(ending(path),
-    parquet = , pq = table_from_program(c("csv", normalizePath(path))),
     gpkg = , shp = , geojson = , fgb = {
       need("sf")
       sf::st_read(path, quiet = TRUE)
@@ -26,7 +33,7 @@ cholla_read <- function(path) {
       need("terra")
       terra::rast(path)
     },
-    read_csv(path)
+    read_table(path)
   )
 }
 
@@ -103,7 +110,7 @@ off_grid <- function() invalid("the sites are not on a regular grid; predict on 
 
 # A data frame, and what its container said of where the rows are: their `sites`, and a `crs` as text.
 as_source <- function(data) {
-  if (is.character(data) && length(data) == 1) data <- cholla_read(data)
+  if (is.character(data) && length(data) == 1) data <- read_file(data)
   if (inherits(data, "sfc")) data <- sf::st_sf(geometry = data)
   source <- if (inherits(data, "SpatRaster")) {
     sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
@@ -119,6 +126,8 @@ as_source <- function(data) {
   } else {
     list(frame = as.data.frame(data))
   }
+  # No formula can name a column that has no name, and R's own functions fail on it.
+  source$frame[which(!nzchar(names(source$frame)))] <- NULL
   c(source, list(given = data))
 }
 
@@ -131,9 +140,9 @@ as_crs <- function(crs) {
 
 is_in_degrees <- function(crs) isTRUE(as_crs(crs)$IsGeographic)
 
-# The sites of points or cells, in the model's coordinate system.
+# The first two coordinates of points or cells, in the model's coordinate system.
 project <- function(source, model) {
-  sites <- `colnames<-`(source[["sites"]], colnames(model$sites))
+  sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[1:2])
   if (is.null(source[["crs"]])) return(sites)
   if (is.null(model[["crs"]])) {
     if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")

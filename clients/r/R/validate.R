@@ -16,9 +16,12 @@ USUAL_FOLDS <- 10
 #' @param cluster By default the fit's own, if this session still has it.
 #' @param progress Show a progress bar.
 #' @param prediction From [predict.cholla()], with `nsim`.
-#' @param regions A label for each of its sites, or `NA`.
+#' @param regions A label for each of its sites, or `NA`. For a raster it may be a raster of the same cells, or a
+#'   matrix that is laid out as the map is.
 #' @param weights A weight for each site: its population, say.
 #' @param limit Adds the column `exceedance`, the chance that a region's mean is above this.
+#' @param x A validation. `plot()` maps its standardized residuals.
+#' @param ... Passed to [plot()].
 #' @return `cholla_validate()` returns a list. Its `scores` are the RMSE, MAE, CRPS, interval score and coverage. Its `rows` have the
 #'   coordinates, `value`, `mean`, the `variance` of the measurement and the standardized residual `z`.
 #'   `cholla_regions()` returns a data frame with a row for each region.
@@ -47,7 +50,20 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
     coverage = abs(z) <= half, mean_squared_z = z^2
   ))
   scores[["rmse"]] <- sqrt(scores[["rmse"]])
-  list(scores = scores, rows = rows)
+  structure(list(scores = scores, rows = rows), geographic = model$geographic, class = "cholla_validation")
+}
+
+#' @rdname cholla_validate
+#' @export
+plot.cholla_validation <- function(x, ...) {
+  draw_map(as.matrix(x$rows[1:2]), x$rows$z, "z", attr(x, "geographic"), hcl.colors(64, "Blue-Red"), ...)
+  invisible(x)
+}
+
+#' @export
+print.cholla_validation <- function(x, ...) {
+  print(x[names(x)], ...)
+  invisible(x)
 }
 
 # The fold of each site, or NULL for leave-one-out.
@@ -82,12 +98,28 @@ hold_out <- function(fit, fold, cluster, progress) {
   found
 }
 
+# A raster lists its cells row by row, and a matrix column by column.
+by_site <- function(given, prediction) {
+  is_raster <- inherits(prediction, "SpatRaster")
+  if (inherits(given, "SpatRaster")) {
+    if (!is_raster || terra::nlyr(given) != 1 || !terra::compareGeom(given, prediction, stopOnError = FALSE)) {
+      invalid("a raster of regions or weights needs one layer, with the cells of the prediction")
+    }
+    return(terra::values(given, dataframe = TRUE)[[1]])
+  }
+  if (!is_raster || !is.matrix(given) || ncol(given) == 1) return(given)
+  if (any(dim(given) != dim(prediction)[1:2])) invalid("a matrix of regions or weights needs the rows and columns of the raster")
+  c(t(given))
+}
+
 #' @rdname cholla_validate
 #' @export
 cholla_regions <- function(prediction, regions, weights = 1, limit = NULL) {
   table <- as.data.frame(prediction, na.rm = FALSE)
   errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
   if (!ncol(errors)) invalid("a region's standard error needs joint draws; predict with `nsim = 200`")
+  regions <- by_site(regions, prediction)
+  weights <- by_site(weights, prediction)
   if (length(regions) != nrow(table) || !length(weights) %in% c(1, nrow(table))) invalid("give a region and a weight for each site")
   weights <- rep_len(weights, nrow(table))
   inside <- !is.na(regions)

@@ -37,7 +37,8 @@ cholla(
 \item{data}{A data frame, \code{sf} points, a terra raster, or a path for \code{\link[=cholla_read]{cholla_read()}}. Rows with missing values are
 treated as \code{getOption("na.action")} says, and a message counts them.}
 
-\item{coords}{A one-sided formula of two or three coordinates. By default the geometry, \code{~ lon + lat}, or else \code{~ x + y}.}
+\item{coords}{A one-sided formula of two or three coordinates. By default the geometry, \code{~ lon + lat}, \code{~ x + y}, or
+\code{~ x + y + z} if there is a column \code{z} with no other role.}
 
 \item{geographic}{Whether the coordinates are longitude and latitude in degrees, in which case distances are chords
 in km. By default, they are if the second is named \code{lat} or \code{latitude}.}

@@ -28,7 +28,8 @@ cholla_likelihood(
 \item{data}{A data frame, \code{sf} points, a terra raster, or a path for \code{\link[=cholla_read]{cholla_read()}}. Rows with missing values are
 treated as \code{getOption("na.action")} says, and a message counts them.}
 
-\item{coords}{A one-sided formula of two or three coordinates. By default the geometry, \code{~ lon + lat}, or else \code{~ x + y}.}
+\item{coords}{A one-sided formula of two or three coordinates. By default the geometry, \code{~ lon + lat}, \code{~ x + y}, or
+\code{~ x + y + z} if there is a column \code{z} with no other role.}
 
 \item{geographic}{Whether the coordinates are longitude and latitude in degrees, in which case distances are chords
 in km. By default, they are if the second is named \code{lat} or \code{latitude}.}
@@ -65,7 +66,8 @@ A function of the parameters, by name or in order (\code{c(variance, range, smoo
 covariance), or of a matrix or data
 frame with such a point in each row, which the cluster evaluates side by side. It returns \code{-Inf} outside the
 parameters' domain and where the matrix is numerically singular, so that a search backs away. With
-\code{strict = TRUE} it stops there instead, and says why. With \code{gradient = TRUE} the result has an attribute \code{gradient},
+\code{strict = TRUE} it stops there instead, and says why. A finite log-likelihood that cannot be vouched for is always
+an error, of class \code{cholla_inaccurate}. With \code{gradient = TRUE} the result has an attribute \code{gradient},
 with a row for each point; \code{\link[=cholla_objective]{cholla_objective()}} hands that to \code{\link[=optim]{optim()}}.
 }
 \description{

@@ -2,6 +2,7 @@
 % Please edit documentation in R/validate.R
 \name{cholla_validate}
 \alias{cholla_validate}
+\alias{plot.cholla_validation}
 \alias{cholla_regions}
 \title{Cross-validation, and means over regions}
 \usage{
@@ -14,6 +15,8 @@ cholla_validate(
   cluster = NULL,
   progress = interactive()
 )
+
+\method{plot}{cholla_validation}(x, ...)
 
 cholla_regions(prediction, regions, weights = 1, limit = NULL)
 }
@@ -32,9 +35,14 @@ cholla_regions(prediction, regions, weights = 1, limit = NULL)
 
 \item{progress}{Show a progress bar.}
 
+\item{x}{A validation. \code{plot()} maps its standardized residuals.}
+
+\item{...}{Passed to \code{\link[=plot]{plot()}}.}
+
 \item{prediction}{From \code{\link[=predict.cholla]{predict.cholla()}}, with \code{nsim}.}
 
-\item{regions}{A label for each of its sites, or \code{NA}.}
+\item{regions}{A label for each of its sites, or \code{NA}. For a raster it may be a raster of the same cells, or a
+matrix that is laid out as the map is.}
 
 \item{weights}{A weight for each site: its population, say.}
 

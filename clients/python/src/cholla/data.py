@@ -1,28 +1,42 @@
 """The user's data, and how it and new sites become the columns that the cluster reads."""
 
 from collections.abc import Sequence
-from typing import Any
+from functools import cached_property
+from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
+from . import cells
+from .cells import Use
 from .errors import InvalidInput
 from .marks import SENT, Marks
-from .sites import EUCLIDEAN, GEOGRAPHIC, Axes
+from .sites import EUCLIDEAN, GEOGRAPHIC, Axes, columns_of
 from .sources import Source
 from .table import complete_rows, numeric, require
 from .terms import Columns, Formula
 
 # A covariate under one of these names would be read as something else.
 RESERVED = {*GEOGRAPHIC, *EUCLIDEAN, "value", "intercept"}
+# On how many evenly spread rows, beside the extreme ones, a formula's terms are tried alone.
+ROWS_TRIED = 8
+
+
+class NewSites(NamedTuple):
+    """The `sites` in the model's coordinates, their `marks`, and the cluster's `columns` for the `complete` rows."""
+
+    sites: pd.DataFrame
+    marks: pd.DataFrame
+    columns: pd.DataFrame
+    complete: NDArray[np.bool_]
 
 
 class Data:
     """The complete rows of the columns that a model uses.
 
     Attributes:
-        frame: The columns of the value, the mean and the marks, as they were given.
+        frame: The columns of the value, the mean and the marks, as numbers or labels.
         covariates: The names of the mean's terms but the intercept.
     """
 
@@ -52,36 +66,66 @@ class Data:
     def csv(self) -> bytes:
         return self.table().to_csv(index=False).encode()
 
-    def new_sites(self, source: Source) -> tuple[pd.DataFrame, NDArray[np.bool_]]:
-        """The cluster's columns for the complete rows, and which rows those are."""
+    def new_sites(self, source: Source) -> NewSites:
+        """Reads them as the data was read."""
         sites = self.axes.locate(source)
         if sites.empty:
             raise InvalidInput("give at least one site to predict at")
+        uses = _by_column([*self.terms.uses(of_new_sites=True), *self.marks.uses(of_new_sites=True)])
         # A trend in the coordinates is a trend in the model's own coordinates.
-        own = [name for name in sites.columns if name in self.frame and self.frame[name].equals(self.sites[name])]
-        frame = require(
-            source.frame.assign(**{name: sites[name] for name in own if source.sites is not None}),
-            [*self.terms.predictors, *self.marks.columns(of_new_sites=True).values()],
-        )
-        self._check_terms_are_by_row()
+        own = {name for name in sites.columns if name in uses and self._is_coordinate(name)}
+        given, frame = require(source.frame, [name for name in uses if name not in own]), sites[[]].copy()
+        for name, use in uses.items():
+            column, is_raw = (sites[name], False) if name in own else (given[name], name in source.raw)
+            frame[name] = cells.of_new_sites(column, self.frame[name], use, is_raw).array
         complete = complete_rows([sites, frame], "are predicted as NaN")
-        return self._columns(numeric(sites[complete]), frame[complete], of_new_sites=True), complete
+        rows = frame[complete].copy()
+        for name, use in uses.items():
+            rows[name] = cells.matched(rows[name], self.frame[name], use).array
+        self._check_terms_are_by_row(rows)
+        columns = self._columns(numeric(sites[complete]), rows, of_new_sites=True)
+        return NewSites(sites, frame.filter([*self.marks.columns(of_new_sites=True).values()]), columns, complete)
 
-    def _check_terms_are_by_row(self) -> None:
-        """A term such as `I(x - x.mean())` would be centred anew on the new sites. It shows on a few rows of the data."""
+    def _is_coordinate(self, name: str) -> bool:
+        column = self.frame[name]
+        return pd.api.types.is_numeric_dtype(column) and bool((column.to_numpy(float) == self.sites[name]).all())
+
+    def _check_terms_are_by_row(self, new: pd.DataFrame) -> None:
+        """A term such as `I(x - x.mean())` would be centred anew on the new sites. Then a row's number changes with
+        the rows beside it: when rows of the data stand alone, or when the new sites join them."""
+        if not any(use is Use.OPERAND for _, use in self.terms.uses(of_new_sites=True)):
+            return
+        whole = self._design_by_row
+        joined = pd.concat([self.frame[new.columns], new], ignore_index=True)
+        _refuse_tied(self.terms.design(joined), np.vstack([whole, self.terms.design(new)]), whole)
+
+    @cached_property
+    def _design_by_row(self) -> pd.DataFrame:
+        """The data's design, once its extreme rows and a few others have given the same numbers alone."""
         whole = self.terms.design(self.frame)
-        for rows in (slice(2), slice(-2, None)):
-            gaps = (self.terms.design(self.frame.iloc[rows]) - whole.iloc[rows].to_numpy()).abs().max()
-            if len(tied := gaps.index[gaps > 1e-10 * whole.abs().max()]):
-                raise InvalidInput(
-                    f"the term {tied[0]!r} depends on the other rows, so it would mean something else at new sites; "
-                    "make it a column of the data, or use center() or scale()"
-                )
+        numbers = np.column_stack([whole, self.frame[self.terms.predictors].select_dtypes("number").astype(float)])
+        spread = np.linspace(0, len(whole) - 1, ROWS_TRIED).astype(int)
+        for row in np.unique([*numbers.argmin(axis=0), *numbers.argmax(axis=0), *spread]):
+            _refuse_tied(self.terms.design(self.frame.iloc[[row, row]]), whole.to_numpy()[[row, row]], whole)
+        return whole
 
     def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
         marks = self.marks.sent(frame, self.frame, of_new_sites=of_new_sites)
         numbers = np.column_stack([sites, marks, self.terms.design(frame)])
         return pd.DataFrame(numbers, columns=[*self.axes.sent, *marks.columns, *self.sent_covariates])
+
+
+def _refuse_tied(design: pd.DataFrame, expected: NDArray[np.float64], whole: pd.DataFrame) -> None:
+    is_tied = (abs(design - expected) > 1e-10 * np.maximum(whole.abs().max().to_numpy(), abs(expected))).any()
+    if is_tied.any():
+        raise InvalidInput(
+            f"the term {is_tied.idxmax()!r} depends on the other rows, so it would mean something else at new sites; "
+            "make it a column of the data, or use center() or scale()"
+        )
+
+
+def _by_column(uses: Sequence[tuple[str, Use]]) -> dict[str, set[Use]]:
+    return {name: {use for other, use in uses if other == name} for name, _ in uses}
 
 
 def choose_terms(source: Source, value: str | None, covariates: Sequence[str], intercept: bool) -> Columns | Formula:
@@ -97,12 +141,16 @@ def choose_terms(source: Source, value: str | None, covariates: Sequence[str], i
     return Columns(value, [covariates] if isinstance(covariates, str) else covariates, intercept)
 
 
-def prepare(source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, **axes: Any) -> Data:
-    """`axes` are the names, `geographic` and `crs` that the user gave."""
-    frame = require(source.frame, [*terms.response, *terms.predictors, *marks.columns().values()])
+def prepare(
+    source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, **axes: Any
+) -> tuple[Data, NDArray[np.bool_]]:
+    """The data, and which rows it kept. `axes` are the names, `geographic` and `crs` that the user gave."""
+    uses = _by_column([*terms.uses(), *marks.uses()])
+    frame = require(source.frame, uses).copy()
+    for name, use in uses.items():
+        frame[name] = cells.of_data(frame[name], use, name in source.raw).array
     found = Axes.find(source, **axes, others=list(frame.columns))
-    is_geometry = axes["names"] is None and source.sites is not None
-    sites = source.sites if is_geometry and source.sites is not None else require(source.frame, found.names)
+    sites = source.sites if found.origin == "geometry" and source.sites is not None else columns_of(source, found.names)
     # A raster's empty cells are no mistake.
     complete = complete_rows([frame, sites], "are dropped" if drop_missing or source.raster else None)
-    return Data(frame[complete], sites[complete], found, terms, marks)
+    return Data(frame[complete], sites[complete], found, terms, marks), complete

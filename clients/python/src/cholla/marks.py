@@ -5,11 +5,13 @@ from dataclasses import asdict, dataclass
 import pandas as pd
 from pandas.api.types import is_datetime64_any_dtype as _has_dates
 
+from .cells import Use
 from .errors import InvalidInput
 from .table import numeric
 
 # The cluster's names for the columns.
 SENT = {"time": "time", "replicate": "(replicate)", "noise": "(noise)"}
+USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "noise": Use.NUMBER}
 
 
 @dataclass(frozen=True)
@@ -25,6 +27,10 @@ class Marks:
         given = {role: name for role, name in asdict(self).items() if name is not None}
         return {role: name for role, name in given.items() if not (of_new_sites and role == "noise")}
 
+    def uses(self, *, of_new_sites: bool = False) -> list[tuple[str, Use]]:
+        roles = self.columns(of_new_sites=of_new_sites).items()
+        return [(name, USES[role]) for role, name in roles]
+
     @property
     def fields(self) -> dict[str, str]:
         """Of a request."""
@@ -36,14 +42,13 @@ class Marks:
         for role, name in self.columns(of_new_sites=of_new_sites).items():
             column = rows[name]
             if role == "replicate":
-                numbers = pd.Index(data[name].unique()).get_indexer(pd.Index(column))
-                if (numbers < 0).any():
-                    raise InvalidInput(f"the data has no replicate {column[numbers < 0].iloc[0]!r} in {name!r}")
-                column = pd.Series(numbers, rows.index)
+                column = pd.Series(pd.Index(data[name].unique()).get_indexer(pd.Index(column)), rows.index)
             elif role == "time" and _has_dates(column) != _has_dates(data[name]):
                 kind = "dates" if _has_dates(data[name]) else "numbers"
                 raise InvalidInput(f"the data has {kind} in {name!r}, so the new sites need {kind} too")
             elif role == "time" and _has_dates(column):
+                if (column.dt.tz is None) != (data[name].dt.tz is None):
+                    raise InvalidInput(f"give {name!r} a time zone both in the data and at the new sites, or in neither")
                 column = (column - data[name].min()) / pd.Timedelta(days=1)
             columns[SENT[role]] = numeric(column.to_frame(name))[name].to_numpy()
         return pd.DataFrame(columns, range(len(rows)))

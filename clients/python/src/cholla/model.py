@@ -14,7 +14,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import errors, sources
+from . import cells, errors, extras, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point
 from .data import Data, choose_terms, prepare
@@ -27,6 +27,7 @@ from .records import Estimates, Evaluation, Information, Method, Precision, Prod
 from .series import progress_bar
 from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic
 from .sources import Source, Table
+from .table import by_row, floats, require
 from .validation import Validation, deal, hold_out
 
 if TYPE_CHECKING:
@@ -80,6 +81,9 @@ class Model:
         cluster: By default the one in $CHOLLA_SERVER, or else one started on this machine.
     """
 
+    # The user's whole table and the rows that were kept of it. It is neither saved nor pickled.
+    _table: tuple[Source, NDArray[np.bool_]] | None = None
+
     def __init__(
         self,
         data: Table,
@@ -107,7 +111,8 @@ class Model:
         if time is not None and "spacetime" not in covariance:
             raise errors.InvalidInput('only covariance="spacetime" reads times; add that, or drop `time`')
         marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise)
-        prepared = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
+        prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
+        self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         cluster = cluster or default_cluster()
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}")
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
@@ -175,7 +180,7 @@ class Model:
         return self._data.axes.unit
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in self.__dict__.items() if name != "_placement"}
+        return {name: value for name, value in self.__dict__.items() if name not in ("_placement", "_table")}
 
     def _without_token(self) -> Self:
         """A local cluster's token is kept for worker processes. It is worthless once this session has ended."""
@@ -198,7 +203,7 @@ class Model:
         if np.shape(values) != (len(frame),):
             raise errors.InvalidInput(f"give one value for each of the {len(frame)} sites")
         names = [name for name in frame.columns if name not in GEOGRAPHIC + EUCLIDEAN]
-        return cls(frame.assign(value=np.asarray(values)), covariates=names, **options)
+        return cls(frame.assign(value=floats(values)), covariates=names, **options)
 
     def __repr__(self) -> str:
         return f"Model({self._spec.value!r} at {self.n} sites, mean={self.coefficient_names})"
@@ -223,7 +228,8 @@ class Model:
         """The log-likelihood at a point, by name or in the order of `covariance.names`, for an optimizer of your own.
 
         It is minus infinity outside the parameters' domain and where the matrix is numerically singular, so that a
-        search backs away. `evaluate` raises there instead, and says why.
+        search backs away. `evaluate` raises there instead, and says why. A finite log-likelihood that cannot be
+        vouched for raises `Inaccurate`.
         """
         return float(self.logliks([parameters], progress=False)[0])
 
@@ -235,7 +241,7 @@ class Model:
         """An objective for `scipy.optimize.minimize` with `jac=True`. Where it is infinite, the gradient is zero."""
         point = self.covariance.parameters(parameters)
         if self.covariance.allows(point):
-            with suppress(errors.NotPositiveDefinite, errors.Inaccurate):
+            with suppress(errors.NotPositiveDefinite):
                 evaluation = self.evaluate(point, gradient=True, progress=False)
                 return -evaluation.loglik, -np.asarray(evaluation.gradient, dtype=float)
         return np.inf, np.zeros(len(point))
@@ -252,7 +258,7 @@ class Model:
         ):
             try:
                 logliks[index] = _raise_if_failed(json)["loglik"]
-            except (errors.NotPositiveDefinite, errors.Inaccurate):
+            except errors.NotPositiveDefinite:
                 continue
         return logliks
 
@@ -364,26 +370,28 @@ class Model:
     ) -> Prediction:
         """Kriging at new sites: a table, points or a raster with the covariates, or an array of each.
 
+        The columns of `covariates` are in the order in which the formula, or the list of covariates, names them.
+
         Any number of sites take one evaluation. It can add joint `draws` of the field, which a `seed` makes repeatable.
         """
-        if sources.is_table(sites):
-            source = sources.read(sites)
+        if not sources.is_table(sites):
+            source = Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.terms.predictors))
+        elif covariates is None:
+            source = self._data.axes.with_system(sources.read(sites))
         else:
-            source = Source(
-                _frame_of_arrays(np.asarray(sites), self._data.axes.names, covariates, self._data.terms.predictors)
-            )
-        (columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
+            raise errors.InvalidInput("a table of new sites holds its own covariates; put them in it, or give two arrays")
+        (located, marks, columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
         if draws:
             request |= {"draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
         kriged = krige(self._placement, request, columns, progress)
         rows = np.full((len(complete), 2 + draws), np.nan)
         rows[complete] = kriged.rows
         return Prediction(
-            sites=self._data.axes.locate(source) if source.sites is None else source.sites,
+            sites=located if source.sites is None else source.sites,
             geographic=self.geographic if source.crs is None else is_geographic(source.crs),
             crs=source.crs or self.crs,
             raster=source.raster,
-            marks=source.frame.filter([*self._data.marks.columns(of_new_sites=True).values()]),
+            marks=marks,
             mean=rows[:, 0],
             variance=rows[:, 1],
             draws=rows[:, 2:] if draws else None,
@@ -396,7 +404,7 @@ class Model:
         parameters: Point,
         folds: int | None = None,
         *,
-        groups: ArrayLike | None = None,
+        groups: str | ArrayLike | None = None,
         blocks: float | None = None,
         seed: int = 1,
         progress: bool | None = None,
@@ -405,15 +413,28 @@ class Model:
 
         Args:
             folds: Hold out this many random parts in turn instead; 10 if only `groups` or `blocks` is given.
-            groups: A label for each row. Rows with one label stay in one fold.
+            groups: A column of the data, or a label for each row. Rows with one label stay in one fold.
             blocks: The side of the cubes that stay in one fold, in the units of the coordinates.
         """
         sites, request = self._data.sites, self._request(parameters, "mixed")
+        labels = None if groups is None else self._labels(groups)
         rows = hold_out(
-            self._placement, request, self._data.table(), deal(sites, folds, groups, blocks, seed), progress
+            self._placement, request, self._data.table(), deal(sites, folds, labels, blocks, seed), progress
         )
         sites = sites.rename(columns={name: f"({name})" for name in rows.columns})
         return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic)
+
+    def _labels(self, groups: str | ArrayLike) -> "pd.Series[Any]":
+        """One for each row that was kept."""
+        if not isinstance(groups, str):
+            is_raster = extras.belongs_to(groups, "xarray")
+            return by_row(sources.at_sites(groups, self._data.sites) if is_raster else groups, self._data.sites.index)
+        if self._table is None:
+            if groups not in self._data.frame:
+                raise errors.InvalidInput(f"a saved model lacks the column {groups!r}; give a label for each row")
+            return self._data.frame[groups]
+        source, kept = self._table
+        return cells.of_data(require(source.frame, [groups])[groups], {cells.Use.FACTOR}, groups in source.raw)[kept]
 
     def grid(self, size: int | tuple[int, int] = 100, bounds: Sequence[float] | None = None) -> pd.DataFrame:
         """A regular grid in the first two coordinates, over the data or over (x0, x1, y0, y1).
@@ -453,14 +474,16 @@ def _raise_if_failed(json: Any) -> Any:
 
 
 def _frame_of_arrays(
-    sites: ArrayLike, coordinates: Sequence[str], covariates: ArrayLike | None, names: Sequence[str] | None
+    sites: Any, coordinates: Sequence[str], covariates: ArrayLike | None, names: Sequence[str] | None
 ) -> pd.DataFrame:
-    points = np.asarray(sites, dtype=float)
+    points = floats(sites)
     if points.ndim != 2 or not 2 <= points.shape[1] <= len(coordinates):
         raise errors.InvalidInput(f"the sites must have a row each and a column a coordinate, not shape {points.shape}")
     columns = dict(zip(coordinates, points.T, strict=False))
     if covariates is not None:
-        design = np.column_stack([np.asarray(covariates, dtype=float)])
+        if isinstance(covariates, pd.DataFrame) and names is not None and set(covariates.columns) == set(names):
+            covariates = covariates[list(names)]
+        design = np.column_stack([floats(covariates)])
         names = [f"x{column + 1}" for column in range(design.shape[1])] if names is None else names
         if design.shape != (len(points), len(names)):
             raise errors.InvalidInput(f"the covariates must have shape {len(points), len(names)}, not {design.shape}")

@@ -10,8 +10,9 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import extras, rasters
+from . import extras, rasters, sources
 from .errors import InvalidInput
+from .table import by_row
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -57,18 +58,19 @@ class Prediction:
     def regions(self, labels: ArrayLike, weights: ArrayLike = 1, limit: float | None = None) -> pd.DataFrame:
         """The weighted mean of the field over the sites with each label, and the chance that it is above a `limit`.
 
+        Labels and weights in a raster are matched with the sites by their coordinates.
         Standard errors come from the K draws, and so are good to one part in sqrt(2K).
         """
         if self.draws is None:
             raise InvalidInput("a region's standard error needs joint draws; predict with `draws=200`")
-        names, shares = pd.Series(np.ravel(labels)), np.ravel(weights).astype(float)
+        names, shares = self._by_site(labels), self._by_site(weights).to_numpy(float, na_value=np.nan)
         if len(names) != len(self.mean) or len(shares) not in (1, len(names)):
             raise InvalidInput(f"give a label and a weight for each of the {len(self.mean)} sites")
         shares = np.where(names.isna() | np.isnan(self.mean), 0, shares)
         if not (np.isfinite(shares) & (shares >= 0)).all():
             raise InvalidInput("every weight must be 0 or more")
         terms = np.column_stack([np.ones(len(names)), self.mean, self.draws - self.mean[:, None]])
-        sums = pd.DataFrame(shares[:, None] * terms).groupby(names).sum()
+        sums = pd.DataFrame(shares[:, None] * terms).groupby(names.rename(None), observed=True).sum()
         if sums.empty or (sums[0] == 0).any():
             empty = f"region {(sums[0] == 0).idxmax()!r}" if len(sums) else "every region"
             raise InvalidInput(f"{empty} is empty: it has no predicted site with a weight")
@@ -76,6 +78,15 @@ class Prediction:
         mean, variance = means[:, 0], np.mean(means[:, 1:] ** 2, axis=1)
         found = pd.DataFrame({"mean": mean, "standard_error": np.sqrt(variance)}, sums.index)
         return found if limit is None else found.assign(exceedance=exceedance(mean, variance, limit))
+
+    def _by_site(self, given: ArrayLike) -> "pd.Series[Any]":
+        if extras.belongs_to(given, "xarray"):
+            given = sources.at_sites(given, self.sites)
+        elif self.raster and np.ndim(given) > 1:
+            shape = len(self.raster[1]), len(self.raster[0])
+            if np.shape(given)[-2:] != shape:
+                raise InvalidInput(f"an array for the raster's cells needs the shape {shape}, with a row for each y")
+        return by_row(given if np.size(given) == len(self.sites) else np.ravel(given), self.sites.index)
 
     def to_geopandas(self) -> Any:
         """A GeoDataFrame of points, with the other columns of `to_frame`."""

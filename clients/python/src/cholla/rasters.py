@@ -59,7 +59,14 @@ def to_xarray(prediction: "Prediction") -> Any:
 def write_geotiff(raster: Any, path: str | PathLike[str]) -> None:
     """A band for each variable and layer, with a name such as `mean` or `mean day=3`."""
     y, x = raster["mean"].dims[-2:]
-    raster = raster.rename({x: "x", y: "y"}).sortby("y", ascending=False)
+    raster = raster.rename({x: "x", y: "y"})
+    # A GeoTIFF's cells are evenly spaced, so lines that the raster lacks are put back, empty.
+    for axis in "x", "y":
+        lines, places = _grid_lines(raster[axis].values)
+        if len(set(places)) < len(places):
+            raise _off_grid()
+        raster = raster.assign_coords({axis: lines[places]}).reindex({axis: lines})
+    raster = raster.sortby("y", ascending=False)
     names, bands = [], []
     for name, variable in raster.items():
         layers = {layer: variable.indexes[layer].astype(str) for layer in variable.dims[:-2]}
@@ -101,14 +108,17 @@ def _plane(prediction: "Prediction") -> dict[str, Dimension]:
     return {y: (ys[::-1], len(ys) - 1 - row), x: (xs, column)}
 
 
-def _grid_lines(coordinates: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.intp]]:
+def _grid_lines(coordinates: NDArray[Any]) -> tuple[NDArray[np.float64], NDArray[np.intp]]:
     """Evenly spaced lines through all the coordinates, and the line of each. Some lines may be empty."""
+    rounding = float(np.spacing(abs(coordinates).max())) if coordinates.dtype == np.float32 else 0
+    coordinates = coordinates.astype(float)
     distinct = np.unique(coordinates)
     if len(distinct) < 2 or not np.isfinite(distinct).all():
         raise _off_grid()
     steps = np.round(np.diff(distinct) / np.diff(distinct).min()).sum()
     place = (coordinates - distinct[0]) / (distinct[-1] - distinct[0]) * steps
-    if steps > MOST_CELLS_A_SITE * len(distinct) or np.abs(place - np.round(place)).max() > OFF_GRID:
+    slack = OFF_GRID + min(rounding / np.diff(distinct).min(), 0.1)
+    if steps > MOST_CELLS_A_SITE * len(distinct) or np.abs(place - np.round(place)).max() > slack:
         raise _off_grid()
     return np.linspace(distinct[0], distinct[-1], int(steps) + 1), np.round(place).astype(np.intp)
 

@@ -1,35 +1,44 @@
 """Where the rows are: which columns are the coordinates, and in what coordinate system."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Any, Self
+from dataclasses import dataclass, replace
+from typing import Any, Literal, Self
 
+import numpy as np
 import pandas as pd
 
 from . import extras
+from .cells import Use, of_data
 from .errors import InvalidInput
-from .sources import Source
+from .sources import WGS84, Source
 from .table import require
 
 GEOGRAPHIC = ("lon", "lat")
 EUCLIDEAN = ("x", "y", "z")
-WGS84 = "EPSG:4326"
 
 
 @dataclass(frozen=True)
 class Axes:
-    """The user's names for the coordinates, whether they are degrees, and their coordinate system if it is known."""
+    """The user's names for the coordinates, whether they are degrees, and their coordinate system if it is known.
+
+    Attributes:
+        origin: "geometry" if the sites are the data's points or cells, "instead" if they are columns that were chosen
+            over those, and "table" if the data had only columns.
+    """
 
     names: tuple[str, ...]
     geographic: bool
     crs: str | None
+    origin: Literal["geometry", "instead", "table"] = "table"
 
     @classmethod
     def find(
         cls, source: Source, names: Sequence[str] | None, geographic: bool | None, crs: Any, others: Sequence[str]
     ) -> Self:
         """`others` are the columns that have another role, and so are no third coordinate."""
+        origin: Literal["geometry", "instead", "table"] = "table" if source.sites is None else "instead"
         if names is None and source.sites is not None:
+            origin = "geometry"
             if crs is not None and source.crs is not None:
                 raise InvalidInput("the data has a coordinate system already; drop `crs`, or reproject the data")
             names, crs = list(source.sites.columns), source.crs or crs
@@ -41,6 +50,10 @@ class Axes:
                 columns = list(source.frame.columns)
                 raise InvalidInput(f"say which of {columns} hold the sites, as in coordinates=['east', 'north']")
             names = EUCLIDEAN if found[0] != GEOGRAPHIC and "z" in source.frame and "z" not in others else found[0]
+        elif source.sites is not None and _are_alike(columns_of(source, names[:2]), source.sites):
+            origin = "table"
+            if crs is None and source.crs is not None and geographic in (None, is_geographic(source.crs)):
+                crs = source.crs
         lowered = [str(name).lower() for name in names]
         if crs is not None:
             system = _system(crs)
@@ -57,7 +70,7 @@ class Axes:
             raise InvalidInput("sites need a longitude and a latitude, or two or three Euclidean coordinates")
         if geographic and lowered[0] in ("lat", "latitude"):
             raise InvalidInput("give longitude before latitude")
-        return cls(tuple(names), geographic, crs or (WGS84 if geographic else None))
+        return cls(tuple(names), geographic, crs or (WGS84 if geographic else None), origin)
 
     @property
     def sent(self) -> tuple[str, ...]:
@@ -74,22 +87,54 @@ class Axes:
         name = str(_system(self.crs).axis_info[0].unit_name)
         return "m" if name == "metre" else name
 
+    def with_system(self, source: Source) -> Source:
+        """New sites, with the coordinate system that a raster's axes `lon` and `lat` imply if it has no other."""
+        if source.sites is None or source.crs is not None or self.geographic:
+            return source
+        names = tuple(source.sites.columns)
+        return source if names in (EUCLIDEAN[:2], self.names[:2]) else replace(source, crs=WGS84)
+
     def locate(self, source: Source) -> pd.DataFrame:
         """The sites of new data, in the model's coordinate system."""
-        if source.sites is None or len(self.names) == 3:
-            return require(source.frame, self.names)
-        sites = source.sites.set_axis(list(self.names), axis=1)
-        if source.crs is None or (self.crs and _system(self.crs).equals(source.crs, ignore_axis_order=True)):
+        if source.sites is None:
+            return columns_of(source, self.names)
+        has_columns = all(name in source.frame and name not in source.added for name in self.names[:2])
+        can_project = self.crs is not None and source.crs is not None
+        if has_columns and (self.origin == "instead" or (self.origin == "table" and not can_project)):
+            return columns_of(source, self.names)
+        if self.origin == "instead" and not can_project:
+            raise InvalidInput(f"the model's sites are the columns {list(self.names)}, so the new sites need them too")
+        flat = self._projected(source.sites.set_axis(list(self.names[:2]), axis=1), source.crs)
+        return flat if len(self.names) == 2 else pd.concat([flat, columns_of(source, self.names[2:])], axis=1)
+
+    def _projected(self, sites: pd.DataFrame, crs: str | None) -> pd.DataFrame:
+        if crs is None or (self.crs and _system(self.crs).equals(crs, ignore_axis_order=True)):
             return sites
         if self.crs is None:
-            if is_geographic(source.crs):
+            if is_geographic(crs):
                 raise InvalidInput(
                     "the new sites are in degrees; give the model its `crs`, so that they can be projected"
                 )
             return sites
-        projection = extras.geographic("pyproj").Transformer.from_crs(source.crs, self.crs, always_xy=True)
+        projection = extras.geographic("pyproj").Transformer.from_crs(crs, self.crs, always_xy=True)
         projected = projection.transform(*sites.to_numpy(float).T)
-        return pd.DataFrame(dict(zip(self.names, projected, strict=True)), sites.index)
+        return pd.DataFrame(dict(zip(sites.columns, projected, strict=True)), sites.index)
+
+
+def columns_of(source: Source, names: Sequence[str]) -> pd.DataFrame:
+    """Coordinates from the columns with these names."""
+    if len(set(names)) < len(names):
+        raise InvalidInput(f"a column is named twice among the coordinates {list(names)}")
+    columns = require(source.frame, names)
+    return pd.DataFrame({name: of_data(columns[name], {Use.NUMBER}, name in source.raw) for name in names})
+
+
+def _are_alike(columns: pd.DataFrame, sites: pd.DataFrame) -> bool:
+    """In every row that has both."""
+    if columns.shape != sites.shape or not all(map(pd.api.types.is_numeric_dtype, columns.dtypes)):
+        return False
+    given, own = (it.to_numpy(float, na_value=np.nan) for it in (columns, sites))
+    return bool((np.isclose(given, own, rtol=1e-12, atol=0) | np.isnan(given + own)).all())
 
 
 def is_geographic(crs: str) -> bool:

@@ -13,6 +13,7 @@ from .cluster import Cluster
 from .covariance import Parameters
 from .errors import FitWarning, Inaccurate, InvalidInput, NotPositiveDefinite
 from .model import Model
+from .table import floats
 
 # A covariate is left out if the earlier ones explain all but this share of it.
 COLLINEAR = 1e-6
@@ -49,7 +50,7 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
 
     def fit(self, X: ArrayLike, y: ArrayLike) -> Self:
         limits = {"ensure_min_samples": 3, "ensure_min_features": len(self.coordinates)}
-        table, values = validate_data(self, X, y, dtype=float, y_numeric=True, **limits)
+        table, values = validate_data(self, _unmasked(X), _unmasked(y), dtype=float, y_numeric=True, **limits)
         self.coordinates_ = [self._place(column) for column in self.coordinates]
         self.covariates_ = self._informative(table)
         options = {name: getattr(self, name) for name in ("geographic", "covariance", "intercept", "reml", "cluster")}
@@ -63,7 +64,7 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
     def predict(self, X: ArrayLike, return_std: bool = False) -> Any:
         """The means, and with `return_std` the standard deviations of new measurements, which include the nugget."""
         check_is_fitted(self)
-        table = validate_data(self, X, dtype=float, reset=False)
+        table = validate_data(self, _unmasked(X), dtype=float, reset=False)
         # In double, a site's prediction does not depend on the sites that come with it.
         found = self.fit_.model.predict(
             self.parameters_,
@@ -95,6 +96,11 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         if left_out := [place for place in candidates if place not in kept]:
             warnings.warn(f"columns {left_out} are constant or collinear, and are left out", FitWarning, stacklevel=3)
         return kept
+
+
+def _unmasked(array: ArrayLike) -> ArrayLike:
+    """scikit-learn would take the numbers under a mask for data, but refuses NaN."""
+    return floats(array) if np.ma.isMaskedArray(array) else array
 
 
 def _usable(model: Model, estimates: Parameters, site: ArrayLike, covariates: ArrayLike) -> Parameters:

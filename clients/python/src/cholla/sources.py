@@ -6,18 +6,18 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, TypeAlias
 
+import numpy as np
 import pandas as pd
+from pandas.api.types import infer_dtype
 
-from . import extras
+from . import extras, files
 from .errors import InvalidInput
 
 Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
 """A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points, an xarray raster, or a file's path."""
 
-# pandas 2 drops digits unless it is told not to. 3.1 keeps them, and warns if it is told.
-_PANDAS = tuple(map(int, pd.__version__.split(".")[:2]))
-EVERY_DIGIT: dict[str, Any] = {"float_precision": "round_trip"} if _PANDAS < (3, 1) else {}
 RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y")]
+WGS84 = "EPSG:4326"
 
 
 @dataclass(frozen=True, eq=False)
@@ -28,12 +28,16 @@ class Source:
         sites: The coordinates of the points or of the cells' centres, if the container had any.
         crs: Their coordinate system, as text that pyproj reads.
         raster: A raster's two axes, with its rows running along the first.
+        raw: The columns that hold a file's cells as text, whatever they mean.
+        added: The columns that only repeat the `sites`.
     """
 
     frame: pd.DataFrame
     sites: pd.DataFrame | None = None
     crs: str | None = None
     raster: tuple[Any, Any] | None = None
+    raw: frozenset[str] = frozenset()
+    added: frozenset[str] = frozenset()
 
 
 def is_table(data: object) -> bool:
@@ -43,42 +47,46 @@ def is_table(data: object) -> bool:
 
 def read(data: Table) -> Source:
     if isinstance(data, str | PathLike):
-        data = _open(data)
+        return _open(data)
     if extras.belongs_to(data, "xarray"):
         return _cells(data)
     if extras.belongs_to(data, "geopandas"):
         return _points(data)
     to_pandas = getattr(data, "to_pandas", None)
+    if extras.belongs_to(data, "pyarrow") and callable(to_pandas):
+        return Source(to_pandas(integer_object_nulls=True))
     return Source(pd.DataFrame(to_pandas() if callable(to_pandas) else data))
 
 
-def _open(path: str | PathLike[str]) -> Any:
-    match Path(path).suffix.lower():
+def _open(path: str | PathLike[str]) -> Source:
+    match ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower():
         case ".parquet" | ".pq" | ".geoparquet":
-            frame = pd.read_parquet(path)
-            has_geometry = (
-                len(frame) and any(isinstance(cell, bytes) for cell in frame.iloc[0]) and _is_geoparquet(path)
-            )
-            return extras.geographic("geopandas").read_parquet(path) if has_geometry else frame
+            if (frame := files.read_parquet(path)) is None:
+                return read(extras.geographic("geopandas").read_parquet(path))
+            # True and false are the same two words in every kind of file.
+            words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
+            for name, column in words.items():
+                frame[name] = column
+            return Source(frame, raw=frozenset(map(str, words)))
         case ".gpkg" | ".shp" | ".geojson" | ".fgb":
-            return extras.geographic("geopandas").read_file(path)
+            return read(extras.geographic("geopandas").read_file(path))
         case ".tif" | ".tiff":
             with extras.geographic("rioxarray").open_rasterio(
                 path, mask_and_scale=True, band_as_variable=True
             ) as bands:
                 names = {band: bands[band].attrs.get("long_name", band) for band in bands.data_vars}
-                return bands.load().rename(names if len(set(names.values())) == len(names) else {})
+                return read(bands.load().rename(names if len(set(names.values())) == len(names) else {}))
         case ".nc" | ".nc4":
-            return extras.geographic("xarray").load_dataset(path, decode_coords="all")
-    try:
-        return pd.read_csv(path, **EVERY_DIGIT)
-    except UnicodeDecodeError:
-        kinds = ".parquet, .gpkg, .shp, .geojson, .tif or .nc"
-        raise InvalidInput(f"{path} is not CSV in UTF-8; other files are known by their endings: {kinds}") from None
+            return read(extras.geographic("xarray").load_dataset(path, decode_coords="all"))
+    cells = files.read_csv(path)
+    return Source(cells, raw=frozenset(cells.columns))
 
 
-def _is_geoparquet(path: str | PathLike[str]) -> bool:
-    return b"geo" in (extras.geographic("pyarrow.dataset").dataset(path).schema.metadata or {})
+def _starts_as_parquet(path: str | PathLike[str]) -> bool:
+    if not Path(path).is_file():
+        return False
+    with open(path, "rb") as file:
+        return file.read(4) == b"PAR1"
 
 
 def _points(points: Any) -> Source:
@@ -99,6 +107,8 @@ def _cells(raster: Any) -> Source:
     if x is None or not {x, y} <= set(raster.coords):
         raise InvalidInput(f"a raster needs the coordinates x and y, or lon and lat; this has {list(raster.coords)}")
     crs = raster.rio.set_spatial_dims(x, y).rio.crs
+    if not crs and x == "x" and str(raster[x].attrs.get("units", "")).lower().startswith("degree"):
+        crs = extras.geographic("pyproj").CRS(WGS84)
     raster = raster.drop_vars([name for name in raster.data_vars if not {x, y} <= set(raster[name].dims)])
     layers = raster.squeeze(
         [name for name, size in raster.sizes.items() if size == 1 and name not in (x, y)], drop=True
@@ -108,11 +118,47 @@ def _cells(raster: Any) -> Source:
     )
     if further := set(layers.dims) - {x, y}:
         raise InvalidInput(f"the raster also varies along {further.pop()!r}; choose one layer, with `.sel` or `.isel`")
+    layers = layers.assign({name: decoded(layer) for name, layer in layers.items()})
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
     return _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
 
 
+def decoded(layer: Any) -> Any:
+    """A raster's layer with NaN in its empty cells and in its true units, even if it was opened as it is stored."""
+    about = layer.attrs
+    if layer.dtype.kind not in "iuf":
+        return layer
+    marks = (np.ravel(about[name]) for name in ("_FillValue", "missing_value", "nodata", "nodatavals") if name in about)
+    empty = np.array([mark for some in marks for mark in some if mark is not None], float)
+    with np.errstate(over="ignore"):
+        is_empty = layer.isin(empty.astype(layer.dtype) if layer.dtype.kind == "f" else empty)
+    scale, offset = float(about.get("scale_factor", 1)), float(about.get("add_offset", 0))
+    if not is_empty.any() and (scale, offset) == (1, 0):
+        return layer
+    return layer.astype(float).where(~is_empty) * scale + offset
+
+
+def at_sites(layer: Any, sites: pd.DataFrame) -> Any:
+    """A raster's cell at each site, whatever the order of its dimensions and of their coordinates."""
+    pairs = [tuple(sites.columns[:2]), *RASTER_AXES]
+    layer = decoded(layer).squeeze([it for it in layer.dims if layer.sizes[it] == 1 and it not in sum(pairs, ())])
+    names = next((pair for pair in pairs if set(layer.dims) <= set(pair) and set(layer.dims) <= set(layer.coords)), None)
+    if names is None:
+        if layer.ndim == 1:
+            return layer.values
+        raise InvalidInput(f"a raster of labels or weights needs the coordinates {pairs[0]} alone, not {layer.dims}")
+    places = []
+    for name in layer.dims:
+        lines, wanted = layer[name].values.astype(float), sites.iloc[:, names.index(name)].to_numpy(float)
+        order = np.argsort(lines)
+        near = np.diff(lines[order]).min() / 100 if len(lines) > 1 else 0
+        places.append(order[np.searchsorted(lines[order], wanted - near).clip(max=len(lines) - 1)])
+        if (abs(lines[places[-1]] - wanted) > near).any():
+            raise InvalidInput(f"the raster of labels or weights has other cells along {name!r} than the prediction")
+    return layer.values[tuple(places)]
+
+
 def _with_sites(frame: pd.DataFrame, sites: pd.DataFrame, crs: Any, raster: tuple[Any, Any] | None) -> Source:
     """The coordinates become columns too, for a trend in them, unless the table has columns of those names."""
-    frame = frame.assign(**{name: sites[name] for name in sites.columns if name not in frame})
-    return Source(frame, sites, crs.to_wkt() if crs else None, raster)
+    added = {name: sites[name] for name in sites.columns if name not in frame}
+    return Source(frame.assign(**added), sites, crs.to_wkt() if crs else None, raster, added=frozenset(added))

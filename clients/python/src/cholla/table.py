@@ -1,10 +1,11 @@
 """Checks on the columns of a table."""
 
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
 import pandas as pd
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from .errors import DataWarning, InvalidInput, warn
 
@@ -15,6 +16,8 @@ def require(frame: pd.DataFrame, names: Iterable[str]) -> pd.DataFrame:
     for name in names:
         if name not in frame:
             raise InvalidInput(f"there is no column {name!r}; the columns are {list(frame.columns)}")
+        if list(frame.columns).count(name) > 1:
+            raise InvalidInput(f"two columns are named {name!r}; rename or remove one")
     return frame[names]
 
 
@@ -26,6 +29,22 @@ def numeric(frame: pd.DataFrame) -> pd.DataFrame:
         if len(bad := frame.index[~np.isfinite(column.to_numpy(dtype=float, na_value=np.nan))]):
             raise InvalidInput(f"{name!r} is infinite or undefined at index {bad[0]}; correct or drop such rows")
     return frame.astype(float)
+
+
+def floats(array: ArrayLike) -> NDArray[np.float64]:
+    """With NaN in any cells that are masked."""
+    return np.asarray(np.ma.asarray(array, dtype=float).filled(np.nan))
+
+
+def by_row(labels: Any, index: "pd.Index[Any]") -> "pd.Series[Any]":
+    """Labels or weights, with gaps where they are masked. A series that has every row of the index is put in its order."""
+    if not isinstance(labels, pd.Series):
+        return pd.Series(np.ma.ravel(labels) if np.ma.isMaskedArray(labels) else np.ravel(labels))
+    has_every_row = labels.index.is_unique and index.is_unique and index.isin(labels.index).all()
+    # Rows that are merely counted, as those of an array are, go by their order.
+    counted = pd.RangeIndex(len(index))
+    is_positional = len(labels) == len(index) and (labels.index.equals(counted) or index.equals(counted))
+    return (labels.loc[index] if has_every_row and not is_positional else labels).reset_index(drop=True)
 
 
 def complete_rows(frames: Iterable[pd.DataFrame], fate: str | None) -> NDArray[np.bool_]:

@@ -1,14 +1,19 @@
 """The response and the terms of the mean: from a list of columns, or from a formula."""
 
+import ast
+import builtins
+import re
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import formulaic  # type: ignore[import-untyped]
 import numpy as np
 import pandas as pd
 from formulaic.errors import DataMismatchWarning, FormulaicError  # type: ignore[import-untyped]
+from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
+from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
 
@@ -27,6 +32,11 @@ class Columns:
         if value in self.predictors:
             raise InvalidInput(f"{value!r} is what the mean explains, so it cannot be a covariate")
 
+    def uses(self, *, of_new_sites: bool = False) -> list[tuple[str, Use]]:
+        """Each column, with what is done with it."""
+        response = [] if of_new_sites else [(self.response[0], Use.NUMBER)]
+        return response + [(name, Use.TERM) for name in self.predictors]
+
     def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
         """Takes the factors' levels from the data, and returns its values."""
         for name in self.predictors:
@@ -42,8 +52,6 @@ class Columns:
                 columns[name] = frame[name]
                 continue
             levels = self._levels[name]
-            if len(unknown := frame[name][~frame[name].isin(levels)]):
-                raise InvalidInput(f"{unknown.iloc[0]!r} is not among the levels of {name!r} in the data, {levels}")
             columns |= {f"{name}={level}": frame[name] == level for level in levels[has_constant:]}
             has_constant = True
         return numeric(pd.DataFrame(columns, frame.index))
@@ -53,44 +61,114 @@ class Formula:
     """As `Columns`, from a formula such as `log(zinc) ~ soil + poly(elevation, 2)`."""
 
     def __init__(self, text: str, frame: pd.DataFrame) -> None:
-        # Only evaluating it shows which names are columns.
-        trial = _evaluate(text, frame, na_action="drop").model_spec
-        if not (
-            hasattr(trial, "lhs") and all(isinstance(side, formulaic.ModelSpec) for side in (trial.lhs, trial.rhs))
-        ):
-            raise InvalidInput(f"{text!r} is not a formula such as 'zinc ~ soil + elevation'")
-        self._left, self._right = trial.lhs.formula, trial.rhs.formula
-        self.response, self.predictors = (
-            [str(it) for it in frame if it in side.required_variables] for side in (trial.lhs, trial.rhs)
-        )
+        columns = [name for name in frame.columns if isinstance(name, str)]
+        try:
+            parsed = formulaic.Formula.from_spec(text, context={"__formulaic_variables_available__": columns})
+            sides: list[Any] = [getattr(parsed, side, None) for side in ("lhs", "rhs")]
+            if not all(isinstance(side, formulaic.SimpleFormula) for side in sides):
+                raise InvalidInput(f"{text!r} is not a formula such as 'zinc ~ soil + elevation'")
+            left, right = ([name for name, _ in _uses(side)] for side in sides)
+        except (FormulaicError, SyntaxError) as error:
+            raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: {error}") from None
+        self._left, self._right = sides
+        for name in left + right:
+            if name not in columns and name not in TRANSFORMS and not hasattr(builtins, name):
+                raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: there is no {name!r}")
+        # In the order in which they are written, which the columns of an array follow.
+        written = text.partition("~")[2]
+        self.response = [name for name in dict.fromkeys(left) if name in columns]
+        self.predictors = sorted((it for it in dict.fromkeys(right) if it in columns), key=lambda it: _place(it, written))
+        if not self.response:
+            raise InvalidInput("the formula needs one numeric response")
         self.intercept = any(term == "1" for term in self._right)
+
+    def uses(self, *, of_new_sites: bool = False) -> list[tuple[str, Use]]:
+        left = [] if of_new_sites else [(name, Use.NUMBER if use is Use.TERM else use) for name, use in _uses(self._left)]
+        return [it for it in [*left, *_uses(self._right)] if it[0] in self.response + self.predictors]
 
     def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
         """Takes the factors' levels and the bases of polynomials and splines from the data, and returns its values."""
         frame = frame.apply(lambda it: it.cat.remove_unused_categories() if it.dtype == "category" else it)
-        self._spec = _matrix(self._right, frame).model_spec
-        values = _matrix(self._left, frame)
+        self._spec = _matrix(self._right, _widened(frame, self._right)).model_spec
+        values = _matrix(self._left, _widened(frame, self._left))
         if values.shape[1] != 1 or values.model_spec.factor_contrasts:
             raise InvalidInput("the formula needs one numeric response")
         return numeric(pd.DataFrame(values)).iloc[:, 0]
 
     def design(self, frame: pd.DataFrame) -> pd.DataFrame:
-        design = pd.DataFrame(_matrix(self._spec, frame))
+        design = pd.DataFrame(_matrix(self._spec, _widened(frame, self._right)))
         return numeric(design.iloc[:, 1:] if self.intercept else design)
 
 
+def _uses(side: Any) -> Iterator[tuple[str, Use]]:
+    """The names in one side of a formula, but for those of the functions that it calls."""
+    for factor in (factor for term in side for factor in term.factors):
+        if factor.eval_method.value == "lookup":
+            yield factor.expr, Use.TERM
+        elif factor.eval_method.value == "python":
+            quoted = re.sub(r"""("[^"]*"|'[^']*')|`([^`]*)`""", lambda it: it[1] or f"Q({it[2]!r})", factor.expr)
+            tree = ast.parse(quoted.strip(), mode="eval").body
+            # `Q("a name")` by itself is a term like any other.
+            yield from _names(tree, Use.TERM if _callee(tree) == "Q" else Use.OPERAND)
+
+
+def _names(node: ast.AST, use: Use) -> Iterator[tuple[str, Use]]:
+    if isinstance(node, ast.Name):
+        yield node.id, use
+    elif isinstance(node, ast.Call) and _callee(node) == "Q" and node.args and isinstance(node.args[0], ast.Constant):
+        yield str(node.args[0].value), use
+    else:
+        children = list(ast.iter_child_nodes(node))[1 if _callee(node) else 0 :]
+        if _callee(node) == "C" and children:
+            yield from _names(children[0], Use.FACTOR if len(children) == 1 else Use.NAMED_LEVELS)
+            children = children[1:]
+        own = {it.arg for it in ast.walk(node) if isinstance(it, ast.arg)}
+        own |= {it.id for it in ast.walk(node) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)}
+        yield from (it for child in children for it in _names(child, Use.OPERAND) if it[0] not in own)
+
+
+def _callee(node: ast.AST) -> str | None:
+    return node.func.id if isinstance(node, ast.Call) and isinstance(node.func, ast.Name) else None
+
+
+def _place(name: str, text: str) -> int:
+    found = re.search(rf"(?<![\w.]){re.escape(name)}(?!\w|\s*\()", text)
+    return found.start() if found else len(text)
+
+
+def _widened(frame: pd.DataFrame, side: Any) -> pd.DataFrame:
+    """Numbers as doubles, since narrow types wrap round or lose digits. Whole labels stay whole, with all their digits."""
+    labels = {name for name, use in _uses(side) if use in LABELS}
+    operands = {name for name, use in _uses(side) if use is Use.OPERAND}
+    # The levels of `C(height // 100)` are named as whole numbers too.
+    calls = " ".join(factor.expr for term in side for factor in term.factors if factor.expr.startswith("C("))
+
+    def widest(name: Any, column: "pd.Series[Any]") -> Any:
+        if pd.api.types.is_bool_dtype(column) and column.dtype != "category":
+            return bool
+        if pd.api.types.is_integer_dtype(column) and (name in labels or _place(str(name), calls) < len(calls)):
+            return np.int64 if column.max() < 2**63 else np.uint64
+        if pd.api.types.is_numeric_dtype(column):
+            return float
+        # Dates that are a term by themselves are a factor, as text is.
+        is_dated = pd.api.types.is_datetime64_any_dtype(column) and name not in operands
+        return object if is_dated or isinstance(column.dtype, pd.StringDtype) else column.dtype
+
+    return frame.astype({name: widest(name, column) for name, column in frame.items()})
+
+
 def _matrix(terms: Any, frame: pd.DataFrame) -> Any:
-    matrix = _evaluate(terms, frame, na_action="ignore")
+    matrix = _evaluate(terms, frame)
     matrix.index = frame.index
     return matrix
 
 
-def _evaluate(terms: Any, frame: pd.DataFrame, na_action: str) -> Any:
+def _evaluate(terms: Any, frame: pd.DataFrame) -> Any:
     try:
         with warnings.catch_warnings(), np.errstate(all="ignore"):
             # A level that the data did not have would be taken for the first.
             warnings.simplefilter("error", DataMismatchWarning)
-            return formulaic.model_matrix(terms, frame.reset_index(drop=True), context={}, na_action=na_action)
+            return formulaic.model_matrix(terms, frame.reset_index(drop=True), context={}, na_action="ignore")
     except DataMismatchWarning as warning:
         raise InvalidInput(f"a factor has a value that is not among its levels in the data: {warning}") from None
     except (FormulaicError, SyntaxError) as error:

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pandas as pd
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from .errors import InvalidInput
 from .kriging import krige
@@ -65,7 +65,7 @@ class Validation:
 
 
 def deal(
-    sites: pd.DataFrame, folds: int | None, groups: ArrayLike | None, blocks: float | None, seed: int
+    sites: pd.DataFrame, folds: int | None, groups: "pd.Series[Any] | None", blocks: float | None, seed: int
 ) -> NDArray[np.intp] | None:
     """The fold of each site, from 0. Nothing for leave-one-out."""
     if blocks is not None:
@@ -73,9 +73,7 @@ def deal(
             raise InvalidInput("`blocks` must be a positive length, and excludes `groups`")
         units = np.unique(np.floor(sites.to_numpy() / blocks), axis=0, return_inverse=True)[1].ravel()
     elif groups is not None:
-        # A column of the user's table may still have the rows that were dropped.
-        labels = groups.loc[sites.index] if isinstance(groups, pd.Series) and len(groups) != len(sites) else groups
-        units = pd.factorize(np.asarray(labels), use_na_sentinel=False)[0]
+        units = pd.factorize(groups, use_na_sentinel=False)[0]
         if len(units) != len(sites):
             raise InvalidInput(f"`groups` must have a label for each of the {len(sites)} rows")
     elif folds is not None:

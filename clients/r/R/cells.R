@@ -1,0 +1,219 @@
+# What a column's cells mean. The data decides it, by the rules of docs/data.md, and new sites are read alike.
+
+NUMBER <- "(?i)^[+-]?(?:(?:[0-9]+\\.?[0-9]*|\\.[0-9]+)(?:e[+-]?[0-9]+)?|inf|infinity)$"
+MOMENT <- "^([0-9]{4}-[0-9]{2}-[0-9]{2})(?:[ T]([0-9]{2}:[0-9]{2}:[0-9]{2}(?:\\.[0-9]+)?))? ?(?:Z|\\+00:00)?$"
+NUMBER_GAP <- "(?i)^(?:|na|n/a|null|none|[+-]?nan)$"
+# `none` and `null` may well be labels.
+LABEL_GAPS <- c("", "NA", "NaN")
+# Text that has words among more different numbers than this is taken for numbers with a mistake.
+FEW_NUMBERS <- 10
+NOT_A_NUMBER <- "is not a number; write it like 1.5 or -2e-3"
+DECLARE <- ", or make the column a factor with factor()"
+
+# A column is used as a "number", as a "time", as a "term" by itself, as an "operand" of an expression, or for its labels: as a
+# "factor", as one whose "levels" the formula may name as numbers, as the "replicate", or as "text" within an expression.
+LABELS <- c("factor", "levels", "replicate", "text")
+MAKES_LABELS <- c("factor", "as.factor", "ordered", "as.ordered", "as.character", "interaction", "paste", "paste0")
+
+# The uses of the names in an expression, as a named vector.
+uses_in <- function(expression, use) {
+  if (is.name(expression)) return(if (nzchar(expression)) stats::setNames(use, as.character(expression)))
+  if (!is.call(expression)) return(NULL)
+  callee <- sub("^base::", "", deparse1(expression[[1]]))
+  if (callee == "function") return(stats::setNames(rep("operand", length(all.vars(expression))), all.vars(expression)))
+  arguments <- unname(as.list(expression))[if (callee %in% c("$", "@")) 2 else -1]
+  is_plain <- length(arguments) == 1 || !callee %in% c("factor", "ordered")
+  is_whole_term <- use %in% c("term", "replicate", "factor")
+  inner <- if (!callee %in% MAKES_LABELS) "operand" else if (!is_plain) "levels" else if (is_whole_term) "factor" else "text"
+  unlist(lapply(arguments, uses_in, inner))
+}
+
+uses_of_terms <- function(formula, data, use) {
+  terms <- stats::terms(formula, data = data)
+  variables <- as.list(attr(terms, "variables"))[-1]
+  unlist(Map(uses_in, variables, replace(rep(use, length(variables)), attr(terms, "response"), "number")))
+}
+
+uses_of_marks <- function(marks) {
+  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], if (role == "noise") "number" else role), marks, names(marks))))
+}
+
+# The data, with numbers or labels in the columns that are used.
+read_data <- function(data, uses) {
+  for (name in intersect(names(uses), names(data))) {
+    data[[name]] <- of_data(the_column(data, name), name, uses[names(uses) == name])
+  }
+  data
+}
+
+# New sites likewise. `learnt` has the different cells of each column of the data that they need.
+read_new_sites <- function(data, uses, learnt) {
+  for (name in intersect(names(uses), names(learnt))) {
+    if (!name %in% names(data)) invalid("the new sites have no column `", name, "`; their columns are ", toString(names(data)))
+    data[[name]] <- of_new_sites(the_column(data, name), name, uses[names(uses) == name], learnt[[name]])
+  }
+  data
+}
+
+# What new sites must know of the data's columns: their types, and any labels.
+learn_columns <- function(data, uses) {
+  learn <- function(name) {
+    column <- data[[name]]
+    has_labels <- is.null(dim(column)) && (is.character(column) || is.factor(column) || any(uses[names(uses) == name] %in% LABELS))
+    if (has_labels) unique(column[!is.na(column)]) else utils::head(column, 0)
+  }
+  lapply(stats::setNames(nm = intersect(names(uses), names(data))), learn)
+}
+
+the_column <- function(data, name) {
+  if (sum(names(data) == name) > 1) invalid("two columns are named `", name, "`; rename or remove one")
+  data[[name]]
+}
+
+of_data <- function(column, name, uses) {
+  is_label <- any(uses %in% LABELS)
+  if (!is.character(column)) {
+    if (is_label && is.double(column) && !is.object(column)) {
+      refuse_cell(column, name, abs(column) >= 2^53, "has lost digits that may tell it from other labels; give them as text")
+    }
+    return(if (is_label) column else widened(column))
+  }
+  is_raw <- inherits(column, "cholla_cells")
+  text <- as.vector(column)
+  is_number <- grepl(NUMBER, text, perl = TRUE)
+  is_word <- !is_number & !is_number_gap(text)
+  # Dates that are a term or a label too stay text, so that they mean there what they always do.
+  if ("time" %in% uses && !any(is_number)) return(replace(text, is.na(as_moments(text, name)), NA))
+  if (any(c("number", "time") %in% uses) && (is_raw || !all(is_word))) return(as_numbers(text, name, is_label, is_number = is_number))
+  if (!is_raw) {
+    if ("term" %in% uses && length(unique(text[is_number])) > FEW_NUMBERS) {
+      refuse_cell(text, name, !is_number & !is.na(text), NOT_A_NUMBER, DECLARE)
+    }
+    return(if (all(uses == "operand")) text else distinct(text, name))
+  }
+  if (any(uses %in% c("term", "operand")) && any(is_number)) return(as_numbers(text, name, is_label, DECLARE, is_number))
+  labels <- distinct(as_raw_labels(text, "replicate" %in% uses && any(is_number) && !any(is_word)), name)
+  if (are_truths(labels)) return(as.logical(toupper(labels)))
+  if (all(grepl("^(0|-?[1-9][0-9]{0,14})$", label_key(unique(stats::na.omit(labels)))))) return(whole(labels))
+  if ("levels" %in% uses && all(is_number | is.na(labels))) return(as_numbers(text, name, TRUE))
+  if (!"factor" %in% uses || !any(is_number)) return(labels)
+  levels <- unique(stats::na.omit(labels))
+  factor(labels, levels[order(worth(levels), levels, method = "radix")])
+}
+
+of_new_sites <- function(column, name, uses, learnt) {
+  is_raw <- inherits(column, "cholla_cells")
+  if (all(uses == "time") && !is.numeric(learnt)) return(if (is.character(column)) as_moments(as.vector(column), name) else column)
+  has_text <- is.character(learnt) || is.factor(learnt)
+  is_factor <- any(uses %in% c("factor", "replicate")) || has_text && "term" %in% uses
+  if ((is.character(column) || is.factor(column)) && (is.numeric(learnt) || is.logical(learnt)) && !all(uses %in% c("factor", "replicate"))) {
+    text <- as.character(column)
+    labels <- as_raw_labels(text, TRUE)
+    column <- if (is.logical(learnt) && are_truths(labels)) as.logical(toupper(labels)) else as_numbers(text, name)
+  } else if (is_raw) {
+    column <- as_raw_labels(as.vector(column), "replicate" %in% uses && !anyNA(worth(learnt)))
+  }
+  if (is.logical(learnt) && is.numeric(column) && all(column %in% c(0, 1, NA))) column <- column == 1
+  if (!is_factor && !has_text) return(like(column, learnt))
+  places <- match_labels(column, learnt)
+  is_unknown <- is.na(places) & !is.na(column)
+  if (!any(is_unknown)) return(learnt[places])
+  # An expression may well make something of a new label, unless it could be taking a factor's codes.
+  if (!is_factor && !is.numeric(column) && !(is.factor(learnt) && "operand" %in% uses)) return(distinct(as.character(column), name))
+  if ("replicate" %in% uses) refuse_cell(column, name, is_unknown, "is unknown, for the data has no replicate of that name")
+  refuse_cell(column, name, is_unknown, "is a new level, not among those of the data (", toString(utils::head(learnt, 101)), ")")
+}
+
+# R writes the integer 100000 as such, and the double as 1e+05.
+like <- function(column, learnt) {
+  if (!is.numeric(learnt) || is.object(column) || !is.numeric(column) && !is.logical(column)) return(column)
+  is_whole <- is.integer(learnt) && all(column == round(column) & abs(column) < 2^31, na.rm = TRUE)
+  `storage.mode<-`(column, if (is_whole) "integer" else "double")
+}
+
+# The labels' places among the levels. Text is compared with text as text, and with numbers by value.
+match_labels <- function(labels, levels) {
+  is_number <- function(it) is.numeric(it) || inherits(it, "POSIXt")
+  if (!is_number(labels) && !is_number(levels)) return(match(label_key(as.character(labels)), label_key(as.character(levels))))
+  values <- worth(levels)
+  match(worth(labels), replace(values, values %in% values[duplicated(values)], NA), incomparables = NA)
+}
+
+# A label is its text. But programs write `7` as `7.0`, and `TRUE` as `True`, so those have one key.
+label_key <- function(labels) {
+  sub("^(true|false)$", "\\L\\1", sub("^(-?[0-9]+)\\.0*$", "\\1", labels), ignore.case = TRUE, perl = TRUE)
+}
+
+# NA for words.
+worth <- function(labels) {
+  if (!is.character(labels) && !is.factor(labels)) return(as.double(labels))
+  as.double(replace(as.character(labels), !grepl(NUMBER, labels, perl = TRUE), NA))
+}
+
+whole <- function(labels) if (all(abs(worth(labels)) < 2^31, na.rm = TRUE)) as.integer(worth(labels)) else worth(labels)
+
+# A product of R's integers is NA from 2^31 on, and its row would be dropped.
+widened <- function(column) if (is.integer(column) && !is.object(column)) column + 0 else column
+
+is_number_gap <- function(text) is.na(text) | grepl(NUMBER_GAP, text, perl = TRUE)
+
+as_raw_labels <- function(text, has_number_gaps) replace(text, if (has_number_gaps) is_number_gap(text) else text %in% LABEL_GAPS, NA)
+
+are_truths <- function(labels) all(tolower(unique(labels)) %in% c("true", "false", NA))
+
+as_numbers <- function(text, name, is_label = FALSE, advice = "", is_number = grepl(NUMBER, text, perl = TRUE)) {
+  refuse_cell(text, name, replace(!is_number, !is_number, !is_number_gap(text[!is_number])), NOT_A_NUMBER, advice)
+  numbers <- as.double(replace(text, !is_number, NA))
+  if (is_label) {
+    is_merged <- is_number & duplicated(numbers) & !duplicated(text)
+    refuse_cell(text, name, is_merged, "is the same number as another label; keep the labels in a column of their own")
+  }
+  numbers
+}
+
+as_moments <- function(text, name) {
+  cells <- replace(text, !grepl(MOMENT, text, perl = TRUE), NA)
+  moments <- as.POSIXct(sub(" $", " 00:00:00", sub(MOMENT, "\\1 \\2", cells, perl = TRUE)), "UTC", format = "%Y-%m-%d %H:%M:%OS")
+  advice <- "is not a date; write every time as a number, or as in 2021-03-04 05:06:07 and in UTC"
+  refuse_cell(text, name, is.na(moments) & !is_number_gap(text), advice)
+  moments
+}
+
+# The same labels, unless it cannot be told which of them differ.
+distinct <- function(labels, name) {
+  first <- unique(stats::na.omit(labels))
+  garbled <- first[grepl("\ufffd", first, fixed = TRUE, useBytes = TRUE)]
+  refuse_cell(labels, name, labels %in% garbled, "is not in UTF-8; save the file in that encoding")
+  again <- first[duplicated(label_key(first))]
+  refuse_cell(labels, name, labels %in% again, "is also written otherwise, as one label or two; write them alike, or rename one")
+  labels
+}
+
+# Names the first wrong cell, if there is one. Rows count from 1 below the header.
+refuse_cell <- function(column, name, is_wrong, ...) {
+  row <- which(is_wrong)[1]
+  if (!is.na(row)) invalid("row ", row, ", column `", name, "`: \"", as.character(column[row]), "\" ", ...)
+}
+
+# A file's cells, whose meaning is still open.
+as_cells <- function(text) structure(text, class = "cholla_cells")
+
+#' @export
+`[.cholla_cells` <- function(x, ...) as_cells(NextMethod())
+
+#' @export
+as.data.frame.cholla_cells <- function(x, ..., nm = deparse1(substitute(x))) as.data.frame.vector(x, ..., nm = nm)
+
+#' @export
+print.cholla_cells <- function(x, ...) print(unclass(x), ...)
+
+# Numbers or truth values, if nothing is lost by that. Otherwise a model must still say what the cells are.
+as_evident <- function(column) {
+  if (!inherits(column, "cholla_cells")) return(column)
+  labels <- as_raw_labels(as.vector(column), FALSE)
+  numbers <- worth(labels)
+  if (all(is.na(numbers))) return(if (are_truths(labels)) as.logical(toupper(labels)) else labels)
+  is_number <- !is.na(numbers)
+  is_evident <- all(is_number | is_number_gap(labels)) && !anyDuplicated(numbers[is_number & !duplicated(labels)])
+  if (is_evident) numbers else as_cells(labels)
+}

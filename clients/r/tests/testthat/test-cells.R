@@ -1,0 +1,85 @@
+skip_if_not(has_program, "the cholla program is missing")
+for (package in c("sf", "terra")) skip_if_not_installed(package)
+
+point <- c(variance = 1.5, range = 2e4, smoothness = 0.5, nugget = 0.2)
+own <- transform(survey[1:120, ], x = 4e5 + 1e5 * x, y = 56e5 + 1e5 * y, cover = c(11L, 21L, 100000L))
+fitted_to <- function(formula, data = own, ...) cholla(formula, data, fixed = point, cluster = cluster, ...)
+as_points <- function(table) sf::st_as_sf(table, coords = c("x", "y"), crs = 25832, remove = FALSE)
+refused <- function(call, words) expect_error(call, words, class = "cholla_invalid_input")
+
+test_that("codes of any type match the levels", {
+  right <- predict(fitted_to(value ~ factor(cover)), own[2:3, ])$mean
+  fits <- list(fitted_to(value ~ factor(cover)), fitted_to(value ~ cover, transform(own, cover = factor(cover))))
+  for (fit in c(fits, list(fitted_to(value ~ relevel(factor(cover), "21"))))) {
+    for (convert in c(as.double, as.character, factor)) {
+      expect_equal(predict(fit, transform(own[2:3, ], cover = convert(cover)))$mean, right, tolerance = 1e-6)
+    }
+    refused(predict(fit, transform(own[2:3, ], cover = 41)), "level")
+  }
+})
+
+test_that("integers do not overflow", {
+  expect_equal(nobs(fitted_to(value ~ I(cover * cover))), 120)
+})
+
+test_that("new sites need their own covariates", {
+  height <- own$height
+  refused(predict(fitted_to(value ~ height), own[c("x", "y")]), "no column `height`")
+  slope <- own$height
+  refused(predict(fitted_to(value ~ slope), own), "no column `slope`")
+})
+
+test_that("a term that depends on other rows is refused at new sites, and no other", {
+  data <- transform(own, height = c(-1, 1, height[3:118], -1, 1), day = 20050101 + 0:9)
+  for (formula in c(value ~ I(height > median(height)), value ~ pmin(height, quantile(height, 0.99)), value ~ cut(height, 3))) {
+    refused(predict(fitted_to(formula, data), data[1:4, ]), "depends on the other rows")
+  }
+  fit <- fitted_to(value ~ splines::ns(height, 3) + I(soil == "clay") + as.double(as.Date(as.character(day), "%Y%m%d")), data)
+  expect_length(predict(fit, transform(data[1:4, ], day = 20050120))$mean, 4)
+})
+
+test_that("the sites are those of the command line, or in doubt", {
+  solid <- transform(own, z = 1e4 * height)
+  expect_equal(logLik(fitted_to(value ~ 1, solid)), logLik(fitted_to(value ~ 1, solid, coords = ~ x + y + z)))
+  degrees <- transform(own, lon = x / 1e5, lat = y / 1e5)
+  refused(fitted_to(value ~ 1, degrees), "say which")
+  refused(fitted_to(value ~ 1, degrees, coords = ~ lat + lon, crs = "EPSG:4326"), "longitude before latitude")
+  refused(fitted_to(value ~ 1, degrees, coords = ~ lon + lat, crs = "EPSG:4807"), "not in degrees")
+})
+
+test_that("new points are read as the data was", {
+  solid <- transform(own, z = 1e4 * height)
+  fit <- fitted_to(value ~ x, as_points(solid), coords = ~ x + y + z)
+  elsewhere <- transform(sf::st_transform(as_points(solid[1:3, ]), 3857), x = 0)
+  expect_equal(predict(fit, elsewhere)$mean, predict(fit, solid[1:3, ])$mean, tolerance = 1e-6)
+  halved <- fitted_to(value ~ 1, coords = ~ I(x / 2) + I(y / 2))
+  expect_equal(predict(halved, as_points(own[1:3, ]))$mean, predict(halved, own[1:3, ])$mean)
+  refused(predict(halved, as_points(own[1:3, ])["height"]), "need them too")
+})
+
+test_that("what cholla_read() returns is the same data as its file", {
+  path <- tempfile(fileext = ".csv")
+  utils::write.csv(transform(own, month = c("2021.1", "2021.10"), depth = c("1.5", "1.50", "2"), flag = height > 0), path)
+  data <- cholla_read(path)
+  expect_equal(unname(vapply(data[c("x", "soil", "flag")], class, "")), c("numeric", "character", "logical"))
+  fits <- lapply(list(path, transform(data[120:1, ], more = 1)), fitted_to, formula = value ~ depth + flag, replicate = ~month)
+  expect_equal(fits[[1]]$loglik, fits[[2]]$loglik)
+  expect_named(coef(fits[[2]]), c("(Intercept)", "depth", "flagTRUE"))
+  expect_output(print(data[1:2, ]), "2021.10")
+})
+
+test_that("regions are matched with a raster's cells", {
+  district <- terra::rast(terra::ext(4e5, 5e5, 56e5, 57e5), nrows = 4, ncols = 4, crs = "EPSG:25832", vals = rep(1:2, each = 8))
+  map <- predict(fitted_to(value ~ 1), district, nsim = 2)
+  right <- cholla_regions(map, rep(1:2, each = 8))
+  expect_equal(cholla_regions(map, district), right)
+  expect_equal(cholla_regions(map, terra::as.matrix(district, wide = TRUE)), right)
+})
+
+test_that("a validation can be plotted", {
+  grDevices::pdf(NULL)
+  on.exit(grDevices::dev.off())
+  found <- cholla_validate(fitted_to(value ~ 1))
+  expect_identical(plot(found), found)
+  expect_output(print(found), "rmse")
+})

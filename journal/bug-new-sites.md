@@ -1,0 +1,17 @@
+# New sites were not read as the data was
+
+**How it showed.** A factor's codes as integers gave means that were off by 213. New points ignored the model's named coordinates. A grid in degrees was read as metres, and R took a trend from unprojected columns.
+`I(h > median(h))` was worked out again from the new sites. Python's arrays of covariates followed the table's order. R took latitude for longitude, and grads for degrees, if a coordinate system was given.
+`predict --json` left out dropped rows, so that nothing told whose each mean was.
+
+**Cause.** A model kept its levels, but not its columns' types, nor where its coordinates had come from. The guard against terms that depend on other rows tried only two pairs of rows.
+
+**Fix.** Each column of new sites is turned into the data's own type and labels before any formula sees it. The model records whether its sites were the geometry, columns chosen instead of it, or a table's,
+and one function locates new sites by that. Terms are tried on single rows, among them those where any input or result is least or greatest. A dropped row is `null` in JSON.
+
+No finite trial proves that a term is by row. One that agrees on all those rows and differs on another would still pass in R; Python also checks that the new sites change nothing when they join the data.
+
+**Tests.** `tests/clients/test_python_frames.py`, `test_files.py` and R's `test-cells.R`. In `tests/bugs/clients/`: `numeric_codes_at_new_sites_break_a_factor`, `new_points_ignore_the_named_coordinates`,
+`new_sites_in_another_system_are_not_projected` and `a_term_tied_to_other_rows_slips_through`.
+
+Cost: a formula with expressions is evaluated a few dozen more times, on two rows each. Saved fits have one more field, and older ones still load.

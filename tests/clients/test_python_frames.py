@@ -1,0 +1,160 @@
+"""Frames, arrays and rasters keep their meaning in Python, and new sites are read as the data was."""
+
+import pickle
+
+import cholla
+import geopandas
+import numpy as np
+import pandas as pd
+import pytest
+import rasterio
+import rioxarray
+import xarray
+
+POINT = cholla.Parameters(1.5, 20_000, 0.5, 0.2)
+UTM = "EPSG:25832"
+
+
+@pytest.fixture(scope="module")
+def table(survey):
+    rows = survey[:120]
+    return rows.assign(x=4e5 + 1e5 * rows.x, y=56e5 + 1e5 * rows.y, cover=np.resize([11, 21, 31], 120))
+
+
+@pytest.fixture
+def model(connection):
+    return lambda *arguments, **options: cholla.Model(*arguments, **options, cluster=connection)
+
+
+def means(model, *sites):
+    return model.predict(POINT, *sites, precision="double").mean
+
+
+def points(table, crs=UTM):
+    return geopandas.GeoDataFrame(table, geometry=geopandas.points_from_xy(table.x, table.y), crs=UTM).to_crs(crs)
+
+
+@pytest.mark.parametrize("learnt", ["category", "str", "string[pyarrow]", "int8", "Int64", "float32", object])
+def test_codes_of_any_type_match_the_levels(table, model, learnt):
+    right = means(model(table, "value ~ C(cover)"), table[1:3])
+    is_text = learnt in ("category", "str", "string[pyarrow]")
+    found = model(table.astype({"cover": learnt}), "value ~ cover" if is_text else "value ~ C(cover)")
+    for given in "category", "str", "uint8", "Int64", float, object:
+        assert means(found, table[1:3].astype({"cover": given})) == pytest.approx(right, abs=1e-7)
+    with pytest.raises(cholla.InvalidInput, match="41 is not among"):
+        means(found, table[1:3].assign(cover=41))
+
+
+def test_numbers_stay_numbers(table, model):
+    slope = model(table, "value ~ cover")
+    assert model(table.astype({"cover": object}), "value ~ cover").coefficient_names == slope.coefficient_names
+    for given in "category", "str", object:
+        assert means(slope, table[:2].astype({"cover": given})) == pytest.approx(means(slope, table[:2]))
+    with pytest.raises(cholla.InvalidInput, match="row 6, column 'height'"):
+        model(table.assign(height=table.height.astype(str).where(table.index != 5, "?")), "value ~ height")
+
+
+@pytest.mark.parametrize("kind", ["int8", "UInt8", "int64", "float16", "int8[pyarrow]"])
+def test_a_formula_is_worked_out_in_doubles(table, model, kind):
+    narrow, formula = table.astype({"cover": kind}), "value ~ I(cover**13 / 1e19) + log(cover)"
+    right = model(table.astype(float), formula)
+    assert model(narrow, formula).loglik(POINT) == right.loglik(POINT)
+    assert means(right, narrow[:3]) == pytest.approx(means(right, table.astype(float)[:3]))
+
+
+@pytest.mark.parametrize(
+    "term", ["I(height > height.median())", "I(height / height.max())", "np.minimum(height, height.quantile(0.99))"]
+)
+def test_a_term_that_depends_on_other_rows_is_refused_at_new_sites(table, model, term):
+    table = table.assign(height=[-1, 1, *table.height[2:-2], -1, 1])
+    with pytest.raises(cholla.InvalidInput, match="depends on the other rows"):
+        means(model(table, f"value ~ {term}"), table[:4])
+
+
+def test_terms_that_learn_from_the_data_are_not(table, model):
+    terms = "center(slope) + bs(height, df=4) + C(cover // 20) + I(`a b` > 0) + poly(x, degree=2)"
+    table = table.assign(**{"a b": np.sin(table.y)})
+    found = model(table, f"value ~ {terms}")
+    assert means(found, table[7:8]) == pytest.approx(means(found, table)[7:8], abs=1e-7)
+
+
+def test_arrays_of_covariates_follow_the_formula(table, model):
+    found, new = model(table, "value ~ slope + height"), table[:3]
+    for covariates in new[["slope", "height"]].to_numpy(), new[["height", "slope"]]:
+        assert means(found, new[["x", "y"]].to_numpy(), covariates) == pytest.approx(means(found, new))
+
+
+def test_columns_that_are_the_geometry_have_its_system(table, model):
+    found = model(points(table), "value ~ x", coordinates=["x", "y"])
+    mercator = points(table[:3], "EPSG:3857").assign(x=lambda it: it.geometry.x, y=lambda it: it.geometry.y)
+    assert means(found, mercator) == pytest.approx(means(found, table[:3]), abs=1e-6)
+
+
+def test_other_columns_than_the_geometry_are_needed_at_new_sites(table, model):
+    found = model(points(table).assign(east=table.x / 2, north=table.y / 2), coordinates=["east", "north"])
+    with pytest.raises(cholla.InvalidInput, match="new sites need them too"):
+        means(found, points(table[:3]))
+
+
+def test_groups_by_name(table, model):
+    gappy = table.assign(value=table.value.where(table.index != 4))
+    with pytest.warns(cholla.DataWarning):
+        found = model(gappy, drop_missing=True)
+    assert found.validate(POINT, groups="cover").rows.equals(found.validate(POINT, groups=gappy.cover).rows)
+    with pytest.raises(cholla.InvalidInput, match="lacks the column"):
+        pickle.loads(pickle.dumps(found)).validate(POINT, groups="cover")
+
+
+@pytest.fixture(scope="module")
+def raster():
+    axes = {"y": np.linspace(57e5, 56e5, 6), "x": np.linspace(4e5, 5e5, 6)}
+    return xarray.DataArray(np.random.default_rng(3).integers(4, size=(6, 6), dtype="int16"), axes).rio.write_crs(UTM)
+
+
+@pytest.mark.filterwarnings("ignore::cholla.DataWarning")
+def test_a_packed_raster_is_the_same_however_it_is_opened(raster, model, tmp_path):
+    raster.rio.write_nodata(3).rio.to_raster(tmp_path / "packed.tif")
+    with rasterio.open(tmp_path / "packed.tif", "r+") as file:
+        file.scales, file.offsets = [0.5], [10]
+    right = model(raster.where(raster != 3) * 0.5 + 10, intercept=False).loglik(POINT)
+    assert model(tmp_path / "packed.tif", intercept=False).loglik(POINT) == right
+    for options in {}, {"masked": True}, {"mask_and_scale": True}, {"band_as_variable": True}:
+        with rioxarray.open_rasterio(tmp_path / "packed.tif", **options) as opened:
+            assert model(opened, intercept=False).loglik(POINT) == right
+
+
+def test_masked_cells_are_gaps(table, model):
+    found, heights = model(table, "value ~ height"), np.ma.masked_equal([0.5, -9999], -9999)
+    for sites in (table[["x", "y"]].to_numpy()[:2], heights), ({"x": table.x[:2], "y": table.y[:2], "height": heights},):
+        with pytest.warns(cholla.DataWarning):
+            assert list(np.isnan(means(found, *sites))) == [False, True]
+
+
+def test_regions_are_matched_with_the_cells(table, raster, model):
+    prediction = model(table).predict(POINT, raster, draws=2, seed=1)
+    right = prediction.regions(raster.where(raster != 3).values.ravel(), np.tile(raster.x, 6))
+    flagged = raster.rio.write_nodata(3)
+    for labels in flagged.T, flagged.sortby("y"), flagged.expand_dims(band=[1]), np.ma.masked_equal(raster.values, 3):
+        assert prediction.regions(labels, raster.x).to_numpy() == pytest.approx(right.to_numpy())
+    with pytest.raises(cholla.InvalidInput, match="other cells"):
+        prediction.regions(raster.assign_coords(x=raster.x + 5000))
+
+
+def test_a_geotiff_has_even_cells_or_is_refused(table, raster, model, tmp_path):
+    prediction = model(table).predict(POINT, raster.isel(x=[5, 0, 1, 4]))
+    prediction.save(tmp_path / "map.tif")
+    with rasterio.open(tmp_path / "map.tif") as image:
+        assert [cell[0] for cell in image.sample(prediction.sites.to_numpy())] == list(prediction.mean)
+    with pytest.raises(cholla.InvalidInput, match="regular grid"):
+        model(table).predict(POINT, raster.assign_coords(x=raster.x**1.5 / 700)).save(tmp_path / "bent.tif")
+
+
+def test_a_fit_of_a_file_is_saved_with_its_labels(table, model, tmp_path):
+    table = table.assign(month=np.resize(["2021.1", "2021.10"], 120), run=np.resize(["01", "1", "2"], 120))
+    table.to_csv(tmp_path / "data.csv", index=False)
+    fit = model(tmp_path / "data.csv", "value ~ C(month) + C(cover)", replicate="run").fit(fixed=POINT._asdict())
+    fit.save(tmp_path / "fit.zip")
+    loaded = cholla.load(tmp_path / "fit.zip", cluster=fit.model.cluster)
+    assert loaded.predict(tmp_path / "data.csv").mean == pytest.approx(fit.predict(table).mean)
+    with pytest.raises(cholla.InvalidInput, match="2021.1 is not among"):
+        fit.predict(table.astype({"month": float}))
