@@ -8,7 +8,7 @@
 #' Tables are read by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
 #' words, or if numbers would not tell its cells apart, as with `2021.1` and `2021.10`. A model then reads it as its use
 #' demands, or names the cell that it cannot read. Parquet is read by the `cholla` program. Points and coordinate systems
-#' need the package sf, rasters terra, and writing NetCDF ncdf4.
+#' need the package sf, rasters terra, and NetCDF ncdf4.
 #'
 #' @param path To read: `.csv`, `.csv.gz` or `.parquet`; points in `.gpkg`, `.shp`, `.geojson` or `.fgb`; a raster in `.tif`
 #'   or `.nc`. To write: `.tif` (GeoTIFF) or `.nc` (NetCDF).
@@ -29,12 +29,55 @@ read_file <- function(path) {
       need("sf")
       sf::st_read(path, quiet = TRUE)
     },
-    tif = , tiff = , nc = {
-      need("terra")
-      terra::rast(path)
-    },
+    tif = , tiff = read_geotiff(path),
+    nc = , nc4 = read_netcdf(path),
     read_table(path)
   )
+}
+
+# If a file names no coordinate system and its coordinates are small, terra guesses that they are degrees.
+read_geotiff <- function(path) {
+  need("terra")
+  raster <- terra::rast(path)
+  if (!any(startsWith(terra::describe(path), "Coordinate System is"))) terra::crs(raster) <- ""
+  raster
+}
+
+# There terra also takes the first dimension for x whatever its name, and counts uneven cells from 0.
+read_netcdf <- function(path) {
+  for (package in c("terra", "ncdf4")) need(package)
+  file <- ncdf4::nc_open(path)
+  on.exit(ncdf4::nc_close(file))
+  raster <- terra::rast(path)
+  layers <- file$var[intersect(terra::varnames(raster), names(file$var))]
+  if (!length(layers)) layers <- Filter(function(layer) layer$ndims > 1, file$var)
+  orders <- unique(lapply(layers, function(layer) vapply(layer$dim[1:2], `[[`, "", "name")))
+  if (length(orders) != 1) invalid("the variables of ", path, " differ in their dimensions; give them the same, in one order")
+  axes <- file$dim[orders[[1]]]
+  names <- tolower(names(axes))
+  units <- tolower(vapply(axes, `[[`, "", "units"))
+  is_x <- names %in% c("x", "lon", "longitude", "easting") | units == "degrees_east"
+  is_y <- names %in% c("y", "lat", "latitude", "northing") | units == "degrees_north"
+  if (!(is_x[1] && is_y[2] || is_y[1] && is_x[2]) || !all(vapply(axes, `[[`, NA, "create_dimvar"))) {
+    invalid("a raster needs the coordinates x and y, or lon and lat, as its last dimensions; ", path, " has ", toString(names))
+  }
+  centres <- list(terra::xFromCol(raster, seq_len(ncol(raster))), terra::yFromRow(raster, rev(seq_len(nrow(raster)))))
+  is_placed <- function(axis, centres, side) all(abs(sort(axis$vals) - centres) <= side / 100) && !is.unsorted(abs(axis$vals - axis$vals[1]))
+  if (!all(unlist(Map(is_placed, axes, centres, terra::res(raster))))) {
+    invalid("the cells of ", path, " are not evenly spaced; give them as a table")
+  }
+  if (is_y[1]) raster <- with_axes_swapped(raster)
+  is_stated <- ncdf4::ncatt_get(file, layers[[1]], "grid_mapping")$hasatt || any(startsWith(units, "degree"), startsWith(names, "lat"))
+  if (!is_stated && isTRUE(terra::is.lonlat(raster, warn = FALSE))) terra::crs(raster) <- ""
+  if (!nzchar(terra::crs(raster)) && any(startsWith(names, "lat"), units == "degrees_north")) terra::crs(raster) <- "EPSG:4326"
+  raster
+}
+
+with_axes_swapped <- function(raster) {
+  edges <- as.vector(terra::ext(raster))[c(3, 4, 1, 2)]
+  swapped <- terra::rast(terra::ext(unname(edges)), nrows = ncol(raster), ncols = nrow(raster), nlyrs = terra::nlyr(raster), crs = terra::crs(raster))
+  cells <- terra::cellFromXY(raster, terra::xyFromCell(swapped, seq_len(terra::ncell(swapped)))[, 2:1])
+  stats::setNames(terra::setValues(swapped, terra::values(raster)[cells, , drop = FALSE]), names(raster))
 }
 
 #' @rdname cholla_read

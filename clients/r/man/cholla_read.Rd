@@ -32,5 +32,5 @@ own layers, with names such as \code{mean_time_3}.
 Tables are read by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
 words, or if numbers would not tell its cells apart, as with \code{2021.1} and \code{2021.10}. A model then reads it as its use
 demands, or names the cell that it cannot read. Parquet is read by the \code{cholla} program. Points and coordinate systems
-need the package sf, rasters terra, and writing NetCDF ncdf4.
+need the package sf, rasters terra, and NetCDF ncdf4.
 }

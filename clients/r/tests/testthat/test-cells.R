@@ -1,5 +1,5 @@
 skip_if_not(has_program, "the cholla program is missing")
-for (package in c("sf", "terra")) skip_if_not_installed(package)
+for (package in c("sf", "terra", "ncdf4")) skip_if_not_installed(package)
 
 point <- c(variance = 1.5, range = 2e4, smoothness = 0.5, nugget = 0.2)
 own <- transform(survey[1:120, ], x = 4e5 + 1e5 * x, y = 56e5 + 1e5 * y, cover = c(11L, 21L, 100000L))
@@ -74,6 +74,24 @@ test_that("regions are matched with a raster's cells", {
   right <- cholla_regions(map, rep(1:2, each = 8))
   expect_equal(cholla_regions(map, district), right)
   expect_equal(cholla_regions(map, terra::as.matrix(district, wide = TRUE)), right)
+})
+
+test_that("a raster's file says where its cells are", {
+  cells <- transform(expand.grid(x = 1:5, y = 1:4 * 3), value = own$value[1:20])
+  written <- function(x, order) {
+    axes <- list(ncdf4::ncdim_def("x", "", x), ncdf4::ncdim_def("y", "", 1:4 * 3))
+    file <- ncdf4::nc_create(path <- tempfile(fileext = ".nc"), ncdf4::ncvar_def("value", "", axes[order], prec = "double"))
+    ncdf4::ncvar_put(file, "value", aperm(matrix(cells$value, 5), order))
+    ncdf4::nc_close(file)
+    path
+  }
+  image <- tempfile(fileext = ".tif")
+  terra::writeRaster(terra::rast(cells, type = "xyz", crs = ""), image, datatype = "FLT8S")
+  for (path in c(written(1:5, 1:2), written(1:5, 2:1), image)) {
+    fit <- suppressWarnings(fitted_to(value ~ x, path))
+    expect_equal(fit[c("loglik", "coefficients")], fitted_to(value ~ x, cells)[c("loglik", "coefficients")], tolerance = 1e-6)
+  }
+  refused(suppressWarnings(cholla_read(written(c(1:4, 9), 1:2))), "not evenly spaced")
 })
 
 test_that("a validation can be plotted", {
