@@ -242,3 +242,12 @@ def test_a_fit_with_no_intercept_keeps_every_level_and_an_older_one_its_referenc
     del fit["data"]["every_level"], fit["mean"]["covariates"][0]
     saved.write_text(json.dumps(fit))
     assert ask("loglik", data, "--fit", saved)["coefficients"]["names"] == ["c=b", "c=c"]
+
+
+@pytest.mark.parametrize("name, words", [("months", "same number"), ("labels in another encoding", "UTF-8")])
+def test_the_api_refuses_labels_that_it_would_merge(name, words, connection):
+    fit = connection.request("POST", "/v1/fits", {"dataset": connection.upload(CASES[name].data)})["id"]
+    asked = connection.request("POST", f"/v1/fits/{fit}/evaluations", {"parameters": POINT, "replicate": "c"})
+    while asked["state"] not in ("saved", "failed"):
+        asked = connection.request("GET", f"/v1/fits/{fit}/evaluations/0?wait=5")
+    assert asked["error"]["code"] == "invalid_input" and words in asked["error"]["message"]

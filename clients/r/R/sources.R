@@ -23,7 +23,7 @@ cholla_read <- function(path) {
 }
 
 read_file <- function(path) {
-  if (!file.exists(path)) invalid("there is no file ", path)
+  if (!utils::file_test("-f", path)) invalid("there is no file ", path)
   switch(ending(path),
     gpkg = , shp = , geojson = , fgb = {
       need("sf")

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use geometry::{CellProblem, DataError, Dataset, MAX_ROWS};
+use geometry::{CellProblem, DataError, Dataset, MAX_ROWS, MarkedSites, Marks};
 use proptest::prelude::*;
 
 fn gzip(text: &[u8]) -> Vec<u8> {
@@ -68,6 +68,28 @@ fn other_columns_matter_only_when_asked_for() {
     assert_eq!(data.columns(&["height".into()]), Ok(vec![vec![4.0, 9.0]]));
     assert!(matches!(data.columns(&["age".into()]), Err(DataError::Cell { row: 2, .. })));
     assert!(matches!(data.columns(&["depth".into()]), Err(DataError::MissingColumn { .. })));
+}
+
+#[test]
+fn labels_that_would_merge_are_refused_unless_an_earlier_release_stored_them() {
+    let cases: [(&[u8], &[u8], _); 4] = [
+        (b"7", b"7.00", None),
+        (b"2021.1", b"2021.10", Some(CellProblem::SameNumber)),
+        (b"1", b"01", Some(CellProblem::SameNumber)),
+        (b"a", b"\xe3", Some(CellProblem::Encoding)),
+    ];
+    for (first, second, expected) in cases {
+        let data =
+            Dataset::from_csv(&[b"x,y,value,run\n1,2,3,", first, b"\n4,5,6,", second].concat()).unwrap();
+        let problem = |checks_labels| {
+            let marks = Marks { replicate: Some("run".into()), checks_labels, ..Marks::default() };
+            match MarkedSites::read(&data, &marks, false) {
+                Err(DataError::Cell { row: 2, problem, .. }) => Some(problem),
+                other => other.map(|_| None).unwrap(),
+            }
+        };
+        assert_eq!((problem(true), problem(false)), (expected, None));
+    }
 }
 
 #[test]

@@ -115,6 +115,9 @@ pub struct Upload {
     /// An estimate of how many rows repeat a site. It is zero if an earlier release recorded the file.
     #[serde(default)]
     pub repeats: usize,
+    /// Whether labels that may be one or two are refused. A file that an earlier release recorded is read as it was.
+    #[serde(default)]
+    pub checks_labels: bool,
     /// Bytes in the file.
     pub size: u64,
     /// At least two, unless the cluster has only ever had one node.
@@ -143,6 +146,9 @@ pub struct Dataset {
     /// An estimate of how many rows repeat a site. It is zero if an earlier release recorded the file.
     #[serde(default)]
     pub repeats: usize,
+    /// Whether labels that may be one or two are refused. A file that an earlier release recorded is read as it was.
+    #[serde(default)]
+    pub checks_labels: bool,
     /// Bytes in the file.
     pub size: u64,
     /// How often the file has been condemned. A copy counts only in the era in which it was made.
@@ -185,6 +191,9 @@ pub struct Fit {
     /// An estimate of how many rows repeat a site. It is zero if an earlier release recorded the file.
     #[serde(default)]
     pub repeats: usize,
+    /// Whether labels that may be one or two are refused. A file that an earlier release recorded is read as it was.
+    #[serde(default)]
+    pub checks_labels: bool,
     /// What the optimizer is to do, or `None` if the owner submits the evaluations.
     pub spec: Option<Bytes>,
     /// The member that runs the optimizer now.

@@ -114,7 +114,7 @@ impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
     pub fn new(
         model: &Model,
-        Marks { noise, replicate, new_replicates, centre }: Marks,
+        Marks { noise, replicate, new_replicates, centre, .. }: Marks,
         mean: Option<Mean>,
         precision: Precision,
     ) -> Self {
@@ -148,6 +148,7 @@ impl NewEvaluation {
             replicate: self.replicate.clone(),
             new_replicates: self.new_replicates,
             centre: self.centre,
+            checks_labels: false,
         }
     }
 

@@ -78,6 +78,7 @@ impl Optimize {
     /// What it says about the rows.
     pub fn marks(&self) -> Marks {
         Marks {
+            checks_labels: false,
             noise: self.noise.clone(),
             replicate: self.replicate.clone(),
             new_replicates: false,

@@ -140,7 +140,7 @@ fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
     let repeats = dataset.as_ref().map_or(0, |it| sites.saturating_sub(it.sites().estimate_distinct()));
     let by = |method| {
         let request = Request { precision, method, gradient: gradient.clone(), ..Request::at(model) };
-        Attempt::first_on(request, geometry::Census { rows: sites, repeats })
+        Attempt::first_on(request, geometry::Census { rows: sites, repeats, checks_labels: true })
     };
     let first = by(options.method.map(Into::into));
     if !options.parameters.any() {

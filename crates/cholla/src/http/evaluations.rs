@@ -40,7 +40,7 @@ pub async fn submit(
         Some(latest) => Earlier::of(&app.ledger.evaluation(&caller, id, latest, Duration::ZERO).await?),
         None => None,
     };
-    let census = geometry::Census { rows: fit.n, repeats: fit.repeats };
+    let census = geometry::Census { rows: fit.n, repeats: fit.repeats, checks_labels: fit.checks_labels };
     let (mut submission, apart) =
         records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), app.node.machine)?;
     let mut _arrival = None;

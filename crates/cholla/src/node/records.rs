@@ -198,7 +198,7 @@ pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
 }
 
 pub fn census(dataset: &ledger::Dataset) -> Census {
-    Census { rows: dataset.n, repeats: dataset.repeats }
+    Census { rows: dataset.n, repeats: dataset.repeats, checks_labels: dataset.checks_labels }
 }
 
 /// Checks a request on such a dataset, and prices its first attempt. `predict_at` is the dataset that it names as such.
@@ -221,7 +221,8 @@ pub fn submission(
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(api::invalid)?;
     let new_sites = predict.as_ref().map(digest);
-    let marks = request.marks();
+    let mut marks = request.marks();
+    marks.checks_labels = census.checks_labels && marks.replicate.is_some();
     let predict = predict.map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
     let places = match (&predict, predict_at, request.leave_one_out) {
         (_, None, false) => Places::Listed,

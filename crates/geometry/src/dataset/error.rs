@@ -93,4 +93,10 @@ pub enum CellProblem {
     UnknownReplicate,
     #[error("has too many digits to be told from other labels; number the replicates from 1")]
     LongLabel,
+    #[error(
+        "is the same number as a label that is written otherwise; write them alike, or number the replicates from 1"
+    )]
+    SameNumber,
+    #[error("is not in UTF-8; save the file in that encoding")]
+    Encoding,
 }

@@ -27,13 +27,15 @@ impl Source for Vec<u8> {
     }
 }
 
-/// What an evaluation's cost depends on, of a dataset.
+/// What must be known of a dataset to plan an evaluation.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Census {
     /// All its rows.
     pub rows: usize,
     /// Those at the site of an earlier row. It is an estimate, which may be off by about 1% of the others.
     pub repeats: usize,
+    /// Whether its requests get [`Marks::checks_labels`](crate::Marks::checks_labels), as all do that this release checked.
+    pub checks_labels: bool,
 }
 
 /// Sites and the value measured at each, in the order of the file. Never empty.
@@ -112,7 +114,7 @@ impl Dataset {
             rows += 1;
             distinct.add(point.into_iter());
         })?;
-        Ok(Census { rows, repeats: rows.saturating_sub(distinct.estimate()) })
+        Ok(Census { rows, repeats: rows.saturating_sub(distinct.estimate()), checks_labels: true })
     }
 
     /// The columns that would be the coordinates of a file with this header.

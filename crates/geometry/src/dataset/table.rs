@@ -117,8 +117,13 @@ impl<'a> Table<'a> {
             },
             Err(_) => CellProblem::NotANumber,
         };
-        let column = self.header[column].clone();
-        Err(DataError::Cell { row: self.row, column, text: excerpt(&text), problem })
+        Err(self.refusal(column, problem))
+    }
+
+    /// Says what is wrong with a cell of the current row.
+    pub(crate) fn refusal(&self, column: usize, problem: CellProblem) -> DataError {
+        let (text, column) = (excerpt(&self.text(column)), self.header[column].clone());
+        DataError::Cell { row: self.row, column, text, problem }
     }
 
     fn read(&mut self) -> Result<bool, DataError> {

@@ -51,6 +51,25 @@ impl Labels {
     }
 }
 
+/// A hash of how each label was first written.
+#[derive(Default)]
+pub(super) struct Spellings(Vec<u64>);
+
+impl Spellings {
+    /// Fails if the label with this number may be another than the first that got the number.
+    pub(super) fn check(&mut self, number: u32, text: &str) -> Result<(), CellProblem> {
+        let whole = text.trim_end_matches('0').strip_suffix('.').unwrap_or(text);
+        let hash = twox_hash::XxHash3_128::oneshot(whole.as_bytes()) as u64;
+        match self.0.get(number as usize) {
+            _ if text.contains(char::REPLACEMENT_CHARACTER) => return Err(CellProblem::Encoding),
+            Some(&first) if first != hash => return Err(CellProblem::SameNumber),
+            Some(_) => {}
+            None => self.0.push(hash),
+        }
+        Ok(())
+    }
+}
+
 /// A cell's label.
 fn read(table: &Table, column: usize) -> Result<String, DataError> {
     match table.measurement(column) {

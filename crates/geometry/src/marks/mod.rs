@@ -17,7 +17,7 @@ pub use centre::Centre;
 pub use metric::{Anisotropy, Metric};
 use serde::{Deserialize, Serialize};
 
-use self::labels::Labels;
+use self::labels::{Labels, Spellings};
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;
 pub(crate) use self::stack::Stack;
@@ -38,6 +38,8 @@ pub struct Marks {
     pub new_replicates: bool,
     /// For anisotropy on the sphere; that [of the dataset](Centre::of) unless given.
     pub centre: Option<Centre>,
+    /// Whether to refuse different labels that would be read as one, such as `2021.1` and `2021.10`.
+    pub checks_labels: bool,
 }
 
 /// All that placing a row takes from the dataset as a whole. It is worked out once, when the dataset is read, and then
@@ -73,7 +75,11 @@ impl MarkedSites {
         }
         let noise = marks.noise.as_ref().map(|name| dataset.column(name, variance)).transpose()?;
         let times = has_time.then(|| dataset.column(TIME, coordinate)).transpose()?;
-        let replicates = marks.replicate.as_ref().map(|name| replicates(dataset, name)).transpose()?;
+        let replicates = marks
+            .replicate
+            .as_ref()
+            .map(|name| replicates(dataset, name, marks.checks_labels))
+            .transpose()?;
         Ok(Self::new(dataset.sites().clone().with_noise(noise), times, replicates, marks.clone()))
     }
 
@@ -153,11 +159,16 @@ impl MarkedSites {
 }
 
 /// The replicate of each row, and of each label.
-fn replicates(dataset: &Dataset, name: &str) -> Result<(Vec<u32>, Labels), DataError> {
+fn replicates(dataset: &Dataset, name: &str, is_checked: bool) -> Result<(Vec<u32>, Labels), DataError> {
     let mut table = dataset.table()?;
     let (column, mut numbers, mut labels) = (table.find(name)?, Vec::new(), Labels::default());
+    let mut spellings = Spellings::default();
     while table.advance()? {
-        numbers.push(labels.add(&table, column)?);
+        let number = labels.add(&table, column)?;
+        if is_checked {
+            spellings.check(number, &table.text(column)).map_err(|problem| table.refusal(column, problem))?;
+        }
+        numbers.push(number);
     }
     Ok((numbers, labels))
 }

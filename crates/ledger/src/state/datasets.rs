@@ -28,6 +28,8 @@ pub struct File {
     pub n: usize,
     #[serde(default)]
     pub repeats: usize,
+    #[serde(default)]
+    pub checks_labels: bool,
     pub size: u64,
     /// Each owner's dataset with this content.
     pub datasets: BTreeMap<String, DatasetId>,
@@ -60,6 +62,7 @@ impl State {
         let file = self.files.entry(hash).or_default();
         (file.n, file.repeats, file.size) = (n, repeats, size);
         let new_holders: Vec<_> = holders.into_iter().filter(|&disk| file.holders.insert(disk)).collect();
+        file.checks_labels |= upload.checks_labels && file.datasets.is_empty();
         let is_new = !file.datasets.contains_key(&caller.owner);
         let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
             self.datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });
@@ -250,6 +253,7 @@ impl State {
             hash,
             n: file.n,
             repeats: file.repeats,
+            checks_labels: file.checks_labels,
             size: file.size,
             era: file.era,
             sources,

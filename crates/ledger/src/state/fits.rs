@@ -367,6 +367,7 @@ impl State {
             dataset: series.dataset,
             n: self.file_of(series.dataset).n,
             repeats: self.file_of(series.dataset).repeats,
+            checks_labels: self.file_of(series.dataset).checks_labels,
             spec: series.spec.clone(),
             driver: self.driver(id).map(|member| member.peer),
             state: series.state.clone(),

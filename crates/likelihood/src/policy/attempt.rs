@@ -117,7 +117,7 @@ impl Attempt {
     }
 
     /// The first try on a dataset. If its rows are sure to be merged, the method and the forecast go by their stations.
-    pub fn first_on(request: Request, Census { rows, repeats }: Census) -> Self {
+    pub fn first_on(request: Request, Census { rows, repeats, .. }: Census) -> Self {
         // This allows for the error of the estimate.
         let sites = ((rows - repeats) as f64 * 1.05) as usize;
         let goes_by_site = request.marks.replicate.is_none() && !request.model.has(Extension::Spacetime);

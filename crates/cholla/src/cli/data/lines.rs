@@ -20,7 +20,8 @@ pub fn one_for_each_row(file: Bytes) -> Result<Bytes, DataError> {
     };
     match scan() {
         Err(DataError::OpenQuote { .. } | DataError::Ragged { found: 1, .. }) => joined(&file),
-        outcome => outcome.map(|()| file),
+        // Any other fault is met again when the file is read, after those of its header.
+        _ => Ok(file),
     }
 }
 

@@ -160,6 +160,7 @@ impl Data {
             replicate: has_replicate.then(|| name(beside.end - 1)),
             new_replicates: false,
             centre: options.centre,
+            checks_labels: false,
         };
         let marked =
             MarkedSites::read(&dataset, &marks, has_time).map_err(|error| rows.locate(error, &columns))?;

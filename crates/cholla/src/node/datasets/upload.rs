@@ -106,8 +106,8 @@ impl Datasets {
         let (hash, source) = (csv.hash, csv.clone());
         // Its bytes have been charged, but the number of datasets has a quota too.
         self.ledger.may_upload(caller, hash, 0).await?;
-        let Census { rows: n, repeats } = match rows {
-            Some(rows) => Census { rows, repeats: 0 },
+        let Census { rows: n, repeats, checks_labels } = match rows {
+            Some(rows) => Census { rows, repeats: 0, checks_labels: true },
             None => self
                 .transfers
                 .take(&caller.owner, 1)
@@ -119,8 +119,17 @@ impl Datasets {
         let file = self.files.adopt(csv).await;
         let era = arrival.begin_copies(hash).await?;
         let holders = self.replicate(&file).await?;
-        let upload =
-            Upload { hash, n, repeats, size, holders, era, arrival: Some(arrival.id()), result_of: None };
+        let upload = Upload {
+            hash,
+            n,
+            repeats,
+            checks_labels,
+            size,
+            holders,
+            era,
+            arrival: Some(arrival.id()),
+            result_of: None,
+        };
         Ok(Received::New(upload, arrival))
     }
 
