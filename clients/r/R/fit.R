@@ -12,7 +12,7 @@
 #' @param crs The coordinate system of `coords`, such as `"EPSG:25832"`. Maps are written with it, and new sites in
 #'   another are projected into it. Points and rasters bring their own.
 #' @param coords A one-sided formula of two or three coordinates. By default the geometry, `~ lon + lat`, `~ x + y`, or
-#'   `~ x + y + z` if there is a column `z` with no other role.
+#'   `~ x + y + z` if `data` is the path of a file that has a column `z` with no other role.
 #' @param geographic Whether the coordinates are longitude and latitude in degrees, in which case distances are chords
 #'   in km. By default, they are if the second is named `lat` or `latitude`.
 #' @param reml Use the restricted likelihood.

@@ -102,7 +102,7 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     crs <- source$crs
   }
   if (origin != "geometry") {
-    if (is.null(coords)) coords <- usual_coords(names(data), formula, marks)
+    if (is.null(coords)) coords <- usual_coords(names(data), formula, marks, source$is_file)
     sites <- site_matrix(coords, data)
     if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
       origin <- "table"
@@ -129,13 +129,13 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin)
 }
 
-# `lon, lat`, `x, y` or `x, y, z`. A `z` that has another role is no coordinate.
-usual_coords <- function(columns, formula, marks) {
+# `lon, lat` or `x, y`. A file's `z` is a coordinate as at the command line, unless it has another role.
+usual_coords <- function(columns, formula, marks, is_file) {
   free <- setdiff(columns, if (length(formula) == 3) all.vars(formula[[2]]))
   found <- Filter(function(pair) all(pair %in% free), list(c("lon", "lat"), c("x", "y")))
   if (length(found) != 1) invalid("say which of ", toString(columns), " hold the sites, as in coords = ~ east + north")
   others <- unlist(lapply(c(formula, marks), all.vars))
-  stats::reformulate(c(found[[1]], if (found[[1]][1] == "x") intersect("z", setdiff(free, others))), env = baseenv())
+  stats::reformulate(c(found[[1]], if (is_file && found[[1]][1] == "x") intersect("z", setdiff(free, others))), env = baseenv())
 }
 
 # In every row that has both.

@@ -153,7 +153,8 @@ off_grid <- function() invalid("the sites are not on a regular grid; predict on 
 
 # A data frame, and what its container said of where the rows are: their `sites`, and a `crs` as text.
 as_source <- function(data) {
-  if (is.character(data) && length(data) == 1) data <- read_file(data)
+  is_file <- is.character(data) && length(data) == 1
+  if (is_file) data <- read_file(data)
   if (inherits(data, "sfc")) data <- sf::st_sf(geometry = data)
   source <- if (inherits(data, "SpatRaster")) {
     sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
@@ -171,7 +172,7 @@ as_source <- function(data) {
   }
   # No formula can name a column that has no name, and R's own functions fail on it.
   source$frame[which(!nzchar(names(source$frame)))] <- NULL
-  c(source, list(given = data))
+  c(source, list(given = data, is_file = is_file))
 }
 
 as_crs <- function(crs) {

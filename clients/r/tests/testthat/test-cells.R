@@ -40,7 +40,8 @@ test_that("a term that depends on other rows is refused at new sites, and no oth
 
 test_that("the sites are those of the command line, or in doubt", {
   solid <- transform(own, z = 1e4 * height)
-  expect_equal(logLik(fitted_to(value ~ 1, solid)), logLik(fitted_to(value ~ 1, solid, coords = ~ x + y + z)))
+  utils::write.csv(solid, path <- tempfile(fileext = ".csv"))
+  expect_equal(logLik(fitted_to(value ~ 1, path)), logLik(fitted_to(value ~ 1, solid, coords = ~ x + y + z)))
   degrees <- transform(own, lon = x / 1e5, lat = y / 1e5)
   refused(fitted_to(value ~ 1, degrees), "say which")
   refused(fitted_to(value ~ 1, degrees, coords = ~ lat + lon, crs = "EPSG:4326"), "longitude before latitude")
