@@ -6,6 +6,8 @@
 #' The null distributions are those of `test` in [cholla()]. Two fits get no p-value unless one is a special case of the
 #' other, nor if the smaller lacks a whole field. Nor does a term of the mean that varies so slowly that the data are worth
 #' fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
+#' Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
+#' smooth term if the field is weak.
 #'
 #' @param object,... Fits from [cholla()], of the same data.
 #' @param test Only `"Chisq"`, which may also be called `"LRT"`.
@@ -19,6 +21,33 @@ anova.cholla <- function(object, ..., test = c("Chisq", "LRT")) {
   if (length(fits) == 1) wald_tests(object) else ratio_tests(fits)
 }
 
+# R's own method would take each ratio for chi-squared.
+#' @importFrom stats drop1
+#' @export
+drop1.cholla <- function(object, ...) {
+  table <- NextMethod()
+  if (is.null(table[["LRT"]])) return(table)
+  design <- stats::model.matrix(object)
+  tail <- function(row) {
+    at <- attr(design, "assign") == match(rownames(table)[row], attr(object$terms, "term.labels"))
+    if (is_too_smooth(object, at)) NA else ratio_tail(object, design[, !at, drop = FALSE], max(table$LRT[row], 0), table$Df[row])
+  }
+  table[["Pr(>Chi)"]] <- c(NA, vapply(seq_len(nrow(table))[-1], tail, 0))
+  attr(table, "heading") <- c(attr(table, "heading"), smooth_terms_note(rownames(table)[-1][is.na(table[["Pr(>Chi)"]][-1])]))
+  table
+}
+
+# That method keeps none of the larger fits, which a p-value needs.
+#' @importFrom stats add1
+#' @export
+add1.cholla <- function(object, scope, ...) {
+  table <- NextMethod()
+  if (is.null(table[["LRT"]])) return(table)
+  table[["Pr(>Chi)"]] <- NA_real_
+  attr(table, "heading") <- c(attr(table, "heading"), "No p-values, as those need the larger fit itself; give both fits to anova().")
+  table
+}
+
 wald_tests <- function(fit) {
   labels <- attr(fit$terms, "term.labels")
   term <- attr(stats::model.matrix(fit), "assign")
@@ -28,7 +57,8 @@ wald_tests <- function(fit) {
   table <- data.frame(Df = df, Chisq = chisq, row.names = labels)
   is_smooth <- vapply(seq_along(labels), function(index) is_too_smooth(fit, term == index), NA)
   heading <- c("Wald tests of the mean's terms, each given the others\n", smooth_terms_note(labels[is_smooth]))
-  as_anova(table, replace(stats::pchisq(chisq, df, lower.tail = FALSE), is_smooth, NA), heading)
+  p <- vapply(seq_along(labels), function(index) wald_tail(fit, term == index, chisq[index]), 0)
+  as_anova(table, replace(p, is_smooth, NA), heading)
 }
 
 # A test of the mean takes the covariance as known. That needs about this many independent observations.
@@ -104,7 +134,10 @@ ratio_test <- function(small, large) {
   has_no_nugget <- function(fit) fit$parameters[["nugget"]] <= 2e-8 * fit$parameters[["variance"]]
   loses_nugget <- "nugget" %in% setdiff(free, names(tested)) && has_no_nugget(small) && !has_no_nugget(large)
   df <- df + is_half_polar + loses_nugget
-  tail <- function(df) if (statistic > 0) stats::pchisq(statistic, df, lower.tail = FALSE) else 1
+  tail <- function(df) {
+    if (statistic <= 0) return(1)
+    if (is_mean_tested) ratio_tail(large, stats::model.matrix(small), statistic, df) else stats::pchisq(statistic, df, lower.tail = FALSE)
+  }
   p <- (tail(df) + tail(df - (edges > 0))) / 2
   is_bound <- any(edges > 1, is_half_polar, is_cone, loses_nugget, is_zero("variance"), is_zero("variance2"))
   list(df = df, statistic = statistic, p = p, remarks = remarks(edges > 0, is_bound))

@@ -3,7 +3,8 @@
 #' [AIC()], [BIC()], [update()], [drop1()] and [step()] work through these methods. See also [fitted()][fitted.cholla],
 #' [anova()][anova.cholla] and [predict()][predict.cholla].
 #'
-#' `confint()` gives Wald intervals. Those of positive parameters are symmetric in the logarithm, and end at the
+#' `confint()` gives Wald intervals. Those of the mean, like a summary's p-values, are from t distributions, which allow for
+#' the covariance being estimated. Those of positive parameters are symmetric in the logarithm, and end at the
 #' parameter's limit. They are too short for a `ratio` near 1 and for its `angle`; give [cholla()] `intervals` for those.
 #' `sigma()` is the root of the nugget, and `deviance()` is minus twice the log-likelihood.
 #'
@@ -22,12 +23,13 @@ summary.cholla <- function(object, ...) {
   errors <- function(which) unname(sqrt(diag(stats::vcov(object, which)))[names(stats::coef(object, which))])
   z <- object$coefficients / errors("mean")
   is_smooth <- vapply(seq_along(z), function(nth) is_too_smooth(object, seq_along(z) == nth), NA)
+  p <- vapply(seq_along(z), function(nth) wald_tail(object, seq_along(z) == nth, z[[nth]]^2), 0)
   structure(class = "summary.cholla", list(
     fit = object,
     parameters = cbind(Estimate = object$parameters, "Std. Error" = errors("covariance")),
     coefficients = cbind(
       Estimate = object$coefficients, "Std. Error" = errors("mean"),
-      "z value" = z, "Pr(>|z|)" = replace(2 * stats::pnorm(-abs(z)), is_smooth, NA)
+      "z value" = z, "Pr(>|z|)" = replace(p, is_smooth, NA)
     ),
     note = smooth_terms_note(names(z)[is_smooth])
   ))
@@ -126,7 +128,8 @@ confint.cholla <- function(object, parm, level = 0.95, which = c("mean", "covari
     estimate <- stats::coef(object, kind)[[name]]
     error <- sqrt(diag(stats::vcov(object, kind)))[name]
     if (is.na(error)) warning(name, " has no standard error: it is fixed, on a bound, or none was found", call. = FALSE)
-    domain <- if (kind == "covariance") object$domains[[name]]
+    if (kind == "mean") return(estimate + mean_quantiles(object, name, level) * error)
+    domain <- object$domains[[name]]
     if (!isTRUE(domain$lower$value >= 0)) return(estimate + quantiles * error)
     pmin(estimate * exp(quantiles * error / estimate), c(domain$upper$value, Inf)[1])
   }

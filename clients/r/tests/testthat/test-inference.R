@@ -97,3 +97,21 @@ test_that("a fit is drawn", {
   expect_no_warning(plot(fit, pch = 1))
   expect_no_warning(plot(cholla(depth ~ 0, quakes[1:50, ], ~ long + lat, cluster = cluster, fixed = c(smoothness = 1, nugget = 1)), 3))
 })
+
+test_that("tests and intervals of the mean keep their size in small surveys, and still find plain effects", {
+  set.seed(8)
+  small <- function(effect) {
+    data <- data.frame(x = runif(30), y = runif(30), soil = gl(6, 1, 30))
+    data$value <- effect * data$x + drop(rnorm(30) %*% chol(exp(-as.matrix(dist(data[1:2])) / 0.2) + diag(0.1, 30)))
+    suppressWarnings(cholla(value ~ x + soil, data, fixed = exponential, standard_errors = FALSE, cluster = cluster))
+  }
+  wrong <- replicate(100, {
+    flat <- small(0)
+    c(anova(flat)[["Pr(>Chisq)"]] < 0.05, summary(flat)$coefficients["x", 4] < 0.05, prod(confint(flat, "x")) > 0)
+  })
+  expect_lte(max(rowSums(wrong, na.rm = TRUE)), 12)
+  expect_gt(confint(small(30), "x")[1], 0)
+  expect_output(print(add1(smaller, ~ . + x, test = "Chisq")), "give both fits to anova")
+  trend <- update(smaller, . ~ . + x)
+  expect_equal(drop1(trend, test = "Chisq")[["Pr(>Chi)"]][-1], c(anova(update(trend, . ~ x), trend)[["Pr(>Chisq)"]][2], NA))
+})

@@ -1,0 +1,63 @@
+# What a test of the mean is compared with, when the covariance was estimated. journal/bug-flat-mean.md has the sizes.
+
+# A field is plain to see if it raises the log-likelihood this far above that of noise alone.
+PLAIN_FIELD <- 20
+# Otherwise, the error of a term that varies over the whole region is known to about this many degrees of freedom.
+SMOOTH_DF <- 3
+
+# For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
+# divided by their number, is taken to have an F distribution with `df` degrees of freedom below.
+reference <- function(fit, others) {
+  design <- stats::model.matrix(fit)
+  estimated <- fit$df - ncol(design)
+  if (!estimated) return(list(scale = 1, df = Inf))
+  left <- max(nrow(design) - fit$df + 1, 1)
+  share <- if (has_plain_field(fit) && effective_observations(fit, others) >= FEWEST_OBSERVATIONS) 0 else smooth_share(fit$spatial$sites, design, others)
+  list(scale = left / (nrow(design) - fit$reml * ncol(design)), df = 1 / (share^2 / SMOOTH_DF + (1 - share^2) / left))
+}
+
+wald_tail <- function(fit, at, statistic) {
+  against <- reference(fit, stats::model.matrix(fit)[, !at, drop = FALSE])
+  stats::pf(statistic * against$scale / sum(at), sum(at), against$df, lower.tail = FALSE)
+}
+
+# For the interval of one coefficient, in its standard errors.
+mean_quantiles <- function(fit, name, level) {
+  against <- reference(fit, stats::model.matrix(fit)[, names(fit$coefficients) != name, drop = FALSE])
+  stats::qt((1 + c(-level, level)) / 2, against$df) / sqrt(against$scale)
+}
+
+# The tail of a likelihood ratio, by way of Wald's statistic that goes with it in a linear model.
+ratio_tail <- function(large, others, statistic, df) {
+  against <- reference(large, others)
+  rows <- stats::nobs(large)
+  wald <- if (is.finite(against$df)) rows * expm1(statistic / rows) else statistic
+  stats::pf(wald * against$scale / df, df, against$df, lower.tail = FALSE)
+}
+
+# A weak field hides in the terms of the mean: its estimate shrinks, and with it their standard errors.
+has_plain_field <- function(fit) {
+  model <- fit$spatial
+  design <- stats::model.matrix(fit)
+  known <- if ("noise" %in% names(model$marks)) model$columns[[MARKS[["noise"]]]] else numeric(nrow(design))
+  plain <- qr(design)
+  noise_alone <- function(log_nugget) {
+    deviations <- sqrt(exp(log_nugget) + known)
+    white <- qr(design / deviations)
+    restriction <- fit$reml * (sum(log(abs(diag(white$qr) / diag(plain$qr)))) - ncol(design) * log(2 * pi) / 2)
+    sum(stats::dnorm(qr.resid(white, model$columns$value / deviations), log = TRUE) - log(deviations)) - restriction
+  }
+  whole <- log(mean(qr.resid(plain, model$columns$value)^2))
+  fit$loglik - stats::optimize(noise_alone, whole + c(-20, 2), maximum = TRUE)$objective > PLAIN_FIELD
+}
+
+# How much of those contrasts a quadratic in the coordinates explains, beyond what it would by chance.
+smooth_share <- function(sites, design, others) {
+  both <- qr(cbind(others, design))
+  basis <- qr.Q(both)[, setdiff(seq_len(both$rank), seq_len(ncol(others))), drop = FALSE]
+  centred <- scale(sites, scale = FALSE)
+  products <- lapply(seq_len(ncol(sites)), function(axis) centred * centred[, axis])
+  smooth <- qr(do.call(cbind, c(list(1, centred), products)))
+  if (smooth$rank >= nrow(sites) || !ncol(basis)) return(1)
+  max(1 - mean(colSums(qr.resid(smooth, basis)^2)) / (1 - smooth$rank / nrow(sites)), 0)
+}
