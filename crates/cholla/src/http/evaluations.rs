@@ -41,12 +41,13 @@ pub async fn submit(
         None => None,
     };
     let census = geometry::Census { rows: fit.n, repeats: fit.repeats, checks_labels: fit.checks_labels };
-    let (mut submission, apart) =
-        records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), app.node.machine)?;
+    let machine = app.node.machine;
+    let price = move || records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), machine);
+    let (mut submission, apart) = app.aside(price).await?;
     let mut _arrival = None;
     if let Some(columns) = apart {
         let (sites, arrival) = maps::store_sites(&app.node, &caller, columns).await?;
-        (submission.sites, _arrival) = (Some(sites), arrival);
+        (submission.sites, _arrival) = (Some(sites), Some(arrival));
     }
     let (ledger, asked) = (&app.ledger, submission.request.clone());
     let evaluation = match (ledger.submit(&caller, key.clone(), id, submission).await, key) {
@@ -145,8 +146,9 @@ pub async fn cancel_evaluation(
     app: App,
     Bearer(caller): Bearer,
     Path((id, seq)): Path<(FitId, u64)>,
+    Key(key): Key,
 ) -> Reply<Evaluation> {
-    show(&app.ledger.cancel_evaluation(&caller, id, seq).await?).map(Json)
+    show(&app.ledger.cancel_evaluation(&caller, key, id, seq).await?).map(Json)
 }
 
 /// The timeline of a recent evaluation that asked for one, in the Chrome format that Perfetto opens.
@@ -165,6 +167,7 @@ pub async fn trace(
     let location =
         records::decode::<Saved>(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
     app.holding.reserve(super::datasets::DOWNLOAD_BYTES).await?;
+    app.ledger.confirm_token().await?;
     let pieces = stream::try_unfold((app.node.clone(), 0), move |(node, offset)| async move {
         let piece = node.traces.piece(location, offset).await;
         let piece = piece.ok_or_else(|| missing("its node no longer has it; submit again"))?;

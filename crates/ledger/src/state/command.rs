@@ -20,7 +20,7 @@ pub enum Command {
     Join(Member),
     /// From a member: give it no more work.
     Leave(MemberId),
-    /// From a member: it has gone, and that is no loss.
+    /// From a member: it has gone, and that is no loss. Only in logs from before [`Retire`](Self::Retire).
     Depart(MemberId),
     /// From a member: a dataset's file is on its disk, saved in this era.
     Holds { member: MemberId, hash: Digest, era: u64 },
@@ -65,18 +65,23 @@ pub enum Command {
     RenewHold(HoldId),
     /// From a member or the leader: that backup has ended, or has been silent for too long.
     ReleaseHold(HoldId),
+
+    /// As [`Self::Client`], but only while the issued token with this hash is in force.
+    Bearer { token: Digest, caller: Caller, key: Key, order: Order },
+    /// From a member that is leaving: it goes, unless something still depends on it. That is no loss.
+    Retire(MemberId),
 }
 
 impl Command {
     /// The bytes in those of its parts whose length a client decides.
     pub fn bulk(&self) -> usize {
         match self {
-            Self::Client { order: Order::Submit { submission, .. }, .. } => {
-                submission.request.len() + submission.attempt.len()
-            }
-            Self::Client { order: Order::CreateFit { spec: Some(bytes), .. }, .. }
-            | Self::Client { order: Order::CreateSearch { spec: bytes, .. }, .. }
-            | Self::Finish { result: bytes, .. }
+            Self::Client { order, .. } | Self::Bearer { order, .. } => match order {
+                Order::Submit { submission, .. } => submission.request.len() + submission.attempt.len(),
+                Order::CreateFit { spec: Some(spec), .. } | Order::CreateSearch { spec, .. } => spec.len(),
+                _ => 0,
+            },
+            Self::Finish { result: bytes, .. }
             | Self::Report {
                 verdict: Verdict::Answer(bytes) | Verdict::Again { attempt: bytes, .. }, ..
             } => bytes.len(),
@@ -185,4 +190,5 @@ pub enum Reply {
     Quotas(Quotas),
     Held(Vec<Digest>),
     MostSeconds(Option<u64>),
+    Hindrance(Option<Hindrance>),
 }

@@ -1,13 +1,15 @@
 //! `cholla up`: a lasting cluster in a folder.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 use serde_json::json;
 
-use super::{Cluster, Ports, Resources, data_folder, make_private, write_private};
+use super::claim::{Claim, PORTS_FILE};
+use super::{Cluster, Ports, Resources, data_folder, make_private, withhold, write_private};
 use crate::api::{Code, Error};
 use crate::cli::output::{Failure, Output, count, note};
 use crate::cli::session::Interrupts;
@@ -16,6 +18,9 @@ use crate::cli::{cannot, invalid};
 /// How long nodes get to stop before they are killed, which loses nothing that was acknowledged.
 const GRACE: Duration = Duration::from_secs(5);
 const WATCH: Duration = Duration::from_millis(50);
+const WRITING_BY_OTHERS: u32 = 0o022;
+/// The mark of a folder such as `/tmp`.
+const STICKY: u32 = 0o1000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -39,7 +44,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut interrupts = Interrupts::catch()?;
     let nodes = usize::from(options.nodes);
     let dir = make(&options.dir)?;
-    let ports = claim_ports(&dir, nodes)?;
+    let (mut claim, ports) = claim_ports(&dir, nodes)?;
     // Its presence says that the cluster takes work.
     let description = dir.join("cluster.json");
     let _ = fs::remove_file(&description);
@@ -47,6 +52,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let flags = [options.resources.share(nodes, usize::MAX), options.node_flags].concat();
     let mut cluster = Cluster::spawn(&dir, ports, &flags, |_| Ok(()))?;
     interrupts.guard(cluster.ready()).await?;
+    claim.keep();
     write_private(&description, &serde_json::to_vec_pretty(&cluster).map_err(invalid)?)?;
 
     let urls = cluster.urls();
@@ -58,7 +64,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
             urls[..cluster.ports.seeds()].join(","),
             dir.join("token").display(),
         )
-    });
+    })?;
     if nodes == 1 {
         note("warning: with one node, nothing is saved twice");
     }
@@ -70,19 +76,50 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 }
 
 /// Prepares a folder for a cluster of `nodes`. Returns the data folder and the address of its first node.
-pub fn first_node(dir: &Path, nodes: usize) -> Result<(PathBuf, SocketAddr), Error> {
+pub fn first_node(dir: &Path, nodes: usize) -> Result<(Claim, PathBuf, SocketAddr), Error> {
     let dir = make(dir)?;
-    Ok((data_folder(&dir, 0), claim_ports(&dir, nodes)?.node(0)))
+    let (claim, ports) = claim_ports(&dir, nodes)?;
+    Ok((claim, data_folder(&dir, 0), ports.node(0)))
 }
 
 fn make(dir: &Path) -> Result<PathBuf, Error> {
     let made = make_private(dir).and_then(|()| std::path::absolute(dir));
-    made.map_err(cannot(format!("make {}", dir.display())))
+    let dir = made.map_err(cannot(format!("make {}", dir.display())))?;
+    secure(&dir).map_err(cannot(format!("use {}", dir.display())))?;
+    Ok(dir)
+}
+
+/// Whoever can put a `secret`, a `token` or a ledger in the folder is an operator of its cluster. So it must be this
+/// user's, closed to others' writing, and hold nothing that they have left.
+fn secure(dir: &Path) -> io::Result<()> {
+    let me = rustix::process::geteuid().as_raw();
+    let foreign = |path: &Path| {
+        let path = path.display();
+        io::Error::other(format!("{path} belongs to another user; run as that user, or name a new folder"))
+    };
+    if fs::metadata(dir)?.uid() != me {
+        return Err(foreign(dir));
+    }
+    // Root needs no such trick, and may have left a `lost+found`.
+    let check_entries = || {
+        fs::read_dir(dir)?.flatten().try_for_each(|entry| match entry.metadata() {
+            Ok(found) if ![me, 0].contains(&found.uid()) => Err(foreign(&entry.path())),
+            _ => Ok(()),
+        })
+    };
+    // A folder that others are using is refused unchanged. The second look is for what came in between.
+    check_entries()?;
+    if fs::metadata(dir)?.mode() & STICKY != 0 {
+        return Err(io::Error::other("all users share it; name a new folder inside it"));
+    }
+    withhold(dir, WRITING_BY_OTHERS)?;
+    check_entries()
 }
 
 /// The ledger knows its voters by address, so a folder keeps its ports for good.
-fn claim_ports(dir: &Path, nodes: usize) -> Result<Ports, Error> {
-    let path = dir.join("ports.json");
+fn claim_ports(dir: &Path, nodes: usize) -> Result<(Claim, Ports), Error> {
+    let mut claim = Claim::lock(dir)?;
+    let path = dir.join(PORTS_FILE);
     let former = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ports::default()),
         read => read.and_then(|json| Ok(serde_json::from_slice(&json)?)),
@@ -101,6 +138,6 @@ fn claim_ports(dir: &Path, nodes: usize) -> Result<Ports, Error> {
             format!("{taken} is taken; stop the nodes of {dir} that still run"),
         ));
     }
-    write_private(&path, &serde_json::to_vec(&ports).map_err(invalid)?)?;
-    Ok(ports)
+    claim.record(&ports, had)?;
+    Ok((claim, ports))
 }
