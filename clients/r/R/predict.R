@@ -74,8 +74,7 @@ new_sites <- function(model, source) {
   sites <- locate_new_sites(model, source)
   # A trend in the coordinates is a trend in the model's own coordinates.
   for (name in union(model$added, setdiff(colnames(sites), names(data)))) data[[name]] <- sites[, name]
-  # A fit that an earlier version saved has learnt only what its model frame holds.
-  learnt <- if (is.null(model[["learnt"]])) learn_columns(model$frame, uses_at_new_sites(model)) else model$learnt
+  learnt <- if (is.null(model[["learnt"]])) learnt_by_earlier_version(model) else model$learnt
   data <- read_new_sites(data, uses_at_new_sites(model), learnt)
   for (name in setdiff(names(uses_at_new_sites(model)), names(learnt))) data[[name]] <- as_evident(data[[name]])
   terms <- stats::delete.response(model$terms)
@@ -89,6 +88,14 @@ new_sites <- function(model, source) {
   }
   marked <- mark_matrix(marks, model$replicates)
   list(sites = sites, marks = marks, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
+}
+
+# A fit that an earlier version saved knows only its model frame and its replicates.
+learnt_by_earlier_version <- function(model) {
+  learnt <- learn_columns(model$frame, uses_at_new_sites(model))
+  replicate <- model[["marks"]][["replicate"]][[2]]
+  if (is.name(replicate) && is.character(model$replicates)) learnt[[as.character(replicate)]] <- model$replicates
+  learnt
 }
 
 # In the model's coordinate system.

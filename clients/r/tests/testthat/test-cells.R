@@ -66,6 +66,9 @@ test_that("what cholla_read() returns is the same data as its file", {
   fits <- lapply(list(path, transform(data[120:1, ], more = 1)), fitted_to, formula = value ~ depth + flag, replicate = ~month)
   expect_equal(fits[[1]]$loglik, fits[[2]]$loglik)
   expect_named(coef(fits[[2]]), c("(Intercept)", "depth", "flagTRUE"))
+  earlier <- fits[[1]]
+  earlier$spatial[c("learnt", "origin")] <- NULL
+  expect_equal(predict(earlier, path)$mean, predict(fits[[1]], path)$mean)
   expect_output(print(data[1:2, ]), "2021.10")
 })
 

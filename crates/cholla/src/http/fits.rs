@@ -258,6 +258,7 @@ mod tests {
             dataset: 1,
             n: 10,
             repeats: 0,
+            checks_labels: true,
             spec: Some(spec.to_owned().into()),
             driver: None,
             state: ledger::FitState::Open,
