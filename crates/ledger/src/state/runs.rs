@@ -60,6 +60,9 @@ pub struct Underway {
     pardoned: bool,
     #[serde(default)]
     shares: Arc<[u16]>,
+    /// Its pardoned losses show in its evaluation's report. Those in older logs do not.
+    #[serde(default)]
+    shows_pardoned: bool,
 }
 
 /// A lost node. It is the same node if it comes back with either the same address or the same disk.
@@ -70,7 +73,7 @@ pub struct Loss {
 }
 
 impl Loss {
-    fn is(&self, member: &Member) -> bool {
+    pub(super) fn is(&self, member: &Member) -> bool {
         self.address == member.peer.address || self.disk == member.disk
     }
 }
@@ -164,6 +167,7 @@ impl State {
             repairable,
             pardoned: false,
             shares,
+            shows_pardoned: false,
         };
         self.runs.insert(run, underway);
         for &id in gang {
@@ -180,11 +184,15 @@ impl State {
         self.members.get(&member).is_some_and(|enrolled| enrolled.runs.contains(&run))
     }
 
+    /// The runs that count on the member.
+    pub fn runs_of(&self, member: MemberId) -> impl Iterator<Item = RunId> {
+        self.members.get(&member).into_iter().flat_map(|enrolled| enrolled.runs.iter().copied())
+    }
+
     /// The member's runs that would be repaired without it, and did not ask for a gang of their size.
     pub fn runs_that_can_spare(&self, member: MemberId) -> Vec<RunId> {
         let can_spare = |run: &Underway| run.repairable && run.lost.is_none() && run.task.nodes.is_none();
-        let runs = self.members.get(&member).into_iter().flat_map(|enrolled| enrolled.runs.iter().copied());
-        runs.filter(|run| self.runs.get(run).is_some_and(can_spare)).collect()
+        self.runs_of(member).filter(|run| self.runs.get(run).is_some_and(can_spare)).collect()
     }
 
     /// Whether the member, in any incarnation, is the one that the run's evaluation has already lost.
@@ -214,21 +222,23 @@ impl State {
             return;
         }
         let member = &self.members[&id].member;
-        let Underway { place, pardoned, repairable, lost, .. } = self.runs[&run];
+        let Underway { place, pardoned, shows_pardoned, repairable, lost, .. } = self.runs[&run];
         if !pardoned && !self.lost_before(member, run) {
             let loss = Loss { address: member.peer.address, disk: member.disk };
             self.step_mut(place).losses.push(loss);
         }
+        self.step_mut(place).has_pardoned_loss |= shows_pardoned;
         if self.step(place).losses.len() > 1 {
             self.end(place, Err(Failure::NodesLost));
         } else if repairable && lost.is_none() {
             self.repair(run, id);
         } else {
+            self.step_mut(place).pardoned_restarts += u32::from(shows_pardoned);
             self.requeue(run);
         }
     }
 
-    /// Goes on without a member that is alive but cut off. That costs time, and is not counted as a loss.
+    /// Goes on without a member that is alive but cut off, or sick. That costs time, and is not counted as a loss.
     pub(super) fn exclude(&mut self, run: RunId, id: MemberId) {
         let takes_part = self.takes_part(id, run);
         let Some(underway) = self.runs.get_mut(&run).filter(|_| takes_part) else { return };
@@ -252,8 +262,11 @@ impl State {
         self.touch(lost).map(|enrolled| enrolled.runs.remove(&run));
     }
 
-    pub(super) fn pardon(&mut self) {
-        self.runs.values_mut().for_each(|underway| underway.pardoned = true);
+    pub(super) fn pardon(&mut self, is_open: bool) {
+        for underway in self.runs.values_mut() {
+            underway.pardoned = true;
+            underway.shows_pardoned |= is_open;
+        }
     }
 
     pub(super) fn run_of(&self, (fit, seq): Place) -> Option<RunId> {
