@@ -5,8 +5,10 @@
 #' `cholla_write()` writes one to a file. If the grid was predicted at several times, replicates or heights, each has its
 #' own layers, with names such as `mean_time_3`.
 #'
-#' Parquet is read by the `cholla` program, whose columns of text become numbers if they all look like numbers. Points and
-#' coordinate systems need the package sf, rasters terra, and writing NetCDF ncdf4.
+#' Tables are read by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
+#' words, or if numbers would not tell its cells apart, as with `2021.1` and `2021.10`. A model then reads it as its use
+#' demands, or names the cell that it cannot read. Parquet is read by the `cholla` program. Points and coordinate systems
+#' need the package sf, rasters terra, and NetCDF ncdf4.
 #'
 #' @param path To read: `.csv`, `.csv.gz` or `.parquet`; points in `.gpkg`, `.shp`, `.geojson` or `.fgb`; a raster in `.tif`
 #'   or `.nc`. To write: `.tif` (GeoTIFF) or `.nc` (NetCDF).
@@ -15,19 +17,67 @@
 #'   `cholla_write()` returns that raster, invisibly.
 #' @export
 cholla_read <- function(path) {
-  if (!file.exists(path)) invalid("there is no file ", path)
+  data <- read_file(path)
+  if (identical(class(data), "data.frame")) for (place in seq_along(data)) data[[place]] <- as_evident(data[[place]])
+  data
+}
+
+read_file <- function(path) {
+  if (!utils::file_test("-f", path)) invalid("there is no file ", path)
   switch(ending(path),
-    parquet = , pq = table_from_program(c("csv", normalizePath(path))),
     gpkg = , shp = , geojson = , fgb = {
       need("sf")
       sf::st_read(path, quiet = TRUE)
     },
-    tif = , tiff = , nc = {
-      need("terra")
-      terra::rast(path)
-    },
-    read_csv(path)
+    tif = , tiff = read_geotiff(path),
+    nc = , nc4 = read_netcdf(path),
+    read_table(path)
   )
+}
+
+# If a file names no coordinate system and its coordinates are small, terra guesses that they are degrees.
+read_geotiff <- function(path) {
+  need("terra")
+  raster <- terra::rast(path)
+  if (!any(startsWith(terra::describe(path), "Coordinate System is"))) terra::crs(raster) <- ""
+  raster
+}
+
+# There terra also takes the first dimension for x whatever its name, and counts uneven cells from 0.
+read_netcdf <- function(path) {
+  for (package in c("terra", "ncdf4")) need(package)
+  file <- ncdf4::nc_open(path)
+  on.exit(ncdf4::nc_close(file))
+  raster <- terra::rast(path)
+  layers <- file$var[intersect(terra::varnames(raster), names(file$var))]
+  if (!length(layers)) layers <- Filter(function(layer) layer$ndims > 1, file$var)
+  orders <- unique(lapply(layers, function(layer) vapply(layer$dim[1:2], `[[`, "", "name")))
+  if (length(orders) != 1) invalid("the variables of ", path, " differ in their dimensions; give them the same, in one order")
+  axes <- file$dim[orders[[1]]]
+  names <- tolower(names(axes))
+  units <- tolower(vapply(axes, `[[`, "", "units"))
+  is_x <- names %in% c("x", "lon", "longitude", "easting") | units == "degrees_east"
+  is_y <- names %in% c("y", "lat", "latitude", "northing") | units == "degrees_north"
+  if (!(is_x[1] && is_y[2] || is_y[1] && is_x[2]) || !all(vapply(axes, `[[`, NA, "create_dimvar"))) {
+    invalid("a raster needs the coordinates x and y, or lon and lat, as its last dimensions; ", path, " has ", toString(names))
+  }
+  centres <- list(terra::xFromCol(raster, seq_len(ncol(raster))), terra::yFromRow(raster, rev(seq_len(nrow(raster)))))
+  is_placed <- function(axis, centres, side) all(abs(sort(axis$vals) - centres) <= side / 100) && !is.unsorted(abs(axis$vals - axis$vals[1]))
+  if (!all(unlist(Map(is_placed, axes, centres, terra::res(raster))))) {
+    invalid("the cells of ", path, " are not evenly spaced; give them as a table")
+  }
+  if (is_y[1]) raster <- with_axes_swapped(raster)
+  is_stated <- ncdf4::ncatt_get(file, layers[[1]], "grid_mapping")$hasatt || any(startsWith(units, "degree"), startsWith(names, "lat"))
+  if (!is_stated && isTRUE(terra::is.lonlat(raster, warn = FALSE))) terra::crs(raster) <- ""
+  if (!nzchar(terra::crs(raster)) && any(startsWith(names, "lat"), units == "degrees_north")) terra::crs(raster) <- "EPSG:4326"
+  raster
+}
+
+with_axes_swapped <- function(raster) {
+  edges <- as.vector(terra::ext(raster))[c(3, 4, 1, 2)]
+  swapped <- terra::rast(terra::ext(unname(edges)), nrows = ncol(raster), ncols = nrow(raster), nlyrs = terra::nlyr(raster), crs = terra::crs(raster))
+  cells <- terra::cellFromXY(raster, terra::xyFromCell(swapped, seq_len(terra::ncell(swapped)))[, 2:1])
+  stats::setNames(terra::setValues(swapped, terra::values(raster)[cells, , drop = FALSE]), names(raster))
 }
 
 #' @rdname cholla_read
@@ -103,7 +153,8 @@ off_grid <- function() invalid("the sites are not on a regular grid; predict on 
 
 # A data frame, and what its container said of where the rows are: their `sites`, and a `crs` as text.
 as_source <- function(data) {
-  if (is.character(data) && length(data) == 1) data <- cholla_read(data)
+  is_file <- is.character(data) && length(data) == 1
+  if (is_file) data <- read_file(data)
   if (inherits(data, "sfc")) data <- sf::st_sf(geometry = data)
   source <- if (inherits(data, "SpatRaster")) {
     sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
@@ -119,7 +170,9 @@ as_source <- function(data) {
   } else {
     list(frame = as.data.frame(data))
   }
-  c(source, list(given = data))
+  # No formula can name a column that has no name, and R's own functions fail on it.
+  source$frame[which(!nzchar(names(source$frame)))] <- NULL
+  c(source, list(given = data, is_file = is_file))
 }
 
 as_crs <- function(crs) {
@@ -131,9 +184,9 @@ as_crs <- function(crs) {
 
 is_in_degrees <- function(crs) isTRUE(as_crs(crs)$IsGeographic)
 
-# The sites of points or cells, in the model's coordinate system.
+# The first two coordinates of points or cells, in the model's coordinate system.
 project <- function(source, model) {
-  sites <- `colnames<-`(source[["sites"]], colnames(model$sites))
+  sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[1:2])
   if (is.null(source[["crs"]])) return(sites)
   if (is.null(model[["crs"]])) {
     if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")

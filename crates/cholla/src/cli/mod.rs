@@ -100,7 +100,12 @@ enum Command {
     },
     /// Print a Parquet file as CSV, for the R client
     #[command(hide = true)]
-    Csv { file: std::path::PathBuf },
+    Csv {
+        file: std::path::PathBuf,
+        /// First say how each column is stored
+        #[arg(long)]
+        kinds: bool,
+    },
     /// Make a temporary folder, print its path, and remove it when standard input closes
     #[command(hide = true)]
     Scratch,
@@ -166,8 +171,8 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
             clap_complete::generate(shell, &mut Cli::command(), "cholla", &mut script);
             Ok(output::print(|out| out.write_all(&script))?)
         }
-        Command::Csv { file } => {
-            let table = data::as_csv(&file)?;
+        Command::Csv { file, kinds } => {
+            let table = data::as_csv(&file, kinds)?;
             Ok(output::print(|out| out.write_all(&table))?)
         }
         Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),

@@ -40,7 +40,7 @@ pub async fn submit(
         Some(latest) => Earlier::of(&app.ledger.evaluation(&caller, id, latest, Duration::ZERO).await?),
         None => None,
     };
-    let census = geometry::Census { rows: fit.n, repeats: fit.repeats };
+    let census = geometry::Census { rows: fit.n, repeats: fit.repeats, checks_labels: fit.checks_labels };
     let machine = app.node.machine;
     let price = move || records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), machine);
     let (mut submission, apart) = app.aside(price).await?;

@@ -147,8 +147,8 @@ impl Datasets {
         let source = csv.clone();
         // Its bytes have been charged, but the number of datasets has a quota too.
         self.ledger.may_upload(caller, hash, 0).await?;
-        let Census { rows: n, repeats } = match rows {
-            Some(rows) => Census { rows, repeats: 0 },
+        let Census { rows: n, repeats, checks_labels } = match rows {
+            Some(rows) => Census { rows, repeats: 0, checks_labels: true },
             None => self
                 .transfers
                 .take(&caller.owner, 1)
@@ -160,18 +160,27 @@ impl Datasets {
         let _served = self.files.adopt(csv).await;
         let era = arrival.begin_copies(hash).await?;
         let holders = self.replicate(hash, size, Vec::new()).await?;
-        let upload =
-            Upload { hash, n, repeats, size, holders, era, arrival: Some(arrival.id()), result_of: None };
+        let upload = Upload {
+            hash,
+            n,
+            repeats,
+            checks_labels,
+            size,
+            holders,
+            era,
+            arrival: Some(arrival.id()),
+            result_of: None,
+        };
         Ok((upload, arrival))
     }
 
     /// Makes sure that a dataset which its owner has sent again is still on enough disks. If it is not, and `csv` was
     /// not kept, the holders report their damage, and so the next try is kept.
     async fn copy_again(&self, known: Dataset, csv: Option<Verified>) -> Result<Upload, api::Error> {
-        let Dataset { hash, n, repeats, size, era, sources, .. } = known;
+        let Dataset { hash, n, repeats, checks_labels, size, era, sources, .. } = known;
         let _served = OptionFuture::from(csv.map(|csv| self.files.adopt(csv))).await;
         let holders = self.replicate(hash, size, sources).await?;
-        Ok(Upload { hash, n, repeats, size, holders, era, arrival: None, result_of: None })
+        Ok(Upload { hash, n, repeats, checks_labels, size, holders, era, arrival: None, result_of: None })
     }
 
     /// Has the best targets save the file, beginning with its `former` holders. Another is added for each that fails,
