@@ -27,9 +27,15 @@ def test_the_default_memory_is_as_documented(tmp_path):
         assert node["memory"] == limit * 7 / 8
 
 
+def test_more_memory_than_there_is_counts_as_the_default(tmp_path):
+    limit = 1024 * MIB
+    with lone_node(tmp_path, "--memory", "4GiB", "--receive-budget", "2GiB", wrapper=under_limit(limit)) as node:
+        assert node["memory"] == limit * 7 / 8
+
+
 @pytest.mark.parametrize("nodes, n", [(1, 16_000), (3, 20_000)])
 def test_an_admitted_evaluation_that_outgrows_its_nodes_is_stopped(tmp_path, nodes, n):
-    """`--memory` promises more than there is, so admission cannot help."""
+    """`--memory` promises more than there is."""
     limit = 512 * MIB
     cluster = Cluster(nodes, tmp_path, flags=["--memory", "4GiB"])
     cluster.command = under_limit(limit) + cluster.command
@@ -41,6 +47,7 @@ def test_an_admitted_evaluation_that_outgrows_its_nodes_is_stopped(tmp_path, nod
         after = members(cluster).values()
         assert {member["id"] for member in after} == ids
         peak = max(member["peak_rss_bytes"] for member in after)
+        print(f"peak: {peak // MIB} MiB of {limit // MIB}")
         assert peak < limit
 
 

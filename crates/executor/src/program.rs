@@ -61,6 +61,11 @@ pub trait Program: Send + Sync + Sized + 'static {
         0
     }
 
+    /// Whether the run should [take in as little as it can](ptg::Engine::set_frugal). The node waits meanwhile.
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
+
     /// Is told what the run costs, in case it keeps count.
     fn observe(&self, _: Observation<Tile<Self>>) {}
 }

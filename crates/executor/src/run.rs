@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ptg::{Engine, Limits, Outcome, Stall};
 use transport::Peer;
@@ -14,6 +15,8 @@ const STINT_LENGTH: usize = 64;
 /// Enough to keep every link busy. Tighter limits were slower.
 const PULL_BYTES: u64 = 64 << 20;
 const FAN_OUT: usize = 4;
+/// Few bytes can arrive in this time, and measuring the memory more often would be dear.
+const MEMORY_LOOK: Duration = Duration::from_millis(2);
 
 /// How one run is going on one node.
 #[derive(Clone, Debug)]
@@ -31,6 +34,7 @@ pub(crate) struct Run<P: Program> {
     pub receive_bytes: u64,
     gang: Arc<[Peer]>,
     places: HashMap<u64, usize>,
+    memory_seen: Instant,
 }
 
 impl<P: Program> Run<P> {
@@ -50,6 +54,7 @@ impl<P: Program> Run<P> {
             receive_bytes: 0,
             gang: gang.into(),
             places: gang.iter().enumerate().map(|(place, peer)| (peer.id, place)).collect(),
+            memory_seen: Instant::now(),
         }
     }
 
@@ -58,8 +63,16 @@ impl<P: Program> Run<P> {
         self.engine.set_receive_bytes(bytes);
     }
 
+    fn mind_memory(&mut self) {
+        if self.memory_seen.elapsed() > MEMORY_LOOK {
+            self.engine.set_frugal(self.program.is_short_of_memory());
+            self.memory_seen = Instant::now();
+        }
+    }
+
     pub fn take_in(&mut self, from: u64, message: Message<P>) {
         let Some(&from) = self.places.get(&from) else { return };
+        self.mind_memory();
         match message {
             Message::Notes(notes) => notes.into_iter().for_each(|note| self.engine.hear(from, note)),
             Message::Copy(read, data) => self.engine.receive(from, read, data),
@@ -90,6 +103,7 @@ impl<P: Program> Run<P> {
     /// Lets time pass, and returns the peer that the run waits for, if it is stalled.
     pub fn tick(&mut self) -> Option<Peer> {
         self.program.observe(Observation::Tick);
+        self.mind_memory();
         self.engine.tick();
         self.engine.stall().map(|(Stall::Unfinished(_, node) | Stall::InTransit(_, node))| self.gang[node])
     }

@@ -87,3 +87,23 @@ fn the_multiscale_method() {
     let attempt = multiscale(Request::at(Case::Cities.model()), 2, 24);
     may_be_stopped_anywhere(&problem(Case::Cities, 1_530), &attempt, 4);
 }
+
+#[test]
+fn nodes_that_are_short_of_memory_fetch_tiles_again_and_give_the_same_answer() {
+    let problem = problem(Case::Cities, 1_530);
+    let whole = attempt(Case::Cities.model(), Mode::Double, 128);
+    for attempt in [whole, multiscale(Request::at(Case::Cities.model()), 2, 24)] {
+        let run = |faults| match (Trial { faults, ..Trial::on(3) }).run(&problem, attempt.clone(), ()) {
+            Ok((Verdict::Answer(answer), measures)) => (figures(&answer), measures),
+            other => panic!("{other:?}"),
+        };
+        let (calm, usual) = run(Faults::default());
+        let (short, measures) = run(Faults { shortage: 0..u64::MAX, ..Faults::default() });
+        assert_eq!(short, calm);
+        assert!(measures.elapsed > usual.elapsed, "they pulled ahead as usual");
+        for seed in 0..4 {
+            let shortage = usual.elapsed * seed / 4..u64::MAX;
+            assert_eq!(run(Faults { shortage, ..Faults::draw(seed, 3, usual.elapsed) }).0, calm);
+        }
+    }
+}

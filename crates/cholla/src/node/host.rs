@@ -6,7 +6,7 @@ use likelihood::Ceiling;
 use parking_lot::Mutex;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
-use super::Budget;
+use super::memory::{Budget, Excess};
 
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
 
@@ -20,8 +20,19 @@ pub fn usable_memory() -> u64 {
     memory() / 8 * 7
 }
 
-/// Where evaluations are stopped, on a node that admits them to `capacity`: before it passes its `--memory` or, if that
-/// is overstated, before the system stops it.
+/// How the node divides the `--memory` that was `asked` for. More than there is counts as the default, and a
+/// `--receive-budget` then shrinks in proportion.
+pub fn budget(asked: Option<u64>, receive: Option<u64>) -> Result<Budget, Excess> {
+    let usable = usable_memory();
+    let budget = Budget::new(asked.unwrap_or(usable), receive)?;
+    if budget.memory <= memory() {
+        return Ok(budget);
+    }
+    Budget::new(usable, receive.map(|bytes| bytes / budget.memory.div_ceil(usable)))
+}
+
+/// Where evaluations are stopped, on a node that admits them to `capacity`: before it passes its `--memory`, and before
+/// the system stops it.
 pub fn ceiling(budget: &Budget, capacity: u64) -> Ceiling {
     let bytes = budget.ceiling().min(usable_memory());
     let lane = budget.small_lane.min(bytes / 8);

@@ -20,7 +20,7 @@ use transport::Endpoint;
 
 use super::anchors::Anchors;
 use super::datasets::Datasets;
-use super::memory::{Account, Budget};
+use super::memory::Account;
 use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
 use super::secrets::{BUILD, Secrets};
 use super::shares::Shares;
@@ -61,10 +61,13 @@ pub async fn start(
     let scheme = if options.tls_cert.is_some() { "https" } else { "http" };
     let url = format!("{scheme}://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
     let failure_timeout = options.failure_timeout;
-    let memory = options.memory.unwrap_or_else(host::usable_memory);
-    let budget = Budget::new(memory, options.receive_budget)?;
+    let budget = host::budget(options.memory, options.receive_budget)?;
+    let memory = budget.memory;
     let arithmetic = tile::arithmetic();
     tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic, build = BUILD, "starting");
+    if options.memory > Some(memory) {
+        tracing::warn!(memory, "--memory is more than the machine or the cgroup has; taking the default");
+    }
     close_to_others(&options.data);
     let capacity = budget.for_runs(threads);
     let profile = Profile {

@@ -219,6 +219,11 @@ impl Kernels {
     pub fn stopped_by(self, stop: Arc<AtomicBool>) -> Self {
         Self { stop, ..self }
     }
+
+    /// Whether the node is above its ceiling, or the attempt has been stopped for want of memory. It is quick.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.node.memory.is_short()
+    }
 }
 
 impl Kernel for Kernels {

@@ -107,6 +107,10 @@ impl Allowance {
         Ok(())
     }
 
+    pub(crate) fn is_short(&self) -> bool {
+        self.stopped.get().is_some() || (self.pool.ceiling.resident)() > self.pool.ceiling.bytes
+    }
+
     /// Fails if the node is at its ceiling, and ever after the attempt was first stopped: its other tasks would
     /// only take more.
     pub(crate) fn check(&self) -> Result<(), Failure> {

@@ -73,6 +73,10 @@ impl<K: Kernel> Copies<K> {
         self.bytes
     }
 
+    pub fn is_pulling(&self) -> bool {
+        self.pulled_bytes > 0
+    }
+
     pub fn contains(&self, read: &Read<K::Graph>) -> bool {
         self.copies.contains_key(read)
     }

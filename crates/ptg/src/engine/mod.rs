@@ -84,6 +84,8 @@ pub struct Engine<K: Kernel> {
     running: usize,
     actions: Vec<Action<K>>,
     quiet_ticks: u32,
+    /// See [`Self::set_frugal`].
+    is_frugal: bool,
 }
 
 impl<K: Kernel> Engine<K> {
@@ -106,6 +108,7 @@ impl<K: Kernel> Engine<K> {
             store: Store::default(),
             actions: Vec::new(),
             quiet_ticks: 0,
+            is_frugal: false,
         };
         engine.advance();
         engine
@@ -278,6 +281,14 @@ impl<K: Kernel> Engine<K> {
         self.limits.receive_bytes = bytes;
         self.copies.make_room(0, bytes);
         self.advance();
+    }
+
+    /// For a node that is out of memory. A frugal engine keeps no copy for later, and pulls one only when it has nothing
+    /// to run and none on its way. So it still comes to an end.
+    pub fn set_frugal(&mut self, is_frugal: bool) {
+        if std::mem::replace(&mut self.is_frugal, is_frugal) != is_frugal {
+            self.advance();
+        }
     }
 
     /// Bytes of copies that are held or on their way.

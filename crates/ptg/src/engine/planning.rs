@@ -31,10 +31,19 @@ impl<K: Kernel> Engine<K> {
                 break;
             }
         }
-        while let Some(order) = self.copies.next_pull(self.limits.pull_bytes) {
+        if self.is_frugal {
+            self.copies.make_room(0, 0);
+        }
+        while self.may_pull()
+            && let Some(order) = self.copies.next_pull(self.limits.pull_bytes)
+        {
             self.tell(self.owner(order.tile), Note::Pull(order));
         }
         self.trade();
+    }
+
+    fn may_pull(&self) -> bool {
+        !self.is_frugal || (self.running == 0 && self.to_run.is_empty() && !self.copies.is_pulling())
     }
 
     fn open(&mut self, tile: Tile<K>, lane: usize) {

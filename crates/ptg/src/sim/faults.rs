@@ -26,6 +26,8 @@ pub struct Faults {
     pub cuts: Vec<Cut>,
     /// The node that the others are told to do without.
     pub loss: Option<Loss>,
+    /// When every node is [short of memory](crate::Engine::set_frugal).
+    pub shortage: Range<Time>,
 }
 
 /// A node that handles no event for a while.

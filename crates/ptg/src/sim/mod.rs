@@ -170,6 +170,7 @@ impl<K: Costs> Simulation<K> {
 
     fn handle(&mut self, node: Node, event: Event<K>) {
         let machine = &mut self.machines[node];
+        machine.engine.set_frugal(self.faults.shortage.contains(&self.now));
         match event {
             Event::Note(from, note) => machine.engine.hear(from, note),
             Event::Copy(from, read, data, None) => machine.engine.receive(from, read, data),

@@ -129,6 +129,10 @@ impl Program for Evaluating {
         if self.may_borrow { self.evaluation.borrowing_reach() } else { 0 }
     }
 
+    fn is_short_of_memory(&self) -> bool {
+        self.kernels.is_short_of_memory()
+    }
+
     fn observe(&self, observation: Observation<Tile>) {
         match observation {
             Observation::Ran { worker, tile, tasks, started, took } => {
