@@ -131,4 +131,4 @@ establish which it was.
 - **A queue of large predictions is short.** On a node of 1 GiB, one analyst's 96th queued prediction at 4,096 sites was refused, with an error that says to try again. The older program took 300.
 - A deleted file leaves the quota at once, and the disks a moment later.
 - A voter's copy of the ledger is bounded for each analyst, but is not reserved. Many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good.
-- Of the workers' tasks only a map's have checkpoints, so a cancellation can wait for one tile of the largest size: 2.5 s with tiles of 4,096.
+- The arithmetic kernels have no checkpoints, so a cancellation can wait for one tile of the largest size: 2.5 s with tiles of 4,096.

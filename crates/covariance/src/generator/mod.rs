@@ -307,13 +307,16 @@ impl Covariance {
         let fill =
             self.panels_of_parts(row_parts, columns, row_sites.parts_used().max(col_sites.parts_used()));
         let has_kernel = !row_sites.has_fourth() && !col_sites.has_fourth();
-        move |index, panel| match has_kernel {
-            true => fill(index, panel),
-            false => self.fill_in_four(
-                (row_sites, rows.start + index * PANEL..rows.end),
-                (col_sites, cols.start),
-                panel,
-            ),
+        move |index, panel| {
+            geometry::checkpoint();
+            match has_kernel {
+                true => fill(index, panel),
+                false => self.fill_in_four(
+                    (row_sites, rows.start + index * PANEL..rows.end),
+                    (col_sites, cols.start),
+                    panel,
+                ),
+            }
         }
     }
 
@@ -356,6 +359,7 @@ impl Covariance {
 
     /// The octave of squared distances whose biased exponent is `exponent`.
     fn tabulate(&self, exponent: usize) -> Option<Box<Octave>> {
+        geometry::checkpoint();
         let mut sum = self.profiles[0].tabulate(exponent)?;
         for profile in &self.profiles[1..] {
             sum.add(&*profile.tabulate(exponent)?);

@@ -79,6 +79,7 @@ impl Precise {
 
     /// Writes the covariances of up to [`PANEL`] `rows` with each of `cols`. Rows beyond those repeat the last.
     pub fn panel(&self, rows: Points, cols: Points, panel: &mut [TwofoldColumn]) {
+        geometry::checkpoint();
         distance::squared(rows, cols, panel);
         self.at_squared_distances(panel);
     }
@@ -103,6 +104,7 @@ impl Precise {
 
     /// As [`Self::panel`], but to the last digits and several times slower.
     pub fn full_panel(&self, rows: Points, cols: Points, panel: &mut [TwofoldColumn]) {
+        geometry::checkpoint();
         distance::squared(rows, cols, panel);
         vectorized(
             #[inline(always)]
