@@ -123,8 +123,6 @@ establish which it was.
 
 - **A fit's driver is appointed without regard to memory.** Its search can wait on a full node while others are idle, for as long as the run there lasts. One of three fits
   of 30,000 sites started after 19 s instead of 1.7 s, and then only because the run in its way was restarted.
-- **Tiles of one or two sites take about 40% more than they reserve.** The ceiling holds, but such a run is stopped and tried again with more, and slows other analysts meanwhile:
-  280 sites in tiles of one were restarted five times in 80 s.
 - **Without a quota of seconds,** which is the default, a run keeps its memory for as long as it takes to prepare and compute. The grace of a search also doubles without limit, so a long
   search that has given way several times can keep a run waiting for about as long as it has taken so far.
 - **Waiting for a thread is not timed.** An analyst's oldest run on a node is never recalled, and it holds its memory while it queues behind that analyst's other parsing.

@@ -89,3 +89,15 @@ def test_threads_that_take_turns_with_a_workspace_give_the_same_answers(tmp_path
         assert alone["report"]["method"] == crowded["report"]["method"] == "multiscale"
         assert crowded["report"]["checksum"] == alone["report"]["checksum"]
         assert crowded["loglik"] == pytest.approx(alone["loglik"], rel=1e-12)
+
+
+@pytest.mark.parametrize("tile", [1, 2])
+def test_the_largest_evaluation_in_tiny_tiles_that_is_admitted_has_the_memory_that_it_needs(tmp_path, tile):
+    with Cluster(1, tmp_path, flags=["--memory", "512MiB"]) as cluster:
+        for tiles in range(300, 100, -5):
+            ended = cluster.evaluate(cluster.new_fit(cluster.upload(sites(tile * tiles))), POINT, precision="double", tile=tile)
+            assert "trying again" not in "".join(log.read_text() for log in tmp_path.rglob("*.log")), f"{tiles} tiles were stopped"
+            if ended["state"] == "saved":
+                break
+            assert ended["error"]["code"] == "too_large"
+        assert ended["state"] == "saved" and tiles < 300

@@ -203,7 +203,8 @@ def run_the_largest_that_is_admitted(attacker):
 @route("POST /v1/fits/{id}/evaluations")
 def pile_up_answers_behind_a_slow_evaluation(attacker):
     with attacker.fit(attacker.dataset("many means")) as fit:
-        attacker.call("POST", fit + "/evaluations", {"parameters": POINT, "precision": "double", "tile": 8, "nodes": 1})
+        for tile in [1, 8]:
+            attacker.call("POST", fit + "/evaluations", {"parameters": POINT, "precision": "double", "tile": tile, "nodes": 1})
         for _ in range(60):
             attacker.call("POST", fit + "/evaluations", inputs.listed_sites(0, 3))
 

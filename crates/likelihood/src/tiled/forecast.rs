@@ -4,6 +4,8 @@ use super::tiling::{Arithmetic, Tiling};
 
 /// A tile in double with a copy in every narrower format.
 const MOST_BYTES_PER_ENTRY: f64 = 16.0;
+/// What a tile takes beyond its entries: the allocator's rounding, its summary, and its places in the engine's tables.
+const BYTES_PER_TILE: f64 = 4_600.0;
 /// The size at which the power laws below are anchored.
 const ANCHOR: f64 = 50_000.0;
 /// The longest chain of columns in the finest level of a sparse factor, which stops growing with the sites.
@@ -44,12 +46,25 @@ impl Tiling {
     /// In the lower half, with the tiles' padding.
     pub(crate) fn entries(&self) -> f64 {
         let tiles = self.tiles() as f64;
-        tiles * (tiles + 1.0) / 2.0 * (self.tile.next_multiple_of(tile::STRIP) as f64).powi(2)
+        tiles * (tiles + 1.0) / 2.0 * self.padded_tile().powi(2)
+    }
+
+    /// The rows of a vector, with the tiles' padding.
+    pub(crate) fn padded_rows(&self) -> f64 {
+        self.tiles() as f64 * self.padded_tile()
+    }
+
+    fn padded_tile(&self) -> f64 {
+        self.tile.next_multiple_of(tile::STRIP) as f64
     }
 
     /// What the factor takes, if it is `denser` times as dense as usual.
     pub(crate) fn factor_bytes(&self, denser: f64) -> f64 {
-        self.entries() * (self.per_entry(8.0, (5.0, 0.6), (1.5, 0.7)) * denser).min(MOST_BYTES_PER_ENTRY)
+        let per_entry = (self.per_entry(8.0, (5.0, 0.6), (1.5, 0.7)) * denser).min(MOST_BYTES_PER_ENTRY);
+        let tiles = self.entries() / self.padded_tile().powi(2);
+        // In mixed precision the measured bytes of an entry leave room for that, and many tiles vanish.
+        let besides = if self.arithmetic == Arithmetic::Double { BYTES_PER_TILE } else { 0.0 };
+        self.entries() * per_entry + tiles * besides
     }
 
     /// In mixed precision a tile's readers want less of it the more they are.

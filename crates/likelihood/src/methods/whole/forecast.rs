@@ -19,8 +19,8 @@ pub(crate) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites:
         Arithmetic::Mixed => (USUAL_LEGS, 64 * 12),
         Arithmetic::Sparse => (SPARSE_LEGS, 128 * 15),
     };
-    let vector_bytes = (tiling.n * vectors * 8) as f64;
-    let kriging = (3 * tiling.n * new_sites * 8) as f64 * denser;
+    let vector_bytes = tiling.padded_rows() * (vectors * 8) as f64;
+    let kriging = tiling.padded_rows() * (3 * new_sites * 8) as f64 * denser;
     let open_tiles = (open_bytes * tiling.tile * tiling.tile) as f64;
     Cost {
         seconds: tiling.seconds(machine, sweep_flops(vectors) + 2.0 * new_sites as f64, legs),
