@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
-use ledger::{Assignments, Dataset, Digest, FitId, Run, RunId};
+use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
 use likelihood::{Attempt, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -242,6 +242,14 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     }
     if let Some(repaired) = assigned.lost.and_then(|_| records::attempt(&assigned.attempt)) {
         verdict = verdict.after_repair(&repaired);
+    }
+    if let Verdict::Again(next) = &mut verdict
+        && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
+    {
+        let owner = Caller { owner: assigned.analyst.clone(), role: Role::Analyst };
+        if let Ok(status) = node.ledger.status(&owner).await {
+            *next = records::within(next.clone(), &before, assigned.dataset.n, node.machine, &status.members);
+        }
     }
     let mut apart = records::Apart::default();
     if let Verdict::Answer(answer) = &mut verdict

@@ -335,6 +335,17 @@ fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     )
 }
 
+/// A retry that asks for no more memory than these `members` have, if that is still more than it had `before`.
+pub fn within(
+    next: Attempt,
+    before: &Attempt,
+    n: usize,
+    machine: Machine,
+    members: &[ledger::Member],
+) -> Attempt {
+    next.within(before, |attempt| ledger::could_hold(members, &price(attempt.clone(), n, machine).1))
+}
+
 pub fn verdict(verdict: Verdict, n: usize, machine: Machine, apart: Apart) -> ledger::Verdict {
     match verdict {
         Verdict::Answer(answer) => ledger::Verdict::Answer(encode(&saved(answer, apart))),

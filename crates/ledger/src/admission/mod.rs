@@ -223,6 +223,13 @@ pub fn admit(mut nodes: Vec<Node>, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decis
     }
 }
 
+/// Whether some gang of these members could hold an evaluation, if they had nothing else.
+pub fn could_hold(members: &[crate::Member], demand: &Demand) -> bool {
+    let staying = members.iter().filter(|member| !member.leaving);
+    let nodes = Vec::from_iter(staying.map(|it| Node::new(it.peer, it.profile.threads, it.profile.memory)));
+    Capacities::of(&nodes).widths(demand).is_some()
+}
+
 /// The gangs on which an idle cluster of like nodes would start these evaluations at once, if each had another owner.
 /// An evaluation that would be refused, or would have to wait, has a width of zero.
 pub fn rehearse(nodes: usize, threads: usize, memory: u64, demands: &[Demand]) -> Vec<usize> {

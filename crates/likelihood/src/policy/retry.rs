@@ -44,6 +44,10 @@ const MOST_RESTARTS: u8 = 2;
 const MOST_MEMORY_FACTOR: f64 = 30.0;
 /// An attempt that others squeezed out asks for only a little more: enough that its retries come to an end.
 const SQUEEZED_GROWTH: f64 = 1.1;
+/// Where the cluster has less than a retry would ask for, the growth is cut by steps of this factor.
+const GROWTH_STEP: f64 = 1.03;
+/// So often an attempt that others squeezed out is tried again, even if the cluster has no more to give it.
+const MOST_SQUEEZES: usize = 8;
 /// A refusal blames the size of the log-likelihood if the bound would have passed with this much for each site.
 const NEAR_ZERO: f64 = 0.02;
 
@@ -243,6 +247,28 @@ impl Failed<'_> {
 }
 
 impl Attempt {
+    /// If it asks for more memory than the attempt `before` it, and `fits` no gang, it asks for the most that does. So
+    /// nothing is refused as too large until it has had the whole cluster.
+    pub fn within(self, before: &Self, fits: impl Fn(&Self) -> bool) -> Self {
+        if !self.asks_for_more_than(before) || fits(&self) {
+            return self;
+        }
+        let is_squeeze = |retry: &&Retry| retry.reason == Reason::Squeezed;
+        let is_blameless = self.retries.last().filter(is_squeeze).is_some()
+            && self.retries.iter().filter(is_squeeze).count() <= MOST_SQUEEZES;
+        std::iter::successors(Some(self.memory_factor), |factor| Some(factor / GROWTH_STEP))
+            .take_while(|&factor| factor >= GROWTH_STEP * before.memory_factor)
+            .chain(is_blameless.then_some(before.memory_factor))
+            .map(|memory_factor| Self { memory_factor, ..self.clone() })
+            .find(fits)
+            .unwrap_or(self)
+    }
+
+    /// Whether it follows an attempt by the same method that ran out of memory, and wants more.
+    pub fn asks_for_more_than(&self, before: &Self) -> bool {
+        self.method == before.method && self.memory_factor > before.memory_factor
+    }
+
     /// Whether a sparse factor may leave out the tiles behind its shields. Rounding seldom misses the tolerance by much,
     /// so a wide miss is put down to them.
     pub(crate) fn trusts_shields(&self) -> bool {
@@ -348,6 +374,17 @@ mod tests {
             attempt = after(&attempt, |failed| failed.stopped(Failure::Memory).after_repair(&attempt));
             assert_eq!((attempt.memory_factor, attempt.retries.len()), (memory_factor, retries));
         }
+    }
+
+    #[test]
+    fn a_retry_asks_for_what_the_cluster_has_before_it_asks_for_too_much() {
+        let fits = |attempt: &Attempt| attempt.memory_factor <= 1.5;
+        let retry = |before: &Attempt, failure| after(before, |it| it.stopped(failure)).within(before, fits);
+        let widest = retry(&Attempt::first(Request::at(Case::Medium.model()), 1), Failure::Memory);
+        assert!((1.45..=1.5).contains(&widest.memory_factor));
+        assert!(!fits(&retry(&widest, Failure::Memory)));
+        let squeezed = std::iter::successors(Some(widest), |it| Some(retry(it, Failure::Squeezed)));
+        assert_eq!(squeezed.skip(1).take_while(fits).count(), MOST_SQUEEZES);
     }
 
     #[test]
