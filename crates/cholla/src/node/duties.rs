@@ -9,7 +9,7 @@ use executor::{Duty, Event};
 use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
 use likelihood::{Attempt, Verdict};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -24,6 +24,7 @@ use crate::api;
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
+const LACKS_AT_ONCE: usize = 16;
 
 /// Follows the ledger's assignments for as long as the node runs.
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
@@ -35,6 +36,7 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
         prepared,
         runs: Tasks(HashMap::new()),
         repairs: Tasks(HashMap::new()),
+        lacking: Arc::new(Semaphore::new(LACKS_AT_ONCE)),
         drivers: Tasks(HashMap::new()),
     };
     let mut reports = JoinSet::new();
@@ -69,6 +71,8 @@ struct Duties {
     prepared: mpsc::Sender<(RunId, Handover)>,
     runs: Tasks<RunId>,
     repairs: Tasks<Digest>,
+    /// Turns at telling the ledger that a copy is still lacking.
+    lacking: Arc<Semaphore>,
     drivers: Tasks<FitId>,
 }
 
@@ -89,8 +93,8 @@ impl Duties {
                 .iter()
                 .map(|run| (run.run, attend(node.clone(), run.clone(), self.prepared.clone()))),
         );
-        self.repairs
-            .keep(assigned.fetches.iter().map(|wanted| (wanted.hash, repair(node.clone(), wanted.hash))));
+        let repair = |hash| (hash, repair(node.clone(), hash, self.lacking.clone()));
+        self.repairs.keep(assigned.fetches.iter().map(|wanted| repair(wanted.hash)));
         self.drivers
             .keep(assigned.drives.iter().map(|drive| (drive.fit, driver::run(node.clone(), drive.clone()))));
     }
@@ -189,8 +193,9 @@ where
     }
 }
 
-/// Makes the copy that the ledger wants here. Stopped when it is no longer wanted.
-async fn repair(node: Arc<Node>, hash: Digest) {
+/// Makes the copy that the ledger wants here. Stopped when it is no longer wanted. A node that has just started has
+/// one of these for each of its files, so it must be small while it waits.
+async fn repair(node: Arc<Node>, hash: Digest, lacking: Arc<Semaphore>) {
     let wanted = || -> Option<Dataset> {
         node.ledger.assignments().borrow().fetches.iter().find(|dataset| dataset.hash == hash).cloned()
     };
@@ -208,7 +213,10 @@ async fn repair(node: Arc<Node>, hash: Digest) {
         loop {
             sleep(node.dataset_patience / 2).await;
             let me = Some(node.endpoint.me());
-            if told != me && node.ledger.lacks(hash).await.is_ok() {
+            if told != me
+                && let Ok(_turn) = lacking.acquire().await
+                && Box::pin(node.ledger.lacks(hash)).await.is_ok()
+            {
                 told = me;
             }
         }

@@ -124,6 +124,11 @@ impl Datasets {
     /// Becomes one of the dataset's holders, or makes sure that it still is one.
     pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
         let _turn = self.copying.acquire().await;
+        // Thousands may wait for their turn, so the large state of a copy is made only now.
+        Box::pin(self.check_or_copy(dataset)).await
+    }
+
+    async fn check_or_copy(&self, dataset: &Dataset) -> Result<(), api::Error> {
         let (disk, hash, me) = (self.files.disk().clone(), dataset.hash, self.endpoint.me());
         if let Err(error) = blocking(move || disk.confirm(&hash)).await {
             if dataset.sources.contains(&me) && !dataset.unsound.contains(&me) {
