@@ -82,15 +82,15 @@ fn the_ceiling_stops_a_large_attempt_unless_the_allocator_can_release_enough() {
     let settle = |mode, admitted, release| {
         RESIDENT.store(1_001, Relaxed);
         let ceiling =
-            Ceiling { bytes: 1_000, resident: || RESIDENT.load(Relaxed), release, least_blamed: 10 };
+            Ceiling { bytes: 1_000, resident: || RESIDENT.load(Relaxed), release, least_blamed: 1 << 30 };
         let trial = Trial { admitted, ceiling, ..Trial::on(2) };
         trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.model(), mode, 32))
     };
     for mode in [Mode::Mixed, Mode::Double] {
-        let verdict = settle(mode, 10, || ());
+        let verdict = settle(mode, 1 << 30, || ());
         assert!(matches!(verdict, Verdict::Refused(Refusal::OutOfMemory)), "{verdict:?}");
-        assert!(matches!(settle(mode, 10, || RESIDENT.store(0, Relaxed)), Verdict::Answer(_)));
-        assert!(matches!(settle(mode, 9, || ()), Verdict::Answer(_)));
+        assert!(matches!(settle(mode, 1 << 30, || RESIDENT.store(0, Relaxed)), Verdict::Answer(_)));
+        assert!(matches!(settle(mode, (1 << 30) - 1, || ()), Verdict::Answer(_)));
     }
 }
 

@@ -18,7 +18,7 @@ pub struct Prepared {
     pub is_traced: bool,
     /// Whether this node would make the tiles of the others with the same bits.
     pub may_borrow: bool,
-    pub allowance: Allowance,
+    pub allowance: Arc<Allowance>,
     pub stopwatch: Arc<Stopwatch>,
     /// Set when the run is withdrawn.
     pub stop: Arc<AtomicBool>,

@@ -63,7 +63,8 @@ pub async fn prepare(
         let gang = Gang { nodes, fast_bf16, shares: &shares };
         let (started, is_traced) = (Instant::now(), attempt.request().trace);
         let evaluation = Evaluation::new(&holdings.lease.problem, attempt, gang).map_err(Verdict::Refused)?;
-        if let Some(verdict) = evaluation.foregone() {
+        // If that is stopped for want of memory, so is the graph's first task.
+        if let Ok(Some(verdict)) = allowance.watching(|| Ok(evaluation.foregone())) {
             return Err(Box::new(verdict));
         }
         let graph = evaluation.graph();

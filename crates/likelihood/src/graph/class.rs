@@ -1,8 +1,7 @@
 //! What it takes to define a task class. As in DPLASMA's graphs, all of a class is in one place.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use arrayvec::ArrayVec;
 use ptg::{Form, Home, MAX_READS, ROUTINE, Slice};
@@ -174,14 +173,14 @@ pub(crate) fn doubles(rows: usize, cols: usize) -> u64 {
 
 /// What one node gives the kernels of one attempt.
 pub(crate) struct Node {
-    pub memory: Allowance,
+    pub memory: Arc<Allowance>,
     columns: [AtomicU64; 4],
     regressed: Mutex<Regressed>,
     take_tally: Box<dyn Fn() -> Tally + Send + Sync>,
 }
 
 impl Node {
-    pub(super) fn new(memory: Allowance, take_tally: Box<dyn Fn() -> Tally + Send + Sync>) -> Self {
+    pub(super) fn new(memory: Arc<Allowance>, take_tally: Box<dyn Fn() -> Tally + Send + Sync>) -> Self {
         Self { memory, columns: Default::default(), regressed: Mutex::default(), take_tally }
     }
 

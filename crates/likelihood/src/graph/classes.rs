@@ -208,7 +208,7 @@ impl Kernels {
     /// has counted since it was last called.
     pub fn new(
         graph: Arc<LikelihoodGraph>,
-        memory: Allowance,
+        memory: Arc<Allowance>,
         take_tally: impl Fn() -> Tally + Send + Sync + 'static,
     ) -> Self {
         Self { graph, node: Node::new(memory, Box::new(take_tally)), stop: Arc::default() }
@@ -343,9 +343,8 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
                 operands: &step.operands,
             }
         });
-        let has_room = if C::CAN_FAIL { node.memory.check() } else { Ok(()) };
-        match has_room.and_then(|()| self.0.run(node, stint.tile.indices(), &mut state, &steps.collect_vec()))
-        {
+        let run = || self.0.run(node, stint.tile.indices(), &mut state, &steps.collect_vec());
+        match if C::CAN_FAIL { node.memory.watching(run) } else { run() } {
             Ok(None) => match self.0.jump(stint.tile.indices(), &state) {
                 Some(step) => Outcome::Jump(state as Work, step as u32),
                 None => Outcome::Open(state as Work),

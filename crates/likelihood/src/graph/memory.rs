@@ -1,10 +1,17 @@
 //! Keeps a factor that turns out denser than expected from taking down its node.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::ptr;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use super::failure::Failure;
 use super::workspaces::{WORKSPACE_BYTES, Workspaces};
+
+/// A task looks at the ceiling whenever it has kept this many more bytes.
+const BETWEEN_LOOKS: i64 = 1 << 20;
+const MOST_LEEWAY: u64 = 32 << 20;
 
 /// Where the system would soon kill the process. The forecasts and the pool know nothing of the allocator's waste
 /// or of the rest of the node, and every node of a gang would be killed at the same moment.
@@ -16,7 +23,7 @@ pub struct Ceiling {
     pub resident: fn() -> u64,
     /// Makes the allocator return the pages that it keeps for later.
     pub release: fn(),
-    /// An attempt that was admitted with less than this is too small to blame, and is let finish.
+    /// An attempt that was admitted with less than this, and has less, is too small to blame, and is let finish.
     pub least_blamed: u64,
 }
 
@@ -32,6 +39,7 @@ pub struct Pool {
     workspaces: Workspaces,
     ceiling: Ceiling,
     releasing: Mutex<()>,
+    attempts: Mutex<Vec<Weak<Allowance>>>,
 }
 
 impl Pool {
@@ -44,6 +52,7 @@ impl Pool {
             workspaces,
             ceiling,
             releasing: Mutex::new(()),
+            attempts: Mutex::default(),
         })
     }
 
@@ -62,9 +71,14 @@ impl Pool {
         self.workspaces.free_one();
     }
 
+    /// How far above its ceiling the node is still safe: at most half the way to its limit.
+    fn leeway(&self) -> u64 {
+        MOST_LEEWAY.min(self.ceiling.bytes / 16)
+    }
+
     /// Freed pages are dear to get back, so they are released only when nothing else would help.
-    fn is_at_ceiling(&self) -> bool {
-        let is_over = || (self.ceiling.resident)() > self.ceiling.bytes;
+    fn is_above(&self, bytes: u64) -> bool {
+        let is_over = || (self.ceiling.resident)() > bytes;
         is_over() && {
             // The allocator ignores a second caller, who would then measure too soon.
             let _turn = self.releasing.lock();
@@ -83,14 +97,23 @@ fn further_workspaces(memory: u64, threads: usize) -> u64 {
 pub struct Allowance {
     pool: Arc<Pool>,
     admitted: u64,
+    /// By its finished tiles.
     used: AtomicU64,
+    /// By what its tasks keep besides, as far as they have [noted](note_kept) it.
+    kept: AtomicI64,
     stopped: OnceLock<Failure>,
 }
 
 impl Allowance {
     /// For an attempt that was promised `admitted` bytes on this node.
-    pub fn new(pool: Arc<Pool>, admitted: u64) -> Self {
-        Self { pool, admitted, used: AtomicU64::new(0), stopped: OnceLock::new() }
+    pub fn new(pool: Arc<Pool>, admitted: u64) -> Arc<Self> {
+        let (used, kept, stopped) = Default::default();
+        let it = Arc::new(Self { pool, admitted, used, kept, stopped });
+        let mut attempts = it.pool.attempts.lock().unwrap_or_else(PoisonError::into_inner);
+        attempts.retain(|attempt| attempt.strong_count() > 0);
+        attempts.push(Arc::downgrade(&it));
+        drop(attempts);
+        it
     }
 
     pub(crate) fn workspaces(&self) -> &Workspaces {
@@ -114,18 +137,86 @@ impl Allowance {
     /// Fails if the node is at its ceiling, and ever after the attempt was first stopped: its other tasks would
     /// only take more.
     pub(crate) fn check(&self) -> Result<(), Failure> {
-        let is_watched = self.stopped.get().is_none() && self.admitted >= self.pool.ceiling.least_blamed;
-        if is_watched && self.pool.is_at_ceiling() {
-            let others_hold_more = 2 * self.used.load(Relaxed) < self.pool.used.load(Relaxed);
-            _ = self.stopped.set(if others_hold_more { Failure::Squeezed } else { Failure::Memory });
+        self.check_for(0)
+    }
+
+    /// Likewise, for a task that is about to allocate this much.
+    pub(crate) fn check_for(&self, bytes: u64) -> Result<(), Failure> {
+        let (held, Ceiling { bytes: ceiling, least_blamed, .. }) = (self.held() + bytes, self.pool.ceiling);
+        let is_watched = self.stopped.get().is_none() && self.admitted.max(held) >= least_blamed;
+        if is_watched
+            && self.pool.is_above(ceiling.saturating_sub(bytes.saturating_sub(self.pool.leeway())))
+            && let Some(failure) = self.blame(held, bytes)
+        {
+            _ = self.stopped.set(failure);
         }
         self.stopped.get().map_or(Ok(()), |&failure| Err(failure))
+    }
+
+    /// Runs a task, which is stopped if the node reaches its ceiling while the task keeps more. Then all of the attempt is.
+    pub fn watching<T>(self: &Arc<Self>, task: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
+        self.check()?;
+        WATCHED.set(Some(self.clone()));
+        let outcome = catch_unwind(AssertUnwindSafe(task));
+        WATCHED.set(None);
+        self.kept.fetch_add(UNNOTED.take(), Relaxed);
+        outcome.unwrap_or_else(|cause| Err(*cause.downcast().unwrap_or_else(|panic| resume_unwind(panic))))
+    }
+
+    fn held(&self) -> u64 {
+        self.used.load(Relaxed).saturating_add_signed(self.kept.load(Relaxed))
+    }
+
+    /// At the ceiling, an attempt that has more than it was promised is to blame. Failing that, the largest is.
+    /// Nothing if this one may go on, while the one to blame gives its memory back.
+    fn blame(&self, held: u64, wanted: u64) -> Option<Failure> {
+        let attempts = self.pool.attempts.lock().unwrap_or_else(PoisonError::into_inner);
+        let others =
+            Vec::from_iter(attempts.iter().filter_map(Weak::upgrade).filter(|it| !ptr::eq(&**it, self)));
+        let is_overdrawn = |it: &&Arc<Self>| it.held() > it.admitted.max(self.pool.ceiling.least_blamed);
+        if held > self.admitted {
+            Some(Failure::Memory)
+        } else if let Some(overdrawn) = others.iter().find(is_overdrawn) {
+            _ = overdrawn.stopped.set(Failure::Memory);
+            let Ceiling { bytes, resident, .. } = self.pool.ceiling;
+            (resident() + wanted > bytes + self.pool.leeway()).then_some(Failure::Squeezed)
+        } else if others.iter().map(|it| it.held()).sum::<u64>() > held {
+            Some(Failure::Squeezed)
+        } else {
+            Some(Failure::Memory)
+        }
     }
 }
 
 impl Drop for Allowance {
     fn drop(&mut self) {
         self.pool.used.fetch_sub(*self.used.get_mut(), Relaxed);
+    }
+}
+
+thread_local! {
+    /// The attempt whose task this thread is [watching](Allowance::watching).
+    static WATCHED: RefCell<Option<Arc<Allowance>>> = const { RefCell::new(None) };
+    /// What that task has kept since it last looked at the ceiling.
+    static UNNOTED: Cell<i64> = const { Cell::new(0) };
+}
+
+/// For code that cannot fail, and is about to keep this much more beyond the end of its task. If the node is at its
+/// ceiling it unwinds, so call it with nothing half changed. Outside of a task it does nothing.
+pub(crate) fn note_kept(bytes: usize) {
+    UNNOTED.set(UNNOTED.get() + bytes as i64);
+    if UNNOTED.get() >= BETWEEN_LOOKS {
+        let (bytes, Some(allowance)) = (UNNOTED.take(), WATCHED.with_borrow(Clone::clone)) else { return };
+        allowance.check_for(bytes as u64).unwrap_or_else(|failure| resume_unwind(Box::new(failure)));
+        allowance.kept.fetch_add(bytes, Relaxed);
+        geometry::checkpoint();
+    }
+}
+
+/// The inverse of [`note_kept`].
+pub(crate) fn note_freed(bytes: usize) {
+    if WATCHED.with_borrow(Option::is_some) {
+        UNNOTED.set(UNNOTED.get() - bytes as i64);
     }
 }
 
@@ -148,5 +239,35 @@ mod tests {
             assert_eq!([small.check(), large.check()], [Err(Failure::Squeezed), Err(Failure::Memory)]);
             RESIDENT.store(0, Relaxed);
         }
+    }
+
+    #[test]
+    fn an_attempt_within_its_promise_outlasts_a_smaller_one_that_is_beyond_its_own() {
+        static RESIDENT: AtomicU64 = AtomicU64::new(1_601);
+        let ceiling =
+            Ceiling { bytes: 1_600, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed: 0 };
+        let pool = Pool::new(1_000, 1, ceiling);
+        let [modest, greedy] = [600, 100].map(|admitted| Allowance::new(pool.clone(), admitted));
+        assert_eq!([modest.take(500), greedy.take(200)], [Ok(()); 2]);
+        assert_eq!([modest.check(), greedy.check()], [Ok(()), Err(Failure::Memory)]);
+        RESIDENT.store(1_800, Relaxed);
+        assert_eq!(modest.check(), Err(Failure::Squeezed));
+    }
+
+    #[test]
+    fn a_task_that_keeps_more_and_more_is_stopped_at_the_ceiling_however_little_it_was_promised() {
+        static RESIDENT: AtomicU64 = AtomicU64::new(0);
+        let (bytes, least_blamed) = (100 << 20, 10 << 20);
+        let ceiling = Ceiling { bytes, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed };
+        let allowance = Allowance::new(Pool::new(bytes, 1, ceiling), 1);
+        let outcome = allowance.watching(|| {
+            for _ in 0..200_000 {
+                note_kept(1_000);
+                RESIDENT.fetch_add(1_000, Relaxed);
+            }
+            Ok(())
+        });
+        assert_eq!(outcome, Err(Failure::Memory));
+        assert!((bytes..bytes + (3 << 20)).contains(&RESIDENT.load(Relaxed)));
     }
 }

@@ -31,10 +31,22 @@ impl Workspaces {
     }
 
     /// Waits if all are in use. Their users wait for nothing, so one soon comes back.
-    pub fn lend<W: Any + Send + Default, T>(&self, work: impl FnOnce(&mut W) -> T) -> T {
+    fn borrow(&self) -> Loan<'_> {
         let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner);
         let idle = self.returned.wait_while(idle, |idle| idle.is_empty());
-        let mut loan = Loan(self, idle.unwrap_or_else(PoisonError::into_inner).pop().flatten());
+        Loan(self, idle.unwrap_or_else(PoisonError::into_inner).pop().flatten())
+    }
+
+    /// Frees one, for `work` that allocates its own scratch memory in its place.
+    pub fn lend_room<T>(&self, work: impl FnOnce() -> T) -> T {
+        let mut loan = self.borrow();
+        loan.1 = None;
+        work()
+    }
+
+    /// Lends one, as its last user left it.
+    pub fn lend<W: Any + Send + Default, T>(&self, work: impl FnOnce(&mut W) -> T) -> T {
+        let mut loan = self.borrow();
         let kept = loan.1.take().filter(|kept| kept.is::<W>());
         work(
             loan.1

@@ -82,6 +82,11 @@ impl Quads {
         self.memory.reserve(bytes);
     }
 
+    /// The bytes that they can take before they are moved.
+    pub fn room(&self) -> usize {
+        self.memory.room()
+    }
+
     /// Forgets all, and keeps the memory.
     pub fn clear(&mut self) {
         self.count = 0;

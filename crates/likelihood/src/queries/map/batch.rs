@@ -14,7 +14,7 @@ use super::stations::Stations;
 use super::{Mapping, surroundings};
 use crate::check::{Checked, Estimate, Judge, Regressed};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
-use crate::graph::{Class, Failure, Seal, Stage, Summary};
+use crate::graph::{Allowance, Class, Failure, Seal, Stage, Summary};
 use crate::operator::add;
 
 pub(super) struct Batches {
@@ -74,7 +74,13 @@ impl Batches {
     }
 
     /// The rows of a batch, and the checksum that the node's `solutions` have afterwards.
-    fn rows(&self, index: usize, checked: &Checked, solutions: &[f64]) -> Result<(Vec<f64>, u64), Failure> {
+    fn rows(
+        &self,
+        memory: &Allowance,
+        index: usize,
+        checked: &Checked,
+        solutions: &[f64],
+    ) -> Result<(Vec<f64>, u64), Failure> {
         let (mapping, width) = (&*self.mapping, self.mapping.width());
         match &self.collection {
             Collection::AllSites { treecode, norms, stations } => {
@@ -88,7 +94,7 @@ impl Batches {
                     residuals,
                     simulated,
                 };
-                Ok((self.predict(index, checked, collected)?, mapping.checksum(both)))
+                Ok((self.predict(memory, index, checked, collected)?, mapping.checksum(both)))
             }
             Collection::Parcels(parcels, layouts) => {
                 let node = parcels.homes[index];
@@ -104,7 +110,7 @@ impl Batches {
                     residuals: &residuals,
                     simulated: &[0.0],
                 };
-                let mut rows = self.predict(index, checked, collected)?;
+                let mut rows = self.predict(memory, index, checked, collected)?;
                 for (row, site) in rows.chunks_mut(mapping.columns()).zip(mapping.batch(index).range()) {
                     row[0] += if mapping.new.is_none() { mapping.values[site] } else { 0.0 };
                 }
@@ -113,7 +119,13 @@ impl Batches {
         }
     }
 
-    fn predict(&self, index: usize, checked: &Checked, collected: Collected) -> Result<Vec<f64>, Failure> {
+    fn predict(
+        &self,
+        memory: &Allowance,
+        index: usize,
+        checked: &Checked,
+        collected: Collected,
+    ) -> Result<Vec<f64>, Failure> {
         let (mapping, Collected { treecode, x, norms, stations, residuals, simulated }) =
             (&*self.mapping, collected);
         let (Mapping { setup, setting, .. }, part) = (mapping, mapping.batch(index));
@@ -125,7 +137,7 @@ impl Batches {
         let absolute = norms[setup.data_vectors()..].iter().copied().fold(0.0, f64::max);
         let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
-        let groups = Groups { mapping, stations, judge, residuals };
+        let groups = Groups { mapping, memory, stations, judge, residuals };
         Batch { mapping, groups, judge, part, simulated, unsettled, products: &products, slip }
             .predict(part, &mut rows)?;
         Ok(rows)
@@ -182,7 +194,7 @@ impl TaskClass<1> for Batches {
 
     fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         let (checked, seal) = steps[0].task;
-        let (rows, checksum) = self.rows(index, checked, steps[0].operand(0).carried())?;
+        let (rows, checksum) = self.rows(&node.memory, index, checked, steps[0].operand(0).carried())?;
         seal.check_with(|| checksum)?;
         Seal::finish(node.keep(Dense::carrying_numbers(&[&rows]))?)
     }
@@ -191,10 +203,18 @@ impl TaskClass<1> for Batches {
 impl Batch<'_> {
     /// Appends a row for each target of a part, which is first cut into groups.
     fn predict(&self, part: Half, rows: &mut Vec<f64>) -> Result<(), Failure> {
+        if self.groups.memory.workspaces().lend_room(|| self.predict_group(part, rows))? {
+            return Ok(());
+        }
+        part.halves().into_iter().try_for_each(|half| self.predict(half, rows))
+    }
+
+    /// Likewise for one group. False if the part should be taken as two.
+    fn predict_group(&self, part: Half, rows: &mut Vec<f64>) -> Result<bool, Failure> {
         let products =
             &self.products[(part.range().start - self.part.range().start) * self.mapping.width()..];
         let Some(Measured { regression, gaps, .. }) = self.groups.regress(part, products)? else {
-            return part.halves().into_iter().try_for_each(|half| self.predict(half, rows));
+            return Ok(false);
         };
         let Mapping { setup, draws, .. } = self.mapping;
         let kriged =
@@ -228,7 +248,7 @@ impl Batch<'_> {
                 rows.push(self.unsettled);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// In the data's units.

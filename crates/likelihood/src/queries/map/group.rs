@@ -14,7 +14,7 @@ use super::regression::{Errors, Group, Regression};
 use super::stations::{Stations, point};
 use super::uses::uses;
 use crate::check::Judge;
-use crate::graph::Failure;
+use crate::graph::{Allowance, Failure};
 
 /// The share of the tolerance that is aimed at. The rest is for errors that more predictors would not lower.
 const AIM: f64 = 0.95;
@@ -40,6 +40,7 @@ const USUAL_ROUNDS: i32 = 4;
 /// Regresses the targets of one batch.
 pub(super) struct Groups<'a> {
     pub mapping: &'a Mapping,
+    pub memory: &'a Allowance,
     pub stations: &'a Stations,
     pub judge: &'a Judge<'a>,
     /// `Sigma X - [v 0]`.
@@ -81,6 +82,7 @@ impl<'a> Groups<'a> {
                 continue;
             }
             (spent, rounds) = (spent + flops, rounds + 1);
+            self.memory.check_for(Regression::bytes(&predictors, group))?;
             let Some(regression) = Regression::new(field, setting, predictors, group) else { break };
             let measured = self.measure(regression, products);
             let is_needed = spent < allowed && !best.iter().chain([&measured]).any(Measured::will_do);

@@ -40,6 +40,11 @@ pub(super) struct Errors {
 }
 
 impl<'a> Regression<'a> {
+    /// What making one takes: the predictors' factor, and the weights.
+    pub fn bytes(predictors: &Predictors, group: Group) -> u64 {
+        (size_of::<f64>() * predictors.count() * (predictors.count() + group.part.count())) as u64
+    }
+
     /// Nothing if the predictors' covariance matrix has no Cholesky factor in double. No entry is above the `diagonal`, but for
     /// sites with more than the usual noise.
     pub fn new(

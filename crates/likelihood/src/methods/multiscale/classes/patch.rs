@@ -113,6 +113,7 @@ impl TaskClass<1> for Patches {
                     return Err(self.0.give_up());
                 }
                 self.0.is_worth_going_on()?;
+                node.memory.check()?;
                 node.count_regression(regression.cost);
                 let probes = self.whiten_and_draw(level, block, &regression);
                 squares.extend([

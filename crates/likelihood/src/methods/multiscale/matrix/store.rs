@@ -11,6 +11,7 @@ use tile::{Fingerprint, Quad};
 use super::table::Table;
 use super::{Extent, Pair, Purpose};
 use crate::faults::{self, Place};
+use crate::graph::{note_freed, note_kept};
 use crate::methods::multiscale::shape::Shape;
 
 /// The tables of a level have room for this many pairs in the row of each cell that a node works on, on average.
@@ -27,9 +28,25 @@ const WINDOW_BYTES: usize = 512 << 20;
 struct Kept {
     /// With its balance. It is all that the next level wants, unless that is mixed.
     smooth: (Quad, Fingerprint),
-    whole: Option<Box<Pair>>,
+    whole: Option<Whole>,
     /// Otherwise it is an expansion, which is too rough for the next level.
     is_near: bool,
+}
+
+/// A pair that counts against its attempt's memory.
+struct Whole(Box<Pair>);
+
+impl Whole {
+    fn new(pair: &Pair) -> Self {
+        note_kept(size_of::<Pair>());
+        Self(Box::new(*pair))
+    }
+}
+
+impl Drop for Whole {
+    fn drop(&mut self) {
+        note_freed(size_of::<Pair>());
+    }
 }
 
 pub(super) struct Store {
@@ -88,7 +105,7 @@ impl Store {
             match (extent, &kept.whole) {
                 _ if !kept.is_near && purpose == Purpose::NextLevel => return false,
                 (Extent::Smooth, _) => (to.quads[0], to.balances[0]) = kept.smooth,
-                (Extent::All, Some(whole)) => *to = **whole,
+                (Extent::All, Some(whole)) => *to = *whole.0,
                 (Extent::All, None) => return false,
             }
             true
@@ -106,9 +123,9 @@ impl Store {
     }
 
     pub fn keep(&self, level: usize, cells: [usize; 2], pair: &Pair, is_near: bool) {
-        let mut whole = Box::new(*pair);
-        faults::expose(Place::Remembered, whole.quads.as_flattened_mut().as_flattened_mut());
-        let kept = Kept { smooth: (whole.quads[0], whole.balances[0]), whole: Some(whole), is_near };
+        let mut whole = Whole::new(pair);
+        faults::expose(Place::Remembered, whole.0.quads.as_flattened_mut().as_flattened_mut());
+        let kept = Kept { smooth: (whole.0.quads[0], whole.0.balances[0]), whole: Some(whole), is_near };
         if self.levels[level - 1].add(cells, kept, |old, new| old.whole = new.whole) && level == 1 {
             let mut window = self.window.lock().unwrap_or_else(PoisonError::into_inner);
             window.push_back(cells.map(|cell| cell as u32));

@@ -7,6 +7,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use geometry::Paged;
 use rustc_hash::FxHashMap;
 
+use crate::graph::{note_freed, note_kept};
+
 /// Rows are made this many at a time, since a node uses few of them.
 const ROWS_A_PAGE: usize = 256;
 
@@ -17,6 +19,9 @@ pub(super) struct Table<T> {
 }
 
 impl<T> Table<T> {
+    /// What a value takes in a row, which is about two thirds full.
+    const BYTES: usize = size_of::<(u32, T)>() * 3 / 2;
+
     pub fn new(cells: usize, room: usize) -> Self {
         Self {
             rows: Paged::lazy(cells, ROWS_A_PAGE, |rows| rows.map(|_| Mutex::default()).collect()),
@@ -31,11 +36,16 @@ impl<T> Table<T> {
 
     /// Adds a value, or `merges` it into the one that is there. Returns whether the table has the pair.
     pub fn add(&self, [a, b]: [usize; 2], value: T, merge: impl FnOnce(&mut T, T)) -> bool {
+        note_kept(Self::BYTES);
         match self.row(a).entry(b as u32) {
-            Entry::Occupied(mut old) => merge(old.get_mut(), value),
+            Entry::Occupied(mut old) => {
+                note_freed(Self::BYTES);
+                merge(old.get_mut(), value);
+            }
             Entry::Vacant(_)
                 if self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(1)).is_err() =>
             {
+                note_freed(Self::BYTES);
                 return false;
             }
             Entry::Vacant(place) => _ = place.insert(value),
@@ -48,6 +58,7 @@ impl<T> Table<T> {
         for row in self.rows.held().flatten() {
             let pairs = std::mem::take(&mut *row.lock().unwrap_or_else(PoisonError::into_inner));
             self.room.fetch_add(pairs.len(), Relaxed);
+            note_freed(pairs.len() * Self::BYTES);
         }
     }
 

@@ -9,6 +9,7 @@ use tile::{BLOCK_QUADS, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads}
 
 use super::workspace::Workspace;
 use crate::faults::{self, Place};
+use crate::graph::{note_freed, note_kept};
 use crate::methods::multiscale::matrix::audit::mark;
 use crate::methods::multiscale::matrix::{Extent, Matrix, Pair};
 
@@ -100,9 +101,20 @@ pub(super) struct Made {
     /// By the slots of the row and of the column.
     known: Vec<Vec<Known>>,
     foresight: Foresight,
+    /// The most bytes of quads that it has had, whose pages it keeps.
+    most: usize,
+}
+
+impl Drop for Made {
+    fn drop(&mut self) {
+        note_freed(self.most);
+    }
 }
 
 impl Made {
+    /// More than is made for any one pair of blocks.
+    const LARGEST_STEP: usize = 4 * BLOCK_QUADS * size_of::<Quad>();
+
     /// For quads of this many bytes.
     pub fn with_room(bytes: usize) -> Self {
         let mut made = Self::default();
@@ -110,6 +122,21 @@ impl Made {
         made.balances.reserve_exact(bytes / size_of::<Quad>());
         made.originals.reserve_exact(bytes / size_of::<Quad>());
         made
+    }
+
+    /// In a layer, one block can want several times what a workspace usually has. So the attempt is told of any growth, and
+    /// may be stopped here.
+    fn note_growth(&mut self) {
+        if self.quads.bytes() > self.most {
+            note_kept(self.quads.bytes() - self.most);
+            self.most = self.quads.bytes();
+            if self.most + Self::LARGEST_STEP > self.quads.room() {
+                // They are copied as they move.
+                note_kept(self.most);
+                self.quads.reserve(2 * self.most);
+                note_freed(self.most);
+            }
+        }
     }
 
     fn forget(&mut self) {
@@ -271,6 +298,7 @@ impl<'a> Nearby<'a> {
     /// Makes the covariance of two members known, of which `a` is not in the earlier cell.
     #[inline(never)]
     fn learn(&mut self, a: Member, b: Member) {
+        self.made.note_growth();
         let (cells, known, wanted) = (self.cells(), self.known(a, b), Known::needed(a, b));
         let is_mixed = [a, b].iter().any(|member| cells.is_mixed(member.cell as usize));
         // Above the finest level, the smooth quads of mixed blocks are far cheaper than all.

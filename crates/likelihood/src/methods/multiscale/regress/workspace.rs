@@ -22,7 +22,7 @@ impl Workspace {
 impl Default for Workspace {
     fn default() -> Self {
         Self {
-            made: Made::with_room(Self::MOST_QUAD_BYTES + Self::MOST_QUAD_BYTES / 3),
+            made: Made::with_room(2 * Self::MOST_QUAD_BYTES),
             bordered: Bordered::new(MOST_PREDICTORS / QUADS_IN_PANEL),
         }
     }
