@@ -128,5 +128,5 @@ establish which it was.
 - **Waiting for a thread is not timed.** An analyst's oldest run on a node is never recalled, and it holds its memory while it queues behind that analyst's other parsing.
 - **A queue of large predictions is short.** On a node of 1 GiB, one analyst's 96th queued prediction at 4,096 sites was refused, with an error that says to try again. The older program took 300.
 - A deleted file leaves the quota at once, and the disks a moment later.
-- A voter's copy of the ledger is bounded for each analyst, but is not reserved. Many analysts at their limits would take more than the allowance, and each deleted dataset leaves a few hundred bytes for good.
+- A voter's copy of the ledger is bounded for each analyst, but is not reserved. Many analysts at their limits would take more than the allowance.
 - The arithmetic kernels have no checkpoints, so a cancellation can wait for one tile of the largest size: 2.5 s with tiles of 4,096.

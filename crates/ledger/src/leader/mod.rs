@@ -6,6 +6,7 @@
 
 mod complaints;
 mod detector;
+pub(crate) mod forgetting;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -136,6 +137,7 @@ impl Office {
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
             () = self.keep_tidy() => {}
+            () = self.keep_forgetting() => {}
             () = self.keep_knocking() => {}
         }
         tracing::info!("no longer leading the cluster");

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{State, numbered};
+use super::State;
 use crate::record::*;
 use crate::{Error, Kind};
 
@@ -29,8 +29,9 @@ impl State {
 
     /// The first renewal also narrows it.
     pub(super) fn renew_hold(&mut self, id: HoldId) -> Result<(), Error> {
+        let last = self.last_dataset();
         let hold = self.holds.get_mut(&id).ok_or(Error::NotFound(Kind::Hold))?;
-        (hold.up_to, hold.renewed) = (hold.up_to.min(self.datasets.len() as u64), self.index);
+        (hold.up_to, hold.renewed) = (hold.up_to.min(last), self.index);
         Ok(())
     }
 
@@ -47,21 +48,24 @@ impl State {
 
     /// For a dataset that is about to be deleted.
     pub(super) fn spare(&mut self, id: DatasetId) {
-        let holders = &self.files[&self.datasets[id as usize - 1].hash].holders;
+        let holders = &self.files[&self.dataset(id).hash].holders;
         for hold in self.holds.values_mut().filter(|hold| id <= hold.up_to) {
             hold.spared.insert(id, holders.clone());
         }
     }
 
     pub(super) fn spared_files(&self) -> BTreeSet<Digest> {
-        let ids = self.holds.values().flat_map(|hold| hold.spared.keys());
-        ids.map(|&id| self.datasets[id as usize - 1].hash).collect()
+        self.spared_datasets().map(|id| self.dataset(id).hash).collect()
+    }
+
+    pub(super) fn spared_datasets(&self) -> impl Iterator<Item = DatasetId> {
+        self.holds.values().flat_map(|hold| hold.spared.keys().copied())
     }
 
     /// A dataset that exists, or that the hold has spared.
     pub(super) fn show_held(&self, hold: HoldId, id: DatasetId) -> Result<Dataset, Error> {
         let spared = self.holds.get(&hold).ok_or(Error::NotFound(Kind::Hold))?.spared.get(&id);
-        let recorded = numbered(&self.datasets, id).filter(|it| !it.deleted || spared.is_some());
+        let recorded = self.recorded(id).filter(|it| !it.deleted || spared.is_some());
         recorded.ok_or(Error::NotFound(Kind::Dataset))?;
         let mut dataset = self.show_dataset(id);
         let members = spared.into_iter().flatten().filter_map(|disk| self.member(*self.by_disk.get(disk)?));

@@ -65,6 +65,8 @@ pub enum Command {
     RenewHold(HoldId),
     /// From a member or the leader: that backup has ended, or has been silent for too long.
     ReleaseHold(HoldId),
+    /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
+    Forget { remains: super::Remains, astray: Vec<Digest> },
 }
 
 impl Command {

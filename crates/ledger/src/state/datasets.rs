@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::State;
 use super::accounts::dataset_cost;
 use super::members::Enrolled;
-use super::{State, numbered};
 use crate::record::*;
 use crate::{Error, Kind};
 
@@ -50,22 +50,24 @@ impl State {
     pub(super) fn record_dataset(&mut self, caller: &Caller, upload: Upload) -> Result<DatasetId, Error> {
         let Upload { hash, n, repeats, size, holders, era, arrival, .. } = upload;
         let holders = BTreeSet::from_iter(holders);
-        let may_be_erased = self.files.get(&hash).is_some_and(|file| file.condemned || file.era != era);
+        let may_be_erased = match self.files.get(&hash) {
+            Some(file) => file.condemned || file.era != era,
+            None => era < self.history.first_era,
+        };
         if holders.len() < self.copies_required() || may_be_erased {
             return Err(Error::TooFewCopies);
         }
         arrival.into_iter().for_each(|id| self.refund_arrival(id));
         self.check_upload(caller, &hash, size).inspect_err(|_| self.drop_upload(hash))?;
         self.expected_uploads.remove(&hash);
-        let file = self.files.entry(hash).or_default();
+        let next = self.last_dataset() + 1;
+        let file = self.file_entry(hash);
         (file.n, file.repeats, file.size) = (n, repeats, size);
         let new_holders: Vec<_> = holders.into_iter().filter(|&disk| file.holders.insert(disk)).collect();
         let is_new = !file.datasets.contains_key(&caller.owner);
-        let id = *file.datasets.entry(caller.owner.clone()).or_insert_with(|| {
-            self.datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });
-            self.datasets.len() as u64
-        });
+        let id = *file.datasets.entry(caller.owner.clone()).or_insert(next);
         if is_new {
+            self.newer_datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });
             self.charge(&caller.owner, &dataset_cost(size));
         }
         // A disk that came back old since it saved its copy was not yet a holder, so it had no recheck.
@@ -216,7 +218,7 @@ impl State {
 
     /// Tells every member that may be looking for the file that its sources have changed.
     fn announce_sources(&mut self, hash: Digest) {
-        let uses = |fit: FitId| self.datasets[self.series(fit).dataset as usize - 1].hash == hash;
+        let uses = |fit: FitId| self.dataset(self.series(fit).dataset).hash == hash;
         let concerned = |enrolled: &Enrolled| {
             enrolled.fetches.contains(&hash)
                 || enrolled.drives.iter().any(|&fit| uses(fit))
@@ -229,17 +231,16 @@ impl State {
     }
 
     pub(super) fn check_dataset(&self, caller: &Caller, id: DatasetId) -> Result<(), Error> {
-        let dataset =
-            numbered(&self.datasets, id).filter(|dataset| !dataset.deleted && caller.may_see(&dataset.owner));
+        let dataset = self.recorded(id).filter(|dataset| !dataset.deleted && caller.may_see(&dataset.owner));
         dataset.map(|_| ()).ok_or(Error::NotFound(Kind::Dataset))
     }
 
     pub(super) fn file_of(&self, id: DatasetId) -> &File {
-        &self.files[&self.datasets[id as usize - 1].hash]
+        &self.files[&self.dataset(id).hash]
     }
 
     pub(super) fn show_dataset(&self, id: DatasetId) -> Dataset {
-        let Recorded { owner, hash, .. } = self.datasets[id as usize - 1].clone();
+        let Recorded { owner, hash, .. } = self.dataset(id).clone();
         let file = &self.files[&hash];
         let sources = self.sources(file).map(|member| member.peer).collect();
         let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk));

@@ -7,15 +7,15 @@
 
 use std::collections::BTreeMap;
 
+use super::State;
 use super::accounts::dataset_cost;
 use super::keys::Subject;
-use super::{State, numbered};
 use crate::record::*;
 use crate::{Error, Kind};
 
 impl State {
     pub(super) fn delete_dataset(&mut self, caller: &Caller, id: DatasetId) -> Result<Subject, Error> {
-        let dataset = numbered(&self.datasets, id).filter(|dataset| caller.may_see(&dataset.owner));
+        let dataset = self.recorded(id).filter(|dataset| caller.may_see(&dataset.owner));
         if dataset.ok_or(Error::NotFound(Kind::Dataset))?.deleted {
             return Ok(Subject::Dataset(id));
         }
@@ -29,7 +29,7 @@ impl State {
     pub(super) fn remove_dataset(&mut self, id: DatasetId) {
         self.spare(id);
         self.provisional.remove(&id);
-        let dataset = &mut self.datasets[id as usize - 1];
+        let dataset = self.dataset_mut(id);
         dataset.deleted = true;
         let (hash, owner) = (dataset.hash, dataset.owner.clone());
         let file = self.files.entry(hash).or_default();
@@ -51,6 +51,8 @@ impl State {
 
     fn condemn(&mut self, hash: Digest) {
         let file = self.files.entry(hash).or_default();
+        // An emptied tree keeps its last node, unless it is cleared.
+        file.datasets.clear();
         file.holders.clear();
         file.unsound.clear();
         file.fetching.clear();
@@ -72,12 +74,13 @@ impl State {
 
     /// Returns the file's era.
     pub(super) fn expect_upload(&mut self, hash: Digest) -> u64 {
-        let file = self.files.entry(hash).or_default();
+        let file = self.file_entry(hash);
         file.condemned = false;
+        let era = file.era;
         if file.datasets.is_empty() {
             self.expected_uploads.insert(hash, self.index);
         }
-        file.era
+        era
     }
 
     pub fn expected_uploads(&self) -> &BTreeMap<Digest, u64> {
@@ -102,7 +105,9 @@ impl State {
 
     /// Never a file that the record does not know: after a forced recovery it may be the last copy.
     pub(super) fn condemned(&self, among: &[Digest]) -> Vec<Digest> {
-        let is_condemned = |hash: &Digest| self.files.get(hash).is_some_and(|file| file.condemned);
+        let is_condemned = |hash: &Digest| {
+            self.files.get(hash).map_or(self.history.astray.contains(hash), |file| file.condemned)
+        };
         let spared = self.spared_files();
         among.iter().copied().filter(|hash| is_condemned(hash) && !spared.contains(hash)).collect()
     }

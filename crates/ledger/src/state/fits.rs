@@ -205,7 +205,7 @@ impl State {
         match seq {
             Some(taken) if taken < next => return Ok(Subject::Evaluation((fit, taken))),
             _ if series.state != FitState::Open => return Err(Error::FitClosed),
-            _ if self.datasets[series.dataset as usize - 1].deleted => return Err(Error::DatasetDeleted),
+            _ if self.dataset(series.dataset).deleted => return Err(Error::DatasetDeleted),
             Some(ahead) if ahead > next => return Err(Error::OutOfTurn),
             None if series.spec.is_some() => return Err(Error::OutOfTurn),
             // An optimizer is allowed to finish.

@@ -10,6 +10,7 @@ mod command;
 mod datasets;
 mod deletion;
 mod fits;
+mod forgetting;
 mod keys;
 mod load;
 mod members;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::{Command, Decision, Key, Order, Place, Reply};
+pub use self::forgetting::Remains;
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
 use crate::Error;
@@ -62,7 +64,9 @@ pub struct State {
 
     tokens: tokens::Tokens,
     keys: keys::Keys,
-    datasets: Vec<datasets::Recorded>,
+    /// Those after the [`Self::history`]'s. Read them through [`Self::recorded`].
+    #[serde(rename = "datasets")]
+    newer_datasets: Vec<datasets::Recorded>,
     files: BTreeMap<Digest, datasets::File>,
     condemnations: u64,
     /// Files of no dataset whose copies are being made, and the index at which that was last announced.
@@ -95,6 +99,8 @@ pub struct State {
     provisional: BTreeMap<DatasetId, BTreeSet<Place>>,
     #[serde(default)]
     holds: BTreeMap<HoldId, backups::Hold>,
+    #[serde(default)]
+    history: forgetting::History,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -134,6 +140,7 @@ impl State {
             Command::Exclude { run, member } => self.exclude(run, member),
             Command::Pardon => self.pardon(),
             Command::Shelve => self.shelve(),
+            Command::Forget { remains, astray } => self.forget(&remains, &astray),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
         }

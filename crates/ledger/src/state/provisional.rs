@@ -16,7 +16,7 @@ impl State {
         upload: Upload,
         evaluation: Option<Place>,
     ) -> Result<DatasetId, Error> {
-        let last = self.datasets.len() as u64;
+        let last = self.last_dataset();
         let id = self.record_dataset(caller, upload)?;
         match evaluation {
             None => _ = self.provisional.remove(&id),

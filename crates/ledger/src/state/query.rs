@@ -99,8 +99,10 @@ impl State {
                 Reply::Dataset(self.show_dataset(*id))
             }
             Query::Datasets { caller, from } => {
-                let ids =
-                    (*from..=self.datasets.len() as u64).filter(|&id| self.check_dataset(caller, id).is_ok());
+                let ids = self
+                    .datasets_from(*from)
+                    .map(|(id, _)| id)
+                    .filter(|&id| self.check_dataset(caller, id).is_ok());
                 Reply::Datasets(ids.take(LISTED_ITEMS).map(|id| self.show_dataset(id)).collect())
             }
             Query::Fit { caller, fit, .. } => {
@@ -190,6 +192,9 @@ impl State {
     pub(super) fn show(&self, subject: Subject) -> Outcome {
         Ok(match subject {
             Subject::Token(id) => Reply::Token(self.tokens.get(id)?.clone()),
+            Subject::Dataset(id) if self.recorded(id).is_none() => {
+                return Err(Error::NotFound(Kind::Dataset));
+            }
             Subject::Dataset(id) => Reply::Dataset(self.show_dataset(id)),
             Subject::Fit(id) | Subject::Evaluation((id, _)) if !self.fits.contains_key(&id) => {
                 return Err(Error::NotFound(Kind::Fit));

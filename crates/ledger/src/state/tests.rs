@@ -676,3 +676,69 @@ proptest! {
         }
     }
 }
+
+/// Uploads and deletes so many files, each a new one. Returns the last one's hash.
+fn churn(state: &mut State, files: u64) -> Digest {
+    let mut hash = [0; 32];
+    for _ in 0..files {
+        hash[..8].copy_from_slice(&state.index.to_le_bytes());
+        let era = state.expect_upload(hash);
+        let upload = Upload { hash, n: 5, size: 9, holders: vec![1, 2], era, ..Upload::default() };
+        let Ok(Reply::Dataset(dataset)) = state.order(Order::RecordDataset(upload)) else { panic!() };
+        state.order(Order::DeleteDataset(dataset.id)).unwrap();
+    }
+    hash
+}
+
+fn forget(state: &mut State, leader: &mut crate::leader::forgetting::Forgetting) {
+    for _ in 0..2 {
+        leader.look(state);
+        leader.end_round(state).into_iter().for_each(|command| drop(state.take(command).unwrap()));
+    }
+}
+
+#[test]
+fn deleted_datasets_are_forgotten_but_for_what_a_fit_or_an_absent_disk_needs() {
+    let (mut state, leader) = (State::sample(4), &mut Default::default());
+    forget(&mut state, leader);
+    state.order(Order::DeleteDataset(1)).unwrap();
+    let seen_by_all = churn(&mut state, 5_000);
+    forget(&mut state, leader);
+    assert_eq!((state.datasets_from(1).count(), state.files.len(), state.history.astray.len()), (1, 1, 0));
+    assert_eq!(state.send(1), Err(Error::DatasetDeleted));
+    assert_eq!(state.order(Order::DeleteDataset(2)), Err(Error::NotFound(Kind::Dataset)));
+
+    let astray = churn(&mut state, 1_000);
+    state.take(Command::Evict(vec![4])).unwrap();
+    forget(&mut state, leader);
+    assert_eq!(state.files.len(), 1);
+    assert_eq!(state.condemned(&[seen_by_all, astray, HASH]), [astray, HASH]);
+    assert_eq!(
+        crate::stored::decode::<State>(&crate::stored::encode(&state)).unwrap().history,
+        state.history
+    );
+
+    let upload = |era| {
+        let holders = vec![1, 2];
+        Order::RecordDataset(Upload { hash: astray, n: 5, size: 9, holders, era, ..Upload::default() })
+    };
+    let before_its_deletion = state.history.first_era - 1;
+    assert_eq!(state.order(upload(before_its_deletion)), Err(Error::TooFewCopies));
+    let era = state.expect_upload(astray);
+    assert_eq!(state.order(upload(before_its_deletion)), Err(Error::TooFewCopies));
+    assert!(matches!(state.order(upload(era)), Ok(Reply::Dataset(Dataset { id: 6_002, .. }))));
+    assert!(state.condemned(&[astray]).is_empty());
+    let listed = state.answer(&Query::Datasets { caller: analyst("ann"), from: 1 }, member(1).peer.address);
+    assert!(matches!(listed, Ok(Reply::Datasets(all)) if all.len() == 1 && all[0].id == 6_002));
+}
+
+#[test]
+fn a_file_that_is_uploaded_again_while_it_is_being_forgotten_stays() {
+    let mut state = State::sample(3);
+    let hash = churn(&mut state, 1);
+    let (remains, era) = (state.remains(), state.expect_upload(hash));
+    state.take(Command::Forget { remains, astray: vec![hash] }).unwrap();
+    assert!(state.condemned(&[hash]).is_empty());
+    let upload = Upload { hash, n: 5, size: 9, holders: vec![1, 2], era, ..Upload::default() };
+    assert!(matches!(state.order(Order::RecordDataset(upload)), Ok(Reply::Dataset(Dataset { id: 3, .. }))));
+}

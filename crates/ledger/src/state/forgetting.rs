@@ -1,0 +1,102 @@
+//! Forgetting deleted datasets and their files, so that the record does not grow with their number.
+//!
+//! A deleted dataset is remembered for as long as a fit or a backup names it. A condemned file is remembered until the
+//! members have had time to erase it. If a disk went away while the file existed, its hash is kept for that disk's return.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::datasets::{File, Recorded};
+use super::{State, numbered};
+use crate::record::*;
+
+/// What is left of the time up to the last forgetting.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    last_dataset: DatasetId,
+    /// Those up to the last that are not forgotten.
+    datasets: BTreeMap<DatasetId, Recorded>,
+    /// A file that the record does not know starts in this era, so no era of a forgotten one comes again.
+    pub first_era: u64,
+    /// Forgotten files that an absent disk may have. They are condemned, unless they have an entry again.
+    pub astray: BTreeSet<Digest>,
+}
+
+/// Deleted datasets, and condemned files with their eras.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Remains {
+    pub datasets: BTreeSet<DatasetId>,
+    pub files: BTreeSet<(Digest, u64)>,
+}
+
+impl State {
+    pub(super) fn last_dataset(&self) -> DatasetId {
+        self.history.last_dataset + self.newer_datasets.len() as u64
+    }
+
+    /// Nothing if it never existed, or has been forgotten.
+    pub(super) fn recorded(&self, id: DatasetId) -> Option<&Recorded> {
+        match id.saturating_sub(self.history.last_dataset) {
+            0 => self.history.datasets.get(&id),
+            nth => numbered(&self.newer_datasets, nth),
+        }
+    }
+
+    /// For one that exists, or that something in the record names.
+    pub(super) fn dataset(&self, id: DatasetId) -> &Recorded {
+        self.recorded(id).expect("a dataset that is named is not forgotten")
+    }
+
+    pub(super) fn dataset_mut(&mut self, id: DatasetId) -> &mut Recorded {
+        match id.saturating_sub(self.history.last_dataset) {
+            0 => self.history.datasets.get_mut(&id).expect("a dataset that is named is not forgotten"),
+            nth => &mut self.newer_datasets[nth as usize - 1],
+        }
+    }
+
+    /// All that are remembered, in order, from this one on.
+    pub(super) fn datasets_from(&self, from: DatasetId) -> impl Iterator<Item = (DatasetId, &Recorded)> {
+        let older = self.history.datasets.range(from..).map(|(&id, dataset)| (id, dataset));
+        let newer = from.max(self.history.last_dataset + 1)..=self.last_dataset();
+        older.chain(newer.map(|id| (id, self.dataset(id))))
+    }
+
+    /// A file's entry, which is made if it has none.
+    pub(super) fn file_entry(&mut self, hash: Digest) -> &mut File {
+        self.files.entry(hash).or_insert_with(|| File { era: self.history.first_era, ..File::default() })
+    }
+
+    /// Every file that has an entry.
+    pub fn known_files(&self) -> BTreeSet<Digest> {
+        self.files.keys().copied().collect()
+    }
+
+    /// What nothing else in the record needs.
+    pub fn remains(&self) -> Remains {
+        let mut named = BTreeSet::from_iter(self.fits.values().map(|series| series.dataset));
+        named.extend(self.active.keys().flat_map(|&fit| self.tasks_of(fit)).filter_map(|task| task.sites));
+        named.extend(self.spared_datasets());
+        let is_idle = |&(id, dataset): &(DatasetId, &Recorded)| dataset.deleted && !named.contains(&id);
+        let datasets = self.datasets_from(1).filter(is_idle).map(|(id, _)| id).collect();
+        let needed = BTreeSet::from_iter(self.datasets_from(1).filter(|it| !is_idle(it)).map(|it| it.1.hash));
+        let condemned = self.files.iter().filter(|(hash, file)| file.condemned && !needed.contains(*hash));
+        let files = condemned.filter(|(hash, _)| !self.is_being_copied(**hash));
+        Remains { datasets, files: files.map(|(hash, file)| (*hash, file.era)).collect() }
+    }
+
+    /// Passes over whatever has been put to use since it was listed.
+    pub(super) fn forget(&mut self, listed: &Remains, astray: &[Digest]) {
+        let (idle, first) = (self.remains(), self.history.last_dataset + 1);
+        self.history.last_dataset = self.last_dataset();
+        let History { datasets, first_era, .. } = &mut self.history;
+        datasets.extend((first..).zip(std::mem::take(&mut self.newer_datasets)));
+        listed.datasets.intersection(&idle.datasets).for_each(|id| _ = datasets.remove(id));
+        let needed = BTreeSet::from_iter(datasets.values().map(|dataset| dataset.hash));
+        for (hash, era) in listed.files.intersection(&idle.files).filter(|(hash, _)| !needed.contains(hash)) {
+            self.files.remove(hash);
+            *first_era = (*first_era).max(*era);
+        }
+        self.history.astray.extend(astray.iter().filter(|&hash| !self.files.contains_key(hash)));
+    }
+}
