@@ -101,3 +101,22 @@ def test_the_largest_evaluation_in_tiny_tiles_that_is_admitted_has_the_memory_th
                 break
             assert ended["error"]["code"] == "too_large"
         assert ended["state"] == "saved" and tiles < 300
+
+
+def test_an_evaluation_within_its_reservation_is_saved_beside_another_analysts_maps(tmp_path):
+    """The maps come one after another, so that one is at work while the evaluation holds the most."""
+    with Cluster(1, tmp_path, 16, flags=["--memory", "1GiB"]) as cluster:
+        bob = cluster.request("POST", "/v1/tokens", {"name": "bob"})["token"]
+
+        def post(path, body):
+            return cluster.request("POST", f"/v1/{path}", body, token=bob)
+
+        bobs = post("fits", {"dataset": post("datasets", sites(2000))["id"]})["id"]
+        small_map = {"parameters": POINT, "predict_at": post("datasets", sites(4100, seed=1))["id"]}
+        fit = cluster.new_fit(cluster.upload(sites(9500)))
+        for _ in range(2):
+            seq = cluster.submit(fit, POINT, precision="double", tile=64)
+            while cluster.request("GET", f"/v1/fits/{fit}/evaluations/{seq}")["state"] not in ("saved", "failed"):
+                assert cluster.result(bobs, post(f"fits/{bobs}/evaluations", small_map)["seq"])["state"] == "saved"
+            assert cluster.result(fit, seq)["state"] == "saved"
+        assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] < 1024 * MIB
