@@ -17,6 +17,6 @@
 The map now peaks at 191 MiB and is saved, and the layer's nodes at 545.
 
 **Tests.** In `tests/bugs/memory`: `a_map_takes_a_node_to_twice_its_memory.py`, `a_smooth_layer_takes_one_thread_nodes_beyond_their_memory.py` and
-`anothers_map_gets_an_evaluation_refused_as_too_large.py`. The unit tests of `graph/memory.rs` show the blame and the stop without a clock.
+`anothers_map_gets_an_evaluation_refused_as_too_large.py`. That last depends on timing, so `tests/test_memory.py` has it with a stream of maps. The unit tests of `graph/memory.rs` show the blame and the stop without a clock.
 
 Cost: a node with less than about 600 MiB for each thread predicts with fewer threads at once, as it already regressed. No bit of any answer changes.

@@ -1,7 +1,12 @@
 """What a node says it can hold, and what it does when an evaluation outgrows the machine."""
 
+import http.client
+import json
 import os
 import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -120,3 +125,30 @@ def test_an_evaluation_within_its_reservation_is_saved_beside_another_analysts_m
                 assert cluster.result(bobs, post(f"fits/{bobs}/evaluations", small_map)["seq"])["state"] == "saved"
             assert cluster.result(fit, seq)["state"] == "saved"
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] < 1024 * MIB
+
+
+@pytest.mark.xfail(reason="each analyst's last 100,000 idempotency keys are in a voter's memory, and are not reserved", strict=False)
+def test_a_dozen_analysts_idempotency_keys_stay_within_a_small_nodes_memory(tmp_path):
+    limit, deadline = 128 * MIB, time.monotonic() + 90
+    with Cluster(1, tmp_path, flags=["--memory", str(limit)]) as cluster:
+
+        def peak():
+            return members(cluster)[cluster.urls[0]]["peak_rss_bytes"]
+
+        def open_and_delete_fits(name):
+            token = cluster.request("POST", "/v1/tokens", {"name": name})["token"]
+            fit = json.dumps({"dataset": cluster.request("POST", "/v1/datasets", sites(5), token=token)["id"]})
+            connection = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=60)
+
+            def call(method, path, body=None):
+                headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
+                connection.request(method, path, body, headers)
+                return json.load(connection.getresponse())
+
+            while time.monotonic() < deadline and peak() <= limit:
+                for _ in range(200):
+                    call("DELETE", f"/v1/fits/{call('POST', '/v1/fits', fit)['id']}")
+
+        with ThreadPoolExecutor(12) as pool:
+            list(pool.map(open_and_delete_fits, [f"analyst{i}" for i in range(12)]))
+        assert peak() <= limit
