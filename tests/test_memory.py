@@ -1,7 +1,12 @@
 """What a node says it can hold, and what it does when an evaluation outgrows the machine."""
 
+import http.client
+import json
 import os
 import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -27,9 +32,15 @@ def test_the_default_memory_is_as_documented(tmp_path):
         assert node["memory"] == limit * 7 / 8
 
 
+def test_more_memory_than_there_is_counts_as_the_default(tmp_path):
+    limit = 1024 * MIB
+    with lone_node(tmp_path, "--memory", "4GiB", "--receive-budget", "2GiB", wrapper=under_limit(limit)) as node:
+        assert node["memory"] == limit * 7 / 8
+
+
 @pytest.mark.parametrize("nodes, n", [(1, 16_000), (3, 20_000)])
 def test_an_admitted_evaluation_that_outgrows_its_nodes_is_stopped(tmp_path, nodes, n):
-    """`--memory` promises more than there is, so admission cannot help."""
+    """`--memory` promises more than there is."""
     limit = 512 * MIB
     cluster = Cluster(nodes, tmp_path, flags=["--memory", "4GiB"])
     cluster.command = under_limit(limit) + cluster.command
@@ -41,6 +52,7 @@ def test_an_admitted_evaluation_that_outgrows_its_nodes_is_stopped(tmp_path, nod
         after = members(cluster).values()
         assert {member["id"] for member in after} == ids
         peak = max(member["peak_rss_bytes"] for member in after)
+        print(f"peak: {peak // MIB} MiB of {limit // MIB}")
         assert peak < limit
 
 
@@ -82,3 +94,61 @@ def test_threads_that_take_turns_with_a_workspace_give_the_same_answers(tmp_path
         assert alone["report"]["method"] == crowded["report"]["method"] == "multiscale"
         assert crowded["report"]["checksum"] == alone["report"]["checksum"]
         assert crowded["loglik"] == pytest.approx(alone["loglik"], rel=1e-12)
+
+
+@pytest.mark.parametrize("tile", [1, 2])
+def test_the_largest_evaluation_in_tiny_tiles_that_is_admitted_has_the_memory_that_it_needs(tmp_path, tile):
+    with Cluster(1, tmp_path, flags=["--memory", "512MiB"]) as cluster:
+        for tiles in range(300, 100, -5):
+            ended = cluster.evaluate(cluster.new_fit(cluster.upload(sites(tile * tiles))), POINT, precision="double", tile=tile)
+            assert "trying again" not in "".join(log.read_text() for log in tmp_path.rglob("*.log")), f"{tiles} tiles were stopped"
+            if ended["state"] == "saved":
+                break
+            assert ended["error"]["code"] == "too_large"
+        assert ended["state"] == "saved" and tiles < 300
+
+
+def test_an_evaluation_within_its_reservation_is_saved_beside_another_analysts_maps(tmp_path):
+    """The maps come one after another, so that one is at work while the evaluation holds the most."""
+    with Cluster(1, tmp_path, 16, flags=["--memory", "1GiB"]) as cluster:
+        bob = cluster.request("POST", "/v1/tokens", {"name": "bob"})["token"]
+
+        def post(path, body):
+            return cluster.request("POST", f"/v1/{path}", body, token=bob)
+
+        bobs = post("fits", {"dataset": post("datasets", sites(2000))["id"]})["id"]
+        small_map = {"parameters": POINT, "predict_at": post("datasets", sites(4100, seed=1))["id"]}
+        fit = cluster.new_fit(cluster.upload(sites(9500)))
+        for _ in range(2):
+            seq = cluster.submit(fit, POINT, precision="double", tile=64)
+            while cluster.request("GET", f"/v1/fits/{fit}/evaluations/{seq}")["state"] not in ("saved", "failed"):
+                assert cluster.result(bobs, post(f"fits/{bobs}/evaluations", small_map)["seq"])["state"] == "saved"
+            assert cluster.result(fit, seq)["state"] == "saved"
+        assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] < 1024 * MIB
+
+
+@pytest.mark.xfail(reason="each analyst's last 100,000 idempotency keys are in a voter's memory, and are not reserved", strict=False)
+def test_a_dozen_analysts_idempotency_keys_stay_within_a_small_nodes_memory(tmp_path):
+    limit, deadline = 128 * MIB, time.monotonic() + 90
+    with Cluster(1, tmp_path, flags=["--memory", str(limit)]) as cluster:
+
+        def peak():
+            return members(cluster)[cluster.urls[0]]["peak_rss_bytes"]
+
+        def open_and_delete_fits(name):
+            token = cluster.request("POST", "/v1/tokens", {"name": name})["token"]
+            fit = json.dumps({"dataset": cluster.request("POST", "/v1/datasets", sites(5), token=token)["id"]})
+            connection = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=60)
+
+            def call(method, path, body=None):
+                headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
+                connection.request(method, path, body, headers)
+                return json.load(connection.getresponse())
+
+            while time.monotonic() < deadline and peak() <= limit:
+                for _ in range(200):
+                    call("DELETE", f"/v1/fits/{call('POST', '/v1/fits', fit)['id']}")
+
+        with ThreadPoolExecutor(12) as pool:
+            list(pool.map(open_and_delete_fits, [f"analyst{i}" for i in range(12)]))
+        assert peak() <= limit

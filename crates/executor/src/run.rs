@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ptg::{Action, Engine, Limits, Note, Stall};
 use transport::Peer;
@@ -17,6 +17,8 @@ const STINT_LENGTH: usize = 64;
 /// Enough to keep every link busy. Tighter limits were slower.
 const PULL_BYTES: u64 = 64 << 20;
 const FAN_OUT: usize = 4;
+/// Few bytes can arrive in this time, and measuring the memory more often would be dear.
+const MEMORY_LOOK: Duration = Duration::from_millis(2);
 
 /// How one run is going on one node.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +45,7 @@ pub(crate) struct Run<P: Program> {
     clear_ticks: u32,
     /// What the last tick asks again.
     repeats: Vec<(usize, wire::Note<P>)>,
+    memory_seen: Instant,
 }
 
 impl<P: Program> Run<P> {
@@ -67,6 +70,7 @@ impl<P: Program> Run<P> {
             backlogs: Backlogs(vec![0; gang.len()]),
             clear_ticks: 0,
             repeats: Vec::new(),
+            memory_seen: Instant::now(),
         }
     }
 
@@ -79,8 +83,16 @@ impl<P: Program> Run<P> {
         self.places.contains_key(&id)
     }
 
+    fn mind_memory(&mut self) {
+        if self.memory_seen.elapsed() > MEMORY_LOOK {
+            self.engine.set_frugal(self.program.is_short_of_memory());
+            self.memory_seen = Instant::now();
+        }
+    }
+
     pub fn take_in(&mut self, from: u64, message: Message<P>) {
         let Some(&from) = self.places.get(&from) else { return };
+        self.mind_memory();
         match message {
             // What it misses may be on its way. If not, it will ask yet again.
             Message::Repeats(_) if self.links[from].carries(Load::Bulk) => {}
@@ -121,6 +133,7 @@ impl<P: Program> Run<P> {
     /// Lets time pass, and returns the peer that the run waits for, if it is stalled.
     pub fn tick(&mut self) -> Option<Peer> {
         self.program.observe(Observation::Tick);
+        self.mind_memory();
         self.clear_ticks = if self.backlogs.tick(&self.links) { 0 } else { self.clear_ticks + 1 };
         self.repeats = self.engine.repeats_after_tick();
         self.repeats.retain(|(to, note)| {

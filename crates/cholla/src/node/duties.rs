@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
-use ledger::{Assignments, Dataset, Digest, FitId, Run, RunId};
+use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
 use likelihood::{Attempt, Verdict};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -25,6 +25,7 @@ use crate::api;
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
+const LACKS_AT_ONCE: usize = 16;
 
 /// Follows the ledger's assignments for as long as the node runs.
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
@@ -36,6 +37,7 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
         prepared,
         runs: Tasks(HashMap::new()),
         repairs: Tasks(HashMap::new()),
+        lacking: Arc::new(Semaphore::new(LACKS_AT_ONCE)),
         drivers: Tasks(HashMap::new()),
     };
     let mut reports = JoinSet::new();
@@ -71,6 +73,8 @@ struct Duties {
     prepared: mpsc::Sender<(RunId, Handover)>,
     runs: Tasks<RunId>,
     repairs: Tasks<Digest>,
+    /// Turns at telling the ledger that a copy is still lacking.
+    lacking: Arc<Semaphore>,
     drivers: Tasks<FitId>,
 }
 
@@ -91,8 +95,8 @@ impl Duties {
                 .iter()
                 .map(|run| (run.run, attend(node.clone(), run.clone(), self.prepared.clone()))),
         );
-        self.repairs
-            .keep(assigned.fetches.iter().map(|wanted| (wanted.hash, repair(node.clone(), wanted.hash))));
+        let repair = |hash| (hash, repair(node.clone(), hash, self.lacking.clone()));
+        self.repairs.keep(assigned.fetches.iter().map(|wanted| repair(wanted.hash)));
         self.drivers
             .keep(assigned.drives.iter().map(|drive| (drive.fit, driver::run(node.clone(), drive.clone()))));
     }
@@ -210,8 +214,9 @@ where
     }
 }
 
-/// Makes the copy that the ledger wants here. Stopped when it is no longer wanted.
-async fn repair(node: Arc<Node>, hash: Digest) {
+/// Makes the copy that the ledger wants here. Stopped when it is no longer wanted. A node that has just started has
+/// one of these for each of its files, so it must be small while it waits.
+async fn repair(node: Arc<Node>, hash: Digest, lacking: Arc<Semaphore>) {
     let wanted = || -> Option<Dataset> {
         node.ledger.assignments().borrow().fetches.iter().find(|dataset| dataset.hash == hash).cloned()
     };
@@ -229,7 +234,10 @@ async fn repair(node: Arc<Node>, hash: Digest) {
         loop {
             sleep(node.dataset_patience / 2).await;
             let me = Some(node.endpoint.me());
-            if told != me && node.ledger.lacks(hash).await.is_ok() {
+            if told != me
+                && let Ok(_turn) = lacking.acquire().await
+                && Box::pin(node.ledger.lacks(hash)).await.is_ok()
+            {
                 told = me;
             }
         }
@@ -263,6 +271,14 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     }
     if let Some(repaired) = assigned.lost.and_then(|_| records::attempt(&assigned.attempt)) {
         verdict = verdict.after_repair(&repaired);
+    }
+    if let Verdict::Again(next) = &mut verdict
+        && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
+    {
+        let owner = Caller { owner: assigned.analyst.clone(), role: Role::Analyst };
+        if let Ok(status) = node.ledger.status(&owner).await {
+            *next = records::within(next.clone(), &before, assigned.dataset.n, node.machine, &status.members);
+        }
     }
     let mut apart = records::Apart::default();
     if let Verdict::Answer(answer) = &mut verdict

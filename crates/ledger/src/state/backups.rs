@@ -48,21 +48,24 @@ impl State {
 
     /// For a dataset that is about to be deleted.
     pub(super) fn spare(&mut self, id: DatasetId) {
-        let holders = &self.files[&self.datasets[self.position_of(id)].hash].holders;
+        let holders = &self.files[&self.dataset(id).hash].holders;
         for hold in self.holds.values_mut().filter(|hold| id <= hold.up_to) {
             hold.spared.insert(id, holders.clone());
         }
     }
 
     pub(super) fn spared_files(&self) -> BTreeSet<Digest> {
-        let ids = self.holds.values().flat_map(|hold| hold.spared.keys());
-        ids.map(|&id| self.datasets[self.position_of(id)].hash).collect()
+        self.spared_datasets().map(|id| self.dataset(id).hash).collect()
+    }
+
+    pub(super) fn spared_datasets(&self) -> impl Iterator<Item = DatasetId> {
+        self.holds.values().flat_map(|hold| hold.spared.keys().copied())
     }
 
     /// A dataset that exists, or that the hold has spared.
     pub(super) fn show_held(&self, hold: HoldId, id: DatasetId) -> Result<Dataset, Error> {
         let spared = self.holds.get(&hold).ok_or(Error::NotFound(Kind::Hold))?.spared.get(&id);
-        let recorded = self.dataset_ids.find(&self.datasets, id).filter(|it| !it.deleted || spared.is_some());
+        let recorded = self.recorded(id).filter(|it| !it.deleted || spared.is_some());
         recorded.ok_or(Error::NotFound(Kind::Dataset))?;
         let mut dataset = self.show_dataset(id);
         let members = spared.into_iter().flatten().filter_map(|disk| self.member(*self.by_disk.get(disk)?));

@@ -74,6 +74,8 @@ pub enum Command {
     PardonOpenly,
     /// From the leader: the fit's driver is sick, and this member takes over.
     HandOver { fit: FitId, from: MemberId, to: MemberId },
+    /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
+    Forget { remains: super::Remains, astray: Vec<Digest> },
 }
 
 impl Command {

@@ -10,6 +10,7 @@ mod command;
 mod datasets;
 mod deletion;
 mod fits;
+mod forgetting;
 mod keys;
 mod load;
 mod members;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::{Command, Decision, Key, Order, Place, Reply};
+pub use self::forgetting::Remains;
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
 use crate::Error;
@@ -63,7 +65,9 @@ pub struct State {
 
     tokens: tokens::Tokens,
     keys: keys::Keys,
-    datasets: Vec<datasets::Recorded>,
+    /// Those after the [`Self::history`]'s. Read them through [`Self::recorded`].
+    #[serde(rename = "datasets")]
+    newer_datasets: Vec<datasets::Recorded>,
     files: BTreeMap<Digest, datasets::File>,
     condemnations: u64,
     /// Files of no dataset whose copies are being made, and the index at which that was last announced.
@@ -97,7 +101,7 @@ pub struct State {
     #[serde(default)]
     holds: BTreeMap<HoldId, backups::Hold>,
     #[serde(default)]
-    dataset_ids: numbering::Numbering,
+    history: forgetting::History,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -142,6 +146,7 @@ impl State {
             Command::HandOver { fit, from, to } => self.hand_over(fit, from, to),
             Command::PardonOpenly => self.pardon(true),
             Command::Shelve => self.shelve(),
+            Command::Forget { remains, astray } => self.forget(&remains, &astray),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
         }

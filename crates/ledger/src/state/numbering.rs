@@ -50,7 +50,7 @@ impl State {
     /// restores of one backup do not meet either.
     pub fn skip_ids(&mut self, microseconds: u64) {
         self.last_fit = beyond(self.last_fit + 1, microseconds) - 1;
-        self.dataset_ids.skip(self.datasets.len(), microseconds);
+        self.number_datasets_after(beyond(self.last_dataset() + 1, microseconds) - 1);
         self.tokens.skip_ids(microseconds);
     }
 }
