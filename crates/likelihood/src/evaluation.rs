@@ -229,7 +229,6 @@ impl Evaluation {
             (&self.attempt, self.budget),
             (setup, &self.setting),
             (sums, &checked),
-            &spent,
             (&grains, predictors.as_ref()),
         );
         Verdict::Answer(Answer {

@@ -53,6 +53,7 @@ use self::sampled::EntryRounding;
 pub(crate) use self::spending::Spending;
 pub(crate) use self::terms::Terms;
 pub(crate) use self::within::{Member, Within};
+use crate::graph::ByPrecision;
 
 /// How many probes the first-order check uses. The second-order check draws [more](Probes), and these are the first of them.
 pub(crate) const PROBES: usize = 30;
@@ -110,6 +111,8 @@ pub struct Sums {
     pub(crate) additions: u32,
     /// A checksum of the factor's tiles.
     pub(crate) checksum: u64,
+    /// The flops of the factor's regressions. Unlike the nodes' counters, this has each once, whoever made it or made it again.
+    pub(crate) flops: ByPrecision,
     /// One for each new site.
     pub(crate) kriged: Vec<Kriged>,
     /// Empty unless the gradient is asked for.
@@ -135,6 +138,7 @@ impl Sums {
         self.remeasured.add(&other.remeasured);
         self.additions += 1 + other.additions;
         self.checksum = self.checksum.wrapping_add(other.checksum);
+        self.flops += other.flops;
         self.derivatives.add(&other.derivatives);
         self.kriged.extend_from_slice(&other.kriged);
     }

@@ -12,7 +12,6 @@ use super::distance::distance;
 use super::tuning::{Passed, Tuning};
 use super::verdict::Verdict;
 use crate::check::{Checked, Probes, Setting, Spending, Sums};
-use crate::graph::Tally;
 use crate::predictors::Predictors;
 use crate::report::Reason;
 use crate::request::{Method, Product, Request};
@@ -92,7 +91,6 @@ impl Experience {
         (attempt, budget): (&Attempt, f64),
         (setup, setting): (&Setup, &Setting),
         (sums, checked): (&Sums, &Checked),
-        spent: &Tally,
         (grains, chosen): (&[f64], Option<&Predictors>),
     ) -> Option<Self> {
         let (request, sites) = (&attempt.request, setting.sites);
@@ -102,7 +100,7 @@ impl Experience {
         let (followed, last) = attempt.lesson.map(|it| (it.given, it.advice)).unwrap_or_default();
         let most_probes = if last.is_short_of_memory { setup.probes } else { Probes::MOST };
         let tuning = || {
-            let (spending, flops) = (Spending::of(checked, sums, setting), spent.regressed.flops);
+            let (spending, flops) = (Spending::of(checked, sums, setting), sums.flops);
             let passed = Passed {
                 setup,
                 sites,

@@ -125,6 +125,7 @@ impl TaskClass<1> for Patches {
                 sums.by_checksums += regression.logdet_again;
                 sums.sensitivity.add_rounding_of_sums(level, regression.rounding);
                 sums.unmatched += regression.fingerprint;
+                sums.flops += regression.cost.flops;
                 quads.push(regression.quads);
             }
             Ok(())
