@@ -207,10 +207,15 @@ impl Attempt {
             rows.design(&self.request.mean, &self.request.marks)?,
             problem,
             self.method,
-            self.retries.len() as u32,
+            self.nth(),
         );
         self.dropped_tuning().inspect(|tuning| tuning.reseed(&mut setup));
         Ok(setup.with_gradient(problem, &self.request))
+    }
+
+    /// How many tries came before it, without the repairs that were started over.
+    pub(crate) fn nth(&self) -> u32 {
+        self.retries.len() as u32 - u32::from(self.restarts)
     }
 
     /// The probes that it takes, unless its pilot asks for more.

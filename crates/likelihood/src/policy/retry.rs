@@ -87,8 +87,7 @@ impl Failed<'_> {
         let for_product = |rounding: ProductRounding| rounding.tightening(FOR_PRODUCT * allowed);
         let as_it_is = for_product(checked.product_rounding());
         // The product by every entry is quadratic, so it is taken only where the far field's cannot pass and it can.
-        let is_at_its_floor =
-            !self.attempt.retries.is_empty() && checked.interpolation_error() > AIM * allowed;
+        let is_at_its_floor = self.attempt.nth() > 0 && checked.interpolation_error() > AIM * allowed;
         let by_every_entry = checked.rounding_by_every_entry().map(for_product).filter(|&factor| {
             let is_needed = is_at_its_floor || as_it_is * MOST_FOR_FAR_FIELD < factor;
             self.attempt.request.product.is_none() && is_needed && factor * self.most_tightening() > 1.0
@@ -255,16 +254,17 @@ impl Attempt {
 impl Verdict {
     /// The verdict on an attempt that was `repaired` after the loss of a node. If that ran out of memory, the likely cause is
     /// the heir's double share. A new gang has no heir, so the next attempt asks for no more, which the survivors may not have.
+    /// It is the very same attempt, so that the loss changes no bit of the answer.
     /// But only a few times: after that the demand grows as usual, which brings the retries to an end.
     pub fn after_repair(self, repaired: &Attempt) -> Self {
-        let &Attempt { method, memory_factor, deflates, restarts, .. } = repaired;
+        let is_for_memory = |retry: &Retry| matches!(retry.reason, Reason::Memory | Reason::Squeezed);
         match self {
-            Self::Again(next)
-                if next.method == method
-                    && next.memory_factor > memory_factor
-                    && restarts < MOST_RESTARTS =>
+            Self::Again(Attempt { retries, spent, stations, .. })
+                if retries.get(repaired.retries.len()).is_some_and(is_for_memory)
+                    && repaired.restarts < MOST_RESTARTS =>
             {
-                Self::Again(Attempt { memory_factor, deflates, restarts: restarts + 1, ..next })
+                let restarts = repaired.restarts + 1;
+                Self::Again(Attempt { retries, spent, stations, restarts, ..repaired.clone() })
             }
             other => other,
         }
