@@ -89,7 +89,8 @@ pub struct Design {
 }
 
 impl Design {
-    /// Reads the covariates and orthonormalizes them.
+    /// Reads the covariates and orthonormalizes them. A [sample](Dataset::sample) may lack all the rows that set a covariate
+    /// apart, such as those of a rare level. There a collinear one is left out, and only all the rows can refuse it.
     pub fn new(dataset: &Dataset, mean: &Mean) -> Result<Self, MeanError> {
         mean.validate(dataset.len())?;
         let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
@@ -102,6 +103,9 @@ impl Design {
             let length = precise_dot(&vector, &vector).sqrt();
             let reach: f64 = weights.iter().zip(&lengths).map(|(weight, length)| weight.abs() * length).sum();
             if length * MOST_MAGNIFICATION <= reach {
+                if dataset.is_sample() {
+                    continue;
+                }
                 return Err(MeanError::Collinear(name));
             }
             weights.iter_mut().for_each(|weight| *weight /= length);
@@ -119,7 +123,8 @@ impl Design {
     /// The same, with the residual of a fit that gives flagged rows little [weight](trust). Their values may be wild, and
     /// would leave an ordinary residual far from the final one. `noise` names the column with the known noise.
     pub fn with_noise(dataset: &Dataset, mean: &Mean, noise: Option<&String>) -> Result<Self, MeanError> {
-        let (mut design, count) = (Self::new(dataset, mean)?, mean.terms());
+        let mut design = Self::new(dataset, mean)?;
+        let count = design.vectors.len() - 1;
         let Some(noise) = noise.filter(|_| count > 0) else { return Ok(design) };
         let known = dataset.columns(std::slice::from_ref(noise))?.remove(0);
         let Some(trust) = trust(dataset.values(), &known) else { return Ok(design) };
@@ -132,9 +137,9 @@ impl Design {
         let gram = Vec::from_iter(design.vectors[1..].iter().map(|term| overlaps(term)));
         let Some(factor) = SmallFactor::new(count, count, |r, c| gram[r][c]) else { return Ok(design) };
         let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
-        let (mut weights, mut residual) = (vec![0.0; count], dataset.values().to_vec());
+        let (mut weights, mut residual) = (vec![0.0; terms.len()], dataset.values().to_vec());
         for _ in 0..2 {
-            let step = combine(&design.weights[1..], &factor.solve(overlaps(&residual)), None, count);
+            let step = combine(&design.weights[1..], &factor.solve(overlaps(&residual)), None, terms.len());
             weights.iter_mut().zip(step).for_each(|(weight, step)| *weight -= step);
             residual = combine(&terms, &weights, Some(dataset.values()), dataset.len());
         }

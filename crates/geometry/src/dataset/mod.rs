@@ -71,6 +71,11 @@ impl Dataset {
         Ok(Self { sites: sites(axes[0].0 == "lon", points), values, axes, source, thinning, placement: None })
     }
 
+    /// Whether it is a [sample](Self::sample) that leaves some rows out.
+    pub fn is_sample(&self) -> bool {
+        self.thinning > 1
+    }
+
     /// Stands for a [stored](crate::stored) dataset, with these sites and [axes](Self::axes). It has no values and no other columns, as all that
     /// was worked out from those is stored beside it.
     pub fn of_stored(sites: Sites, axes: &[String]) -> Option<Self> {
