@@ -107,7 +107,7 @@ impl Evaluation {
 
     /// The verdict, if it is known without running the graph. It is the same on every node.
     pub fn foregone(&self) -> Option<Verdict> {
-        let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.nth() == 0;
+        let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.retries.is_empty();
         (is_free_to_choose && self.factor.is_hopeless()).then(|| {
             self.attempt.unlearning(&self.setup, self.failed(Tally::default()).stopped(Failure::Crowded))
         })
