@@ -1,6 +1,7 @@
 """Starts a cluster on this machine, loads it, harms it, and judges the record."""
 
 import argparse
+import itertools
 import json
 import sys
 import tempfile
@@ -21,7 +22,8 @@ def parse_arguments():
     parser.add_argument("--faults", type=lambda names: names.split(","), help=f"in order, with commas; default: all of {known}")
     parser.add_argument("--wide-sites", type=int, default=8000, help="size of the cluster-wide evaluations")
     parser.add_argument("--analyst-sites", type=int, default=0, help=ANALYST_HELP)
-    parser.add_argument("--minutes", type=float, help="draw faults for this long, and not each once")
+    parser.add_argument("--minutes", type=float, help="draw faults, or those of --faults, for this long, and not each once")
+    parser.add_argument("--grow", action="store_true", help="begin as one node, which the fault first_disk needs")
     parser.add_argument("--binary", default=default_binary())
     parser.add_argument("--out", type=Path, help="new folder for the record, the logs and the disks")
     parser.add_argument("flags", nargs="*", help="after --: more flags for every node")
@@ -32,9 +34,13 @@ def main():
     options = parse_arguments()
     wiring = network.isolate(options.nodes)
     folder = options.out or Path(tempfile.mkdtemp(prefix="cholla-checker-"))
-    faults = options.faults or nemesis.schedule(options.seed, options.nodes, options.minutes)
+    if options.faults and options.minutes:
+        faults = nemesis.rounds(options.faults, options.seed, options.minutes)
+    else:
+        faults = options.faults or nemesis.schedule(options.seed, options.nodes, options.minutes)
+    faults = itertools.chain(["grow"] * options.grow, faults)
     print(f"seed {options.seed}, record in {folder}", flush=True)
-    with Lab(options.binary, folder, wiring, options.flags) as lab, ThreadPoolExecutor(1) as pool:
+    with Lab(options.binary, folder, wiring, options.flags, options.grow) as lab, ThreadPoolExecutor(1) as pool:
         run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites, analyst_sites=options.analyst_sites)
         harm = nemesis.Nemesis(lab, options.seed, folder / "faults.jsonl")
         run.gone = harm.gone

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import itertools
 import os
 import shutil
 import struct
@@ -17,7 +18,7 @@ class Disk:
     def __init__(self, root):
         self.root, self.data = root, root / "data"
         self.image, self.backup = root.with_suffix(".image"), root.with_suffix(".backup")
-        self.is_mounted = False
+        self.is_mounted, self.archives = False, itertools.count()
         root.mkdir(parents=True)
 
     def mount(self):
@@ -48,16 +49,28 @@ class Disk:
         shutil.rmtree(self.backup, ignore_errors=True)
         shutil.copytree(self.data, self.backup)
 
-    def go_back(self):
+    def archive(self):
+        """A copy that no later one replaces."""
+        return shutil.copytree(self.data, self.root.with_suffix(f".archive-{next(self.archives)}"))
+
+    def go_back(self, copy=None):
         self.wipe()
-        shutil.copytree(self.backup, self.data)
+        shutil.copytree(copy or self.backup, self.data)
         self._settle()
 
     def snapshot(self):
         """Copies the blocks beneath the file system, as a hypervisor would."""
+        with self.frozen():
+            subprocess.run(["cp", "--sparse=always", self.image, self.root.with_suffix(".snapshot")], check=True)
+
+    @contextlib.contextmanager
+    def frozen(self):
+        """Every write waits."""
         subprocess.run(["fsfreeze", "--freeze", self.root], check=True)
-        subprocess.run(["cp", "--sparse=always", self.image, self.root.with_suffix(".snapshot")], check=True)
-        subprocess.run(["fsfreeze", "--unfreeze", self.root], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", self.root], check=True)
 
     def roll_back(self):
         """Unlike `go_back`, leaves no trace: inodes and times are as they were."""

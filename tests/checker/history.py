@@ -11,6 +11,8 @@ from .client import DELETIONS, is_final, is_success
 # A fault still counts for this long after it is healed, and a dead node for this long after it dies.
 SETTLE_SECONDS = 5
 NOTICE_SECONDS = 20
+# Work that a lasting trouble of one node holds up for this long is taken to wait for its end.
+STALL_SECONDS = 60
 DEATHS = {"kill", "restart", "wipe", "old_disk", "torn", "destroy", "power_loss", "crash"}
 
 

@@ -36,6 +36,7 @@ def judge(history, reference):
         "all_work_ends": progress.all_work_ends(history),
         "never_hangs": progress.never_hangs(history),
         "keeps_serving": progress.keeps_serving(history),
+        "work_goes_on": progress.work_goes_on(history),
         "nodes_return": progress.nodes_return(history),
     }
     return {promise: list(violations) for promise, violations in found.items()}

@@ -18,21 +18,26 @@ def default_binary():
 
 
 class Lab:
-    def __init__(self, binary, folder, network, flags=()):
+    def __init__(self, binary, folder, network, flags=(), is_alone=False):
+        """If `is_alone`, only the first node is started, as its own seed."""
         self.flags = flags
         self.binary, self.folder, self.network = binary, Path(folder), network
         self.token, self.secret = secrets.token_hex(16), secrets.token_hex(16)
         self.urls = [f"http://{address}" for address in network.http]
         self.nodes = list(range(len(self.urls)))
-        self.processes = {}
+        self.founders = self.nodes[:1] if is_alone else self.nodes
+        self.seeds, self.processes = self.founders[:3], {}
         self.disks = [Disk(self.folder / f"disk-{node}") for node in self.nodes]
 
     def __enter__(self):
         for node in self.nodes:
             if self.network.is_private:
                 self.disks[node].mount()
+        for node in self.founders:
+            self.disks[node].data.mkdir(parents=True, exist_ok=True)
+            (self.disks[node].data / "found").touch()
             self.start(node)
-        if not all(self.await_ready(node, members=len(self.nodes)) for node in self.nodes):
+        if not all(self.await_ready(node, members=len(self.founders)) for node in self.founders):
             self.__exit__()
             raise RuntimeError(f"the cluster did not start; see the logs in {self.folder}")
         return self
@@ -47,7 +52,7 @@ class Lab:
     def start(self, node):
         command = [*self.network.enter(node), self.binary, "node", "--data", self.disks[node].data]
         command += ["--listen", self.network.peers[node], "--http", self.network.http[node]]
-        command += ["--seeds", ",".join(self.network.peers[:3]), "--threads", "1", "--memory", "2GiB"]
+        command += ["--seeds", ",".join(self.network.peers[seed] for seed in self.seeds), "--threads", "1", "--memory", "2GiB"]
         command += self.flags
         environment = {**os.environ, "CHOLLA_TOKEN": self.token, "CHOLLA_SECRET": self.secret}
         with self.log(node).open("a") as log:
@@ -71,12 +76,23 @@ class Lab:
     def has_exited(self, node):
         return node in self.processes and self.processes[node].poll() is not None
 
-    def ask(self, node, path):
-        connection = http.client.HTTPConnection(self.network.http[node], timeout=3)
+    def request(self, node, method, path, timeout=3):
+        """The status, which is None without an answer, and the text."""
+        connection = http.client.HTTPConnection(self.network.http[node], timeout=timeout)
         with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-            connection.request("GET", path, headers={"Authorization": f"Bearer {self.token}"})
+            connection.request(method, path, headers={"Authorization": f"Bearer {self.token}"})
             response = connection.getresponse()
-            return json.loads(response.read()) if response.status == 200 else None
+            return response.status, response.read().decode()
+        return None, ""
+
+    def ask(self, node, path):
+        status, text = self.request(node, "GET", path)
+        return json.loads(text) if status == 200 else None
+
+    def metrics(self, node, path="/metrics"):
+        status, text = self.request(node, "GET", path)
+        pairs = (line.removeprefix("cholla_").rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+        return {name: float(value) for name, value in pairs} if status == 200 else {}
 
     def await_ready(self, node, members=1, seconds=60):
         deadline = time.monotonic() + seconds
@@ -86,8 +102,13 @@ class Lab:
             time.sleep(0.1)
         return False
 
+    def members(self):
+        return next(filter(None, (self.ask(node, "/v1/status") for node in self.processes)), {"nodes": []})["nodes"]
+
+    def ids(self):
+        return {self.urls.index(member["url"]): member["id"] for member in self.members()}
+
     def voters(self):
         """The ledger's voting nodes, the leader first, as far as any node can tell."""
-        status = next(filter(None, (self.ask(node, "/v1/status") for node in self.processes)), {"nodes": []})
-        roles = [(node["role"], self.urls.index(node["url"])) for node in status["nodes"]]
+        roles = [(node["role"], self.urls.index(node["url"])) for node in self.members()]
         return [node for wanted in ("leader", "voter") for role, node in roles if role == wanted]

@@ -5,7 +5,7 @@ import itertools
 import random
 import time
 
-from . import record
+from . import record, upheavals
 from .disk import Disk
 from .history import NOTICE_SECONDS, SETTLE_SECONDS
 from .load import HANG_SECONDS
@@ -16,19 +16,27 @@ NEED_NAMESPACES = ["isolate", "deafen", "mute", "split", "split_one_way", "cut_l
 NEED_MOUNTS = ["full_disk", "power_loss", "blackout", "blackout_and_wipe", "blackout_and_replace", "storm"]
 NEED_NAMESPACES += ["cut_links", "cut_leader", "kill_relay", "no_relay"]
 NEED_MOUNTS += ["roll_back", "time_warp_unseen", "no_witness", "late_count"]
+ONE_NODE += upheavals.OF_PROCESSES
+MANY_NODES += upheavals.OF_MEMBERS
+NEED_NAMESPACES += upheavals.OF_LINKS
+NEED_MOUNTS += upheavals.OF_DISKS
 # Long enough that a fresh evaluation meets each fault alone, with no excuse from the last.
 CALM_SECONDS = SETTLE_SECONDS + 3
 
 
-def schedule(seed, nodes=7, minutes=None):
-    """Every fault once, or round after round for so long. Last, three nodes go for good, each well after the other."""
-    faults, rng = ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS, random.Random(seed)
+def rounds(faults, seed, minutes):
+    faults, rng = list(faults), random.Random(seed)
     shuffles = (rng.shuffle(faults) or list(faults) for _ in itertools.count())
     if minutes is None:
         yield from next(shuffles)
     else:
         end = time.monotonic() + 60 * minutes
         yield from itertools.takewhile(lambda _: time.monotonic() < end, itertools.chain.from_iterable(shuffles))
+
+
+def schedule(seed, nodes=7, minutes=None):
+    """Every fault once, or round after round for so long. Last, three nodes go for good, each well after the other."""
+    yield from rounds(ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS, seed, minutes)
     ending = ["destroy", "destroy"]
     # As late as it can come with five voters left.
     ending.insert(min(nodes - 5, 2) if nodes >= 5 else 2, "blackout_and_destroy")
@@ -36,15 +44,16 @@ def schedule(seed, nodes=7, minutes=None):
     yield from ending[: nodes - 2]
 
 
-class Nemesis:
+class Nemesis(upheavals.Upheavals):
     def __init__(self, lab, seed, log):
         self.lab, self.log = lab, record.Log(log)
         self.rng = random.Random(seed)
         self.gone = set()
+        self.archives = []  # Nodes, each with a copy of its folder at some moment.
 
     def inflict(self, faults):
         time.sleep(2)
-        for node in self.lab.nodes:
+        for node in self.lab.processes:
             self.copy_disk(node, Disk.back_up)
         for name in faults:
             lacks_mounts = name in NEED_MOUNTS and not all(disk.is_mounted for disk in self.lab.disks)
@@ -54,12 +63,16 @@ class Nemesis:
             time.sleep(self.rng.uniform(0, 1))
             self.look_for_crashes()
             getattr(self, name)()
-            time.sleep(CALM_SECONDS)
+            self.calm_down()
+
+    def calm_down(self):
+        time.sleep(CALM_SECONDS)
 
     def copy_disk(self, node, how):
         self.lab.pause(node)
-        how(self.lab.disks[node])
+        copy = how(self.lab.disks[node])
         self.lab.resume(node)
+        return copy
 
     def look_for_crashes(self):
         for node in filter(self.lab.has_exited, self.lab.nodes):
@@ -96,11 +109,10 @@ class Nemesis:
     def await_return(self, nodes):
         """A node counts as in trouble until it serves again."""
         with self.fault("restart", nodes, note="returning"):
-            stuck = [node for node in nodes if not self.lab.await_ready(node)]
-        for node in stuck:
-            self.log.write(
-                kind="stuck", nodes=[node], start=record.now(), end=record.now(), note="never ready"
-            )
+            self.await_newcomers(nodes)
+
+    def complain(self, node, note):
+        self.log.write(kind="stuck", nodes=[node], start=record.now(), end=record.now(), note=note)
 
     def stop(self, nodes, loses_power=False):
         for node in nodes:
@@ -236,16 +248,14 @@ class Nemesis:
                 self.lab.resume(node)
                 time.sleep(0.05)
 
-    def full_disk(self):
+    def full_disk(self, seconds=8):
         node = self.victims()[0]
         with self.fault("full_disk", [node]):
-            for _ in range(40):
+            for _ in range(5 * seconds):
                 self.lab.disks[node].fill()
                 time.sleep(0.2)
             self.lab.disks[node].free()
-            # Stopping is a fair answer to a full disk, and an operator would start the node again.
-            if self.lab.has_exited(node):
-                self.lab.start(node)
+        self.look_for_crashes()
         self.await_return([node])
 
     def partition(self, senders, receivers, both_ways, nodes=()):

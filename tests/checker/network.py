@@ -1,5 +1,6 @@
 """Where the nodes live: in network namespaces of our own if we may, else on loopback."""
 
+import contextlib
 import os
 import socket
 import subprocess
@@ -73,6 +74,17 @@ class Bridged:
     def heal(self):
         for node in range(len(self.hosts)):
             self._nft(node, "table ip cuts\ndelete table ip cuts")
+
+    @contextlib.contextmanager
+    def throttled(self, node, megabits):
+        """Limits what the node sends and what it receives."""
+        ends = [(self.enter(node), "eth0"), ([], f"port{node}")]
+        for prefix, device in ends:
+            limit = f"tbf rate {megabits}mbit burst 32kb latency 100ms"
+            subprocess.run([*prefix, *f"tc qdisc add dev {device} root {limit}".split()], check=True)
+        yield
+        for prefix, device in ends:
+            subprocess.run([*prefix, *f"tc qdisc del dev {device} root".split()], check=True)
 
     def _nft(self, node, script):
         subprocess.run([*self.enter(node), "nft", "-f", "-"], input=script + "\n", text=True, check=True)

@@ -2,7 +2,8 @@
 
 import itertools
 
-from ..history import SETTLE_SECONDS
+from ..client import is_final, is_over
+from ..history import SETTLE_SECONDS, STALL_SECONDS
 from ..load import HANG_SECONDS, MOST_PROBES
 
 
@@ -49,6 +50,22 @@ def keeps_serving(history):
                 start = max(start, fault.end + SETTLE_SECONDS)
         if end - start > HANG_SECONDS:
             yield f"nothing was acknowledged from {start - history.began:.0f} to {end - history.began:.0f} s"
+
+
+def work_goes_on(history):
+    """Neither an evaluation nor a fit waits for a node whose disk stays hung or full, or that keeps dying."""
+    # A fit has stalled only if it shows no change at all.
+    unfinished = [(view.place, view.exchange) for view in history.views if not is_final(view.evaluation)]
+    unfinished += [((e["fit"], repr(e["answer"])), e) for e in history.acks("follow") if not is_over(e["answer"])]
+    for fault in history.faults:
+        if fault.kind in ("hung_disk", "full_disk", "crash_loop"):
+            since, stalled = {}, {}
+            for work, exchange in unfinished:
+                if fault.start < exchange["done"] < fault.end and exchange["op"] != "submit":
+                    if exchange["sent"] > since.setdefault(work, exchange["done"]) + STALL_SECONDS:
+                        stalled[work] = exchange
+            for work, exchange in stalled.items():
+                yield f"{history.cite(exchange)} {work} waits through {fault.kind} of {set(fault.nodes)}: {exchange['answer']}"
 
 
 def nodes_return(history):
