@@ -76,7 +76,7 @@ class Lab:
     def has_exited(self, node):
         return node in self.processes and self.processes[node].poll() is not None
 
-    def request(self, node, method, path, timeout=3):
+    def call(self, node, method, path, timeout=3):
         """The status, which is None without an answer, and the text."""
         connection = http.client.HTTPConnection(self.network.http[node], timeout=timeout)
         with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
@@ -86,11 +86,11 @@ class Lab:
         return None, ""
 
     def ask(self, node, path):
-        status, text = self.request(node, "GET", path)
+        status, text = self.call(node, "GET", path)
         return json.loads(text) if status == 200 else None
 
     def metrics(self, node, path="/metrics"):
-        status, text = self.request(node, "GET", path)
+        status, text = self.call(node, "GET", path)
         pairs = (line.removeprefix("cholla_").rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
         return {name: float(value) for name, value in pairs} if status == 200 else {}
 

@@ -131,7 +131,7 @@ class Upheavals:
         ids, asked = self.lab.ids(), self.rng.choice(self.living)
         nodes = [node for node in nodes if node in ids]
         with ThreadPoolExecutor(len(self.living)) as pool:
-            answers = list(pool.map(lambda node: self.lab.request(asked, "POST", f"/v1/nodes/{ids[node]}/leave", 30), nodes))
+            answers = list(pool.map(lambda node: self.lab.call(asked, "POST", f"/v1/nodes/{ids[node]}/leave", 30), nodes))
         return [node for node, (status, _) in zip(nodes, answers) if status == 200]
 
     def await_exits(self, nodes, may_fail=False):
@@ -200,7 +200,7 @@ class Upheavals:
         while (self.lab.ask(node, "/v1/ready") or {}).get("nodes", 0) < 2 or not self.lab.ask(node, "/v1/quotas"):
             if time.monotonic() > deadline:
                 return self.complain(node, "the recovered cluster takes no work")
-            _, answer = self.lab.request(node, "GET", "/v1/quotas", 15)
+            _, answer = self.lab.call(node, "GET", "/v1/quotas", 15)
             if named := re.search(r"the node at (\S+) has saved results", str(answer)):
                 node = self.lab.network.peers.index(named[1])
                 self.stop([node])
