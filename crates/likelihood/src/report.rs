@@ -55,6 +55,12 @@ pub enum Reason {
     /// See [`Failure::Damaged`](crate::graph::Failure::Damaged).
     #[error("a checksum showed that numbers had changed in a node's memory")]
     Damaged,
+    /// See [`Attempt::stuck`](crate::Attempt::stuck).
+    #[error("its nodes waited for something that never came")]
+    Stuck,
+    /// See [`Refusal::ReceiveBudget`](crate::Refusal::ReceiveBudget).
+    #[error("a node's --receive-budget was too small for work in a gang")]
+    ReceiveBudget,
 }
 
 impl Reason {
@@ -64,8 +70,9 @@ impl Reason {
             Self::Inaccurate { .. } | Self::Unpredictable => "inaccurate",
             Self::Pivot => "pivot",
             Self::Crowded => "too_many_predictors",
-            Self::Memory | Self::Squeezed => "memory",
+            Self::Memory | Self::Squeezed | Self::ReceiveBudget => "memory",
             Self::Damaged => "damaged",
+            Self::Stuck => "stuck",
         }
     }
 }

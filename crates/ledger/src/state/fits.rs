@@ -1,5 +1,6 @@
 //! Fits and their evaluations: submission, cancellation, and the order in which outcomes show.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use twox_hash::XxHash3_64;
 
 use super::keys::Subject;
 use super::runs::{Loss, Task};
-use super::{Outcome, PageId, Place, Reply, State, Topic};
+use super::{Command, Outcome, PageId, Place, Reply, State, Topic};
 use crate::record::*;
 use crate::{Error, Kind, Resource, share_of};
 
@@ -84,6 +85,12 @@ pub struct Step {
     submitted: Stamp,
     pub started: Option<Stamp>,
     outcome: Option<(Stamp, Result<Bytes, Failure>)>,
+    /// Whether it lost any nodes while the quorum was away.
+    #[serde(default)]
+    pub has_pardoned_loss: bool,
+    /// How often it began again for that.
+    #[serde(default)]
+    pub pardoned_restarts: u32,
 }
 
 impl Step {
@@ -192,6 +199,25 @@ impl State {
         }
     }
 
+    /// For each of the `sick` members, one of its fits, and the sound member that drives the fewest.
+    pub fn handovers(&self, sick: &BTreeSet<MemberId>) -> impl Iterator<Item = Command> {
+        sick.iter().filter_map(|&from| {
+            let &fit = self.members.get(&from)?.drives.first()?;
+            let sound = self.members.iter().filter(|(id, it)| !sick.contains(id) && !it.member.leaving);
+            let (&to, _) = sound.min_by_key(|(_, enrolled)| enrolled.drives.len())?;
+            Some(Command::HandOver { fit, from, to })
+        })
+    }
+
+    pub(super) fn hand_over(&mut self, fit: FitId, from: MemberId, to: MemberId) {
+        let drives = self.members.get(&from).is_some_and(|enrolled| enrolled.drives.contains(&fit));
+        if drives && self.member(to).is_some_and(|member| !member.leaving) {
+            self.touch(from).map(|enrolled| enrolled.drives.remove(&fit));
+            self.advance(fit).driver = Some(to);
+            self.touch(to).map(|enrolled| enrolled.drives.insert(fit));
+        }
+    }
+
     pub(super) fn submit(
         &mut self,
         caller: &Caller,
@@ -231,6 +257,8 @@ impl State {
             request,
             attempts: 1,
             losses: Vec::new(),
+            has_pardoned_loss: false,
+            pardoned_restarts: 0,
             nodes: 0,
             submitted,
             started: None,
@@ -391,8 +419,8 @@ impl State {
             seq,
             request: step.request.clone(),
             state,
-            attempts: step.attempts,
-            nodes_lost: step.losses.len() as u32,
+            attempts: step.attempts + step.pardoned_restarts,
+            nodes_lost: (step.losses.len() as u32).max(step.has_pardoned_loss.into()),
             nodes: step.nodes,
             run: self.run_of(place),
             gang: Vec::new(),
