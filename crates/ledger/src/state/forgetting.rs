@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::State;
 use super::datasets::{File, Recorded};
-use super::{State, numbered};
 use crate::record::*;
 
 /// What is left of the time up to the last forgetting.
@@ -39,7 +39,7 @@ impl State {
     pub(super) fn recorded(&self, id: DatasetId) -> Option<&Recorded> {
         match id.saturating_sub(self.history.last_dataset) {
             0 => self.history.datasets.get(&id),
-            nth => numbered(&self.newer_datasets, nth),
+            nth => self.newer_datasets.get(usize::try_from(nth - 1).ok()?),
         }
     }
 
