@@ -23,7 +23,7 @@ ANALYSTS, ANALYST_SIZES = 12, [1, 1.1, 1.25]
 MOST_PROBES = 32
 HANG_SECONDS = 30
 MOST_TWINS = 6
-STUBBORN_SITES = 3000
+STUBBORN_SITES, NEW_SITES = 3000, 600
 MOST_INVERTED_SITES = 3000  # For gradients and maps, whose references cost far more than a factor.
 ANALYST_HELP = "twelve analysts, with datasets at least this large, take the place of the nine small clients"
 
@@ -71,7 +71,7 @@ class Run:
         jobs += [(optimizing_client, "optimizing", shared[1])]
         faint = min(STUBBORN_SITES, self.wide_sites)
         jobs += [(stubborn_client, "stubborn", setup.upload("faint.csv", workload.csv(faint, self.seed, 0.05)), faint)]
-        jobs += [(eraser.erase, "eraser"), (historian, "historian")]
+        jobs += [(eraser.erase, "eraser"), (historian, "historian"), (newcomer, "newcomer")]
         jobs += [(rationed.fill_quota, "rationed", *rationed.enrol(setup))]
         probed = range(min(len(self.urls), MOST_PROBES))
         jobs += [(probe, f"probe-{node}", node, setup.open_fit(shared[0])) for node in probed]
@@ -126,6 +126,16 @@ def analyst_client(client, large):
             fit = client.open_fit(rng.choice(large))
             for _ in itertools.islice(rounds(client), rng.randint(5, 50)):
                 run_batch(client, fit, [workload.analyst(rng) for _ in range(rng.randint(1, 3))])
+
+
+def newcomer(client):
+    """Spans the cluster with data that no node has yet, so that a sick disk is met at once."""
+    for turn in rounds(client):
+        with contextlib.suppress(Denied):
+            dataset = client.upload(f"{client.name}-{turn}.csv", workload.csv(NEW_SITES, client.rng.random()))
+            request = {"parameters": workload.parameters(client.rng), "nodes": len(client.run.urls), "tile": 64}
+            run_batch(client, client.open_fit(dataset), [request], cancels=0)
+        client.run.stopping.wait(4)
 
 
 def stubborn_client(client, dataset, sites):

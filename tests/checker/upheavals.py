@@ -13,7 +13,7 @@ OF_MEMBERS = ["retire", "retire_in_outage", "terminate_some", "rolling_restart",
 OF_LINKS = ["slow_link"]
 OF_DISKS = ["hung_disk", "stays_full"]
 OF_PROCESSES = ["crash_loop"]
-LASTING_SECONDS = STALL_SECONDS + 15
+LASTING_SECONDS = STALL_SECONDS + 40
 HAND_OVER_SECONDS = 120
 HEAD_START_SECONDS = 8
 
