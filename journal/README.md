@@ -69,6 +69,7 @@ first from 6,000 sites.
 | [scrub](scrub.md) | finding and replacing damaged copies |
 | [progress](progress.md) | a progress bar that keeps moving, and notices that give the time left as a range |
 | [checker](checker.md) | checking the promises from outside |
+| [audits](audits.md) | the runs of earlier audits, and what they found |
 | [combinations](combinations.md) | a search for wrong answers among combinations of features, through the shell, Python and R |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 

@@ -80,7 +80,7 @@ The method gives way often here, but most of these cases are far smaller than an
 
 ## Results at commit 02eb31a
 
-By [the auditor](../docs/audit.md): `pytest tests/test_accuracy.py -s --cases 1000 --hostile 1000 --case-seed fresh`. Every run is listed.
+By [the auditor](audits.md#the-runs): `pytest tests/test_accuracy.py -s --cases 1000 --hostile 1000 --case-seed fresh`. Every run is listed.
 
 | 1,000 cases | seed | method asked | wrong | worst error | true error / bound | refused | without cause | answered by multiscale |
 |---|---|---|---|---|---|---|---|---|

@@ -80,7 +80,7 @@ Placement 3 moves a sixth more bytes, and is clearly faster only on cities. The 
 - **The order turns like a Hilbert curve,** so that a run of spans is compact. At 400,000 sites on 16 local nodes that took the bytes from 1.28 to 1.17 GB, and the processor's time from 93 to 83 s. Those are single runs on a busy machine, whose output we did not keep.
 - **The gradient ranks last,** one derivative at a time, so that its vectors are not all alive together. A check that has missed does not wait for it.
 - **A lost node has one heir.** If its spans were dealt out, every heir would have to make the same halo. The price is that the heir needs twice the memory, and on a nearly full
-  cluster it has to start over. We overlooked that such a retry doubled its demand, so that [one lost node could refuse an evaluation](../docs/audit.md). It no longer does.
+  cluster it has to start over. We overlooked that such a retry doubled its demand, so that [one lost node could refuse an evaluation](audits.md#since-each-node-holds-only-its-share). It no longer does.
 - **Private tiles.** A tile that only its own node reads is freed after its last reader.
 
 ## What is still missed

@@ -1,8 +1,7 @@
-# An independent audit
+# Earlier audits
 
-Made from outside, by someone who wrote none of Cholla and read none of its Rust but tests and the simulator's deadline. It lists what
-the brief, the design, these documents and `/v1/openapi.json` promise, says what tests each promise, and records the last runs of the
-[checker](../tests/checker/README.md).
+These were made before [the list of promises](../docs/promise-list.md) was drawn up, and the newest comes first. Each is true of the commits that it names, and much
+that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
 
 ## Since keepers, loans and fits that learn
 
@@ -38,14 +37,14 @@ No run gave a wrong number, lost a result or hung. These were found:
 
 - **One wiped node made a fit choose its predictors again. This is not mended.** The node was lost during the fit's first evaluation, and the second did not use the first's predictors. The answers were right,
   but their last digits were not their twins', which is promised unless all three copies are lost. We have not found the cause. It was seen once, on repeated sites.
-- **The API promised equal bits too widely.** By the whole factor, the last bit of `loglik` varied even without a fault, although all 108 factors had their twins' checksums. That has since been [mended](../journal/bug-gang-bits.md), for the product by every entry too.
+- **The API promised equal bits too widely.** By the whole factor, the last bit of `loglik` varied even without a fault, although all 108 factors had their twins' checksums. That has since been [mended](bug-gang-bits.md), for the product by every entry too.
   With the product by every entry the last bit depends on the gang's size, and the next evaluation then differed by 3e-11. A repair that ran out of memory started over with another factor, and differed by 3e-10.
-  All these are within the bounds. [The API](api.md#evaluations) now says when bits repeat.
-- **One lost node ends an evaluation as `too_large` if the survivors cannot hold it.** A new fit on those survivors was refused too. Admission keeps no memory spare for a loss, which [the promises](promises.md) now say.
+  All these are within the bounds. [The API](../docs/api.md#evaluations) now says when bits repeat.
+- **One lost node ends an evaluation as `too_large` if the survivors cannot hold it.** A new fit on those survivors was refused too. Admission keeps no memory spare for a loss, which [the promises](../docs/promises.md) now say.
 - **A keeper with no room for the ordered dataset remembered that until it restarted,** so later runs held all the sites on every node. That was found by reading, and is fixed in 94028b9. Only a unit test covers it.
   The evaluation that meets such a keeper still holds all the sites, and on millions of them may be refused as `too_large`.
 
-The [repair's other factor](../journal/bug-a-repair-starts-over-differently.md) has since been mended, and so has [a likely cause](../journal/bug-advice-from-counters.md) of the first finding.
+The [repair's other factor](bug-a-repair-starts-over-differently.md) has since been mended, and so has [a likely cause](bug-advice-from-counters.md) of the first finding.
 
 **Not covered:** more than 160,000 sites or seven nodes; fits of more than two evaluations that the cluster drives; and borrowers as such, since a loan cannot be seen from outside.
 
@@ -98,7 +97,7 @@ the check has not been repeated on separate machines. The rest of this page is f
 ## The runs
 
 The last is of `45aa4ee`, built in release. The seeds were drawn at random and each was run once; there was no other run on that commit by the auditor.
-One 32-core machine, shared with other work; a namespace and a loop disk for each node. [The runs on separate machines](promises.md#the-last-check) are not the auditor's, who only judged the last one's record.
+One 32-core machine, shared with other work; a namespace and a loop disk for each node. [The runs on separate machines](../docs/promises.md#the-last-check) are not the auditor's, who only judged the last one's record.
 
     python -m checker --seed 23325 --nodes 7 --analyst-sites 6000 --minutes 30
     python -m checker --seed SEED --nodes N
@@ -119,11 +118,11 @@ The schedule has 35 kinds of fault, and then three nodes go for good, or one of 
 Every answer to a client is held against SciPy, and one in 25 of an optimizer's.
 
 `45aa4ee` gave no wrong number in 4,000 new accuracy cases, half of them hostile. Where it looked worst, the true error was at most 0.997 of the bound. It refused 20.3% of the hostile
-and 5.7% of the varied. **Three of the four runs fail, on 12 refusals that the test counts as faults:** [the figures](../journal/accuracy.md#results-at-commit-45aa4ee), and [why such cases are refused](../journal/accuracy.md#why-those-twelve-are-refused).
+and 5.7% of the varied. **Three of the four runs fail, on 12 refusals that the test counts as faults:** [the figures](accuracy.md#results-at-commit-45aa4ee), and [why such cases are refused](accuracy.md#why-those-twelve-are-refused).
 
 ## What it found
 
-**On small nodes the memory ceiling acted too late** (`e04a406` and shortly before), and a kernel would have killed them. [That is fixed](../journal/admission.md#the-ceiling-crept), and was
+**On small nodes the memory ceiling acted too late** (`e04a406` and shortly before), and a kernel would have killed them. [That is fixed](admission.md#the-ceiling-crept), and was
 measured again. One thread a node, with `--memory 4GiB` under a smaller limit that was shown to it and not enforced. Every evaluation ended as `too_large`.
 
 | Limit, MiB | Evaluation | Peak before, MiB | At `45aa4ee`, after three in a row |
@@ -225,7 +224,7 @@ the drawn cases of `test_accuracy`, and `test_memory`, `test_plan`, `test_silenc
 | Seeds found a cluster once, when all are up; wiped ones wait and catch up | operations | | `test_founding` |
 | A second cluster halts, and either can be kept | operations | | `test_founding` |
 | A silent node in any role is the only one lost, and changes no answer | promises | *one_loss*, *losses_are_real* | `test_silence` |
-| That costs about the failure timeout | journal | only that nothing hangs for 30 s | none; [timed by its author](../journal/failure-detection.md) |
+| That costs about the failure timeout | journal | only that nothing hangs for 30 s | none; [timed by its author](failure-detection.md) |
 | An evaluation that outgrows its nodes is `too_large`, by either method, and they live | operations | | `test_memory`, under a limit that is shown but not enforced |
 | Stopped attempts do not add up, and sound work runs after them | operations | | `test_memory` |
 | An idle node returns freed memory after a minute | journal | | `test_memory`, with a shorter delay; by hand, 334 MiB fell to 72 in a minute |
@@ -263,4 +262,4 @@ From the earlier audit, of `ef4fe11`, and not repeated. On local clusters of two
 - **The memory ceiling** has not met a kernel that enforces the limit in any test.
 - **No test on one machine has** clocks that jump, slow or lossy links, a gang of unlike CPUs, an upgrade, or the expiry of old keys.
 - The checker lets a node exit on a full disk, though `operations.md` says that it goes on computing.
-- The chance of 2e-12 cannot be tested. It rests on [the derivation](../journal/check.md), whose rounding term is a model.
+- The chance of 2e-12, since revised to 8e-12, cannot be tested. It rests on [the derivation](check.md), whose rounding term is a model.
