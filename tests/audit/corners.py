@@ -132,6 +132,33 @@ def flipped_bits_give_no_wrong_number(_, rng, folder):
     assert outcomes["tried again"] or outcomes["refused"], "no flip mattered"
 
 
+def stints_of_a_factor(cluster, rng, nodes):
+    """The tile and the node of each stint of an all-double factor of 32 tiles a side, in the order of their starts."""
+    fit = opened(cluster, jobs.plane(rng, 32 * 96))
+    cluster.evaluate(fit, jobs.point(rng), precision="double", tile=96, nodes=nodes, trace=True)
+    events = cluster.request("GET", f"/v1/fits/{fit}/evaluations/0/trace")["traceEvents"]
+    stints = sorted((event for event in events if event["name"] in ("diagonal", "panel")), key=lambda event: event["ts"])
+    return [(tuple(map(int, re.findall(r"\d+", stint["args"]["tile"]))), stint["pid"]) for stint in stints]
+
+
+def the_critical_path_goes_first(cluster, rng, folder):
+    """P72: once a diagonal tile has its last input, its node updates no later column away from the diagonal until it is finished."""
+    for nodes in 1, 3:  # On these a row of tiles has one node.
+        stints = stints_of_a_factor(cluster, rng, nodes)
+        ends = {tile: (nth, node) for nth, (tile, node) in enumerate(stints)}
+        for k in range(1, 32):
+            (ready, source), (done, home) = ends[k, k - 1], ends[k, k]
+            updates = [(i, j) for (i, j), node in stints[ready:done] if node == home and i - 1 > j >= k]
+            assert source == home and not updates, (nodes, k, updates)
+
+
+def tiles_are_dealt_in_cycles(cluster, rng, folder):
+    """P73: every task of a tile runs on one node, which its row and its column decide, on some grid."""
+    homes = set(stints_of_a_factor(cluster, rng, 3))
+    cycles = [{(i % rows, j % columns, node) for (i, j), node in homes} for rows, columns in [(3, 1), (1, 3)]]
+    assert len(homes) == 32 * 33 // 2 and len({node for _, node in homes}) == 3 == min(map(len, cycles)), cycles
+
+
 def bad_input_is_named(cluster, rng, folder):
     """P77: by its line and column, or by its field."""
     for cell in "nan", "inf", "", "1e999", "one":
@@ -247,6 +274,7 @@ def threads_get_their_own_answers(cluster, rng, folder):
 CORNERS = [floats_keep_their_bits, coefficients_are_least_squares, draws_have_their_distribution, new_sites_are_independent]
 CORNERS += [new_sites_outlast_their_prediction, bad_input_is_named, limits_are_as_stated, pages_make_the_whole_list]
 CORNERS += [files_appear_whole, saved_fits_load_anywhere, threads_get_their_own_answers, flipped_bits_give_no_wrong_number]
+CORNERS += [the_critical_path_goes_first, tiles_are_dealt_in_cycles]
 
 
 def main(seed, *names):
