@@ -12,5 +12,5 @@ and later tries get four times as long, up to 16 minutes. No try uses up more pa
 **Tests.** In `tests/bugs/hangs`: `a_slow_link_can_never_fetch_a_map`, `a_fit_of_many_sites_can_never_be_opened`, `a_suspended_fit_is_lost_when_it_is_resumed` and
 `one_silent_node_hangs_and_then_fails_a_backup`. For Python and R, `test_a_node_that_is_at_work_on_a_request_is_waited_for`.
 
-**Cost:** a request that takes a node over 15 s is sent twice or more. A second silent node in a row costs 20 s, where it cost 15. R notices silence
+Cost: a request that takes a node over 15 s is sent twice or more. A second silent node in a row costs 20 s, where it cost 15. R notices silence
 after a POST up to 6 s later than the others, because curl averages its speed.

@@ -127,6 +127,10 @@ def test_simulate_repeats_a_seed_and_completions_name_the_commands():
     assert "loglik" in cholla("completions", "bash").stdout
 
 
+def test_simulate_like_a_dataset_advises_no_flag_that_it_refuses():
+    assert "drop --json" in refusal("simulate", "--like", "sites.csv")["message"]
+
+
 def test_tokens_are_issued_listed_and_revoked(cluster):
     token = printed("token", "issue", "ada", env=access(cluster))
     ada = access(cluster) | {"CHOLLA_TOKEN": token["token"]}

@@ -54,7 +54,10 @@ pub struct Options {
 
 pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     if let (None, Output::Json) = (&options.output, output) {
-        return Err(invalid("--json takes standard output; give the CSV a place with --output FILE"));
+        return Err(invalid(match options.like {
+            Some(_) => "--like prints its draws as CSV; drop --json",
+            None => "--json takes standard output; give the CSV a place with --output FILE",
+        }));
     }
     let destination = Destination::of(&options.output, Format::Csv)?;
     let model = options.parameters.or(options.case.model())?;
