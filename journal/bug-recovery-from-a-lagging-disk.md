@@ -13,6 +13,10 @@ committed, and for that a voter now writes down the last commit that it has hear
 
 At first a survivor judged only by an open file. So it gave way if a greeting came while it was stopping, in two runs of 72.
 
+A second `cholla recover` on the same folder got past all this, since it seemed to come from a later history (`lost-data/recovering_twice_discards_a_survivors_results.py`). A recovery that has taken no
+work is now only repeated, and names the same last entry. Nor does it let any file be erased: it ends the uploads that it knows as unfinished, which the longer log may have recorded
+(`a_recovery_erases_no_file_while_it_may_be_refused`).
+
 Letting the survivor take over by itself was the other option. It could race with the first recovery, and leave two working clusters.
 
 **Tests.** `lost-data/recover_discards_results_that_a_survivor_has.py`, `a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other`, and the two that follow it in `tests/cluster/disks.rs`.

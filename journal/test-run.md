@@ -76,4 +76,4 @@ now waits until the three answer `/v1/ready`, and none of 48 did. Our first cure
 
 - The checker's test needs some evaluation to end as `nodes_lost`. In 20 runs there were one to five, so on a loaded machine there may some day be none.
 - A member learns of new voters with its next heartbeat. Left at once with only a voter that it does not know, it is evicted. That happened in one of 156
-  runs of the scene above by itself, which then begins a second after the voters change. In the test it begins a minute later.
+  runs of the scene above by itself, which then begins a second after the voters change. In the test it begins a minute later. It has [since been fixed](bug-unknown-voters.md).

@@ -4,8 +4,10 @@ import contextlib
 import shutil
 import time
 from pathlib import Path
+from urllib.error import HTTPError
 
-from cluster import Cluster, Refused, history, refusal, wait_until
+import pytest
+from cluster import DIRECT, Cluster, Refused, history, refusal, wait_until
 from lone_node import lone_node
 from samples import point, sites
 
@@ -132,8 +134,12 @@ def test_a_node_without_seeds_admits_no_other(tmp_path):
     first, second = tmp_path / "first", tmp_path / "second"
     first.mkdir()
     second.mkdir()
-    with lone_node(first) as node, lone_node(second, "--seeds", node["address"]):
+    with lone_node(first) as node, lone_node(second, "--seeds", node["address"]) as joiner:
         wait_until(lambda: "admits no other" in (second / "node.log").read_text(), "the reason")
+        with pytest.raises(HTTPError) as refused:
+            DIRECT.open(joiner["url"] + "/v1/ready")
+        with refused.value as answer:
+            assert b"admits no other" in answer.read()
 
 
 def test_founding_waits_for_every_seed(tmp_path):
@@ -175,3 +181,23 @@ def test_an_operator_can_keep_the_second_cluster(tmp_path):
         for node in range(5):
             cluster.start(node)
         await_record(cluster, fit, saved)
+
+
+def test_a_disk_from_before_cholla_up_was_given_more_nodes_waits_for_them(tmp_path):
+    home, old_disk = tmp_path / "cluster", tmp_path / "old-disk"
+    with Cluster(1, home, flags=QUICK) as cluster:
+        fit = cluster.new_fit(cluster.upload(sites(300)))
+    shutil.copytree(cluster.nodes[0]["data"], old_disk)
+    with Cluster(3, home, flags=QUICK) as cluster:
+        saved = [cluster.evaluate(fit, point(0))]
+        for node in SEEDS:
+            cluster.kill(node)
+        wait_until(lambda: not any(is_listening(cluster, node) for node in SEEDS), "their deaths")
+        shutil.rmtree(cluster.nodes[0]["data"])
+        old_disk.rename(cluster.nodes[0]["data"])
+        cluster.start(0)
+        await_refusal(cluster, [0], "is waiting for the voters")
+        cluster.start(1)
+        cluster.start(2)
+        cluster.await_ready(0)
+        assert history(cluster, fit) == saved

@@ -1,4 +1,5 @@
 SUBMISSIONS <- 3
+WENT_BACK <- "the cluster was restored or recovered meanwhile, and has lost some of these evaluations; try again"
 
 open_series <- function(cluster, dataset) {
   paste0("/v1/fits/", request(cluster, "POST", "/v1/fits", list(dataset = dataset))$id, "/evaluations")
@@ -21,7 +22,10 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
   }
   while (length(waiting) || length(flying)) {
     for (index in utils::head(waiting, window - length(flying))) {
-      paths[index] <- sprintf("%s/%.0f", series, request(cluster, "POST", series, requests[[index]])$seq)
+      path <- sprintf("%s/%.0f", series, request(cluster, "POST", series, requests[[index]])$seq)
+      # The seq of an evaluation that a restore has lost is given out again.
+      if (path %in% paths) refuse("unavailable", WENT_BACK)
+      paths[index] <- path
       tries[index] <- tries[index] + 1
       waiting <- waiting[-1]
       flying <- c(flying, index)

@@ -69,7 +69,7 @@ pub struct Context {
     pub health: Mutex<Health>,
     pub halt: Halt,
     pub dissent: Dissent,
-    /// When a node last refused this one's handshake, and what to tell clients of that.
+    /// When a node last refused to work with this one, and what to tell clients of that.
     refusal: Mutex<Option<(Instant, crate::Error)>>,
     twin: Warning,
     stranger: Warning,
@@ -127,9 +127,10 @@ impl Context {
         }
         dissent::hear(self, theirs.from, theirs.directory.lineage, theirs.refused);
         let ours = self.directory.borrow().clone();
-        let is_second = match ours.is_foreign(&theirs.directory) {
-            true => !theirs.halted && self.is_second_to(&ours, theirs),
-            false => theirs.halted && ours.lineage.is_some() && ours.lineage == theirs.directory.lineage,
+        let is_second = match (theirs.halted, ours.is_foreign(&theirs.directory)) {
+            (true, _) => ours.lineage.is_some() && ours.lineage == theirs.directory.lineage,
+            (false, true) => self.is_second_to(&ours, theirs),
+            (false, false) => ours.is_offshoot_of(&theirs.directory),
         };
         if is_second {
             self.halt.impose();
@@ -185,8 +186,7 @@ impl Context {
         let request = encode(&(self.greeting(self.config.seeds.contains(&to)), message));
         let reply = self.endpoint.call(to, service as u8, request, timeout).await.inspect_err(|error| {
             if matches!(error, transport::Error::Stranger | transport::Error::OtherVersion { .. }) {
-                let refusal = crate::Error::Refused { node: to, why: error.to_string() };
-                *self.refusal.lock() = Some((Instant::now(), refusal));
+                self.note_refusal(crate::Error::Refused { node: to, why: error.to_string() });
                 if self.stranger.is_due() {
                     tracing::error!(node = %to, "cannot join or work with a node: {error}");
                 }
@@ -197,6 +197,10 @@ impl Context {
         let answer = self.meet(&theirs).then_some(answer).flatten();
         let is_stranger = self.directory.borrow().is_at_odds_with(&theirs.directory);
         answer.or(of_a_stranger.filter(|_| is_stranger)).ok_or(transport::Error::Declined)
+    }
+
+    pub fn note_refusal(&self, refusal: crate::Error) {
+        *self.refusal.lock() = Some((Instant::now(), refusal));
     }
 
     /// A node that refuses this one is not gone, so nobody should be advised to give its disk up.

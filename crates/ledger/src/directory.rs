@@ -5,6 +5,7 @@
 //! can outvote. [`Directory::gives_way_to`] says which of two is the cluster's.
 
 use std::net::SocketAddr;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -33,8 +34,9 @@ struct Branch {
     /// The log index of the last change of voters that its disk had.
     since: u64,
     starts: u32,
-    /// Tells two starts from copies of one disk apart.
-    draw: u32,
+    /// The time in microseconds, which tells two starts from copies of one disk apart.
+    #[serde(default)]
+    began: u64,
 }
 
 impl Lineage {
@@ -50,7 +52,17 @@ impl Lineage {
 
     /// The lineage after a forced recovery, which replaces this one.
     pub fn recovered(self, kept: Option<LogId>) -> Self {
-        Self { recoveries: self.recoveries + 1, kept, draw: rand::random(), ..self }
+        Self { recoveries: self.recoveries + 1, kept, draw: rand::random(), ..self.trunk() }
+    }
+
+    /// The lineage after a recovery that took no work is recovered again. It replaces this one, and has kept no more.
+    pub fn recovered_again(self, kept: Option<LogId>) -> Self {
+        match self.kept {
+            Some(_) => {
+                Self { draw: self.draw.saturating_add(rand::random_range(1..1 << 16)), ..self.trunk() }
+            }
+            None => self.recovered(kept),
+        }
     }
 
     /// Whether `later` is a recovery that is known to lack this lineage's `entry`.
@@ -66,7 +78,13 @@ impl Lineage {
 
     /// The lineage of a sole voter that starts, and whose log last changed the voters at `since`.
     pub fn branched(self, since: u64) -> Self {
-        Self { branch: Branch { since, starts: self.branch.starts + 1, draw: rand::random() }, ..self }
+        let began = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as u64);
+        Self { branch: Branch { since, starts: self.branch.starts + 1, began }, ..self }
+    }
+
+    /// Whether a sole voter has started exactly once since the founding or the last recovery.
+    pub fn is_first_branch(self) -> bool {
+        self.branch.starts == 1
     }
 
     /// What all branches since the last recovery have in common.
@@ -112,6 +130,13 @@ impl Directory {
     /// Whether neither will ever take in the other's knowledge.
     pub fn is_at_odds_with(&self, other: &Self) -> bool {
         self.lineage != other.lineage && !self.gives_way_to(other) && !other.gives_way_to(self)
+    }
+
+    /// Whether this is an old disk's branch that has gained voters of its own. Of two that are at odds, that is the one
+    /// that began later: the cluster's own had grown by then.
+    pub fn is_offshoot_of(&self, other: &Self) -> bool {
+        let began = |directory: &Self| directory.lineage.map(|lineage| lineage.branch.began);
+        !self.is_foreign(other) && self.is_at_odds_with(other) && began(self) > began(other)
     }
 
     /// Whether the two were founded apart.
@@ -164,6 +189,7 @@ mod tests {
         assert!(replaces(&directory(first.branched(0), 1, 0), &directory(first, 1, 0)));
         assert!(replaces(&directory(first.branched(50), 1, 50), &grown));
         assert!(replaces(&directory(first.branched(50), 3, 60), &grown));
-        assert!(directory(first.branched(0), 2, 20).is_at_odds_with(&grown));
+        let offshoot = directory(first.branched(0), 2, 20);
+        assert!(offshoot.is_offshoot_of(&grown) && !grown.is_offshoot_of(&offshoot));
     }
 }

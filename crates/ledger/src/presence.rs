@@ -67,6 +67,7 @@ impl Presence {
                 Err(why) => {
                     tracing::warn!(tried = ?context.contacts(), %why, "no leader answers; still trying");
                     if !why.is_outage() {
+                        context.note_refusal(why);
                         sleep(context.config.failure_timeout).await;
                     }
                     continue;

@@ -7,9 +7,11 @@ from typing import Any
 from tqdm.auto import tqdm
 
 from .cluster import Cluster
+from .errors import Unavailable
 
 FINAL = ("saved", "failed")
 SUBMISSIONS = 3
+WENT_BACK = "the cluster was restored or recovered meanwhile, and has lost some of these evaluations; try again"
 # No share is shown until the work has begun.
 WAITING, WORKING = "{elapsed}{postfix}", "{l_bar}{bar}| {elapsed}{postfix}"
 
@@ -30,15 +32,23 @@ class Series:
         waiting = deque((index, 1) for index in range(len(requests)))
         flying: deque[tuple[int, int, str]] = deque()
         base = f"/v1/fits/{self.id}/evaluations"
+        # The seq of an evaluation that a restore has lost is given out again, here or to another thread.
+        submitted: dict[str, Any] = {}
         with progress_bar(progress, total=len(requests), bar_format=WAITING) as bar:
             try:
                 while waiting or flying:
                     while waiting and len(flying) < window:
                         index, tries = waiting.popleft()
-                        seq = self._cluster.request("POST", base, requests[index])["seq"]
-                        flying.append((index, tries, f"{base}/{seq}"))
+                        evaluation = self._cluster.request("POST", base, requests[index])
+                        path = f"{base}/{evaluation['seq']}"
+                        if path in submitted:
+                            raise Unavailable(WENT_BACK)
+                        submitted[path] = evaluation["parameters"]
+                        flying.append((index, tries, path))
                     index, tries, path = flying[0]
                     evaluation = self._cluster.request("GET", f"{path}?wait=1")
+                    if evaluation["parameters"] != submitted[path]:
+                        raise Unavailable(WENT_BACK)
                     if evaluation["state"] in FINAL:
                         flying.popleft()
                         evaluations[index] = evaluation

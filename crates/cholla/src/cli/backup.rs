@@ -86,7 +86,8 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
     let mut claim = None;
     let (data, address, next) = match (&options.data, &options.address, &options.dir) {
         (Some(data), Some(address), _) => {
-            let next = "Start this node, then the others on empty folders, with this one among their seeds.";
+            let next =
+                "Start this node, then the others on empty folders, all with this one among their seeds.";
             (data.clone(), admin::resolve(address)?, next.to_owned())
         }
         (_, _, Some(dir)) => {

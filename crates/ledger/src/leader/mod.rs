@@ -37,7 +37,7 @@ use crate::record::{MemberId, Stamp};
 use crate::seat::{Proposal, Voter, is_within_reach, knock};
 use crate::state::{Command, Decision, Outcome};
 
-/// Addresses of lost members that are called at in one round.
+/// Addresses of lost members, and of late ones, that are called at in one round.
 const KNOCKS: usize = 8;
 /// Failure timeouts after a loss for which nothing is refused as too large: the memory may come back.
 const MEMORY_AWAITED_FOR: u32 = 4;
@@ -314,12 +314,23 @@ impl Office {
         admit(nodes, queues, &cuts)
     }
 
-    /// Calls at lost members, a few at a time, lest one is back and knows none of the present voters.
+    /// Calls at members that are lost or late, a few at a time, lest one knows none of the present voters.
     async fn keep_knocking(&self) {
         for round in 0.. {
             let missing = Vec::from_iter(self.voter.record.state().missing().iter().copied());
-            let some = missing.chunks(KNOCKS).nth(round % missing.len().div_ceil(KNOCKS).max(1));
-            knock(&self.context, some.unwrap_or_default()).await;
+            let some = |all: Vec<SocketAddr>| {
+                all.chunks(KNOCKS).nth(round % all.len().div_ceil(KNOCKS).max(1)).unwrap_or_default().to_vec()
+            };
+            let doors = [some(missing), some(self.late_members())].concat();
+            knock(&self.context, &doors).await;
         }
+    }
+
+    /// Those whose heartbeat is overdue by half a beat, which leaves them time to call before they are evicted.
+    fn late_members(&self) -> Vec<SocketAddr> {
+        let (state, detector) = (self.voter.record.state(), self.detector.lock());
+        let soon = Instant::now() + self.context.config.beat() / 2;
+        let peers = state.members().map(|member| member.peer);
+        peers.filter(|peer| !detector.is_answering(peer.id, soon)).map(|peer| peer.address).collect()
     }
 }

@@ -77,7 +77,15 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
 
 /// Calls at the seeds for ever, lest they were wiped and are about to found a second cluster.
 pub async fn remind_seeds(context: &Context) {
+    let mut is_sole_seed = context.config.seeds.iter().all(|&seed| seed == context.address);
     loop {
+        if is_sole_seed && !context.directory.borrow().has_one_voter() {
+            is_sole_seed = false;
+            tracing::warn!(
+                "this node has no seed but itself, so on an old or empty disk it could take itself for the whole \
+                 cluster; add other nodes to its `--seeds` before its next start"
+            );
+        }
         knock(context, &context.config.seeds).await;
     }
 }
@@ -102,7 +110,7 @@ pub struct Recovered {
 impl fmt::Display for Recovered {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Recovered {} saved evaluations, up to log entry {}. ", self.saved, self.index)?;
-        write!(f, "Start this node, then the others, with this one among their seeds.")?;
+        write!(f, "Start this node, then the others, all with this one among their seeds.")?;
         if self.needs_a_second_node {
             write!(f, " The cluster takes work once a second node has joined.")?;
         }
@@ -118,9 +126,20 @@ impl fmt::Display for Recovered {
 pub fn force_recovery(dir: impl AsRef<Path>, address: SocketAddr) -> io::Result<Recovered> {
     offline(dir.as_ref(), async move |store| {
         let (applied, lineage) = replay(store)?;
-        let lineage = lineage.recovered(applied.last);
+        let lineage = match applied.state.takes_writes() {
+            true => lineage.recovered(applied.last),
+            false => lineage.recovered_again(applied.last),
+        };
         restart_history(store, applied, lineage, address).await
     })
+}
+
+/// Whether a store that has just been opened is as a recovery or a restore left it, and no node has run on it since.
+pub fn is_first_start(store: &Store) -> bool {
+    let contents = store.contents();
+    contents.log.is_empty()
+        && contents.purged.is_some_and(|last| last.index == contents.directory.as_of)
+        && contents.directory.lineage.is_some_and(Lineage::is_first_branch)
 }
 
 /// Works on the ledger's file of a folder that no node is using.

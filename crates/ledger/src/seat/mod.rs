@@ -160,6 +160,7 @@ fn publish(context: &Context, store: &Store) {
 }
 
 async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
+    let is_first_start = opened.as_ref().is_some_and(founding::is_first_start);
     loop {
         let mut rest = context.config.failure_timeout;
         if let Some(store) = opened {
@@ -169,7 +170,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = context.stop.cancelled() => {}
                 () = context.halt.imposed() => {}
                 () = store.closed() => {}
-                Err(error) = sit_unopposed(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
+                Err(error) = sit_unopposed(&context, &store, is_first_start) => tracing::error!(%error, "giving up the vote for now"),
                 () = remember(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
             }
@@ -232,17 +233,17 @@ async fn remember(context: &Context, store: &Store) {
     }
 }
 
-async fn sit_unopposed(context: &Arc<Context>, store: &Store) -> io::Result<()> {
+async fn sit_unopposed(context: &Arc<Context>, store: &Store, is_first_start: bool) -> io::Result<()> {
     context.dissent.until_unopposed().await;
     tokio::select! {
         biased;
         () = context.dissent.until_opposed() => Err(io::Error::other("another node has a longer log")),
-        failed = sit(context, store) => failed,
+        failed = sit(context, store, Survey::new(is_first_start)) => failed,
     }
 }
 
 /// Takes the seat when called to it, and returns only when Raft has failed.
-async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
+async fn sit(context: &Arc<Context>, store: &Store, mut survey: Survey) -> io::Result<()> {
     let lineage = belong(context, store).await?;
     let mut directory = context.directory.subscribe();
     if !survey::testify(store).voters.iter().any(|voters| voters.contains(&context.address)) {
@@ -251,7 +252,6 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
             _ = directory.wait_for(|directory| directory.voters.contains(&context.address)) => {}
         }
     }
-    let mut survey = Survey::default();
     let floor = loop {
         match survey.fenced_floor(context, store).await? {
             Some(floor) => break floor,

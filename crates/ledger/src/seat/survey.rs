@@ -18,6 +18,7 @@ use super::gate::{self, Finding, Floor, Testimony, weigh};
 use super::raft::Vote;
 use super::store::{Contents, Store};
 use crate::context::Context;
+use crate::directory::Directory;
 use crate::error::{Error, RECOVER};
 use crate::wire::Service;
 
@@ -129,9 +130,15 @@ fn testimony(contents: &Contents) -> Testimony {
 pub struct Survey {
     disks: BTreeMap<SocketAddr, Testimony>,
     last_warning: Option<Instant>,
+    /// Whether an operator has just restored or recovered this disk, and so vouches for it.
+    is_first_start: bool,
 }
 
 impl Survey {
+    pub fn new(is_first_start: bool) -> Self {
+        Self { is_first_start, ..Self::default() }
+    }
+
     /// A floor to open the gate on: no promise that it lacks can still be counted.
     pub async fn fenced_floor(&mut self, context: &Context, store: &Store) -> io::Result<Option<Floor>> {
         let floor = self.round(context, store).await;
@@ -153,12 +160,16 @@ impl Survey {
 
     fn weigh(&mut self, context: &Context) -> Option<Floor> {
         let directory = context.directory.borrow().clone();
-        let finding = weigh(&self.disks, directory.witnessed.max(directory.as_of));
+        let seeds = self.seeds_awaited(context, &directory);
+        let finding = match seeds.is_empty() {
+            true => weigh(&self.disks, directory.witnessed.max(directory.as_of)),
+            false => Finding::TooFew,
+        };
         if let Finding::Sure(floor) = finding {
             context.awaited.lock().clear();
             return Some(floor);
         }
-        let absent = self.absent();
+        let absent = [self.absent(), seeds].concat();
         context.awaited.lock().clone_from(&absent);
         let last_warning = self.last_warning.get_or_insert_with(Instant::now);
         if last_warning.elapsed() > context.config.failure_timeout {
@@ -201,6 +212,13 @@ impl Survey {
 
     fn newest_voters(&self) -> impl Iterator<Item = SocketAddr> {
         gate::newest(&self.disks).into_iter().flat_map(|disk| disk.voters.iter().flatten().copied())
+    }
+
+    /// Nobody can outvote a sole voter's disk, and only its command line can say where the cluster has gone on without it.
+    fn seeds_awaited(&self, context: &Context, directory: &Directory) -> Vec<SocketAddr> {
+        let is_alone = directory.voters == [context.address] && self.newest_voters().eq([context.address]);
+        let seeds = context.config.seeds.iter().copied();
+        seeds.filter(|seed| is_alone && !self.is_first_start && !self.disks.contains_key(seed)).collect()
     }
 
     fn absent(&self) -> Vec<SocketAddr> {

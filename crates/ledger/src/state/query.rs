@@ -141,6 +141,8 @@ impl State {
                     Reply::Evaluations((listed, more))
                 })
             }
+            // A recovery may yet be refused, for a longer log that needs these files.
+            Query::Condemned(_) if !self.takes_writes() => return Err(Error::Unavailable),
             Query::Condemned(among) => Reply::Condemned(self.condemned(among)),
             Query::Held { disk, after } => {
                 let rest = self.held_by(*disk).into_iter().filter(|&hash| Some(hash) > *after);

@@ -49,3 +49,20 @@ fn a_deposed_leader_that_one_voter_still_reaches_stays_a_member() {
         followers[1..].iter().for_each(|&node| silence(&cluster, leader, node));
     });
 }
+
+#[test]
+fn a_member_that_reaches_only_a_voter_that_it_does_not_know_yet_stays() {
+    let mut cluster = Cluster::switched_and_patient(7);
+    let (leader, followers) = voters(&cluster);
+    let member = (0..7).rfind(|node| *node != leader && !followers.contains(node)).unwrap();
+    let before = cluster.assignments(member).me;
+    // Just after a heartbeat, so that the vote has moved well before the member is late.
+    cluster.kill(&[member]);
+    cluster.start(member);
+    let joined = eventually("it joins", || cluster.assignments(member).me);
+    assert_ne!(Some(joined), before);
+    followers.iter().chain([&leader]).for_each(|&voter| cluster.lines().set(member, voter, Line::Cut));
+    cluster.begin_leaving(followers[0]);
+    std::thread::sleep(PATIENT * 2);
+    assert_eq!(cluster.assignments(member).me, Some(joined));
+}

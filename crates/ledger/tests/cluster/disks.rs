@@ -312,6 +312,19 @@ fn a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other() {
 }
 
 #[test]
+fn a_refused_recovery_does_not_answer_at_its_next_start() {
+    let (mut cluster, _) = with_one_behind();
+    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.start(1);
+    cluster.start(0);
+    let refusal = Error::LongerLog(cluster.address(1));
+    eventually("it says why", || (cluster.on(0, async |l| l.outage()) == refusal).then_some(()));
+    cluster.kill(&[0, 1]);
+    cluster.start(0);
+    cluster.assert_unavailable(TIMEOUT * 3);
+}
+
+#[test]
 fn an_operator_can_give_up_the_longer_log() {
     let (mut cluster, fit) = with_one_behind();
     force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
@@ -405,4 +418,25 @@ fn a_survivor_that_returns_after_work_has_gone_on_keeps_its_log_and_stops_nobody
     eventually("it says why", || (cluster.on(1, async |l| l.outage()) == refusal).then_some(()));
     cluster.save(fit, 0..1);
     assert!(!cluster.dir(1).join("ledger.superseded").exists());
+}
+
+#[test]
+fn a_recovery_erases_no_file_while_it_may_be_refused() {
+    let mut cluster = Cluster::new(3);
+    let hash = [9; 32];
+    // The recovery ends this upload, which a longer log may have recorded.
+    let _upload = cluster.on(0, async |ledger| {
+        let mut arrival = Arrival::new(ledger, &operator());
+        arrival.allow(1, 0).await.unwrap();
+        arrival.begin_copies(hash).await.unwrap();
+        arrival
+    });
+    let leader = cluster.leader();
+    cluster.kill(&[0, 1, 2]);
+    force_recovery(cluster.dir(leader), cluster.address(leader)).unwrap();
+    cluster.start(leader);
+    cluster.settle();
+    assert!(cluster.on(leader, async |ledger| ledger.condemned(&[hash]).await).is_err());
+    cluster.start(3);
+    assert_eq!(cluster.insist(async |ledger| ledger.condemned(&[hash]).await), [hash]);
 }

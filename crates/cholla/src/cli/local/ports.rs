@@ -22,7 +22,7 @@ const LOWEST: u16 = 10_000;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Ports {
     nodes: usize,
-    /// Fixed when the cluster is founded: every node must be given the same seeds for good.
+    /// They grow with the cluster, so that the first node waits for the others if its disk is from when it was alone.
     seeds: usize,
     blocks: Vec<u16>,
     #[serde(skip)]
@@ -51,10 +51,7 @@ impl Ports {
                 self.claims.push(claim);
             }
         }
-        if self.nodes == 0 {
-            self.seeds = nodes.min(SEEDS);
-        }
-        self.nodes = nodes;
+        (self.nodes, self.seeds) = (nodes, nodes.min(SEEDS));
         Ok(self)
     }
 
