@@ -16,10 +16,12 @@ Four further ways to the same loss are closed:
 - A spare copy of a dataset that lacks copies is declared and handed over, and so is one that the ledger knows under another disk's id.
 - The leader changes the voters only if a majority of the new ones has just taken an entry. Otherwise a vote could pass to a dead node, which stops the cluster.
 
+At first the node that took the request counted those that stay. So several requests at once were all accepted, and no node was left to compute. The ledger now counts and marks in one command, `OfferToLeave`.
+
 The command `cholla leave` still returns as soon as the node has agreed. It is the node's status that says that it has gone.
 
 **Tests.** `tests/bugs/lost-data/leave_*`, `tests/test_leave.py`, and in the ledger `a_member_retires_only_when_nothing_depends_on_it`,
 `an_upload_does_not_count_on_a_disk_that_has_left_meanwhile` and `a_vote_is_not_left_to_a_node_that_has_just_died`.
 
 Cost: a cluster cannot shrink below two nodes, and a node that holds a dataset with no sound copy waits until that is uploaded again or deleted. Leaving has the other
-holders hash the node's datasets. SIGTERM to one of two nodes takes its full 20 s. Format and protocol: the command `Retire`, and a field of an upload that is under way.
+holders hash the node's datasets. SIGTERM to one of two nodes takes its full 20 s. Format and protocol: the commands `Retire` and `OfferToLeave`, and a field of an upload that is under way.

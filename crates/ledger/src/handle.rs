@@ -460,6 +460,18 @@ impl Ledger {
         copied.map_err(|error| Error::NoBackup(error.to_string()))
     }
 
+    /// Has this node's incarnation `me` counted as leaving, or says why not. If it is, go on to [`leave`](Self::leave).
+    /// It waits through outages, since the offer may have been taken.
+    pub async fn offer_to_leave(&self, me: MemberId) -> Option<Hindrance> {
+        loop {
+            match self.write(Command::OfferToLeave(me)).await {
+                Ok(Reply::Hindrance(hindrance)) => return hindrance,
+                Err(error) if error.is_outage() && !self.is_stopped() => {}
+                _ => return Some(Hindrance::OutOfTouch),
+            }
+        }
+    }
+
     /// Leaves the cluster, once this node's runs have ended and its vote and copies are with others. Its folder can then
     /// be destroyed. It waits through outages and evictions, and fails only if the ledger is shut down.
     pub async fn leave(&self) -> Result<(), Error> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use futures_util::TryStreamExt;
-use ledger::{FEWEST_STAYING, FitState, Hindrance, Member};
+use ledger::{FitState, Hindrance, Member};
 use serde::Deserialize;
 
 use super::app::App;
@@ -103,16 +103,15 @@ pub async fn leave(app: App, Bearer(caller): Bearer, Path(id): Path<String>) -> 
     require_operator(&caller)?;
     let status = app.ledger.status(&caller).await?;
     let member = status.members.iter().find(|member| name(member) == id).ok_or_else(|| not_found("node"))?;
-    let staying = status.members.iter().filter(|other| !other.leaving && other.peer != member.peer).count();
-    if !member.leaving && staying < FEWEST_STAYING {
-        let why = Hindrance::TooFewStay(staying);
-        return Err(Error::new(Code::Conflict, format!("the node cannot be spared: {why}")));
-    }
-    if !member.leaving && !app.node.dismiss(member).await {
-        return Err(Error::new(
-            Code::Unavailable,
-            "the node does not answer; if it stays silent it will be dropped",
-        ));
+    match if member.leaving { None } else { app.node.dismiss(member).await } {
+        None => {}
+        Some(why @ Hindrance::TooFewStay(_)) => {
+            return Err(Error::new(Code::Conflict, format!("the node cannot be spared: {why}")));
+        }
+        Some(_) => {
+            let why = "the node does not answer; if it stays silent it will be dropped";
+            return Err(Error::new(Code::Unavailable, why));
+        }
     }
     Ok(Json(api::Node { leaving: true, ..show(member, &status, &gangs(&status), Some(Usage::default())) }))
 }

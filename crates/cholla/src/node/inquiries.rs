@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use executor::RunStatus;
 use futures_util::{StreamExt, stream};
-use ledger::{Member, Run, RunId};
+use ledger::{Hindrance, Member, Run, RunId};
 use likelihood::Forecast;
 use serde::{Deserialize, Serialize};
 use transport::Counters;
@@ -16,6 +16,8 @@ use super::evaluating::Evaluating;
 use super::{Node, host, records};
 
 const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for an election, since another node's leaving may have brought one about.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(8);
 const USAGES_AT_ONCE: usize = 128;
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(150);
 /// Members of a gang keep roughly in step, so a few speak for all.
@@ -64,7 +66,7 @@ struct Leave(u64);
 
 impl Question for Leave {
     const SERVICE: Service = Service::Leave;
-    type Answer = bool;
+    type Answer = Option<Hindrance>;
 }
 
 pub(super) fn answer(node: &Arc<Node>) {
@@ -77,11 +79,9 @@ pub(super) fn answer(node: &Arc<Node>) {
     });
     let this = node.clone();
     calls::answer(&node.endpoint, move |Leave(id)| {
-        let meant = this.endpoint.me().id == id;
-        if meant {
-            this.ask_to_leave();
-        }
-        ready(meant)
+        // A task of its own, so that a node that is counted as leaving does leave, even if the caller has gone.
+        let agreeing = tokio::spawn(this.clone().agree_to_leave(id));
+        async { agreeing.await.unwrap_or(Some(Hindrance::OutOfTouch)) }
     });
 }
 
@@ -141,10 +141,22 @@ impl Node {
         Some(own.waiting_for.or(theirs).unwrap_or_else(|| "nothing".into()))
     }
 
-    /// Whether the member has agreed to finish its runs, hand over its copies and exit.
-    pub async fn dismiss(&self, member: &Member) -> bool {
-        calls::ask(&self.endpoint, member.peer.address, &Leave(member.peer.id), 3 * USAGE_TIMEOUT).await
-            == Some(true)
+    /// Asks the member to finish its runs, hand over its copies and exit. Returns why it has not agreed.
+    pub async fn dismiss(&self, member: &Member) -> Option<Hindrance> {
+        let question = Leave(member.peer.id);
+        let answer = calls::ask(&self.endpoint, member.peer.address, &question, LEAVE_TIMEOUT).await;
+        answer.unwrap_or(Some(Hindrance::OutOfTouch))
+    }
+
+    async fn agree_to_leave(self: Arc<Self>, id: u64) -> Option<Hindrance> {
+        if self.endpoint.me().id != id {
+            return Some(Hindrance::OutOfTouch);
+        }
+        let hindrance = self.ledger.offer_to_leave(id).await;
+        if hindrance.is_none() {
+            self.ask_to_leave();
+        }
+        hindrance
     }
 
     async fn own_progress(&self, run: RunId) -> Progress {

@@ -76,6 +76,8 @@ pub enum Command {
     HandOver { fit: FitId, from: MemberId, to: MemberId },
     /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
     Forget { remains: super::Remains, astray: Vec<Digest> },
+    /// From a member: a [`Leave`](Self::Leave), unless too few would stay.
+    OfferToLeave(MemberId),
 }
 
 impl Command {

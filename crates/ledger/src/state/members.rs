@@ -68,6 +68,18 @@ impl State {
         self.share_out();
     }
 
+    /// Counting and marking are one step, so that members who ask at once do not each count on the others.
+    pub(super) fn offer_to_leave(&mut self, id: MemberId) -> Option<Hindrance> {
+        let staying = self.members().filter(|member| !member.leaving && member.peer.id != id).count();
+        match self.member(id).map(|member| member.leaving) {
+            None => return Some(Hindrance::OutOfTouch),
+            Some(false) if staying < FEWEST_STAYING => return Some(Hindrance::TooFewStay(staying)),
+            Some(false) => self.begin_leaving(id),
+            Some(true) => {}
+        }
+        None
+    }
+
     pub(super) fn depart(&mut self, id: MemberId) {
         let Some(enrolled) = self.members.get(&id) else { return };
         enrolled.runs.clone().into_iter().for_each(|run| self.requeue(run));

@@ -125,6 +125,7 @@ impl State {
             }
             Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
             Command::ExpectUpload(hash) => return Ok(Reply::Era(self.expect_upload(hash))),
+            Command::OfferToLeave(member) => return Ok(Reply::Hindrance(self.offer_to_leave(member))),
             Command::Retire(member) => return Ok(Reply::Hindrance(self.retire(member))),
             Command::Report { member, run, verdict } => self.report(member, run, verdict)?,
             Command::Join(member) => self.join(member),
