@@ -804,3 +804,38 @@ fn a_file_that_is_uploaded_again_while_it_is_being_forgotten_stays() {
     let upload = Upload { hash, n: 5, size: 9, holders: vec![1, 2], era, ..Upload::default() };
     assert!(matches!(state.order(Order::RecordDataset(upload)), Ok(Reply::Dataset(Dataset { id: 3, .. }))));
 }
+
+#[test]
+fn forgetting_and_skipping_ids_in_any_order_spare_every_live_dataset() {
+    let (mut state, leader) = (State::sample(3), &mut Default::default());
+    let mut live = vec![(1, HASH)];
+    // The clock of the third restore is behind the ids.
+    for (round, clock) in [1 << 50, 1 << 51, 5, 1 << 52].into_iter().enumerate() {
+        churn(&mut state, 1_000);
+        if round % 2 == 0 {
+            forget(&mut state, leader);
+        }
+        let lost = state.last_dataset() + 1;
+        state.skip_ids(clock);
+        state = crate::stored::decode(&crate::stored::encode(&state)).unwrap();
+        // A file that was deleted before the restore comes again after it.
+        let hash = churn(&mut state, 1);
+        state.take(Command::Evict(vec![3])).unwrap();
+        forget(&mut state, leader);
+        let era = state.expect_upload(hash);
+        let upload = Upload { hash, n: 5, size: 9, holders: vec![1, 2], era, ..Upload::default() };
+        let Ok(Reply::Dataset(dataset)) = state.order(Order::RecordDataset(upload)) else { panic!() };
+        assert!(dataset.id > lost && state.recorded(lost).is_none());
+        live.push((dataset.id, hash));
+        forget(&mut state, leader);
+        assert_eq!(state.files_in_use(), live.iter().map(|&(id, hash)| (hash, id)).collect());
+        assert!(state.condemned(&Vec::from_iter(live.iter().map(|it| it.1))).is_empty());
+        assert!(
+            state
+                .datasets_from(1)
+                .map(|(id, it)| (id, it.hash))
+                .filter(|it| live.contains(it))
+                .eq(live.clone())
+        );
+    }
+}
