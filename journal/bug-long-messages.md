@@ -16,8 +16,8 @@ dropped it, and the reader asked again. Nothing noticed that a gang had stopped.
 
 A member that prepares, computes, waits for a worker, stores a result, has a tile on a slow link or does not answer is not still. So the net does not catch a task that never returns.
 
-**Tests.** In `tests/bugs/hangs`: `a_gradient_with_many_covariates_hangs_any_gang`, `kriging_with_a_gradient_hangs_any_gang`, `a_second_pass_with_the_most_probes_hangs_any_gang` and
-`one_loss_hangs_an_evaluation_whose_products_outgrow_a_frame`, though its products have fitted a frame since layers take fewer probes. Cheaply, and for tiles too: `parcels_that_are_longer_than_a_frame_arrive_whole_among_others` in the transport,
+**Tests.** In `tests/bugs/hangs`: `a_gradient_with_many_covariates_hangs_any_gang`, `kriging_with_a_gradient_hangs_any_gang` and `a_second_pass_with_the_most_probes_hangs_any_gang`.
+No short case has a *tile* of over 129 MiB cross a link: only a product by every entry is that long, and with the most probes and covariates it takes 160,000 sites and minutes of every core. So for tiles: `parcels_that_are_longer_than_a_frame_arrive_whole_among_others` in the transport,
 `crates/executor/src/tests.rs`, and `a_stuck_evaluation_starts_again_twice_and_then_fails_with_its_reason`.
 
 Cost: the protocol between nodes has changed. A parcel that goes in pieces is copied once more when it arrives. A report's retries have a new reason, `stuck`.

@@ -4,7 +4,7 @@ import os
 import stat
 
 import pytest
-from cluster import Cluster, cholla
+from cluster import Cluster, cholla, free_address
 
 ANOTHER_USER = 65534
 TOKEN = "a-token-that-was-there-before"
@@ -40,3 +40,29 @@ def test_ones_own_folder_and_token_are_closed_to_others(tmp_path):
     with Cluster(1, tmp_path) as cluster:
         assert cluster.token == TOKEN
         assert [stat.S_IMODE(path.stat().st_mode) for path in (tmp_path, token)] == [0o755, 0o600]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to give files away")
+@pytest.mark.parametrize("path", ["theirs/cluster", "their-link/cluster", "own-link/cluster"])
+def test_a_way_through_what_another_user_has_put_in_a_shared_folder_is_refused(tmp_path, path):
+    """They could swap what is behind it, once that has been examined."""
+    shared = tmp_path / "shared"
+    (shared / "theirs").mkdir(parents=True)
+    shared.chmod(0o1777)
+    (shared / "their-link").symlink_to(tmp_path)
+    (shared / "own-link").symlink_to("theirs")
+    for name in ("theirs", "their-link"):
+        os.lchown(shared / name, ANOTHER_USER, ANOTHER_USER)
+    assert "belongs to another user" in refusal_to_start(shared / path)
+    keys = {"CHOLLA_SECRET": TOKEN, "CHOLLA_TOKEN": TOKEN}
+    node = ["node", "--listen", free_address(), "--http", free_address()]
+    for command in (node, ["restore", tmp_path, "--address", free_address()]):
+        assert "belongs to another user" in cholla(*command, "--data", shared / path, env=keys, timeout=60).stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to give files away")
+def test_a_folder_inside_a_colleagues_is_taken(tmp_path):
+    (project := tmp_path / "project").mkdir()
+    os.chown(project, ANOTHER_USER, ANOTHER_USER)
+    with Cluster(1, project / "cluster"):
+        pass

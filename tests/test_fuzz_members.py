@@ -24,7 +24,8 @@ ROUNDS = int(os.environ.get("CHOLLA_FUZZ_ROUNDS", 600))
 BEAT, PARCEL, REQUEST, REPLY, DECLINED = range(5)
 PARCELS = 0xFFFF
 # The ledger's services, whose messages begin with the caller's directory, and then the node's own.
-LEDGER, NODE = range(5), range(8, 15)
+# Service 15 is left out, since its answers are empty.
+LEDGER, NODE = range(5), [*range(8, 15), *range(16, 20)]
 BLANK_DIRECTORY = bytes(4)
 LARGE = [b"\x7f", b"\x80\x01", b"\xff\xff\x03", b"\xff\xff\xff\xff\x0f", b"\xff" * 9 + b"\x01"]
 
@@ -72,23 +73,25 @@ def dial(host, port):
     return session, expand(expand(secret, b"EXPORTER-Channel-Binding", len(secret)), b"exporter", 32)
 
 
-class Impostor:
-    """One proven connection to a node."""
+def introduction(address, lane):
+    host, port = address.split(":")
+    return struct.pack("<HQ32x16sH", lane, 0xBAD << 32, socket.inet_pton(socket.AF_INET6, f"::ffff:{host}"), int(port))
 
-    def __init__(self, cluster, address, lane):
-        secret = (cluster.directory / "secret").read_bytes().strip()
-        version = re.search(rb"build\W+([0-9a-f]{64})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
+
+class Greeted:
+    """A connection on which the node has spoken, and waits for a proof."""
+
+    def __init__(self, cluster, address):
+        self.secret = (cluster.directory / "secret").read_bytes().strip()
+        self.version = re.search(rb"build\W+([0-9a-f]{64})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
         host, port = address.split(":")
-        self.socket, binding = dial(host, int(port))
+        self.socket, self.binding = dial(host, int(port))
         self.incoming = self.socket.makefile("rb")
-        addressee = socket.inet_pton(socket.AF_INET6, f"::ffff:{host}")
-        greeting, answer = self.incoming.read(48), struct.pack("<HQ32x16sH", lane, 0xBAD << 32, addressee, int(port))
+        self.greeting = self.incoming.read(48)
 
-        def proof(role):
-            return hmac.digest(secret, version + binding + role + greeting + answer, "sha256")
-
-        self.socket.sendall(answer + proof(b"dialler"))
-        assert self.incoming.read(32) == proof(b"listener")
+    def proof(self, answer, role=b"dialler", **changes):
+        it = vars(self) | changes
+        return hmac.digest(it["secret"], it["version"] + it["binding"] + role + it["greeting"] + answer, "sha256")
 
     def __enter__(self):
         return self
@@ -96,6 +99,16 @@ class Impostor:
     def __exit__(self, *_):
         self.incoming.close()
         self.socket.close()
+
+
+class Impostor(Greeted):
+    """One proven connection to a node."""
+
+    def __init__(self, cluster, address, lane):
+        super().__init__(cluster, address)
+        answer = introduction(address, lane)
+        self.socket.sendall(answer + self.proof(answer))
+        assert self.incoming.read(32) == self.proof(answer, b"listener")
 
     def send(self, kind, head=b"", body=b"", lengths=None):
         fields = struct.pack("<IIIQI", kind, *(lengths or (len(head), len(body))), 1, zlib.crc32(head + body))
@@ -118,6 +131,29 @@ def babble(draw):
         return odd if draw.random() < 0.04 else bytes([draw.randrange(top)])
 
     return b"".join(word() for _ in range(draw.choice([0, 3, 20, 120, 120])))
+
+
+def test_only_the_proof_for_this_session_and_this_node_is_taken(cluster, draw):
+    door, other_door, _ = addresses(cluster)
+    answer, for_another = introduction(door, PARCELS), introduction(other_door, PARCELS)
+    with Impostor(cluster, door, PARCELS) as earlier:
+        forgeries = [
+            lambda peer: answer + earlier.proof(answer),
+            lambda peer: answer + peer.proof(answer, binding=earlier.binding),
+            lambda peer: answer + peer.proof(answer, binding=b""),
+            lambda peer: answer + peer.proof(answer, greeting=earlier.greeting),
+            lambda peer: answer + peer.proof(answer, b"listener"),
+            lambda peer: answer + peer.proof(answer, secret=b""),
+            lambda peer: for_another + peer.proof(for_another),
+            lambda peer: introduction(door, PARCELS - 1) + peer.proof(answer),
+            lambda peer: peer.greeting * 2,
+            *[lambda peer: babble(draw) + draw.randbytes(92)] * 50,
+        ]
+    for forge in forgeries:
+        with Greeted(cluster, door) as peer:
+            peer.socket.sendall(forge(peer))
+            with suppress(ConnectionError, ssl.SSLEOFError):
+                assert peer.incoming.read(32).startswith(b"refused:") and not peer.incoming.read(1)
 
 
 def test_frames(cluster, draw):

@@ -61,3 +61,13 @@ def test_no_name_reaches_a_terminal_with_its_escapes(cluster):
         assert not set(done.stdout + done.stderr) & set("\x1b\x07\x9b")
     assert r"a\u001b]0;title\u0007\u009b2Jb" in text.stdout
     assert json.loads(as_json.stdout)["mean"]["covariates"] == [name]
+
+
+def test_no_name_reaches_a_nodes_log_with_its_escapes(tmp_path):
+    name = "a\x1b]0;title\x07\x9b2Jb"
+    header, *rows = sites(20).decode().splitlines()
+    with Cluster(1, tmp_path) as cluster:
+        fit = cluster.new_fit(cluster.upload("\n".join([f"{header},{name}", *(f"{row},{i}" for i, row in enumerate(rows))])))
+        assert cluster.evaluate(fit, POINT, mean={"covariates": [name]}, predict_at=cluster.upload(sites(5)))["state"] == "failed"
+        log = Path(cluster.nodes[0]["log"]).read_text()
+    assert not set(log) & set("\x1b\x07\x9b") and "]0;title" in log

@@ -1,6 +1,6 @@
 """An idempotency key stands for one request, whichever kind that is."""
 
-from cluster import refusal
+from cluster import Cluster, members, refusal, wait_until
 from samples import POINT, sites
 
 
@@ -28,3 +28,22 @@ def test_a_key_that_cancelled_something_does_not_pass_for_the_one_that_made_it(c
     fit = cluster.new_fit(search["dataset"])
     cluster.request("POST", f"/v1/fits/{fit}/evaluations/{cluster.submit(fit, POINT)}/cancel", key="point")
     assert refusal(cluster.submit, fit, POINT, key="point").code == "conflict"
+
+
+def test_one_key_dismisses_one_node_and_is_answered_when_that_has_gone(tmp_path):
+    with Cluster(5, tmp_path) as cluster:
+        first, second = (members(cluster)[url]["id"] for url in cluster.urls[3:])
+        assert cluster.request("POST", f"/v1/nodes/{first}/leave", key="leave")["leaving"]
+        assert refusal(cluster.request, "POST", f"/v1/nodes/{second}/leave", key="leave").code == "conflict"
+        wait_until(lambda: len(members(cluster)) == 4, "the node to leave")
+        again = cluster.request("POST", f"/v1/nodes/{first}/leave", node=1, key="leave")
+        assert (again["id"], again["leaving"]) == (first, True)
+        assert refusal(cluster.request, "POST", f"/v1/nodes/{first}/leave", key="another").code == "not_found"
+        assert not any(member["leaving"] for member in members(cluster).values())
+
+
+def test_an_operators_key_gives_no_token_to_an_analyst_of_the_same_name(cluster):
+    operator, analyst = (cluster.request("POST", "/v1/tokens", {"name": "kim", "operator": it})["token"] for it in (True, False))
+    request = ("POST", "/v1/tokens", {"name": "deputy", "operator": True})
+    assert cluster.request(*request, key="deputy", token=operator)["operator"]
+    assert refusal(cluster.request, *request, key="deputy", token=analyst).status == 403

@@ -1,6 +1,6 @@
 //! The process behind `cholla node`: a node, with the HTTP API in front of it, until a signal stops it.
 
-use std::io;
+use std::io::{self, Write};
 use std::time::Duration;
 
 use ledger::Hindrance;
@@ -19,7 +19,7 @@ const TERMINATION_GRACE: Duration = Duration::from_secs(20);
 /// A node that has been told to leave succeeds only if it has, and so its folder can be destroyed.
 pub fn run(options: Options) -> Result<(), Error> {
     let filter = EnvFilter::try_from_env("CHOLLA_LOG").unwrap_or_else(|_| "info,openraft=off".into());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(false);
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log).with_ansi(false);
     // A log on a full disk must not take the node down.
     let log = log.log_internal_errors(false);
     drop(if options.log_json { log.json().try_init() } else { log.try_init() });
@@ -33,6 +33,20 @@ pub fn run(options: Options) -> Result<(), Error> {
         runtime.shutdown_timeout(Duration::from_millis(500));
     }
     outcome
+}
+
+/// Standard error, for one entry at a time. An entry may quote a name of an analyst's choice.
+struct Log;
+
+impl Write for Log {
+    fn write(&mut self, entry: &[u8]) -> io::Result<usize> {
+        let line = crate::cli::printable(String::from_utf8_lossy(entry).trim_end_matches('\n')) + "\n";
+        io::stderr().write_all(line.as_bytes()).map(|()| entry.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {

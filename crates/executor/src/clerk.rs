@@ -24,7 +24,8 @@ const MOST_LOOKS: usize = 1024;
 
 type Look<P> = Box<dyn FnOnce(&mut Board<P>) + Send>;
 
-/// In the order in which they are seen to.
+/// In the order in which they are seen to, but that looks and parcels take their turns as they came. So looks cannot starve a
+/// run, and a run is never seen to be still while news for it lies here.
 enum Errand<P: Program> {
     Close,
     Reconcile(Vec<Duty<P>>),
@@ -50,8 +51,8 @@ struct Waiting<P: Program> {
     is_closed: bool,
     /// Only the latest matter.
     duties: Option<Vec<Duty<P>>>,
-    looks: VecDeque<Look<P>>,
-    parcels: VecDeque<Arrived>,
+    queue: VecDeque<Errand<P>>,
+    looks: usize,
     bytes: u64,
 }
 
@@ -63,8 +64,13 @@ pub(crate) struct Inbox<P: Program> {
 
 impl<P: Program> Inbox<P> {
     pub fn new(receive_budget: u64) -> Self {
-        let (looks, parcels) = Default::default();
-        let waiting = Mutex::new(Waiting { is_closed: false, duties: None, looks, parcels, bytes: 0 });
+        let waiting = Mutex::new(Waiting {
+            is_closed: false,
+            duties: None,
+            queue: VecDeque::new(),
+            looks: 0,
+            bytes: 0,
+        });
         Self { waiting, filled: Condvar::new(), most_bytes: receive_budget.saturating_add(UNASKED_BYTES) }
     }
 
@@ -78,7 +84,12 @@ impl<P: Program> Inbox<P> {
 
     /// Drops it if too many wait.
     pub fn look(&self, look: Look<P>) {
-        self.change(|waiting| (waiting.looks.len() < MOST_LOOKS).then(|| waiting.looks.push_back(look)));
+        self.change(|waiting| {
+            if waiting.looks < MOST_LOOKS {
+                waiting.looks += 1;
+                waiting.queue.push_back(Errand::Look(look));
+            }
+        });
     }
 
     /// Drops it if too much waits. Whoever needs it asks again.
@@ -86,7 +97,7 @@ impl<P: Program> Inbox<P> {
         self.change(|waiting| {
             if waiting.bytes < self.most_bytes {
                 waiting.bytes += parcel.bytes();
-                waiting.parcels.push_back(parcel);
+                waiting.queue.push_back(Errand::Deliver(parcel));
             }
         });
     }
@@ -106,11 +117,12 @@ impl<P: Program> Inbox<P> {
                 return Errand::Reconcile(duties);
             } else if Instant::now() >= tick {
                 return Errand::Tick;
-            } else if let Some(look) = waiting.looks.pop_front() {
-                return Errand::Look(look);
-            } else if let Some(parcel) = waiting.parcels.pop_front() {
-                waiting.bytes -= parcel.bytes();
-                return Errand::Deliver(parcel);
+            } else if let Some(errand) = waiting.queue.pop_front() {
+                match &errand {
+                    Errand::Deliver(parcel) => waiting.bytes -= parcel.bytes(),
+                    _ => waiting.looks -= 1,
+                }
+                return errand;
             }
             self.filled.wait_until(&mut waiting, tick);
         }

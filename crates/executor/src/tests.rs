@@ -234,6 +234,25 @@ async fn the_sockets_wait_for_neither_a_plan_nor_an_output() {
 }
 
 #[tokio::test]
+async fn a_run_ends_however_much_it_is_looked_at() {
+    let Gang { scene, mut nodes } = Gang::with(Quirk::SlowKernel).await;
+    let (reader, mut events) = nodes.pop().unwrap();
+    until(async || scene.is_held.load(SeqCst) && reader.inspect(1, |_, _| ()).await.is_some()).await;
+    let keep_looking = async || loop {
+        let scene = scene.clone();
+        let look = move |_: &_, _: &_| {
+            scene.is_held.store(false, SeqCst);
+            std::thread::sleep(Duration::from_millis(50));
+        };
+        reader.inspect(1, look).await;
+    };
+    tokio::select! {
+        _ = async { tokio::join!(keep_looking(), keep_looking(), keep_looking(), keep_looking()) } => {}
+        event = timeout(PATIENCE / 2, events.recv()) => assert!(matches!(event, Ok(Some(Event::Ended { .. })))),
+    }
+}
+
+#[tokio::test]
 async fn a_panic_in_the_output_ends_only_its_run() {
     assert_eq!(Gang::with(Quirk::PanickingOutput).await.output().await, Err("no verdict".into()));
 }

@@ -424,6 +424,16 @@ impl Ledger {
         expect!(self.read(Query::Status(caller.clone())).await, Status)
     }
 
+    /// Whether a request with this idempotency key has had that member agree to leave.
+    pub async fn has_dismissed(&self, caller: &Caller, key: String, member: MemberId) -> Result<bool, Error> {
+        expect!(self.read(Query::HasDismissed(caller.clone(), Key::Given(key), member)).await, Flag)
+    }
+
+    /// Records that it has.
+    pub async fn note_dismissal(&self, caller: &Caller, key: String, member: MemberId) -> Result<(), Error> {
+        self.order(caller, Some(key), Order::NoteDismissal(member)).await.map(drop)
+    }
+
     /// Keeps deleted files on the disks for a backup that is about to copy the ledger.
     pub async fn take_hold(&self, hold: HoldId) -> Result<(), Error> {
         self.write(Command::TakeHold(hold)).await.map(drop)

@@ -21,6 +21,10 @@ use crate::{Counters, Error, Parcel, Peer, Secret, listener, pulse, relay};
 
 /// Room for a whole cluster that starts at once.
 const BACKLOG: u32 = 4096;
+/// A fetch goes on while this many bytes come in each span of its patience, for up to this many spans.
+const LEAST_PROGRESS: u64 = 16 << 10;
+const MOST_RENEWALS: usize = 64;
+const MOST_LOSSES: usize = 3;
 
 type Service = Arc<dyn Fn(u64, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
 type ParcelHandler = Arc<dyn Fn(u64, Bytes, Bytes) + Send + Sync>;
@@ -124,6 +128,32 @@ impl Endpoint {
             Ok(answer) => answer.unwrap_or(Err(Error::Lost)),
             Err(_) => Err(Error::TimedOut),
         }
+    }
+
+    /// A [call](Self::call) for a long reply. Its `patience` starts again, a bounded number of times, while that
+    /// service's replies keep arriving from there. So a slow link is not taken for a silent one. The request is sent
+    /// again if its connection is lost, as those on a crowded link are.
+    pub async fn fetch(
+        &self,
+        address: SocketAddr,
+        service: u8,
+        request: Bytes,
+        patience: Duration,
+    ) -> Result<Bytes, Error> {
+        let route = Route::Calls { address, service };
+        let answered = || self.with_link(route, |link| Ok(link.answered()));
+        let send = || self.with_link(route, |link| link.call(request.clone()));
+        let (mut answer, mut losses) = (send()?, 0);
+        for _ in 0..MOST_RENEWALS {
+            let before = answered()?;
+            match tokio::time::timeout(patience, &mut answer).await {
+                Ok(Ok(Err(Error::Lost))) if losses < MOST_LOSSES => (answer, losses) = (send()?, losses + 1),
+                Ok(answer) => return answer.unwrap_or(Err(Error::Lost)),
+                Err(_) if answered()? < before + LEAST_PROGRESS => break,
+                Err(_) => {}
+            }
+        }
+        Err(Error::TimedOut)
     }
 
     /// Calls `handler(sender's id, head, body)` for each parcel, on the task that read it, so it must be

@@ -125,13 +125,14 @@ async fn write_whole(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -
     Ok(frames.iter().map(Frame::size).sum())
 }
 
-/// Reads frames, and tells `progress` of each arrival of bytes, so that a slow body is not taken for silence.
+/// Reads frames, and tells `progress` of each arrival, so that a slow body is not taken for silence. It is given the
+/// number of bytes, not counting headers.
 pub(crate) struct Reader<R, P> {
     stream: BufReader<R>,
     progress: P,
 }
 
-impl<R: AsyncRead + Unpin, P: FnMut()> Reader<R, P> {
+impl<R: AsyncRead + Unpin, P: FnMut(usize)> Reader<R, P> {
     pub fn new(stream: R, progress: P) -> Self {
         Self { stream: BufReader::with_capacity(READ_BUFFER, stream), progress }
     }
@@ -169,7 +170,7 @@ impl<R: AsyncRead + Unpin, P: FnMut()> Reader<R, P> {
         if head > MAX_HEAD || body > MAX_BODY {
             return Err(corrupt("a frame is longer than allowed"));
         }
-        (self.progress)();
+        (self.progress)(0);
         let call = fields.get_u64_le();
         let mut payload = crc32fast::Hasher::new();
         let head = self.part(head, &mut payload).await?;
@@ -190,7 +191,7 @@ impl<R: AsyncRead + Unpin, P: FnMut()> Reader<R, P> {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             sum.update(&part[start..]);
-            (self.progress)();
+            (self.progress)(read);
         }
         Ok(part.into())
     }
@@ -205,7 +206,7 @@ mod tests {
     use super::*;
 
     async fn decode(wire: &[u8]) -> io::Result<Frame> {
-        Reader::new(wire, || ()).next().await
+        Reader::new(wire, drop).next().await
     }
 
     #[tokio::test]

@@ -91,6 +91,8 @@ struct State {
     pulse: Pulse,
     calls: HashMap<u64, oneshot::Sender<Answer>>,
     last_call: u64,
+    /// The bytes of replies so far, including any that is still arriving.
+    answered: u64,
     /// Whether there is a connection, and it has no relay.
     is_direct: bool,
 }
@@ -131,6 +133,10 @@ impl Link {
         state.calls.insert(call, answer);
         self.queued.notify_one();
         Ok(receiver)
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.state.lock().answered
     }
 
     pub fn silence(&self) -> Duration {
@@ -352,7 +358,11 @@ impl Link {
     }
 
     async fn read(&self, stream: ReadHalf<'_>, sent: &Mutex<Written>) -> io::Result<()> {
-        let mut reader = Reader::new(stream, || self.state.lock().pulse.heard());
+        let mut reader = Reader::new(stream, |bytes| {
+            let mut state = self.state.lock();
+            state.pulse.heard();
+            state.answered += bytes as u64;
+        });
         loop {
             let frame = reader.next().await?;
             self.shared.counters.lock().bytes_received += frame.size() as u64;

@@ -82,7 +82,7 @@ struct Connection {
 
 impl Connection {
     async fn read(&self, stream: ReadHalf<'_>) -> io::Result<()> {
-        let mut reader = Reader::new(stream, || self.unacknowledged.store(true, SeqCst));
+        let mut reader = Reader::new(stream, |_| self.unacknowledged.store(true, SeqCst));
         loop {
             let frame = reader.next().await?;
             self.shared.counters.lock().bytes_received += frame.size() as u64;

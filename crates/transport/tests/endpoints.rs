@@ -193,6 +193,17 @@ async fn a_corrupt_frame_drops_the_connection_and_the_next_call_works() {
 }
 
 #[tokio::test]
+async fn a_fetch_outlasts_a_lost_connection_but_not_a_handler_that_is_silent() {
+    let (a, (b, faults)) = (endpoint().await, behind_a_relay().await);
+    let fetch = |request: &'static str, patience| a.fetch(b.me().address, ECHO, request.into(), patience);
+    fetch("one", PATIENCE).await.unwrap();
+    faults.flip_once.store(true, SeqCst);
+    assert!(fetch("two", PATIENCE).await.unwrap().ends_with(b"two"));
+    // Signs of life go on meanwhile.
+    assert_eq!(timeout(PATIENCE, fetch("never", Duration::from_secs(2))).await, Ok(Err(Error::TimedOut)));
+}
+
+#[tokio::test]
 async fn a_one_way_black_hole_is_noticed_and_replaced() {
     let (a, (b, faults)) = (endpoint().await, behind_a_relay().await);
     let mut inbox = inbox(&b);

@@ -25,7 +25,7 @@ pub struct Status {
 }
 
 /// A member of the cluster.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Node {
     /// New each time the node starts or rejoins.
     pub id: String,
@@ -56,7 +56,7 @@ pub struct Node {
 }
 
 /// A node's part in the ledger. All nodes compute.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeRole {
     /// The voter that decides.
@@ -64,6 +64,7 @@ pub enum NodeRole {
     /// It keeps a copy of the ledger.
     Voter,
     /// It keeps none.
+    #[default]
     Other,
 }
 

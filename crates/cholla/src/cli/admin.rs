@@ -162,10 +162,8 @@ pub async fn token(options: TokenOptions, output: Output) -> Result<(), Failure>
 pub async fn leave(options: LeaveOptions, output: Output) -> Result<(), Failure> {
     let node = options.server.client()?.dismiss(&options.node).await?;
     output.result(&node, |node| {
-        format!(
-            "The node at {} is leaving. Keep its folder until its process has ended with status 0",
-            node.url
-        )
+        let which = if node.url.is_empty() { node.id.clone() } else { format!("at {}", node.url) };
+        format!("The node {which} is leaving. Keep its folder until its process has ended with status 0")
     })?;
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::{fs, io};
 use ledger::{Inventory, LEDGER_FILE};
 use serde_json::json;
 
-use super::output::{Failure, Output, count};
+use super::output::{Failure, Output, count, note};
 use super::progress;
 use super::session::{Interrupts, Server};
 use super::{admin, cannot, invalid, local};
@@ -99,6 +99,7 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
     let restoring = format!("restore {} into {}", options.backup.display(), data.display());
     let inventory = unpack(&options.backup, &data, address).map_err(cannot(restoring))?;
     claim.iter_mut().for_each(|claim| claim.keep());
+    note("any token that was revoked after this backup is valid again; go through `cholla token list`");
     report(output, &inventory, |held| format!("Restored {held}. {next}"))
 }
 
@@ -107,7 +108,7 @@ fn unpack(backup: &Path, data: &Path, address: SocketAddr) -> io::Result<Invento
     if data.join(LEDGER_FILE).exists() {
         return Err(io::Error::other("that folder already holds a ledger; move the folder away first"));
     }
-    local::make_private(data)?;
+    crate::node::make_private(data)?;
     local::withhold(data, local::OTHERS)?;
     let draft = private_draft(data)?;
     io::copy(

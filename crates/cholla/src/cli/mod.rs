@@ -23,6 +23,8 @@ mod session;
 mod simulate;
 mod validate;
 
+pub(crate) use output::printable;
+
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::ExitCode;

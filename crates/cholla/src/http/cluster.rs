@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::app::App;
 use super::errors::{Reply, not_found};
-use super::extract::{Bearer, Path, Query, operator, require_operator};
+use super::extract::{Bearer, Key, Path, Query, operator, require_operator};
 use super::fits;
 use crate::api::{self, Code, Error, NodeRole, Ready, Status};
 use crate::node::inquiries::Usage;
@@ -99,20 +99,37 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
 /// Have a node finish its runs, hand over its copies and its vote, and exit. For operators.
 #[utoipa::path(post, path = "/v1/nodes/{id}/leave", tag = "cluster", params(("id" = String, Path)),
     responses((status = OK, body = api::Node)))]
-pub async fn leave(app: App, Bearer(caller): Bearer, Path(id): Path<String>) -> Reply<api::Node> {
+pub async fn leave(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<String>,
+    Key(key): Key,
+) -> Reply<api::Node> {
     require_operator(&caller)?;
+    let number = u64::from_str_radix(&id, 16).map_err(|_| not_found("node"))?;
+    let is_repeat = match key.clone() {
+        Some(key) => app.ledger.has_dismissed(&caller, key, number).await?,
+        None => false,
+    };
     let status = app.ledger.status(&caller).await?;
-    let member = status.members.iter().find(|member| name(member) == id).ok_or_else(|| not_found("node"))?;
+    let Some(member) = status.members.iter().find(|member| name(member) == id) else {
+        let gone = api::Node { id, leaving: true, silent: true, ..Default::default() };
+        return if is_repeat { Ok(Json(gone)) } else { Err(not_found("node")) };
+    };
+    let has_agreed = member.leaving || is_repeat;
     let staying = status.members.iter().filter(|other| !other.leaving && other.peer != member.peer).count();
-    if !member.leaving && staying < FEWEST_STAYING {
+    if !has_agreed && staying < FEWEST_STAYING {
         let why = Hindrance::TooFewStay(staying);
         return Err(Error::new(Code::Conflict, format!("the node cannot be spared: {why}")));
     }
-    if !member.leaving && !app.node.dismiss(member).await {
+    if !has_agreed && !app.node.dismiss(member).await {
         return Err(Error::new(
             Code::Unavailable,
             "the node does not answer; if it stays silent it will be dropped",
         ));
+    }
+    if let Some(key) = key.filter(|_| !is_repeat) {
+        app.ledger.note_dismissal(&caller, key, number).await?;
     }
     Ok(Json(api::Node { leaving: true, ..show(member, &status, &gangs(&status), Some(Usage::default())) }))
 }

@@ -91,16 +91,16 @@ pub fn pages(
         }
     });
     let mut are_all_final = true;
-    pages.and_then(move |page| {
+    pages.map_ok(move |page| {
         let brief = |(seq, mut evaluation): (u64, ledger::Evaluation)| {
             // Pages are read at different moments. An outcome must not show while an earlier one did not.
             if !are_all_final && evaluation.state.is_final() {
                 evaluation.state = EvaluationState::Running;
             }
             are_all_final &= evaluation.state.is_final();
-            Ok((seq, Evaluation { prediction: None, ..show(&evaluation)? }))
+            (seq, listed(&evaluation))
         };
-        std::future::ready(page.into_iter().map(brief).collect())
+        page.into_iter().map(brief).collect()
     })
 }
 
@@ -177,15 +177,20 @@ pub async fn trace(
     listing::respond(&app, "application/json", Vec::new(), pieces).await
 }
 
-fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
-    let NewEvaluation { covariance, parameters, mean, .. } =
-        records::decode::<Asked>(&evaluation.request)?.request;
-    let queued = Evaluation {
-        seq: evaluation.seq,
+/// An evaluation whose record cannot be read is listed with that error, so that it hides no other.
+fn listed(evaluation: &ledger::Evaluation) -> Evaluation {
+    let state = if evaluation.state.is_final() { api::State::Failed } else { api::State::Queued };
+    let unreadable = |error| Evaluation { state, error: Some(error), ..outline(evaluation.seq) };
+    Evaluation { prediction: None, ..show(evaluation).unwrap_or_else(unreadable) }
+}
+
+fn outline(seq: u64) -> Evaluation {
+    Evaluation {
+        seq,
         state: api::State::Queued,
-        covariance,
-        parameters,
-        mean,
+        covariance: None,
+        parameters: Default::default(),
+        mean: None,
         loglik: None,
         logdet: None,
         quadratic: None,
@@ -200,7 +205,13 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
         waiting_for: None,
         notice: None,
         gang: Vec::new(),
-    };
+    }
+}
+
+fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
+    let NewEvaluation { covariance, parameters, mean, .. } =
+        records::decode::<Asked>(&evaluation.request)?.request;
+    let queued = Evaluation { covariance, parameters, mean, ..outline(evaluation.seq) };
     Ok(match &evaluation.state {
         EvaluationState::Queued => queued,
         EvaluationState::Running => Evaluation { state: api::State::Running, ..queued },
@@ -236,4 +247,31 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
             }
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_evaluation_that_cannot_be_read_is_listed_with_its_error() {
+        for request in [r#"{"parameters":{"variance":1}}"#, "{"] {
+            let evaluation = ledger::Evaluation {
+                fit: 1,
+                seq: 7,
+                request: request.into(),
+                state: EvaluationState::Saved("{".into()),
+                attempts: 1,
+                nodes_lost: 0,
+                nodes: 1,
+                run: None,
+                gang: Vec::new(),
+                submitted: 0,
+                started: None,
+                ended: None,
+            };
+            let it: Evaluation = serde_json::from_slice(&records::encode(&listed(&evaluation))).unwrap();
+            assert_eq!((it.seq, it.state, it.error.unwrap().code), (7, api::State::Failed, Code::Internal));
+        }
+    }
 }

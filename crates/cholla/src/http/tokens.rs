@@ -5,7 +5,7 @@ use ledger::{Caller, Role};
 
 use super::app::App;
 use super::errors::Reply;
-use super::extract::{Bearer, Document, Key, OPERATOR, Path};
+use super::extract::{Bearer, Document, Key, OPERATOR, Path, require_operator};
 use crate::api::{Code, Error, NewToken, Token, Tokens, invalid};
 use crate::node::secrets::Secrets;
 
@@ -19,6 +19,8 @@ pub async fn issue_token(
     Key(key): Key,
     Document(NewToken { name, operator, inherit }): Document<NewToken>,
 ) -> Reply<Token> {
+    // The ledger answers a repeat by its owner and key alone, and an analyst may have the same name.
+    require_operator(&caller)?;
     check_name(&name)?;
     if name == OPERATOR && !operator {
         return Err(invalid(format!(

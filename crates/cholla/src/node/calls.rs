@@ -28,21 +28,31 @@ pub enum Service {
     Part,
 }
 
+impl Service {
+    /// Whether its answers are long, and cannot be done without.
+    fn carries_files(self) -> bool {
+        matches!(self, Self::Chunk | Self::Trace | Self::Excerpt | Self::Part)
+    }
+}
+
 /// A request that another node answers.
 pub trait Question: Serialize + DeserializeOwned + Send + 'static {
     const SERVICE: Service;
     type Answer: Serialize + DeserializeOwned;
 }
 
-/// The answer, or `None` if it did not come in time.
+/// The answer, or `None` if it did not come in time. For a piece of a file, only silence counts.
 pub async fn ask<Q: Question>(
     endpoint: &Endpoint,
     to: SocketAddr,
     question: &Q,
     timeout: Duration,
 ) -> Option<Q::Answer> {
-    let request = postcard::to_stdvec(question).ok()?;
-    let answer = endpoint.call(to, Q::SERVICE as u8, request.into(), timeout).await;
+    let (service, request) = (Q::SERVICE as u8, postcard::to_stdvec(question).ok()?.into());
+    let answer = match Q::SERVICE.carries_files() {
+        true => endpoint.fetch(to, service, request, timeout).await,
+        false => endpoint.call(to, service, request, timeout).await,
+    };
     postcard::from_bytes(&answer.inspect_err(|error| tracing::debug!(%to, %error, "no answer")).ok()?).ok()
 }
 

@@ -8,6 +8,7 @@ mod driver;
 mod duties;
 mod error;
 pub(crate) mod evaluating;
+mod folder;
 mod host;
 pub(crate) mod inquiries;
 pub(crate) mod maps;
@@ -27,6 +28,7 @@ mod traces;
 
 pub(crate) use blocking::{blocking, interruptible};
 pub use error::Error;
+pub(crate) use folder::make_private;
 pub use host::{cores, usable_memory};
 pub use memory::{Budget, Excess};
 pub use options::{Options, USUAL_NETWORK_RATE, parse_size};

@@ -68,6 +68,7 @@ pub async fn start(
     if options.memory > Some(memory) {
         tracing::warn!(memory, "--memory is more than the machine or the cgroup has; taking the default");
     }
+    super::make_private(&options.data).map_err(Error::doing(format!("use {}", options.data.display())))?;
     close_to_others(&options.data);
     let capacity = budget.for_runs(threads);
     let profile = Profile {

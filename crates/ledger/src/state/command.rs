@@ -141,6 +141,8 @@ pub enum Order {
         bytes: u64,
         most_bytes: u64,
     },
+    /// This member has agreed to leave. Only the key is recorded.
+    NoteDismissal(MemberId),
 }
 
 /// Makes an order take effect once.

@@ -187,6 +187,7 @@ impl State {
             }
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
             Order::SetQuotas { owner, changes } => self.set_quotas(caller, owner, changes),
+            Order::NoteDismissal(_) => require_operator(caller).map(|()| keys::Subject::Nothing),
         }?;
         self.keys.remember(&caller.owner, &key, gist, subject);
         self.show(subject)

@@ -67,6 +67,8 @@ pub enum Query {
     /// A dataset, even one that was deleted during this backup.
     UnderHold(HoldId, DatasetId),
     MostSeconds(Caller),
+    /// Whether this key has dismissed this member. It is refused if the key was for something else.
+    HasDismissed(Caller, Key, MemberId),
 }
 
 impl Query {
@@ -91,6 +93,10 @@ impl State {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
             Query::Index => Reply::Index(self.index),
             Query::Keyed(caller, key) => self.show(self.keys.subject(&caller.owner, key))?,
+            Query::HasDismissed(caller, key, member) => {
+                let gist = super::keys::gist(&super::Order::NoteDismissal(*member));
+                Reply::Flag(self.keys.recall(&caller.owner, key, gist)?.is_some())
+            }
             Query::Hindrance(member) => Reply::Hindrance(self.hindrance(*member)),
             Query::Authenticate(hash) => Reply::Caller(self.tokens.authenticate(hash)),
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),

@@ -8,7 +8,7 @@ pub mod up;
 
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -202,11 +202,6 @@ impl Drop for Cluster {
 
 fn data_folder(dir: &Path, node: usize) -> PathBuf {
     dir.join(format!("node-{node}"))
-}
-
-/// Makes a folder that only its owner can enter, unless it is there already.
-pub fn make_private(folder: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 
 /// Takes these permissions away, if the file or folder has any of them.

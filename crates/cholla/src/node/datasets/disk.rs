@@ -73,7 +73,7 @@ impl Disk {
 
     /// One piece, unverified: whoever uses it checks it.
     pub fn chunk(&self, hash: &Digest, offset: u64, most: usize) -> io::Result<Vec<u8>> {
-        self.ailments.watch(|| {
+        self.ailments.unless_hung(|| {
             let mut file = File::open(self.path(hash))?;
             file.seek(SeekFrom::Start(offset))?;
             let mut chunk = Vec::with_capacity(most.min(file.metadata()?.len() as usize));

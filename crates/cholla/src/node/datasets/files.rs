@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use ledger::{Digest, DiskId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OnceCell, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use transport::Endpoint;
 
@@ -38,6 +39,9 @@ const PARENT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Chunks that are on their way here, from nodes that have the whole file. Each takes a few megabytes meanwhile.
 const CHUNKS_AT_ONCE: usize = 4;
+/// Threads that save or confirm files. A disk that hangs keeps each for good, and runs need the others.
+const SYNCS_AT_ONCE: usize = 16;
+const SYNC_PATIENCE: Duration = Duration::from_secs(60);
 /// Doubts beyond this many are dropped. The scrub finds those copies later.
 const MOST_DOUBTS: usize = 256;
 
@@ -56,6 +60,8 @@ struct Slot {
     /// What has arrived of it. It is passed on at once, so that a tree of nodes fetches a file in about the time
     /// that one level of it takes.
     arriving: Mutex<Option<Content>>,
+    /// How many chunks other nodes have asked for.
+    asked: AtomicU64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,11 +106,24 @@ impl Question for Doubt {
     type Answer = ();
 }
 
+/// One of the [`SYNCS_AT_ONCE`]. It stays with the thread, even if the caller stops waiting.
+struct Turn {
+    disk: Disk,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Turn {
+    fn disk(&self) -> &Disk {
+        &self.disk
+    }
+}
+
 pub struct Files {
     /// Rung after each save.
     pub saved: Arc<Notify>,
     account: Arc<Account>,
     chunks: Semaphore,
+    syncs: Arc<Semaphore>,
     doubts: mpsc::Sender<Digest>,
     endpoint: Endpoint,
     disk: Disk,
@@ -126,6 +145,7 @@ impl Files {
             saved: Arc::default(),
             account,
             chunks: Semaphore::new(CHUNKS_AT_ONCE),
+            syncs: Arc::new(Semaphore::new(SYNCS_AT_ONCE)),
             doubts,
             endpoint,
             disk,
@@ -202,20 +222,41 @@ impl Files {
 
     /// Returns once the file is synced to this node's disk.
     pub async fn save(&self, file: File) -> io::Result<()> {
-        let (disk, bell) = (self.disk.clone(), self.saved.clone());
+        let bell = self.saved.clone();
         // Rung by the thread that saves, because the caller gives up if the file is condemned meanwhile.
-        let save = move || {
+        let save = move |disk: &Disk| {
             let saved = disk.save(&file.verified);
             bell.notify_one();
             saved
         };
-        let saved = blocking(save).await;
+        let saved = match timeout(SYNC_PATIENCE, self.turn_to_sync()).await {
+            Ok(turn) => blocking(move || save(turn.disk())).await,
+            Err(_) => {
+                Err(io::Error::new(io::ErrorKind::TimedOut, "the disk is busy, or has stopped answering"))
+            }
+        };
         saved.inspect_err(|error| tracing::warn!(%error, "cannot save a dataset"))
+    }
+
+    /// Succeeds if the file is on this node's disk, sound and synced.
+    pub async fn confirm(&self, hash: Digest) -> io::Result<()> {
+        let turn = self.turn_to_sync().await;
+        blocking(move || turn.disk().confirm(&hash)).await
+    }
+
+    async fn turn_to_sync(&self) -> Turn {
+        let _place = self.syncs.clone().acquire_owned().await.expect("it is never closed");
+        Turn { disk: self.disk.clone(), _place }
     }
 
     /// The bytes of a file, if it is whole and something here holds it.
     pub fn in_use(&self, hash: &Digest) -> Option<Content> {
         Some(self.slots.lock().get(hash)?.upgrade()?.whole.get()?.content.clone())
+    }
+
+    /// A count that grows while other nodes are fetching a file that is in use here.
+    pub fn demand(&self, hash: &Digest) -> u64 {
+        self.slots.lock().get(hash).and_then(Weak::upgrade).map_or(0, |slot| slot.asked.load(Relaxed))
     }
 
     fn slot(&self, hash: Digest) -> Arc<Slot> {
@@ -298,6 +339,7 @@ impl Files {
 
     async fn piece(self: Arc<Self>, Chunk { hash, offset, expected }: Chunk) -> Piece {
         let slot = || self.slots.lock().get(&hash).and_then(Weak::upgrade);
+        slot().inspect(|slot| _ = slot.asked.fetch_add(1, Relaxed));
         let (mut arrivals, deadline) = (self.arrivals.subscribe(), Instant::now() + HOLD);
         loop {
             let at_hand = slot().and_then(|slot| match slot.whole.get() {

@@ -174,8 +174,8 @@ impl Datasets {
     }
 
     async fn check_or_copy(&self, dataset: &Dataset) -> Result<(), api::Error> {
-        let (disk, hash, me) = (self.files.disk().clone(), dataset.hash, self.endpoint.me());
-        if let Err(error) = blocking(move || disk.confirm(&hash)).await {
+        let (hash, me) = (dataset.hash, self.endpoint.me());
+        if let Err(error) = self.files.confirm(hash).await {
             if dataset.sources.contains(&me) && !dataset.unsound.contains(&me) {
                 self.report_damage(hash, &error).await?;
             }
@@ -194,9 +194,8 @@ impl Datasets {
         {
             from = last.id + 1;
             for dataset in page.iter().filter(|dataset| dataset.sound_copies() < FEWEST_STAYING) {
-                let (disk, hash) = (self.files.disk().clone(), dataset.hash);
-                if blocking(move || disk.confirm(&hash)).await.is_ok() {
-                    self.ledger.holds(hash, dataset.era).await?;
+                if self.files.confirm(dataset.hash).await.is_ok() {
+                    self.ledger.holds(dataset.hash, dataset.era).await?;
                 }
             }
         }

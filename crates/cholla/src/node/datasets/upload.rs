@@ -194,8 +194,17 @@ impl Datasets {
         let mut copies = JoinSet::new();
         let mut start_next = |copies: &mut JoinSet<_>| {
             let (Some(target), endpoint) = (targets.next(), self.endpoint.clone()) else { return };
+            let files = self.files.clone();
             copies.spawn(async move {
-                let saved = calls::ask(&endpoint, target, &Keep { hash, size, from }, 10 * patience).await;
+                // To ask again is to wait for the same transfer.
+                let saved = loop {
+                    let (before, wait, keep) =
+                        (files.demand(&hash), 10 * patience, Keep { hash, size, from });
+                    match timeout(wait, calls::ask(&endpoint, target, &keep, 2 * wait)).await {
+                        Err(_) if files.demand(&hash) > before => {}
+                        saved => break saved.ok().flatten(),
+                    }
+                };
                 saved.unwrap_or(Err("no answer".into())).map_err(|reason| format!("{target}: {reason}"))
             });
         };
@@ -207,10 +216,13 @@ impl Datasets {
             // The ledger has a missing spare copy made later, so it is worth only a short wait.
             let enough = holders.len() >= required;
             let wait = if enough { patience.min(started.elapsed() + patience / 10) } else { patience };
+            let before = self.files.demand(&hash);
             match timeout(wait, copies.join_next()).await {
                 Ok(None) => break,
                 Ok(Some(Ok(Ok(disk)))) if !holders.contains(&disk) => holders.push(disk),
                 Err(_) if enough => break,
+                // The link is slow, and one more copy would only share it.
+                Err(_) if self.files.demand(&hash) > before + COPIES as u64 => {}
                 setback => {
                     if let Ok(Some(Ok(Err(reason)))) = setback {
                         obstacle = reason;

@@ -1,0 +1,13 @@
+# An operator's key gave an analyst a token, and a dismissal had no key
+
+**How it showed.** One name had an operator's token and an analyst's. The analyst repeated the operator's `POST /v1/tokens`, with its idempotency key, and got the
+operator's token that it had issued. And one key dismissed two nodes, while a repeat got `not_found` once its node had gone.
+
+**Cause.** The ledger answers a repeat by owner and key, before it looks at the role. A dismissal did not pass through the ledger at all.
+
+**Fix.** The handler checks the role first. A dismissal's key is looked up before the node is asked, and recorded once that has agreed, so a node that never answered is not said to be leaving.
+Two requests with one key that overlap can still dismiss two nodes. The later one then gets a `conflict`.
+
+**Tests.** The last two in `tests/test_keys.py`.
+
+Cost: format (one more kind of order in the log).
