@@ -9,8 +9,8 @@ Under that lock, every batch of a map judged the check's sums afresh while it wa
 takes, heartbeats and acknowledgements go on. The verdict is worked out by the worker that made the last tile, outside the lock, and a panic there ends only that run.
 A map judges its sums once. The clerk takes parcels and questions about progress in the order in which they came: when questions went first, enough of them starved a run, which then looked stuck.
 
-**Tests.** `a_gradients_verdict_evicts_sound_nodes` and `a_map_with_many_covariates_evicts_sound_nodes` in `tests/bugs/hangs`, though the first
-no longer makes a verdict that is slow enough. In the executor, for any length of time,
+**Tests.** `a_gradients_verdict_evicts_sound_nodes` and `a_map_with_many_covariates_evicts_sound_nodes` in `tests/bugs/hangs`. The first
+times the node's silence, since its verdict is too quick for an eviction on some machines. In the executor, for any length of time,
 `the_sockets_wait_for_neither_a_plan_nor_an_output`, `a_run_ends_however_much_it_is_looked_at` and `a_panic_in_the_output_ends_only_its_run`.
 
 Cost: one more thread on each node, through which every parcel passes.

@@ -98,6 +98,7 @@ pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Fram
             written += write_whole(stream, some).await?;
             continue;
         }
+        tracing::debug!(bytes = some[0].size(), "a parcel goes in pieces");
         let mut rest = some[0].clone();
         while rest.size() > HEADER {
             written += write_whole(stream, &[rest.cut(some[0].body.len() as u64)]).await?;
