@@ -16,7 +16,7 @@ lost, if the other nodes have the memory for it. This also narrows a gang whose 
 A node whose disk hangs treats it as full: it fetches datasets from others, into memory. So it can still drive a fit, or serve a gang that needs it. If it lacks the memory for that too, the evaluation is refused as
 `unavailable`, with the node's name and the true reason.
 
-An evaluation that needs the memory of a node that keeps dying is still started again without limit.
+An evaluation that needs the memory of a node that keeps dying is [refused in the end](bug-endless-restarts.md).
 
 **Tests.** In `tests/bugs/hangs`: the three cases `one_hung_disk_*`, the three `one_full_disk_*`, and `one_restarting_node_takes_an_evaluation_again_and_again`. In Rust:
 `a_gang_keeps_off_a_node_that_is_sick_or_that_it_has_lost_unless_it_needs_its_memory` and `a_node_is_sick_while_one_call_hangs_and_for_a_while_after_a_shortage`.

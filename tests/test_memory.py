@@ -1,11 +1,13 @@
 """What a node says it can hold, and what it does when an evaluation outgrows the machine."""
 
+import contextlib
 import http.client
 import json
 import os
 import subprocess
 import time
 import uuid
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +15,7 @@ import pytest
 from cluster import Cluster, members, wait_until
 from lone_node import lone_node
 from samples import POINT, sites
+from siege.limits import memory_limit
 
 MIB = 1 << 20
 
@@ -49,6 +52,24 @@ def test_an_admitted_evaluation_that_outgrows_its_nodes_is_stopped(tmp_path, nod
         error = cluster.evaluate(cluster.new_fit(cluster.upload(sites(n))), POINT, precision="double", nodes=nodes)["error"]
         assert (error["code"], error["retryable"]) == ("too_large", False)
         assert cluster.evaluate(cluster.new_fit(cluster.upload(sites(2000))), POINT, nodes=nodes)["state"] == "saved"
+        after = members(cluster).values()
+        assert {member["id"] for member in after} == ids
+        peak = max(member["peak_rss_bytes"] for member in after)
+        print(f"peak: {peak // MIB} MiB of {limit // MIB}")
+        assert peak < limit
+
+
+def test_a_point_that_outgrows_its_forecast_is_stopped_on_three_nodes_that_the_kernel_limits(tmp_path):
+    """The test above is refused before it begins. This field is so smooth that its factor is far larger than usual."""
+    limit, smooth = 512 * MIB, POINT | {"range": 0.3, "smoothness": 4.5, "nugget": 1e-5}
+    with Cluster(3, tmp_path, flags=["--memory", limit]) as cluster, contextlib.ExitStack() as limits:
+        if not all([limits.enter_context(memory_limit(node["pid"], limit)) for node in cluster.nodes]):
+            warnings.warn("no cgroup could be made, so only the peaks are checked")
+        ids = {member["id"] for member in members(cluster).values()}
+        ended = cluster.evaluate(cluster.new_fit(cluster.upload(sites(20_000))), smooth, method="multiscale", nodes=3)
+        assert "outgrew the memory" in "".join(log.read_text() for log in tmp_path.rglob("*.log"))
+        assert (ended["error"]["code"], ended["error"]["retryable"]) == ("too_large", False)
+        assert cluster.evaluate(cluster.new_fit(cluster.upload(sites(2000))), POINT, nodes=3)["state"] == "saved"
         after = members(cluster).values()
         assert {member["id"] for member in after} == ids
         peak = max(member["peak_rss_bytes"] for member in after)

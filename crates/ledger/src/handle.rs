@@ -163,6 +163,11 @@ impl Ledger {
         expect!(self.read(Query::MostSeconds(caller.clone())).await, MostSeconds)
     }
 
+    /// The memory for runs of each member that takes work, and then the same with the absent members that count for this fit.
+    pub async fn memories(&self, fit: FitId) -> Result<[Vec<u64>; 2], Error> {
+        expect!(self.read(Query::Memories(fit)).await, Memories)
+    }
+
     /// Changes some quotas of `owner`, or else the defaults. With no `changes`, `owner` has the defaults again.
     pub async fn set_quotas(
         &self,

@@ -34,7 +34,7 @@ mod state;
 mod stored;
 mod wire;
 
-pub use admission::{MOST_RUNS_PER_NODE, could_hold, rehearse};
+pub use admission::{MOST_RUNS_PER_NODE, accepts, could_hold, footprint, rehearse};
 pub use arrival::Arrival;
 pub use config::Config;
 pub use error::{Error, Kind};

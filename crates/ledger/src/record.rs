@@ -267,6 +267,9 @@ pub struct Demand {
     /// Whether faster members can be given [larger shares](Run::shares) of the work.
     #[serde(default)]
     pub takes_shares: bool,
+    /// It is more than was forecast, because an earlier evaluation of its fit needed more.
+    #[serde(default)]
+    pub is_raised: bool,
 }
 
 /// An evaluation to be queued.
@@ -390,6 +393,35 @@ pub enum Failure {
         /// The quota.
         most: u64,
     },
+    /// The cluster could hold it, but for members that have gone and have not come back.
+    #[error(
+        "this evaluation needs {} MiB of memory and the nodes that are left have {} MiB; bring the others back or add \
+         nodes, and submit it again",
+        needed >> 20, available >> 20
+    )]
+    Stranded {
+        /// Bytes needed.
+        needed: u64,
+        /// Bytes on the living members.
+        available: u64,
+    },
+    /// The cluster would have too little memory if it lost its largest member.
+    #[error(
+        "this evaluation needs {} MiB of memory and the cluster has {} MiB without its largest node, which it must \
+         be able to lose; add nodes or use fewer sites",
+        needed >> 20, available >> 20
+    )]
+    TooLargeForALoss {
+        /// Bytes needed.
+        needed: u64,
+        /// Bytes on the other members.
+        available: u64,
+    },
+    /// It has had to start over too often, because one node kept dying or the whole cluster did.
+    #[error(
+        "its nodes stopped again and again while it ran, and it may be the cause; look at their logs, and submit it again"
+    )]
+    KeptDying,
 }
 
 impl Failure {
@@ -397,10 +429,10 @@ impl Failure {
     pub fn code(&self) -> &str {
         match self {
             Self::Refused { code, .. } => code,
-            Self::TooLarge { .. } => "too_large",
+            Self::TooLarge { .. } | Self::TooLargeForALoss { .. } => "too_large",
             Self::Cancelled => "cancelled",
             Self::NodesLost => "nodes_lost",
-            Self::CutOff => "unavailable",
+            Self::CutOff | Self::Stranded { .. } | Self::KeptDying => "unavailable",
             Self::TooDear { .. } => "over_quota",
         }
     }

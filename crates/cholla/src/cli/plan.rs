@@ -12,7 +12,7 @@ use super::progress;
 use super::{invalid, read};
 use crate::api::{Error, Method, Precision};
 use crate::node::memory::sizes;
-use crate::node::{Budget, parse_size};
+use crate::node::{Budget, parse_size, records};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -78,22 +78,21 @@ struct Plan {
 }
 
 pub fn run(options: &Options, output: Output) -> Result<(), Error> {
-    let (sites, attempt, difficulty) = attempt(options)?;
+    let (sites, [first, attempt], difficulty) = attempts(options)?;
     let (flops, network) = (f64::from(options.gflops) * 1e9, options.network_rate as f64);
-    let forecast =
-        Forecast::new(sites, &attempt, Machine { threads: options.threads.into(), flops, network })
-            .at(difficulty);
-    let (demand, most) = (forecast.demand(), usize::from(options.nodes));
+    let machine = Machine { threads: options.threads.into(), flops, network };
+    let forecast = Forecast::new(sites, &attempt, machine).at(difficulty);
+    let (demand, most) = (records::demand(&attempt, sites, &forecast), usize::from(options.nodes));
     let [spread, on_each] = sizes::inputs(sites, &attempt);
     let inputs = |nodes: usize| spread / nodes as u64 + on_each;
-    let spared = |nodes: usize| if nodes == 1 { demand.spared_alone } else { 0 };
-    let memory = |nodes: usize| {
-        (demand.bytes / nodes as u64 + demand.bytes_per_node + inputs(nodes)).saturating_sub(spared(nodes))
-    };
+    let memory = |nodes: usize| ledger::footprint(&demand, nodes);
     let budget = Budget::new(options.memory, None).map_err(invalid)?;
     let capacity = budget.for_runs(options.threads.into());
     let least = if options.all { most } else { demand.useful_nodes.min(most) };
     let nodes = (least..most).find(|&nodes| memory(nodes) <= capacity).unwrap_or(most);
+    // The cluster accepts it by its size alone, and finds out how hard it is by trying.
+    let (submitted, memories) =
+        (records::demand(&first, sites, &Forecast::new(sites, &first, machine)), vec![capacity; most]);
     let plan = Plan {
         sites,
         method: attempt.method().into(),
@@ -102,10 +101,16 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         bytes_moved: forecast.bytes_moved(nodes) as u64,
         bytes_per_node: memory(nodes),
         resident_bytes: forecast.resident_bytes(nodes) as u64 + inputs(nodes) + budget.allowance,
-        fits_in_memory: memory(nodes) <= capacity,
+        fits_in_memory: ledger::accepts(&memories, &submitted) && ledger::could_hold(&memories, &demand),
     };
     output.result(&plan, |plan| {
-        let too_much = if plan.fits_in_memory { "" } else { ", which is too much: add nodes" };
+        let too_much = match plan.fits_in_memory {
+            true => "",
+            false if plan.bytes_per_node <= capacity => {
+                ", which leaves too little to spare for a loss: add nodes"
+            }
+            false => ", which is too much: add nodes",
+        };
         let rows = [
             ["method".into(), format!("{:?}", plan.method).to_lowercase()],
             ["gang".into(), count(plan.nodes as u64, "node")],
@@ -129,8 +134,8 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     Ok(())
 }
 
-/// The number of sites, the attempt that is likely to answer, and how hard it is.
-fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
+/// The number of sites, the first attempt and the one that is likely to answer, and how hard that is.
+fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Error> {
     let csv = options.data.as_deref().map(read).transpose()?;
     let dataset = csv.map(|csv| geometry::Dataset::from_csv(&csv).map_err(invalid)).transpose()?;
     let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
@@ -144,14 +149,14 @@ fn attempt(options: &Options) -> Result<(usize, Attempt, Difficulty), Error> {
     };
     let first = by(options.method.map(Into::into));
     if !options.parameters.any() {
-        return Ok((sites, first, Difficulty::USUAL));
+        return Ok((sites, [first.clone(), first], Difficulty::USUAL));
     }
     let (Some(dataset), Ok(_)) = (dataset, options.parameters.all()) else {
         return Err(invalid("to plan for a point, give the dataset and all the parameters"));
     };
     let _spinner = progress::spinner("trying a few regressions");
     Ok(match Difficulty::measure(&Problem::new(dataset), &first).map_err(invalid)? {
-        Some(difficulty) => (sites, first, difficulty),
-        None => (sites, by(Some(likelihood::Method::Cholesky)), Difficulty::USUAL),
+        Some(difficulty) => (sites, [first.clone(), first], difficulty),
+        None => (sites, [first, by(Some(likelihood::Method::Cholesky))], Difficulty::USUAL),
     })
 }

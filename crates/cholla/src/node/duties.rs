@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
-use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
+use ledger::{Assignments, Dataset, Digest, FitId, Run, RunId};
 use likelihood::{Attempt, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
@@ -26,6 +26,8 @@ const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
 const LACKS_AT_ONCE: usize = 16;
+/// After a loss one member may do its own part, the lost one's, and again whatever that one had been sent.
+const PARTS_OF_AN_HEIR: f64 = 3.0;
 
 /// Follows the ledger's assignments for as long as the node runs.
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
@@ -155,7 +157,11 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     let stop_if_dear = async {
         let Some(most) = run.most_seconds else { return };
         let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.gang.len() as f64;
-        stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX)).await;
+        let passes = |limit| stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX));
+        passes(limit).await;
+        if assigned(&node, run.run).is_some_and(|now| now.lost.is_some()) {
+            passes(PARTS_OF_AN_HEIR * limit).await;
+        }
         refuse(&node, run.run, &overrun("this evaluation", most));
     };
     let stop_if_stuck = async {
@@ -275,9 +281,9 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     if let Verdict::Again(next) = &mut verdict
         && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
     {
-        let owner = Caller { owner: assigned.analyst.clone(), role: Role::Analyst };
-        if let Ok(status) = node.ledger.status(&owner).await {
-            *next = records::within(next.clone(), &before, assigned.dataset.n, node.machine, &status.members);
+        // It waits for an absent member only if the others have nothing more to give it.
+        for memories in node.ledger.memories(assigned.fit).await.into_iter().flatten() {
+            *next = records::within(next.clone(), &before, assigned.dataset.n, node.machine, &memories);
         }
     }
     let mut apart = records::Apart::default();

@@ -255,11 +255,14 @@ pub fn submission(
         },
         census,
     );
+    let plain = earlier.map(|_| demand(&first, n, &Forecast::new(n, &first, machine)));
     let first = match earlier {
         Some(Earlier { seq, experience }) => first.learning_from(*seq, experience),
         None => first,
     };
-    let (attempt, demand) = price(first, n, machine);
+    let (attempt, mut demand) = price(first, n, machine);
+    demand.is_raised =
+        plain.is_some_and(|plain| demand.bytes > plain.bytes || demand.bytes_per_node > plain.bytes_per_node);
     // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
     let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
     let asked = Asked {
@@ -325,8 +328,8 @@ fn check_new_sites(
     Err(api::invalid(message))
 }
 
-fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
-    let forecast = Forecast::new(n, &attempt, machine);
+/// What admission is told of an attempt on `n` sites.
+pub fn demand(attempt: &Attempt, n: usize, forecast: &Forecast) -> Demand {
     let likelihood::Demand { bytes, bytes_per_node, spared_alone, useful_nodes, takes_shares } =
         forecast.demand();
     let alone = forecast.seconds(1);
@@ -334,29 +337,34 @@ fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     let efficient_nodes =
         widths.find(|&nodes| forecast.seconds(nodes) * nodes as f64 * LEAST_EFFICIENCY <= alone);
     let work = (alone * 1e3) as u64 + sizes::milliseconds_for_mean(n, attempt.request());
-    let [spread, on_each] = sizes::inputs(n, &attempt);
+    let [spread, on_each] = sizes::inputs(n, attempt);
     let on_each = on_each + attempt.bytes_of_predictors(n);
     let (bytes, bytes_per_node) = (bytes + spread, bytes_per_node + on_each);
+    Demand {
+        bytes,
+        bytes_per_node,
+        spared_alone,
+        useful_nodes,
+        efficient_nodes,
+        work,
+        takes_shares,
+        is_raised: false,
+    }
+}
+
+fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
+    let demand = demand(&attempt, n, &Forecast::new(n, &attempt, machine));
     if let Some(columns) = attempt.request().predict.as_ref().filter(|columns| is_too_long(columns)) {
         let first = columns.0.iter().take(1).map(|(name, column)| (name.clone(), column.clone())).collect();
         attempt = attempt.with_new_sites(Arc::new(Columns(first)));
     }
     let attempt = postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data");
-    (
-        attempt.into(),
-        Demand { bytes, bytes_per_node, spared_alone, useful_nodes, efficient_nodes, work, takes_shares },
-    )
+    (attempt.into(), demand)
 }
 
-/// A retry that asks for no more memory than these `members` have, if that is still more than it had `before`.
-pub fn within(
-    next: Attempt,
-    before: &Attempt,
-    n: usize,
-    machine: Machine,
-    members: &[ledger::Member],
-) -> Attempt {
-    next.within(before, |attempt| ledger::could_hold(members, &price(attempt.clone(), n, machine).1))
+/// A retry that asks for no more than members with these `memories` have, if that is still more than it had `before`.
+pub fn within(next: Attempt, before: &Attempt, n: usize, machine: Machine, memories: &[u64]) -> Attempt {
+    next.within(before, |attempt| ledger::could_hold(memories, &price(attempt.clone(), n, machine).1))
 }
 
 pub fn verdict(verdict: Verdict, n: usize, machine: Machine, apart: Apart) -> ledger::Verdict {

@@ -55,6 +55,7 @@ pub struct Cluster<'a> {
 #[derive(Clone, Copy)]
 struct Reservation {
     since: RunId,
+    owner: OwnerId,
     bytes: u64,
     /// The earlier runs alone still keep it from starting. Until they no longer do, quick runs may use its memory,
     /// which delays it by one of those at most.
@@ -84,14 +85,14 @@ impl<'a> Cluster<'a> {
         Some(rest)
     }
 
-    pub fn reserve(&mut self, since: RunId, demand: &Demand, width: usize) {
+    pub fn reserve(&mut self, &Queue { since, owner, .. }: &Queue, demand: &Demand, width: usize) {
         let bytes = footprint(demand, width);
         let would_fit = |node: &&Node| {
             let earlier = node.runs.iter().filter(|it| it.run <= since).map(|it| it.memory).sum::<u64>();
             earlier.saturating_add(bytes) <= node.memory
         };
         let is_blocked = self.nodes.iter().filter(would_fit).count() < width;
-        self.reserved.get_or_insert(Reservation { since, bytes, is_blocked });
+        self.reserved.get_or_insert(Reservation { since, owner, bytes, is_blocked });
     }
 
     /// An analyst's runs on a node are prepared a few at a time, and the rest hold memory that they do not use. Those
@@ -126,7 +127,7 @@ impl<'a> Cluster<'a> {
     ) -> Option<(Vec<MemberId>, u64, Vec<u16>)> {
         let (narrowest, width) = widths.into_inner();
         let is_quick = job.demand.work > 0 && job.demand.work / width as u64 <= QUICK;
-        let room_on = |i: usize| self.room(i, queue.owner, is_quick);
+        let room_on = |i: usize| self.room(i, queue, is_quick);
         let has_room = |i: usize| !self.shunned.contains(&i) && room_on(i) >= footprint(&job.demand, width);
         let open = (0..self.nodes.len()).filter(|&i| self.has_slot(i, queue, access) && has_room(i));
         let open = Vec::from_iter(open);
@@ -213,16 +214,23 @@ impl<'a> Cluster<'a> {
             && (access == Access::Anywhere || (access == Access::BesideOwnRuns && is_own) || is_idle)
     }
 
-    /// The most that a new run of `owner` may have on a node.
-    fn room(&self, i: usize, owner: OwnerId, is_quick: bool) -> u64 {
+    /// The most that a new run of a fit may have on a node.
+    fn room(&self, i: usize, &Queue { owner, since, .. }: &Queue, is_quick: bool) -> u64 {
         let node = &self.nodes[i];
-        let reserved = self.reserved.filter(|reserved| !(is_quick && reserved.is_blocked));
-        let reserved = reserved.map_or(0, |it| it.bytes + node.used_after(it.since));
+        let reservation = self.reserved.filter(|reserved| !(is_quick && reserved.is_blocked));
+        let reserved = reservation.map_or(0, |it| it.bytes + node.used_after(it.since));
         let (used, is_newcomer) = (node.used_after(0), node.runs.iter().all(|it| it.owner != owner));
         // An analyst has one run at most in the lane, so a queue of them cannot fill it.
         let lane = if is_newcomer { node.small_lane } else { 0 };
         let in_lane = lane.saturating_sub(used.saturating_sub(node.memory));
-        node.memory.saturating_sub(used.max(reserved)).max(in_lane)
+        // What passes a waiting evaluation by the lane must stay within it, and is then not in that one's way.
+        let passing = match reservation {
+            Some(it) if it.owner == owner => 0,
+            Some(it) => lane - node.lane_used_after(it.since, it.owner).min(lane),
+            None => lane,
+        };
+        let in_the_way = used - node.lane_used_after(since, owner);
+        node.memory.saturating_sub(in_the_way.max(reserved)).max(in_lane.min(passing))
     }
 
     fn is_cut(&self, i: usize, j: usize) -> bool {

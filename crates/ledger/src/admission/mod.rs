@@ -9,6 +9,7 @@
 //! | File | Decides |
 //! |---|---|
 //! | `division` | how many nodes each analyst and each fit may count on |
+//! | `roster` | what is refused, and what waits for members that have gone |
 //! | this one | whose turn it is, how wide its gang should be, and which young runs give nodes back |
 //! | `gang` | which nodes |
 //! | `shares` | how much of the work each of them gets |
@@ -19,6 +20,7 @@ mod gang;
 mod health;
 mod history;
 mod rates;
+mod roster;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -30,12 +32,14 @@ use transport::Peer;
 
 use self::division::Share;
 pub use self::division::Want;
-pub use self::gang::MOST_RUNS_PER_NODE;
-use self::gang::{Access, Cluster, footprint};
+use self::gang::{Access, Cluster};
+pub use self::gang::{MOST_RUNS_PER_NODE, footprint};
 pub use self::health::{BAD_LINK, Health, grade, have_bad_links};
 pub use self::history::History;
 pub use self::rates::{Rate, Rates, Timing};
-use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId};
+use self::roster::Roster;
+pub use self::roster::{Absent, Gone, accepts, could_hold};
+use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId, Stamp};
 use crate::state::{Decision, Place};
 
 /// A run is recalled only if it has used less than this fraction of the time that it will take on its share.
@@ -88,6 +92,10 @@ pub struct Job {
     pub attempts: u32,
     pub demand: Demand,
     pub forced: Option<usize>,
+    /// It has had a gang, and so it was accepted.
+    pub has_started: bool,
+    /// How often it has had to start over because nodes died.
+    pub restarts: u8,
 }
 
 /// An evaluation that has a gang.
@@ -106,6 +114,8 @@ pub struct Queue {
     pub fit: FitId,
     pub owner: OwnerId,
     pub dataset: DatasetId,
+    /// When the fit was created.
+    pub opened: Stamp,
     /// The first of its waiting evaluations, in order.
     pub jobs: VecDeque<Job>,
     pub running: Vec<Running>,
@@ -151,6 +161,12 @@ impl Node {
     fn used_after(&self, since: RunId) -> u64 {
         self.runs.iter().filter(|it| it.run > since).map(|it| it.memory).sum()
     }
+
+    /// How much of that the small lane holds, for others than this `owner`.
+    fn lane_used_after(&self, since: RunId, owner: OwnerId) -> u64 {
+        let is_in_lane = |it: &&Tenant| it.run > since && it.owner != owner && it.memory <= self.small_lane;
+        self.runs.iter().filter(is_in_lane).map(|it| it.memory).sum::<u64>().min(self.small_lane)
+    }
 }
 
 impl Job {
@@ -178,8 +194,9 @@ struct Claim {
 }
 
 /// Decides what starts, what is recalled to start again on fewer nodes, and what can never fit.
-pub fn admit(mut nodes: Vec<Node>, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decision> {
+pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decision> {
     let capacities = Capacities::of(&nodes);
+    let roster = Roster { present: &capacities, absent };
     nodes.retain(|node| node.answering);
     if nodes.is_empty() {
         return Vec::new();
@@ -216,7 +233,7 @@ pub fn admit(mut nodes: Vec<Node>, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decis
         };
         let claim = &mut claims[next];
         let access = if has_its_share(claim) { Access::BesideOwnRuns } else { Access::Anywhere };
-        let Some(decision) = claim.decide(&mut cluster, &capacities, access) else {
+        let Some(decision) = claim.decide(&mut cluster, &roster, access) else {
             claims.swap_remove(next);
             continue;
         };
@@ -228,19 +245,12 @@ pub fn admit(mut nodes: Vec<Node>, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decis
     }
 }
 
-/// Whether some gang of these members could hold an evaluation, if they had nothing else.
-pub fn could_hold(members: &[crate::Member], demand: &Demand) -> bool {
-    let staying = members.iter().filter(|member| !member.leaving);
-    let nodes = Vec::from_iter(staying.map(|it| Node::new(it.peer, it.profile.threads, it.profile.memory)));
-    Capacities::of(&nodes).widths(demand).is_some()
-}
-
 /// The gangs on which an idle cluster of like nodes would start these evaluations at once, if each had another owner.
 /// An evaluation that would be refused, or would have to wait, has a width of zero.
 pub fn rehearse(nodes: usize, threads: usize, memory: u64, demands: &[Demand]) -> Vec<usize> {
     let node = |id| Node::new(Peer { id, address: ([127, 0, 0, 1], 0).into() }, threads, memory);
     let queue = |(fit, &demand)| {
-        let job = Job { place: (fit, 0), attempts: 1, demand, forced: None };
+        let job = Job { place: (fit, 0), attempts: 1, demand, forced: None, has_started: false, restarts: 0 };
         Queue {
             fit,
             owner: fit,
@@ -252,9 +262,12 @@ pub fn rehearse(nodes: usize, threads: usize, memory: u64, demands: &[Demand]) -
         }
     };
     let mut widths = vec![0; demands.len()];
-    for decision in
-        admit((0..nodes as u64).map(node).collect(), (0..).zip(demands).map(queue).collect(), &Cuts::new())
-    {
+    for decision in admit(
+        (0..nodes as u64).map(node).collect(),
+        &Absent::default(),
+        (0..).zip(demands).map(queue).collect(),
+        &Cuts::new(),
+    ) {
         if let Decision::Start { place: (fit, _), gang, .. } = decision {
             widths[fit as usize] = gang.len();
         }
@@ -290,14 +303,15 @@ fn recall(claims: &mut [Claim], nodes: &mut [Node], capacities: &Capacities) -> 
 
 impl Claim {
     /// What becomes of the fit's first waiting evaluation, unless it has to go on waiting.
-    fn decide(&mut self, cluster: &mut Cluster, capacities: &Capacities, access: Access) -> Option<Decision> {
-        let job @ Job { place, attempts, demand, forced } = self.queue.jobs.pop_front()?;
+    fn decide(&mut self, cluster: &mut Cluster, roster: &Roster, access: Access) -> Option<Decision> {
+        let job @ Job { place, attempts, demand, forced, .. } = self.queue.jobs.pop_front()?;
+        if let Some(failure) = roster.refusal(&job, self.queue.opened) {
+            return Some(Decision::Refuse { place, failure });
+        }
         let without = cluster
             .shun(&demand, |node| node.is_sick || self.queue.lost_before.contains(&(place.1, node.peer.id)));
-        let capacities = without.as_ref().unwrap_or(capacities);
-        let Some(Widths { narrowest, roomy, widest }) = capacities.widths(&demand) else {
-            return Some(capacities.refusal(place, &demand));
-        };
+        let capacities = without.as_ref().unwrap_or(roster.present);
+        let Widths { narrowest, roomy, widest } = capacities.widths(&demand)?;
         let (share, useful) = (self.share.of_fit, job.want().useful);
         let due = share.saturating_sub(self.held);
         let even = (due / (self.queue.jobs.len() + 1)).max(1);
@@ -314,7 +328,7 @@ impl Claim {
         let Some((gang, memory, shares)) = cluster.take_gang(&job, &self.queue, narrowest..=width, access)
         else {
             if self.held == 0 {
-                cluster.reserve(self.queue.since, &demand, width);
+                cluster.reserve(&self.queue, &demand, width);
                 if access == Access::Anywhere {
                     cluster.make_way(self.queue.owner, &demand, width);
                 }
@@ -338,7 +352,11 @@ struct Widths {
 
 impl Capacities {
     fn of<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Self {
-        let mut memories = Vec::from_iter(nodes.into_iter().map(|node| node.memory));
+        Self::new(nodes.into_iter().map(|node| node.memory))
+    }
+
+    fn new(memories: impl IntoIterator<Item = u64>) -> Self {
+        let mut memories = Vec::from_iter(memories);
         memories.sort_unstable_by(|a, b| b.cmp(a));
         Self(memories)
     }
@@ -353,10 +371,5 @@ impl Capacities {
         let widest = all().rfind(|&width| self.hold(demand, width))?;
         let roomy = all().find(|&width| footprint(demand, width) <= self.0[width - 1] / 10 * 9);
         Some(Widths { narrowest, roomy: roomy.unwrap_or(widest), widest })
-    }
-
-    fn refusal(&self, place: Place, demand: &Demand) -> Decision {
-        let needed = footprint(demand, self.0.len()).saturating_mul(self.0.len() as u64);
-        Decision::TooLarge { place, needed, available: self.0.iter().sum() }
     }
 }

@@ -3,6 +3,7 @@ use std::time::{Duration, Instant};
 use proptest::prelude::*;
 
 use super::*;
+use crate::record::Failure;
 
 const GIB: u64 = 1 << 30;
 
@@ -16,10 +17,24 @@ fn nodes(count: u64) -> Vec<Node> {
 
 fn queue(fit: u64, jobs: u64, bytes: u64, useful_nodes: usize) -> Queue {
     let demand = Demand { bytes, bytes_per_node: 1 << 20, useful_nodes, ..Demand::default() };
-    let jobs: VecDeque<_> =
-        (0..jobs).map(|seq| Job { place: (fit, seq), attempts: 1, demand, forced: None }).collect();
+    let jobs: VecDeque<_> = (0..jobs)
+        .map(|seq| Job {
+            place: (fit, seq),
+            attempts: 1,
+            demand,
+            forced: None,
+            has_started: false,
+            restarts: 0,
+        })
+        .collect();
     let want = Want::total(jobs.iter().map(Job::want));
     Queue { fit, dataset: fit, unfinished: jobs.len(), want, jobs, ..Queue::default() }
+}
+
+/// The same with evaluations that have had a gang before, and so may take every node's memory.
+fn begun(mut queue: Queue) -> Queue {
+    queue.jobs.iter_mut().for_each(|job| job.has_started = true);
+    queue
 }
 
 /// A fit with one evaluation, which takes `seconds` on one node.
@@ -43,7 +58,7 @@ fn gangs(nodes: Vec<Node>, queues: Vec<Queue>) -> BTreeMap<FitId, Vec<MemberId>>
         Decision::Start { place: (fit, _), gang, .. } => Some((fit, gang)),
         _ => None,
     };
-    admit(nodes, queues, &Cuts::new()).into_iter().filter_map(start).collect()
+    admit(nodes, &Absent::default(), queues, &Cuts::new()).into_iter().filter_map(start).collect()
 }
 
 fn widths(nodes: Vec<Node>, queues: Vec<Queue>) -> Vec<usize> {
@@ -56,7 +71,7 @@ fn starts(nodes: Vec<Node>, queues: Vec<Queue>) -> Vec<(u64, usize)> {
         Decision::Start { place: (fit, _), gang, .. } => (fit, gang.len()),
         refusal => panic!("{refusal:?}"),
     };
-    admit(nodes, queues, &Cuts::new()).into_iter().map(start).collect()
+    admit(nodes, &Absent::default(), queues, &Cuts::new()).into_iter().map(start).collect()
 }
 
 #[test]
@@ -69,7 +84,7 @@ fn a_lone_evaluation_is_as_wide_as_is_useful() {
 fn a_gang_keeps_off_a_node_that_is_sick_or_that_it_has_lost_unless_it_needs_its_memory() {
     for is_sick in [true, false] {
         let gang = |bytes, forced| {
-            let (mut nodes, mut queue) = (nodes(4), queue(1, 1, bytes, 4));
+            let (mut nodes, mut queue) = (nodes(4), begun(queue(1, 1, bytes, 4)));
             (nodes[0].is_sick, queue.jobs[0].forced) = (is_sick, forced);
             queue.lost_before.extend((!is_sick).then_some((0, 0)));
             gangs(nodes, vec![queue]).remove(&1).unwrap()
@@ -123,7 +138,7 @@ fn fits_come_back_to_their_own_nodes_in_whatever_order_they_submit() {
     let mut admit = |fits: &[FitId], submitted| {
         let mut queues = fits.iter().map(|&fit| Queue { submitted, ..sized(fit, fit, 8, 8) }).collect();
         history.complete(&mut queues, |_| true, now);
-        history.note(&admit(nodes(7), queues.clone(), &Cuts::new()));
+        history.note(&admit(nodes(7), &Absent::default(), queues.clone(), &Cuts::new()));
         gangs(nodes(7), queues)
     };
     admit(&[1, 2, 3], 1);
@@ -171,7 +186,7 @@ fn a_slow_or_distant_node_is_used_only_where_it_helps() {
         let mut cluster = nodes(4);
         grade(&mut cluster, &[sick, well, Health { speed: 0.7, ..well }, well]);
         assert_eq!(gangs(cluster.clone(), vec![sized(1, 9, 4, 4)])[&1], [1, 2, 3]);
-        assert_eq!(widths(cluster.clone(), vec![queue(1, 1, 12 * GIB, 4)]), [4]);
+        assert_eq!(widths(cluster.clone(), vec![begun(queue(1, 1, 12 * GIB, 4))]), [4]);
         assert_eq!(starts(cluster, vec![queue(1, 40, GIB, 4)]).len(), 4);
     }
 }
@@ -208,9 +223,36 @@ fn memory_is_kept_for_a_huge_evaluation_while_small_ones_use_the_rest() {
 fn only_what_no_gang_could_hold_is_too_large() {
     let mut quiet = nodes(4);
     quiet[0].answering = false;
-    assert_eq!(starts(quiet, vec![queue(1, 1, 11 * GIB, 4)]), []);
-    let refused = admit(nodes(4), vec![queue(1, 1, 14 * GIB, 4)], &Cuts::new());
-    assert!(matches!(refused[..], [Decision::TooLarge { needed, available, .. }] if needed > available));
+    assert_eq!(starts(quiet, vec![begun(queue(1, 1, 11 * GIB, 4))]), []);
+    let refused = admit(nodes(4), &Absent::default(), vec![begun(queue(1, 1, 14 * GIB, 4))], &Cuts::new());
+    let [Decision::Refuse { failure, .. }] = &refused[..] else { panic!("{refused:?}") };
+    assert!(matches!(failure, Failure::TooLarge { needed, available } if needed > available));
+}
+
+#[test]
+fn three_nodes_or_more_accept_only_what_they_could_hold_without_the_largest() {
+    let refusal = |memories: &[u64], bytes, is_raised| {
+        let (mut cluster, mut queue) = (nodes(memories.len() as u64), queue(1, 1, bytes, 1));
+        cluster.iter_mut().zip(memories).for_each(|(node, memory)| node.memory = memory * GIB);
+        let is_accepted = accepts(&Vec::from_iter(cluster.iter().map(|it| it.memory)), &queue.jobs[0].demand);
+        queue.jobs[0].demand.is_raised = is_raised;
+        let refusal = match admit(cluster, &Absent::default(), vec![queue], &Cuts::new()).remove(0) {
+            Decision::Refuse { failure, .. } => Some(failure),
+            _ => None,
+        };
+        assert!(is_raised || is_accepted == refusal.is_none());
+        refusal
+    };
+    assert_eq!(refusal(&[4, 4], 6 * GIB, false), None);
+    assert_eq!(refusal(&[4, 4, 4], 6 * GIB, false), None);
+    assert!(matches!(refusal(&[4, 4], 7 * GIB, false), Some(Failure::TooLarge { .. })));
+    for memories in [[4, 4, 4], [4, 40, 4]] {
+        let Some(Failure::TooLargeForALoss { needed, available }) = refusal(&memories, 7 * GIB, false) else {
+            panic!("{memories:?}")
+        };
+        assert!(needed > available && available == 8 * GIB);
+        assert_eq!(refusal(&memories, 7 * GIB, true), None);
+    }
 }
 
 #[test]
@@ -227,7 +269,7 @@ fn quick_work_passes_a_large_evaluation_only_while_that_could_not_start_anyway()
     let decide = |slow_run: RunId| {
         let (mut cluster, mut slow) = (nodes(3), queue(1, 1, GIB, 1));
         occupy(&mut cluster[..1], &mut slow, slow_run, GIB);
-        let large = Queue { since: 5, ..queue(2, 1, 9 * GIB, 3) };
+        let large = Queue { since: 5, ..begun(queue(2, 1, 9 * GIB, 3)) };
         let (quick, long) = (
             Queue { owner: 1, since: 6, ..sized(3, 1, 1, 1) },
             Queue { owner: 2, since: 6, ..sized(4, 60, 1, 1) },
@@ -249,12 +291,37 @@ fn one_small_run_of_each_other_analyst_starts_on_a_full_node() {
 }
 
 #[test]
+fn small_runs_that_pass_a_large_evaluation_keep_to_the_lane_and_are_not_in_its_way() {
+    let lane = 64 << 20;
+    let large = Queue { owner: 1, since: 5, ..queue(1, 1, 4 * GIB - (2 << 20), 1) };
+    let small = |fit, owner| Queue { owner, since: 6, ..queue(fit, 1, 24 << 20, 1) };
+    let mut cluster = nodes(1);
+    cluster[0].small_lane = lane;
+
+    let (mut passed, mut stream) = (cluster.clone(), small(2, 2));
+    occupy(&mut passed, &mut stream, 6, lane);
+    assert_eq!(starts(passed, vec![large.clone(), stream]), [(1, 1)]);
+
+    // While it waits for an earlier run, the lane takes two of these. Its own owner's do not pass it.
+    let mut earlier = queue(2, 1, GIB, 1);
+    occupy(&mut cluster, &mut earlier, 4, GIB);
+    let queues = [large, earlier, small(3, 1), small(4, 4), small(5, 5), small(6, 6)];
+    let started = starts(cluster, queues.into());
+    assert!(started.len() == 2 && !started.contains(&(3, 1)), "{started:?}");
+}
+
+#[test]
 fn runs_that_wait_to_be_prepared_give_way_to_another_analyst() {
     let decide = |preparing: &[RunId], bytes| {
         let (mut cluster, mut batch) = (nodes(1), queue(1, 4, GIB, 1));
         (1..=4).for_each(|run| occupy(&mut cluster, &mut batch, run, GIB));
         cluster[0].preparing = preparing.into();
-        admit(cluster, vec![batch, Queue { owner: 1, since: 4, ..queue(2, 1, bytes, 1) }], &Cuts::new())
+        admit(
+            cluster,
+            &Absent::default(),
+            vec![batch, Queue { owner: 1, since: 4, ..queue(2, 1, bytes, 1) }],
+            &Cuts::new(),
+        )
     };
     assert_eq!(decide(&[2, 3, 4], GIB), [Decision::Recall(3), Decision::Recall(4)]);
     assert!(decide(&[4], GIB / 2).is_empty() && decide(&[2, 3, 4], 3 * GIB).is_empty());
@@ -273,7 +340,7 @@ proptest! {
             queue.jobs.iter_mut().for_each(|job| job.forced = forced);
             queue
         });
-        let decisions = admit(cluster.clone(), queues.collect(), &Cuts::new());
+        let decisions = admit(cluster.clone(), &Absent::default(), queues.collect(), &Cuts::new());
         prop_assert!(!decisions.is_empty());
         for decision in decisions {
             let Decision::Start { gang, memory, .. } = decision else { continue };

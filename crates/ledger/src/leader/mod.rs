@@ -39,8 +39,6 @@ use crate::state::{Command, Decision, Outcome};
 
 /// Addresses of lost members that are called at in one round.
 const KNOCKS: usize = 8;
-/// Failure timeouts after a loss for which nothing is refused as too large: the memory may come back.
-const MEMORY_AWAITED_FOR: u32 = 4;
 /// Calls that may have pages of old results in memory at once.
 const PAGE_READERS: usize = 2;
 
@@ -270,19 +268,16 @@ impl Office {
     /// Runs after every commit. The timeout is for what changes without one, such as who is answering.
     async fn keep_admitting(&self) {
         let config = &self.context.config;
-        let (mut census, mut settled_at, mut history) = (None, self.began, History::default());
+        let (mut places, mut settled_at, mut history) = (None, self.began, History::default());
         loop {
             let now = Instant::now();
-            let current = self.voter.record.state().census();
-            match census.replace(current) {
-                Some(before) if before == current => {}
-                Some((_, losses)) if losses != current.1 => {
-                    settled_at = now + config.failure_timeout * MEMORY_AWAITED_FOR;
-                }
-                _ => settled_at = settled_at.max(now + config.beat() * 2),
+            let current = self.voter.record.state().places();
+            // While the cluster grows, more nodes may be about to join.
+            if places.replace(current).is_none_or(|before| before < current) {
+                settled_at = now + config.beat() * 2;
             }
             let mut decisions = self.decide(&mut history, now);
-            decisions.retain(|decision| now >= settled_at || !matches!(decision, Decision::TooLarge { .. }));
+            decisions.retain(|decision| now >= settled_at || !matches!(decision, Decision::Refuse { .. }));
             history.note(&decisions);
             if decisions.is_empty() || self.propose(Command::Admit(decisions)).await.is_none() {
                 drop(timeout(config.tick(), self.voter.record.changed.notified()).await);
@@ -297,7 +292,7 @@ impl Office {
         if queues.iter().all(|queue| queue.jobs.is_empty()) {
             return Vec::new();
         }
-        let mut nodes = state.nodes();
+        let (mut nodes, absent) = (state.nodes(), state.absent(stamp()));
         drop(state);
         let detector = self.detector.lock();
         nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));
@@ -311,7 +306,7 @@ impl Office {
             return Vec::new();
         }
         let cuts = self.complaints.lock().cuts();
-        admit(nodes, queues, &cuts)
+        admit(nodes, &absent, queues, &cuts)
     }
 
     /// Calls at lost members, a few at a time, lest one is back and knows none of the present voters.

@@ -163,6 +163,7 @@ pub enum Decision {
         #[serde(default)]
         shares: Vec<u16>,
     },
+    /// Only in older logs.
     TooLarge {
         place: Place,
         needed: u64,
@@ -170,6 +171,10 @@ pub enum Decision {
     },
     /// Takes a run's gang away. Its evaluation waits again, and that counts as neither an attempt nor a loss.
     Recall(RunId),
+    Refuse {
+        place: Place,
+        failure: Failure,
+    },
 }
 
 /// The answer to a command or a query.
@@ -202,4 +207,5 @@ pub enum Reply {
     Held(Vec<Digest>),
     MostSeconds(Option<u64>),
     Hindrance(Option<Hindrance>),
+    Memories([Vec<u64>; 2]),
 }

@@ -37,7 +37,7 @@ pub struct Series {
     pub steps: Vec<Step>,
     /// The length of the prefix of all evaluations that has ended. Only these show their outcomes.
     pub settled: u64,
-    created: Stamp,
+    pub created: Stamp,
     ended: Option<Stamp>,
     /// The storage that its owner has been charged for it.
     #[serde(default)]
@@ -265,7 +265,10 @@ impl State {
             outcome: None,
         };
         self.advance(fit).steps.push(step);
-        self.enqueue((fit, next), Task { attempt, demand, nodes, splits: 0, sites, most_seconds });
+        self.enqueue(
+            (fit, next),
+            Task { attempt, demand, nodes, splits: 0, restarts: 0, sites, most_seconds },
+        );
         Ok(Subject::Evaluation((fit, next)))
     }
 

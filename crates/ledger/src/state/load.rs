@@ -36,14 +36,30 @@ impl State {
     fn empty_queue(&self, fit: FitId) -> Queue {
         let series = self.series(fit);
         let (owner, dataset, submitted) = (series.owner_id(), series.dataset, series.submitted());
-        Queue { fit, owner, dataset, submitted, want: Want::ONE_NODE, ..Queue::default() }
+        Queue {
+            fit,
+            owner,
+            dataset,
+            opened: series.created,
+            submitted,
+            want: Want::ONE_NODE,
+            ..Queue::default()
+        }
     }
 
     /// With its waiting evaluations up to the `last`.
     fn queue(&self, fit: FitId, backlog: &Backlog, now: Stamp, last: u64) -> Queue {
         let job = |(&seq, task): (&u64, &Task)| {
-            let attempts = self.step((fit, seq)).attempts;
-            Job { place: (fit, seq), attempts, demand: task.demand, forced: task.nodes }
+            let step = self.step((fit, seq));
+            let (attempts, has_started) = (step.attempts, step.started.is_some());
+            Job {
+                place: (fit, seq),
+                attempts,
+                demand: task.demand,
+                forced: task.nodes,
+                has_started,
+                restarts: task.restarts,
+            }
         };
         let running = |(seq, &run): (&u64, &RunId)| {
             let underway = &self.runs[&run];

@@ -44,6 +44,7 @@ impl State {
             self.lose(old_self);
         }
         self.missing.remove(&address);
+        self.fill_absence(&member);
         self.by_address.insert(address, id);
         self.by_disk.insert(member.disk, id);
         let (runs, drives, fetches) = Default::default();
@@ -59,6 +60,7 @@ impl State {
     }
 
     pub(super) fn begin_leaving(&mut self, id: MemberId) {
+        self.note_absence(id);
         let Some(enrolled) = self.members.get_mut(&id) else { return };
         enrolled.member.leaving = true;
         self.undriven.append(&mut enrolled.drives);
@@ -114,6 +116,7 @@ impl State {
     }
 
     fn strike_off(&mut self, id: MemberId) {
+        self.note_absence(id);
         let Some(mut enrolled) = self.members.remove(&id) else { return };
         self.by_address.remove(&enrolled.member.peer.address);
         if self.by_disk.get(&enrolled.member.disk) == Some(&id) {

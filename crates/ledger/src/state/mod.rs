@@ -3,6 +3,7 @@
 //! Every voter applies the same [`Command`]s in the same order. The cost of one command depends on the work
 //! under way, never on the length of the history.
 
+mod absences;
 mod accounts;
 mod arrivals;
 mod backups;
@@ -102,6 +103,8 @@ pub struct State {
     holds: BTreeMap<HoldId, backups::Hold>,
     #[serde(default)]
     history: forgetting::History,
+    #[serde(default)]
+    absences: Vec<absences::Absence>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -207,7 +210,9 @@ impl State {
     /// because it may know of runs whose numbers are about to be given out again.
     pub fn restart_with(&mut self, voter: SocketAddr) {
         self.pardon(true);
-        self.evict(&Vec::from_iter(self.members.keys().copied()));
+        let members = Vec::from_iter(self.members().cloned());
+        self.evict(&Vec::from_iter(members.iter().map(|member| member.peer.id)));
+        self.forget_when_they_went(&members);
         self.set_voters(BTreeSet::from([voter]));
     }
 

@@ -67,6 +67,7 @@ pub enum Query {
     /// A dataset, even one that was deleted during this backup.
     UnderHold(HoldId, DatasetId),
     MostSeconds(Caller),
+    Memories(FitId),
 }
 
 impl Query {
@@ -148,6 +149,7 @@ impl State {
             }
             Query::UnderHold(hold, id) => Reply::Dataset(self.show_held(*hold, *id)?),
             Query::MostSeconds(caller) => Reply::MostSeconds(self.most_seconds(caller)),
+            Query::Memories(fit) => Reply::Memories(self.memories(*fit)),
             Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
             Query::MayUpload(caller, hash, size) => {
                 self.check_upload(caller, hash, *size).map(|()| Reply::Done)?

@@ -23,6 +23,9 @@ pub struct Task {
     pub nodes: Option<usize>,
     /// Gangs that it has had to leave because of cuts.
     pub splits: u8,
+    /// Gangs that it and the attempts before it have had to leave because nodes died, even in an outage.
+    #[serde(default)]
+    pub restarts: u8,
     /// The dataset that has its new sites.
     #[serde(default)]
     pub sites: Option<DatasetId>,
@@ -132,6 +135,7 @@ impl State {
             Decision::TooLarge { place, needed, available } if waits(place) => {
                 self.end(place, Err(Failure::TooLarge { needed, available }));
             }
+            Decision::Refuse { place, failure } if waits(place) => self.end(place, Err(failure)),
             Decision::Recall(run) if self.runs.contains_key(&run) => self.requeue(run),
             _ => {}
         }
@@ -234,6 +238,7 @@ impl State {
             self.repair(run, id);
         } else {
             self.step_mut(place).pardoned_restarts += u32::from(shows_pardoned);
+            self.runs.entry(run).and_modify(|it| it.task.restarts = it.task.restarts.saturating_add(1));
             self.requeue(run);
         }
     }

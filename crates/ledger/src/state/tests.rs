@@ -14,6 +14,7 @@ const DEMAND: Demand = Demand {
     efficient_nodes: None,
     work: 9_000,
     takes_shares: false,
+    is_raised: false,
     spared_alone: 0,
 };
 const HASH: Digest = [1; 32];
@@ -346,6 +347,115 @@ fn an_outage_shows_in_the_report_and_refuses_nothing() {
     assert_eq!(state.shown(0), (EvaluationState::Running, 1));
 }
 
+const MINUTE: Stamp = 60_000;
+
+impl State {
+    /// Submits what needs so many of the sample's nodes.
+    fn send_for(&mut self, fit: FitId, nodes: u64) {
+        self.send(fit).unwrap();
+        self.active.get_mut(&fit).unwrap().waiting.last_entry().unwrap().get_mut().demand = needing(nodes);
+    }
+
+    /// What admission has made of the fit's last evaluation, so many minutes from now.
+    fn fate(&mut self, fit: FitId, minutes: u64) -> &'static str {
+        self.now += minutes * MINUTE;
+        let decisions = admit(self.nodes(), &self.absent(self.now), self.queues(self.now), &Cuts::new());
+        self.take(Command::Admit(decisions)).unwrap();
+        let place = (fit, self.show_fit(fit).submitted - 1);
+        match self.show_evaluation(place).state {
+            EvaluationState::Failed(failure) if failure.code() == "too_large" => "too large",
+            EvaluationState::Failed(failure) if failure.code() == "unavailable" => "unavailable",
+            other if other.is_final() => panic!("{other:?}"),
+            _ if self.run_of(place).is_some() => "running",
+            _ => "queued",
+        }
+    }
+
+    /// Has the run of fit 1 start again, and ask for so many nodes.
+    fn outgrow(&mut self, nodes: u64) {
+        let (run, demand) = (self.last_run, needing(nodes));
+        let (member, verdict) = (self.runs[&run].gang[0].id, Verdict::Again { attempt: "b".into(), demand });
+        self.take(Command::Report { member, run, verdict }).unwrap();
+    }
+}
+
+fn needing(nodes: u64) -> Demand {
+    Demand { bytes: 780 * nodes, ..DEMAND }
+}
+
+#[test]
+fn a_fit_goes_on_however_long_a_member_stays_away_and_later_fits_keep_a_new_spare() {
+    for going in [Command::Evict(vec![4]), Command::Leave(4)] {
+        let mut state = State::sample(4);
+        state.take(going).unwrap();
+        state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+        state.now += 60 * MINUTE;
+        state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+        for (fit, nodes, fate) in
+            [(1, 4, "too large"), (4, 3, "too large"), (1, 3, "running"), (3, 3, "queued")]
+        {
+            state.send_for(fit, nodes);
+            assert_eq!(state.fate(fit, 0), fate, "fit {fit}");
+        }
+        assert_eq!(state.memories(3).map(|memories| memories.len()), [3, 4]);
+        assert_eq!(state.memories(4).map(|memories| memories.len()), [3, 3]);
+    }
+}
+
+#[test]
+fn work_that_needs_an_absent_member_waits_for_it_and_is_never_refused_for_good() {
+    let waiting = || {
+        let mut state = State::sample(4);
+        state.send_for(1, 3);
+        assert_eq!(state.fate(1, 0), "running");
+        state.outgrow(4);
+        state.take(Command::Evict(vec![4])).unwrap();
+        assert_eq!(state.fate(1, 9), "queued");
+        state
+    };
+    assert_eq!(waiting().fate(1, 2), "unavailable");
+    // It comes back, or another takes its place.
+    for id in [14, 5] {
+        let mut state = waiting();
+        state.take(Command::Join(member(id))).unwrap();
+        assert_eq!((state.fate(1, 2), state.places()), ("running", 4));
+        state.outgrow(5);
+        assert_eq!(state.fate(1, 0), "too large");
+    }
+}
+
+#[test]
+fn a_restored_record_awaits_its_members_however_old_it_is() {
+    let mut state = State::sample(4);
+    state.send_for(1, 3);
+    state.restart_with(member(1).peer.address);
+    state.now += 1000 * MINUTE;
+    state.take(Command::Join(member(5))).unwrap();
+    assert_eq!(state.fate(1, 9), "queued");
+    (6..=7).for_each(|id| drop(state.take(Command::Join(member(id)))));
+    assert_eq!(state.fate(1, 0), "running");
+}
+
+#[test]
+fn an_evaluation_whose_nodes_keep_dying_is_refused_in_the_end() {
+    for (dying, is_outage) in [(3..=3, false), (1..=3, true)] {
+        let mut state = State::sample(3);
+        // Members of one kind would go on without the lost one.
+        state.members.get_mut(&1).unwrap().member.profile.arithmetic = "b".into();
+        state.send_for(1, 2);
+        state.fate(1, 0);
+        state.outgrow(3);
+        let restarts = (1..100).take_while(|life| {
+            let is_running = state.fate(1, 0) == "running";
+            is_outage.then(|| state.take(Command::PardonOpenly));
+            dying.clone().for_each(|id| drop(state.take(Command::Join(member(10 * life + id)))));
+            is_running
+        });
+        assert_eq!(restarts.count(), 8);
+        assert_eq!(state.shown(0).0, EvaluationState::Failed(Failure::KeptDying));
+    }
+}
+
 #[test]
 fn nothing_is_acknowledged_on_one_disk_once_there_were_two_nodes() {
     let mut state = State::sample(3);
@@ -472,7 +582,12 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
     let some_member = state.members.keys().nth(a as usize % 5).copied().unwrap_or(id);
     match what {
         0..=2 => state.send(a % 4),
-        3..=5 => state.take(Command::Admit(admit(state.nodes(), state.queues(state.now), &Cuts::new()))),
+        3..=5 => state.take(Command::Admit(admit(
+            state.nodes(),
+            &state.absent(state.now),
+            state.queues(state.now),
+            &Cuts::new(),
+        ))),
         6..=8 => state.succeed(some_member, run),
         9..=10 => state.take(Command::Join(member(id))),
         11 => state.take(Command::Evict(vec![some_member])),
@@ -734,7 +849,7 @@ proptest! {
             drop(decode(&[&[second][..], &rest].concat()).map(|order| state.order(order)));
             drop(decode(&bytes).map(|query| state.answer(&query, member(1).peer.address)));
             state.members.keys().for_each(|&id| drop(state.assignments(id)));
-            state.take(Command::Admit(admit(state.nodes(), state.queues(0), &Cuts::new()))).unwrap();
+            state.take(Command::Admit(admit(state.nodes(), &state.absent(state.now), state.queues(0), &Cuts::new()))).unwrap();
         }
     }
 }
