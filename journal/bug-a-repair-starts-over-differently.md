@@ -10,6 +10,10 @@ failing is not changed, since the run is the one that would have been made witho
 
 **Test.** `a_repair_that_had_no_memory_for_it_starts_over_and_gives_the_bits_of_its_twin` in `crates/likelihood/tests/deflation.rs`.
 
-**Left.** An attempt that lacks memory without being a repair, as on a smaller gang or beside other work, is still followed by one with new probes.
+**The same cause, found in [review](review-of-stored-forms.md).** An attempt that lacked memory without being a repair was still followed by one with new probes. That happens on the smaller gang that a loss leaves,
+or beside other work. So was a stuck one. Now `nth` counts only the retries that stem from the numbers, from damage, or from a change of budget. The test is
+`an_attempt_that_lacked_memory_or_was_stuck_is_followed_by_one_with_its_bits`, in the same file.
+
+**Left.** An attempt that has no memory for a second pass, or for more than the usual probes, does without them. Its answer is as right, and has other last digits.
 
 Cost: if a second pass is too large for the survivors too, one more attempt finds that out.

@@ -63,7 +63,7 @@ The stage runs after the check's total, so an attempt that fails wastes nothing 
 ## Draws
 
 A draw is the mean plus `f - w'y`, for a field `f` and data `y` that are simulated together, plus the doubt about the coefficients. So its variance is the reported one,
-and its covariance is too large by that of the excess. The first simulation was that of `cholla simulate`, from 47 neighbours. It was
+and its covariance is too large by that of the excess, which is [kept smooth across groups](bug-seams-in-draws.md). The first simulation was that of `cholla simulate`, from 47 neighbours. It was
 biased on survey lines, which a test that averaged over sites could not see. [Its replacement](draws.md) has an entry of its own.
 
 The probes look like free draws, and are not: they give `y` and its kriging, but not `f` given `y`. Factoring old and new sites together was not tried.
@@ -110,5 +110,5 @@ other request had not: the squared shift of a mean was a constant times the grow
 
 - Checksums guard the copies of the data's vectors and each batch's results. A bit that flips elsewhere in this stage is not noticed, except through the excess.
 - A matrix that needs double-double has no leave-one-out and no draws. `cholla predict` then goes back to chunks of 4,096; Python and R pass on the refusal.
-- A map waits for the log-likelihood's check, so it is refused when that is too near zero, though it has no use for it. That was 5 of the 19 refusals.
+- A map waits for the log-likelihood's check, so it goes on to all double when that is too near zero, though it has no use for it. That was 5 of the 19 refusals, which are [now answered](bug-map-near-zero.md).
 - There is no cheaper way to get means alone, since their bound comes from the regression.

@@ -92,4 +92,4 @@ Against the [whole factor's route](kriging.md), at 1,000 of 10,000 new sites and
 - Targets are grouped by three axes, so with both a height and a time a group spans all times. Such maps are slow, and the likeliest to warn.
 - Quadratures save nothing for a rough field. There a dense line still costs the square of its rows.
 - With no nugget, a few sites next to the data get a warning because of errors in `c'X`, which more predictors do not lower: 16 of 22,500 in one map.
-- The whole factor's route holds a variance to 1e-4 of a measurement's, not to 1% of itself, and does not warn.
+- The whole factor's route [holds only its factor's error](bug-small-swept-variances.md) to 1% of a variance, and does not warn.

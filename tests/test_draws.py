@@ -120,3 +120,23 @@ def test_copies_of_a_site_have_the_same_draws(tmp_path):
     draws = pd.read_csv(tmp_path / "out.csv").filter(like="draw").to_numpy().reshape(3, len(places), 10)
     assert (draws == draws[0]).all()
     assert len(np.unique(draws[0], axis=0)) == len(places)
+
+
+def test_close_sites_differ_as_they_should_across_the_borders_of_groups(tmp_path):
+    """Each group of new sites has its own regression. The steps along this line were up to ten times too large at their borders."""
+    rng, parameters = np.random.default_rng(1), SMOOTH | {"range": 0.1, "nugget": 2}
+    data, along = pd.DataFrame(rng.random((5000, 3)), columns=["x", "y", "value"]), np.linspace(0, 1, 6000)
+    new = pd.DataFrame({"x": along, "y": 0.2 + along / 2})
+    data.to_csv(tmp_path / "data.csv", index=False)
+    new.to_csv(tmp_path / "new.csv", index=False)
+    command = ["predict", tmp_path / "data.csv", "--at", tmp_path / "new.csv", "--no-intercept", *as_flags(parameters)]
+    printed(*command, "--draws", 300, "--seed", 1, "--threads", 2, "--out", tmp_path / "out.csv")
+    steps = np.diff(pd.read_csv(tmp_path / "out.csv").filter(like="draw").to_numpy(), axis=0).var(axis=1)
+
+    def between(a, b):
+        return matern(cdist(a[["x", "y"]], b[["x", "y"]]), 2, 0.1, 2.5)
+
+    factor = linalg.cholesky(between(data, data) + 2 * np.eye(len(data)), lower=True)
+    explained = (linalg.solve_triangular(factor, np.diff(between(data, new), axis=1), lower=True) ** 2).sum(axis=0)
+    ratios = 299 * steps / (2 * (2 - between(new[:1], new[1:2]).item()) - explained)
+    assert stats.chi2.ppf(CHANCE, 299) < ratios.min() and ratios.max() < stats.chi2.isf(CHANCE, 299)

@@ -117,6 +117,19 @@ def test_a_loglik_that_cannot_be_vouched_for_is_left_out(tmp_path):
     assert shown.returncode == 0 and "variance" in shown.stdout and "log-likelihood" not in shown.stdout
 
 
+def test_a_running_fit_shows_only_logliks_that_keep_the_promise(tmp_path):
+    points, values = near_zero(tmp_path / "data.csv", 0.01)
+    with Cluster(1, tmp_path / "cluster") as cluster:
+        dataset, shown, seen = cluster.upload((tmp_path / "data.csv").read_text()), {"state": "running", "ended": 0}, []
+        running = cluster.new_fit(dataset, optimize={"method": "multiscale", "test": {"smoothness": 0.6}})
+        while shown["state"] == "running":
+            shown = cluster.request("GET", f"/v1/fits/{running}?wait=20&ended={shown['ended']}")
+            seen += [shown] * ("loglik" in shown)
+    assert seen
+    for shown in seen:
+        assert shown["loglik"] == pytest.approx(dense(points, values, shown["parameters"]), rel=1e-8)
+
+
 def test_real_data_reach_scipys_maximum(real_data, tmp_path):
     for path in real_data:
         # A repeated row makes the likelihood unbounded, and the model's mean is zero.

@@ -86,7 +86,9 @@ impl Evaluation {
                 Box::new(Extended::new(problem, setup.clone(), tiling, new_sites))
             }
         };
-        let setting = setting(&attempt, &setup, &*factor, targets.as_deref());
+        let is_last = attempt.method == Method::Cholesky && budget == 0.0;
+        let spares_loglik = is_last && attempt.maps() && attempt.request.gradient.is_empty();
+        let setting = Setting { spares_loglik, ..setting(&attempt, &setup, &*factor, targets.as_deref()) };
         let mapping = || {
             Arc::new(Mapping::new(
                 [rows, problem],
@@ -201,12 +203,16 @@ impl Evaluation {
             let checked = Checked::new(sums, &self.setting);
             Gradient::new(setup, self.factor.order(), &checked, &sums.derivatives, request.restricted)
         };
-        if !checked.passes() {
+        if !checked.suffices(&self.setting) {
             return self.failed(spent).inaccurate_with(&checked.outlook(sums, &self.setting), gradient);
         } else if !checked.agrees_with_the_first(sums, &self.setting) {
             return self.failed(spent).stopped(Failure::Damaged);
         }
-        let prediction = match self.targets.as_ref().map(|targets| targets.predict(setup, &checked, sums)) {
+        // One better factor does what any can. What the probes find after that is rounding.
+        let was_improved = self.attempt.retries.iter().any(|retry| retry.reason == Reason::Unpredictable);
+        let may_improve = self.budget > 0.0 && !was_improved;
+        let prediction = match self.targets.as_ref().map(|it| it.predict(setup, &checked, sums, may_improve))
+        {
             Some((_, excess)) if excess > 1.0 => {
                 return self.failed(spent).unpredictable(&checked, excess);
             }
@@ -241,7 +247,7 @@ impl Evaluation {
             loglik: checked.loglik,
             logdet: checked.logdet,
             quadratic: checked.residual.quadratic.hi,
-            error_bound: checked.error() / checked.loglik.abs(),
+            error_bound: (checked.error() / checked.loglik.abs()).min(f64::MAX),
             coefficients,
             gradient,
             prediction,
@@ -335,6 +341,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         log_volume: setup.design.log_volume(),
         restricted: attempt.request.restricted,
         predicts: attempt.sweeps_new_sites(),
+        spares_loglik: false,
         forms_are_dear: false,
         measurable: if model.family().expansions().is_some() { Parts::FORMS } else { Parts::NONE },
     })

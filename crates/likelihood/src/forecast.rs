@@ -199,7 +199,14 @@ impl<'a> Forecast<'a> {
         let cost = if targets > swept {
             with_map(
                 cost,
-                [self.n, targets, vectors, request.draws.count, request.model.fields().count()],
+                [
+                    self.n,
+                    targets,
+                    vectors,
+                    request.mean.terms(),
+                    request.draws.count,
+                    request.model.fields().count(),
+                ],
                 (nodes, self.attempt.suits_stored_form(self.n)),
                 self.machine,
             )

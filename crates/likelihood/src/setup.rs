@@ -67,7 +67,7 @@ pub(crate) struct Setup {
 }
 
 impl Setup {
-    /// For the `nth` attempt. Each gets new probes.
+    /// With the `nth` set of probes for this model.
     pub fn new(model: Model, design: Arc<Design>, problem: &Problem, method: Method, nth: u32) -> Self {
         let sites = problem.dataset().sites();
         let merged = problem.stations().map(|stations| stations.merge(&design, &model));

@@ -181,3 +181,30 @@ fn a_repair_that_had_no_memory_for_it_starts_over_and_gives_the_bits_of_its_twin
     let [twin, answer] = [attempt, next].map(|attempt| Trial::on(2).answer(&problem, attempt));
     assert_eq!((answer.checksum, answer.loglik), (twin.checksum, twin.loglik));
 }
+
+/// Stops the first pass.
+#[derive(Clone)]
+struct Stopper(Failure);
+
+impl Spy for Stopper {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if tile.class == Class::Probes && matches!(outcome, Outcome::Finished(_, Some(_))) {
+            *outcome = Outcome::Finished(Summary::Failed(self.0), None);
+        }
+    }
+}
+
+/// A lost node leaves the others less memory, also for the evaluations that begin afterwards.
+#[test]
+fn an_attempt_that_lacked_memory_or_was_stuck_is_followed_by_one_with_its_bits() {
+    let Missing { problem, attempt, .. } = Missing::new(1_500, far_field(Case::Medium.model()), 1);
+    let stopped = |failure| Trial::on(2).run(&problem, attempt.clone(), Stopper(failure)).unwrap().0;
+    let twin = Trial::on(2).answer(&problem, attempt.clone());
+    for verdict in
+        [stopped(Failure::Memory), stopped(Failure::Squeezed), attempt.clone().stuck("a test".into())]
+    {
+        let Verdict::Again(next) = verdict else { panic!("it was not stopped") };
+        let answer = Trial::on(2).answer(&problem, next);
+        assert_eq!((answer.loglik, answer.error_bound), (twin.loglik, twin.error_bound));
+    }
+}

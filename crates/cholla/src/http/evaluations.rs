@@ -16,6 +16,7 @@ use super::listing::{self, Range};
 use crate::api::{self, Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
 use crate::node::maps;
 use crate::node::records::{self, Asked, Earlier, Saved};
+use crate::optimizer::PROMISED;
 
 /// Room for the most new sites with the most covariates.
 const LONGEST_REQUEST: usize = 12 << 20;
@@ -218,12 +219,14 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
                 nodes_lost: evaluation.nodes_lost.into(),
                 ..saved.report
             };
+            // A map is saved even if its log-likelihood is too near zero to be vouched for.
+            let is_vouched_for = saved.error_bound <= PROMISED;
             Evaluation {
                 state: api::State::Saved,
-                loglik: Some(saved.loglik),
+                loglik: is_vouched_for.then_some(saved.loglik),
                 logdet: Some(saved.logdet),
                 quadratic: Some(saved.quadratic),
-                error_bound: Some(saved.error_bound),
+                error_bound: is_vouched_for.then_some(saved.error_bound),
                 logdet_information: saved.logdet_information,
                 coefficients: saved.coefficients,
                 derivatives: saved

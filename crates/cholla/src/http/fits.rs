@@ -133,14 +133,17 @@ pub async fn follow_fit(
         let spec: Option<Optimize> = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
         let (mut pages, mut best) = (pin!(evaluations::pages(&app, &caller, id, 0)), None);
         while let Some(page) = pages.try_next().await? {
-            let peaks = page.iter().filter_map(|(_, it)| peak(spec.as_ref(), fit.n, it));
+            // While the search runs, its progress must have a number. Where rescaling blurs that, the evaluation's own will do.
+            let is_shown = |peak: &Value| shown.state != FitState::Running || peak.vouched().is_some();
+            let peaks = page.iter().filter_map(|(_, it)| {
+                peak(spec.as_ref(), fit.n, it).filter(is_shown).or_else(|| peak(None, fit.n, it))
+            });
             best = best.into_iter().chain(peaks).max_by(|a, b| a.loglik.total_cmp(&b.loglik));
         }
         if let Some(best) = best {
             shown.covariance = api::covariance_of(&best.model);
             shown.parameters = Some((&best.model).into());
-            // While the search runs, this only shows its progress.
-            shown.loglik = if shown.state == FitState::Running { Some(best.loglik) } else { best.vouched() };
+            shown.loglik = best.vouched();
         }
     }
     if shown.state == FitState::Running && fit.settled < fit.submitted {

@@ -46,7 +46,7 @@ use self::scales::Scales;
 pub use self::scales::unbounded;
 use self::scoring::Climb;
 use self::space::Space;
-pub use self::value::{Scale, Value};
+pub use self::value::{PROMISED, Scale, Value};
 use crate::api::{Code, Error, Inference, Information, Mean, Optimize, Parameters, invalid, model_named};
 
 const DEFAULT_EVALUATIONS: u32 = 400;

@@ -6,7 +6,7 @@ use likelihood::Gradient;
 use crate::api::{Estimates, Mean, Optimize};
 
 /// What is promised of every log-likelihood that is reported, relative to its size.
-const PROMISED: f64 = 1e-8;
+pub const PROMISED: f64 = 1e-8;
 
 /// The likelihood at one model.
 #[derive(Clone, Debug)]

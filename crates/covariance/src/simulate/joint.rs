@@ -17,8 +17,8 @@ const AT_ONCE: usize = 256;
 /// Measurements and the field at new sites, drawn together. Kriging turns them into conditional draws.
 ///
 /// Fills `draws` with a row of `count` for each site: of the measurements at those of the `data`, and then of the field
-/// at the `new` ones. Any further rows get standard normals. `noise` gives the whole error variance of a measurement,
-/// and the variances should be near one. Each field but the first takes as much memory again, for a while.
+/// at the `new` ones. `noise` gives the whole error variance of a measurement, and the variances should be near one.
+/// Each field but the first takes as much memory again, for a while.
 ///
 /// Returns how *unsettled* the simulation is: the most that the further half of a site's neighbours explained, as a
 /// share of the variance that they left. That is 0.01 or less, unless a limit on the work was reached.
@@ -29,18 +29,23 @@ pub fn joint_draws(
     draws: &mut [f32],
 ) -> f64 {
     let mut streams = Stream::for_draws(count, seed);
-    let (at_sites, spare) = draws.split_at_mut((data.len() + new.len()) * count);
+    let at_sites = &mut draws[..(data.len() + new.len()) * count];
     // Even if they were all at one place, the measurements would leave this much doubt.
     let least_variance = (0..data.len()).map(|site| noise(site).recip()).sum::<f64>().recip();
     let unsettled = fields(&[data, new], (model, least_variance), &mut streams, at_sites);
     let measured = (0..data.len()).map(|site| deviation(noise(site), model)).zip(at_sites.chunks_mut(count));
-    spare.fill(0.0);
-    for (deviation, row) in measured.chain(spare.chunks_mut(count).map(|row| (1.0, row))) {
+    for (deviation, row) in measured {
         row.iter_mut()
             .zip(&mut streams)
             .for_each(|(draw, stream)| *draw += (deviation * stream.normal()) as f32);
     }
     unsettled
+}
+
+/// Some `rows` of `count` standard normals, which are independent of the [`joint_draws`] from the same seed.
+pub fn spare_normals(rows: usize, (count, seed): (usize, u64)) -> Vec<Vec<f64>> {
+    let mut streams = Vec::from_iter((0..count as u64).map(|draw| Stream::new(seed, !draw)));
+    (0..rows).map(|_| streams.iter_mut().map(Stream::normal).collect()).collect()
 }
 
 /// `count` draws of a valid model's field plus noise, at sites that were placed for it.
@@ -89,13 +94,14 @@ fn fields(
 struct Stream(ChaCha8Rng);
 
 impl Stream {
+    fn new(seed: u64, number: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        random.set_stream(number);
+        Self(random)
+    }
+
     fn for_draws(count: usize, seed: u64) -> Vec<Self> {
-        let stream = |draw| {
-            let mut random = ChaCha8Rng::seed_from_u64(seed);
-            random.set_stream(draw);
-            Self(random)
-        };
-        (0..count as u64).map(stream).collect()
+        (0..count as u64).map(|draw| Self::new(seed, draw)).collect()
     }
 
     fn normal(&mut self) -> f64 {

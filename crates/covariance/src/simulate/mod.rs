@@ -9,6 +9,7 @@ mod conditional;
 mod field;
 mod joint;
 mod layout;
+mod sequence;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -16,10 +17,11 @@ mod tree;
 use std::io::{self, BufWriter, Write};
 
 use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
-pub use joint::{draws_at, joint_draws};
+pub use joint::{draws_at, joint_draws, spare_normals};
 pub use layout::{Case, Layout, UnknownName};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+pub use sequence::Sequence;
 
 use crate::{Extension, Model, ModelError};
 

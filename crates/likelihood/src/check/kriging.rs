@@ -36,6 +36,8 @@ pub(crate) struct Predicted {
     pub variance_error: f64,
     /// The bound on the variance's error, divided by what is allowed. Above 1 the attempt fails.
     pub excess: f64,
+    /// The part of that bound which a better factor would remove.
+    pub of_factor: f64,
 }
 
 impl Checked {
@@ -70,6 +72,7 @@ impl Checked {
             mean_error: gap_error(&self.residual) + most_doubt.sqrt() * self.coefficient_error,
             variance_error,
             excess: variance_error / (VARIANCE_TOLERANCE * (1.0 + doubt)),
+            of_factor: site.explained * (norm - unseen.norm),
         }
     }
 }

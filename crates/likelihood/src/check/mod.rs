@@ -65,6 +65,8 @@ const TRACE_MARGIN: f64 = 4.62;
 /// An answer is accepted if its relative bound is at most this. It is half of the promised 1e-8, so that a user who
 /// compares with a dense computation in double, which rounds too, still finds the promise kept.
 pub(crate) const TOLERANCE: f64 = 5e-9;
+/// The size of the log-likelihood is to blame for a miss if the bound would have passed with this much for each site.
+const NEAR_ZERO: f64 = 0.02;
 /// The margin of Lemma 2 for the coarse matrix of the multiscale method. That matrix is factored in double, so its part of
 /// `F` is tiny, and we can afford a margin that fails with a chance of only `4 exp(-40)`.
 const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
@@ -198,6 +200,8 @@ pub(crate) struct Setting {
     pub log_volume: f64,
     pub restricted: bool,
     pub predicts: bool,
+    /// Whether it is a map's last attempt. That can do without a log-likelihood which is too near zero to be vouched for.
+    pub spares_loglik: bool,
     /// Whether measuring the quadratic forms again takes longer than another attempt with a better factor.
     pub forms_are_dear: bool,
     /// What the graph can measure again.
@@ -587,6 +591,16 @@ impl Checked {
     pub fn passes(&self) -> bool {
         self.loglik.is_finite() && self.error() <= TOLERANCE * self.loglik.abs()
     }
+
+    /// Whether it would pass if the log-likelihood had an ordinary size for so many `sites`.
+    pub fn passes_but_for_zero(&self, sites: usize) -> bool {
+        self.loglik.is_finite() && self.error() < TOLERANCE * NEAR_ZERO * sites as f64
+    }
+
+    /// Whether the attempt has its answer.
+    pub fn suffices(&self, setting: &Setting) -> bool {
+        self.passes() || setting.spares_loglik && self.passes_but_for_zero(setting.sites)
+    }
 }
 
 /// The largest `|F|` that is expected to pass, for a log-likelihood of this size.
@@ -620,6 +634,7 @@ pub(crate) mod tests {
         log_volume: 0.0,
         restricted: false,
         predicts: false,
+        spares_loglik: false,
         forms_are_dear: false,
         measurable: Parts::NONE,
     };

@@ -46,6 +46,9 @@ pub struct Attempt {
     pub(crate) method: Method,
     /// Why each earlier try gave no answer.
     pub(crate) retries: Vec<Retry>,
+    /// How many of those were followed by new probes. One that only lacked memory, or was stuck, is followed by the same
+    /// probes, so that a fault or other work changes no bit of the answer.
+    pub(crate) nth: u32,
     pub(crate) budget: Budget,
     /// Those of the multiscale method, unless its pilot asks for more.
     pub(crate) probes: Probes,
@@ -112,6 +115,7 @@ impl Attempt {
             request,
             method,
             retries: Vec::new(),
+            nth: 0,
             budget,
             probes: Probes::USUAL,
             deflates: true,
@@ -232,16 +236,11 @@ impl Attempt {
             rows.design(&self.request.mean, &self.request.marks)?,
             problem,
             self.method,
-            self.nth(),
+            self.nth,
         );
         setup.has_unlike_kernels = self.has_unlike_kernels;
         self.dropped_tuning().inspect(|tuning| tuning.reseed(&mut setup));
         Ok(setup.with_gradient(problem, &self.request))
-    }
-
-    /// How many tries came before it, without the repairs that were started over.
-    pub(crate) fn nth(&self) -> u32 {
-        self.retries.len() as u32 - u32::from(self.restarts)
     }
 
     /// The probes that it takes, unless its pilot asks for more.

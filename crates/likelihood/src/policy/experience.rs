@@ -235,7 +235,7 @@ impl Attempt {
         lesson.advice.tuning = None;
         let (retries, spent) = (next.retries.clone(), next.spent.clone());
         let next = if is_blamed { self } else { next };
-        Verdict::Again(Self { retries, spent, lesson: Some(lesson), ..next.clone() })
+        Verdict::Again(Self { retries, nth: self.nth + 1, spent, lesson: Some(lesson), ..next.clone() })
     }
 }
 

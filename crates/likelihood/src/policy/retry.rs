@@ -51,8 +51,6 @@ const SQUEEZED_GROWTH: f64 = 1.1;
 const GROWTH_STEP: f64 = 1.03;
 /// So often an attempt that others squeezed out is tried again, even if the cluster has no more to give it.
 const MOST_SQUEEZES: usize = 8;
-/// A refusal blames the size of the log-likelihood if the bound would have passed with this much for each site.
-const NEAR_ZERO: f64 = 0.02;
 
 /// An attempt in all double gives no gradient if its log-likelihood may be off by more than this.
 const MOST_ERROR_FOR_GRADIENT: f64 = 0.1;
@@ -97,7 +95,7 @@ impl Failed<'_> {
         let for_product = |rounding: ProductRounding| rounding.tightening(FOR_PRODUCT * allowed);
         let as_it_is = for_product(checked.product_rounding());
         // The product by every entry is quadratic, so it is taken only where the far field's cannot pass and it can.
-        let is_at_its_floor = self.attempt.nth() > 0 && checked.interpolation_error() > AIM * allowed;
+        let is_at_its_floor = self.attempt.nth > 0 && checked.interpolation_error() > AIM * allowed;
         let by_every_entry = checked.rounding_by_every_entry().map(for_product).filter(|&factor| {
             let is_needed = is_at_its_floor || as_it_is * MOST_FOR_FAR_FIELD < factor;
             self.attempt.request.product.is_none() && is_needed && factor * self.most_tightening() > 1.0
@@ -138,8 +136,16 @@ impl Failed<'_> {
     pub fn short_of_a_second_pass(self, checked: &Checked) -> Verdict {
         let factor = AIM * (TOLERANCE * checked.loglik.abs() - checked.rounding_error) / checked.factor_error;
         if factor * MOST_TIGHTENING_FOR_MEMORY > 1.0 && checked.squared_norm() <= BEYOND_REACH * self.budget {
-            let (budget, probes) = (Budget::Given(self.budget * factor), self.probes);
-            return Verdict::Again(Attempt { budget, probes, deflates: false, ..self.next(Reason::Memory) });
+            // That budget stems from these probes, so it needs new ones.
+            let (budget, probes, nth) =
+                (Budget::Given(self.budget * factor), self.probes, self.attempt.nth + 1);
+            return Verdict::Again(Attempt {
+                budget,
+                probes,
+                nth,
+                deflates: false,
+                ..self.next(Reason::Memory)
+            });
         }
         self.stopped(Failure::Memory)
     }
@@ -255,7 +261,7 @@ impl Failed<'_> {
         Verdict::Again(Attempt { memory_factor, deflates, ..self.next(reason) })
     }
 
-    /// The same again, with new probes.
+    /// The same again, with new probes unless it only lacked room.
     fn next(self, reason: Reason) -> Attempt {
         let next = self.attempt.clone().after(reason);
         Attempt {
@@ -282,6 +288,10 @@ impl Attempt {
     fn after(mut self, reason: Reason) -> Self {
         self.request.predict.take_if(|_| self.request.places != Places::Listed);
         self.retries.push(Retry { method: self.method, reason });
+        self.nth += u32::from(!matches!(
+            reason,
+            Reason::Memory | Reason::Squeezed | Reason::ReceiveBudget | Reason::Stuck
+        ));
         self
     }
 
@@ -352,7 +362,7 @@ fn budget_after(checked: &Checked) -> Budget {
 fn refusal(checked: &Checked, n: usize) -> Refusal {
     if !checked.loglik.is_finite() {
         Refusal::Overflow
-    } else if checked.error() < TOLERANCE * NEAR_ZERO * n as f64 {
+    } else if checked.passes_but_for_zero(n) {
         Refusal::NearZero { loglik: checked.loglik, bound: checked.error() }
     } else {
         Refusal::IllConditioned { bound: checked.error() / checked.loglik.abs() }

@@ -30,7 +30,7 @@ pub struct Answer {
     pub logdet: f64,
     /// `v' inv(Sigma) v`, of the values less their fitted mean.
     pub quadratic: f64,
-    /// A bound on the error of `loglik`, relative to its size.
+    /// A bound on the error of `loglik`, relative to its size. Only for a map can it be above 1e-8.
     pub error_bound: f64,
     /// Unless the mean is zero.
     pub coefficients: Option<Coefficients>,

@@ -4,6 +4,7 @@ use covariance::Design;
 use geometry::{Columns, DataError, Dataset, Sites};
 use serde::{Deserialize, Serialize};
 
+use super::map::allowed_error;
 use crate::check::{Checked, Sums};
 use crate::request::Draws;
 use crate::setup::Setup;
@@ -88,8 +89,15 @@ impl Targets {
         firsts
     }
 
-    /// The predictions, and the worst ratio of an error to what is allowed.
-    pub fn predict(&self, setup: &Setup, checked: &Checked, sums: &Sums) -> (Prediction, f64) {
+    /// The predictions, and the worst ratio of an error to what is allowed. If the factor `may_improve`, its part of each
+    /// variance's error is also held to the tolerance of a map, which goes by that variance itself.
+    pub fn predict(
+        &self,
+        setup: &Setup,
+        checked: &Checked,
+        sums: &Sums,
+        may_improve: bool,
+    ) -> (Prediction, f64) {
         let (unit, sill) = (setup.unit(), setup.covariance.at_squared_distance(0.0));
         let (mut all, mut excess) = (Prediction::default(), 0.0_f64);
         for (index, site) in sums.kriged.iter().enumerate() {
@@ -99,6 +107,9 @@ impl Targets {
                 [one.variance, one.variance_error].map(|scaled| scaled * unit * unit);
             let is_number = (mean + mean_error + variance + variance_error).is_finite();
             excess = excess.max(if is_number { one.excess } else { f64::INFINITY });
+            if may_improve {
+                excess = excess.max(one.of_factor / allowed_error(one.variance, sill));
+            }
             all.push(mean, variance, [mean_error, variance_error]);
         }
         (all, excess)

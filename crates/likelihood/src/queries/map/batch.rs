@@ -7,10 +7,12 @@ use geometry::Half;
 use ptg::{Form, Home};
 use tile::{Dense, Precision};
 
+use super::draws::Drawn;
 use super::group::{Groups, Measured};
 use super::parcels::{Gathered, Layout, Parcels};
 use super::regression::Errors;
 use super::stations::Stations;
+use super::ties::{Tie, tie};
 use super::{Mapping, surroundings};
 use crate::check::{Checked, Estimate, Judge, Regressed};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
@@ -213,12 +215,15 @@ impl Batch<'_> {
     fn predict_group(&self, part: Half, rows: &mut Vec<f64>) -> Result<bool, Failure> {
         let products =
             &self.products[(part.range().start - self.part.range().start) * self.mapping.width()..];
-        let Some(Measured { regression, gaps, .. }) = self.groups.regress(part, products)? else {
+        let Some(Measured { mut regression, gaps, .. }) = self.groups.regress(part, products)? else {
             return Ok(false);
         };
         let Mapping { setup, draws, .. } = self.mapping;
-        let kriged =
-            if draws.count > 0 { regression.predict(self.simulated, draws.count) } else { Vec::new() };
+        let (mut ties, mut kriged) = (Vec::new(), Vec::new());
+        if draws.count > 0 {
+            ties = tie(self.mapping, self.groups.memory, part, &mut regression)?;
+            kriged = regression.predict(self.simulated, draws.count);
+        }
         for (nth, (target, gaps)) in part.range().zip(gaps.chunks(self.mapping.width())).enumerate() {
             let Errors { rounding, quadrature, deviation } = regression.errors[nth];
             let site = Regressed {
@@ -241,11 +246,11 @@ impl Batch<'_> {
                 None => self.judge.left_out(&site),
             };
             rows.extend(self.row_of(estimate));
-            if let Some((estimate, trend)) = estimate.zip(trend).filter(|_| draws.count > 0) {
-                let errors =
-                    self.errors(target, &kriged[nth * draws.count..], self.judge.doubts(gaps, &trend));
-                rows.extend(errors.into_iter().map(|error| (estimate.mean + error) * setup.unit()));
-                rows.push(self.unsettled);
+            if let Some(trend) = trend.filter(|_| draws.count > 0) {
+                let innovations = &self.innovations(target, &ties[nth], &kriged[nth * draws.count..]);
+                let doubts = &Vec::from_iter(self.judge.doubts(gaps, &trend));
+                Drawn { unsettled: self.unsettled, ties: &ties[nth], innovations, doubts }
+                    .write(self.mapping, rows);
             }
         }
         Ok(true)
@@ -259,16 +264,15 @@ impl Batch<'_> {
         })
     }
 
-    /// Draws of a prediction's error: the simulated field less its regression on the simulated data, which gave `kriged`,
-    /// and what the `doubts` about the mean's coefficients add.
-    fn errors(&self, target: usize, kriged: &[f64], doubts: impl Iterator<Item = f64>) -> Vec<f64> {
-        let Mapping { setting, targets, draws, .. } = self.mapping;
-        let row = |row: usize| &self.simulated[(setting.sites + row) * draws.count..][..draws.count];
-        let mut errors =
-            Vec::from_iter(row(target).iter().zip(kriged).map(|(&field, kriged)| f64::from(field) - kriged));
-        for (doubt, normals) in doubts.zip((targets.rows.len()..).map(row)) {
-            errors.iter_mut().zip(normals).for_each(|(error, &normal)| *error += doubt * f64::from(normal));
+    /// Draws of a target's [innovation](super::ties): that of the simulated field, less its regression on the simulated
+    /// data, which gave `kriged`.
+    fn innovations(&self, target: usize, ties: &[Tie], kriged: &[f64]) -> Vec<f64> {
+        let Mapping { setting, draws, .. } = self.mapping;
+        let field = |target: usize| &self.simulated[(setting.sites + target) * draws.count..][..draws.count];
+        let mut all = Vec::from_iter(field(target).iter().zip(kriged).map(|(&it, by)| f64::from(it) - by));
+        for &(earlier, weight) in ties {
+            all.iter_mut().zip(field(earlier as usize)).for_each(|(sum, &it)| *sum -= weight * f64::from(it));
         }
-        errors
+        all
     }
 }

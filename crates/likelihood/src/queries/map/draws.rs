@@ -1,6 +1,11 @@
-//! Two checks of conditional draws, whose simulation has no proved bound. See `journal/draws.md`.
+//! Conditional draws from the targets' rows, and two checks of them, since their simulation has no proved bound. See
+//! `journal/draws.md`.
 
-use super::ESTIMATES;
+use covariance::simulate::spare_normals;
+use itertools::izip;
+
+use super::ties::{TIES, Tie};
+use super::{ESTIMATES, Mapping};
 
 /// Right draws fail the test of their spread with less than this chance, at all sites together.
 const FALSE_ALARM: f64 = 1e-6;
@@ -9,28 +14,92 @@ const JITTER: f64 = 1e-11;
 /// A simulation is reported if it is more [unsettled](covariance::simulate::joint_draws) than this.
 const UNSETTLED: f64 = 0.1;
 
-/// For the targets' `rows`, which have `count` draws each, of a field with the variance `sill`.
-pub(super) fn warnings(rows: &[f64], count: usize, sill: f64) -> impl Iterator<Item = String> + use<> {
-    let unsettled = rows[ESTIMATES + count];
+/// What follows the estimates in a target's row, if there are draws. It is in the units of the scaled matrix.
+pub(super) struct Drawn<'a> {
+    /// [That](covariance::simulate::joint_draws) of the whole simulation.
+    pub unsettled: f64,
+    pub ties: &'a [Tie],
+    /// One for each draw.
+    pub innovations: &'a [f64],
+    /// About the mean's coefficients: at most one for each term.
+    pub doubts: &'a [f64],
+}
+
+impl Drawn<'_> {
+    /// How many numbers it takes, for so many draws and terms of the mean.
+    pub fn numbers(count: usize, terms: usize) -> usize {
+        if count > 0 { 1 + 2 * TIES + count + terms } else { 0 }
+    }
+
+    pub fn write(&self, mapping: &Mapping, rows: &mut Vec<f64>) {
+        let start = rows.len();
+        rows.push(self.unsettled);
+        rows.extend(self.ties.iter().flat_map(|&(target, weight)| [target.into(), weight]));
+        rows.resize(start + 1 + 2 * TIES, 0.0);
+        rows.extend(self.innovations.iter().chain(self.doubts));
+        rows.resize(start + mapping.columns() - ESTIMATES, 0.0);
+    }
+}
+
+/// The draws and their warnings, from the `rows` of all targets. Each takes those of the target that is its `source`.
+pub(super) fn assemble(mapping: &Mapping, rows: &[f64], sources: &[usize]) -> (Vec<f64>, Vec<String>) {
+    let (Mapping { setup, targets, draws, .. }, count) = (mapping, mapping.draws.count);
+    let rows = Vec::from_iter(rows.chunks(mapping.columns()).take(sources.len()));
+    let parts = |site: usize| {
+        let (ties, rest) = rows[site][ESTIMATES + 1..].split_at(2 * TIES);
+        (ties.as_chunks().0, rest.split_at(count))
+    };
+    let (mut all, mut errors) = (vec![0.0; rows.len() * count], vec![0.0; count]);
+    for site in mapping.sequence().order().iter().map(|&target| targets.rows[target as usize] as usize) {
+        let (ties, (innovations, _)) = parts(site);
+        errors.copy_from_slice(innovations);
+        for &[earlier, weight] in ties.iter().filter(|[_, weight]| *weight != 0.0) {
+            let earlier = &all[targets.rows[earlier as usize] as usize * count..];
+            izip!(&mut errors, earlier).for_each(|(sum, error)| *sum += weight * error);
+        }
+        all[site * count..][..count].copy_from_slice(&errors);
+    }
+    let normals = spare_normals(setup.data_vectors() - 1, (count, draws.seed));
+    for (site, errors) in all.chunks_mut(count).enumerate() {
+        let (_, (_, doubts)) = parts(site);
+        for (doubt, normals) in izip!(doubts, &normals) {
+            izip!(&mut *errors, normals).for_each(|(sum, normal)| *sum += doubt * normal);
+        }
+        errors.iter_mut().for_each(|error| *error = rows[site][0] + *error * setup.unit());
+    }
+    let sill = mapping.sill() * setup.unit().powi(2);
+    let warnings = warnings(&rows, &all, rows[0][ESTIMATES], sill).collect();
+    for (site, source) in sources.iter().enumerate() {
+        all.copy_within(source * count..(source + 1) * count, site * count);
+    }
+    (all, warnings)
+}
+
+/// For the `draws` of a field with the variance `sill`, at targets whose `rows` begin with their estimates.
+fn warnings(
+    rows: &[&[f64]],
+    draws: &[f64],
+    unsettled: f64,
+    sill: f64,
+) -> impl Iterator<Item = String> + use<> {
     let cut_short = (unsettled > UNSETTLED).then(|| {
         "the field is too smooth for the simulation behind the draws, which reached its limit of work. The spread of \
          the draws, and so a region's standard error, may be off by a percent or more. Means and variances are not affected"
             .into()
     });
-    cut_short.into_iter().chain(wrong_spread(rows, count, sill))
+    cut_short.into_iter().chain(wrong_spread(rows, draws, sill))
 }
 
 /// Tests each site's draws against its variance, which was found without the simulation.
 ///
 /// Their mean square over that variance is a chi-square over its degrees of freedom `k`. By Chernoff's bound that lies
 /// beyond `r`, on either side of one, with a chance below `exp(-k (r - 1 - ln r) / 2)`.
-fn wrong_spread(rows: &[f64], count: usize, sill: f64) -> Option<String> {
-    let rows = rows.chunks(ESTIMATES + count + 1);
-    let sites = rows.len();
+fn wrong_spread(rows: &[&[f64]], draws: &[f64], sill: f64) -> Option<String> {
+    let (sites, count) = (rows.len(), draws.len() / rows.len());
     let limit = 2.0 * (2.0 * sites as f64 / FALSE_ALARM).ln() / count as f64;
     let surprise = |ratio: f64| ratio - 1.0 - ratio.ln();
-    let failure = |(site, row): (usize, &[f64])| {
-        let (&[mean, variance, _, variance_error], draws) = row[..ESTIMATES + count].split_first_chunk()?;
+    let failure = |(site, draws): (usize, &[f64])| {
+        let &[mean, variance, _, variance_error] = rows[site].first_chunk()?;
         let square = draws.iter().map(|draw| (draw - mean).powi(2)).sum::<f64>() / count as f64;
         // The draws' own variance may be less than the reported one by its bound. A large mean rounds them too.
         let rounding = JITTER * sill + (f64::EPSILON * mean).powi(2);
@@ -39,7 +108,7 @@ fn wrong_spread(rows: &[f64], count: usize, sill: f64) -> Option<String> {
         let is_too_narrow = square < least && surprise(square / least) > limit;
         (is_too_wide || is_too_narrow).then_some((site, square / variance))
     };
-    let failures = Vec::from_iter(rows.enumerate().filter_map(failure));
+    let failures = Vec::from_iter(draws.chunks(count).enumerate().filter_map(failure));
     let (site, ratio) = failures.iter().max_by(|a, b| surprise(a.1).total_cmp(&surprise(b.1)))?;
     Some(format!(
         "at {} of {sites} new sites the draws do not have the spread that the variance says. At site {} their standard \
@@ -62,14 +131,12 @@ mod tests {
     fn one_wrong_site_in_a_thousand_is_reported_and_right_ones_are_not() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         let mut found = |count: usize, factor: f64, unsettled: f64| {
-            let mut rows = Vec::new();
+            let (rows, mut draws) = ([&[5.0, 4.0, 0.0, 0.0][..]; 1000], Vec::new());
             for site in 1..=1000 {
-                rows.extend([5.0, 4.0, 0.0, 0.0]);
                 let deviation = if site == 700 { 2.0 * factor } else { 2.0 };
-                rows.extend((0..count).map(|_| 5.0 + deviation * random.sample::<f64, _>(StandardNormal)));
-                rows.push(unsettled);
+                draws.extend((0..count).map(|_| 5.0 + deviation * random.sample::<f64, _>(StandardNormal)));
             }
-            Vec::from_iter(warnings(&rows, count, 10.0)).join("\n")
+            Vec::from_iter(warnings(&rows, &draws, unsettled, 10.0)).join("\n")
         };
         assert!([1, 2, 30, 2000].into_iter().all(|count| found(count, 1.0, 0.01).is_empty()));
         for factor in [0.8, 1.2] {

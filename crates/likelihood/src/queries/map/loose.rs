@@ -5,6 +5,11 @@ pub(super) const TOLERANCE: f64 = 0.01;
 /// For that purpose no variance is less than this share of the field's.
 pub(super) const LEAST_VARIANCE: f64 = 1e-7;
 
+/// By how much a `variance` may be off, in a field with the variance `sill`.
+pub(crate) fn allowed_error(variance: f64, sill: f64) -> f64 {
+    TOLERANCE * variance.max(LEAST_VARIANCE * sill)
+}
+
 /// Counts the variances whose bounds are beyond the tolerance.
 pub(super) struct Loose {
     least: f64,

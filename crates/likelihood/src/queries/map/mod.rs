@@ -14,7 +14,8 @@
 //! `Digest` for the nodes that are far from it.
 //!
 //! Within a batch, `group` refines a `cover` of the `stations` by boxes. That gives `predictors`, with `quadrature` for
-//! their covariances, and a `regression` on them, whose `uses` say what to refine next.
+//! their covariances, and a `regression` on them, whose `uses` say what to refine next. For `draws`,
+//! the `ties` between close targets then join the groups.
 
 mod batch;
 mod collected;
@@ -30,18 +31,22 @@ mod regression;
 mod solutions;
 mod stations;
 mod surroundings;
+mod ties;
 mod uses;
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+use covariance::simulate::Sequence;
 use farfield::{Accuracy, Frame, Treecode};
 use geometry::{Dataset, Half, Paged, Sites, halving_order};
 use itertools::Itertools;
 use ptg::{Graph, Home};
 use tile::STRIP;
 
+use self::draws::Drawn;
 use self::loose::Loose;
+pub(crate) use self::loose::allowed_error;
 use self::parcels::Parcels;
 use self::stations::Stations;
 use super::prediction::{Prediction, Targets};
@@ -56,8 +61,7 @@ use crate::stations::Merged;
 use crate::tiled::Machine;
 use crate::tiled::forecast::Cost;
 
-/// A target's row has its mean, its variance, and the bounds on their errors. Any draws follow, and then how
-/// [unsettled](covariance::simulate::joint_draws) their simulation was.
+/// A target's row has its mean, its variance, and the bounds on their errors. What is [`Drawn`] follows.
 const ESTIMATES: usize = 4;
 /// The row of a site that is left out, if the other sites do not determine the coefficients of the mean.
 const UNDETERMINED: [f64; ESTIMATES] = [0.0, f64::INFINITY, 0.0, 0.0];
@@ -124,6 +128,8 @@ pub(crate) struct Mapping {
     entry_error: f64,
     /// The most results that a batch has.
     most_in_batch: usize,
+    /// That of the targets, if there are draws.
+    sequence: OnceLock<Sequence>,
     /// The last total that was [judged](Self::checked), and what it came to.
     judged: Mutex<Option<(Arc<Sums>, Option<Checked>)>>,
 }
@@ -162,6 +168,7 @@ impl Mapping {
             frames,
             entry_error,
             most_in_batch: 0,
+            sequence: OnceLock::new(),
             judged: Mutex::default(),
         };
         let count = |part: Half| {
@@ -243,12 +250,12 @@ impl Mapping {
     pub fn prediction(&self, rows: &[f64]) -> Option<Prediction> {
         let (mut all, mut loose) =
             (Prediction::default(), Loose::new(self.sill() * self.setup.unit().powi(2)));
-        // Copies of a new site may fall into two groups, whose regressions differ. Their draws must still be equal.
+        // Copies of a new site may fall into two groups, whose regressions differ. Their draws must still have the same bits.
         let firsts = self.new.as_ref().filter(|_| self.draws.count > 0).map(|new| new.first_copies());
         for index in 0..self.results() {
             let source = firsts.as_ref().map_or(index, |firsts| firsts[index]);
             let row = rows.chunks(self.columns()).nth(source)?;
-            let (&[mean, variance, mean_error, variance_error], draws) = row.split_first_chunk()?;
+            let &[mean, variance, mean_error, variance_error] = row.first_chunk()?;
             if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
                 return None;
             }
@@ -256,26 +263,29 @@ impl Mapping {
             let mean =
                 if self.new.is_some() || self.has_parcels() { mean } else { self.values[index] + mean };
             all.push(mean, variance, [mean_error + f64::EPSILON * mean.abs(), variance_error]);
-            all.draws.extend(&draws[..self.draws.count]);
             loose.add(variance, variance_error);
         }
-        if self.draws.count > 0 {
-            let (rows, sill) =
-                (&rows[..all.mean.len() * self.columns()], self.sill() * self.setup.unit().powi(2));
-            all.warnings.extend(draws::warnings(rows, self.draws.count, sill));
+        if let Some(firsts) = firsts {
+            (all.draws, all.warnings) = draws::assemble(self, rows, &firsts);
         }
         all.warnings.extend(loose.warning(self.new.is_some()));
         Some(all)
     }
 
-    /// The check, if its total says that it has passed. Otherwise there is nothing to predict from.
+    /// The check, if its total says that it suffices. Otherwise there is nothing to predict from.
     ///
     /// Every batch asks while it is planned, and with many covariates the judgement takes long, so it is kept.
     fn checked(&self, total: &Summary) -> Option<Checked> {
         let (sums, mut judged) = (total.sums()?, self.judged.lock().unwrap_or_else(PoisonError::into_inner));
         judged.take_if(|(judged, _)| !Arc::ptr_eq(judged, sums));
-        let judge = || (sums.clone(), Some(Checked::new(sums, &self.setting)).filter(Checked::passes));
+        let judge = || {
+            (sums.clone(), Some(Checked::new(sums, &self.setting)).filter(|it| it.suffices(&self.setting)))
+        };
         judged.get_or_insert_with(judge).1.clone()
+    }
+
+    fn sequence(&self) -> &Sequence {
+        self.sequence.get_or_init(|| Sequence::new(&self.targets.sites))
     }
 
     fn new_sites(&self) -> Option<&Sites> {
@@ -316,9 +326,9 @@ impl Mapping {
     }
 
     /// The doubles that the [joint draws](covariance::simulate::joint_draws) take. The first says how unsettled they are.
-    /// The others hold two singles each: a row for each site, each target and each term of the mean.
+    /// The others hold two singles each: a row for each site and each target.
     fn simulated(&self) -> usize {
-        let rows = self.setting.sites + self.targets.rows.len() + self.setup.data_vectors() - 1;
+        let rows = self.setting.sites + self.targets.rows.len();
         1 + (rows * self.draws.count).div_ceil(2)
     }
 
@@ -331,7 +341,7 @@ impl Mapping {
 
     /// The numbers in a target's row.
     fn columns(&self) -> usize {
-        ESTIMATES + self.draws.count + usize::from(self.draws.count > 0)
+        ESTIMATES + Drawn::numbers(self.draws.count, self.setup.data_vectors() - 1)
     }
 
     fn batches(&self) -> usize {
@@ -370,11 +380,12 @@ impl Mapping {
 /// Adds to the `cost` of a factor what predicting at this many `targets` takes.
 pub(crate) fn with_map(
     cost: Cost,
-    [sites, targets, vectors, draws, fields]: [usize; 5],
+    [sites, targets, vectors, terms, draws, fields]: [usize; 6],
     (nodes, is_stored): (usize, bool),
     machine: Machine,
 ) -> Cost {
-    let (copy, rows) = ((16 * sites * (vectors + 8)) as f64, (8 * (ESTIMATES + draws) * targets) as f64);
+    let copy = (16 * sites * (vectors + 8)) as f64;
+    let rows = (8 * (ESTIMATES + Drawn::numbers(draws, terms)) * targets) as f64;
     // Each node simulates all the sites, and holds each of the model's fields in single.
     let simulated =
         if draws > 0 { ((sites + targets) * (4 * fields * draws + SIMULATED_BYTES)) as f64 } else { 0.0 };
