@@ -122,6 +122,13 @@ CASES = {
     "stored moments": Case(parquet([0, 43_200 * 10**9], pyarrow.timestamp("ns", "Asia/Tokyo")), "time", [0, 0.5]),
     "dates in doubt": Case(csv(["2020-02-28", "03/01/2020"]), "time", "row 2, column"),
     "numbers for dates": Case(csv(["2020-02-28", "2020-03-01"]), "time", "row 1, column", csv([1], new=True)),
+    "spaces before the header": Case(b" \n" + PLAIN, "covariate", DEPTHS),
+    "a zero in a late note": Case(noted(*["ok"] * 59, "\0"), "replicate", ["1"]),
+    "stored numbers for padded codes": Case(csv(["01", "02"]), "factor", [*"ab"], parquet([2], new=True), ["b"]),
+    "padded codes for stored numbers": Case(parquet([0.5, 2.0]), "replicate", [*"ab"], csv(["0.50"], new=True), ["a"]),
+    "a stored number for two months": Case(csv(MONTHS), "factor", "2021.1", parquet([2021.10], new=True)),
+    "serials stored as doubles": Case(parquet([1e18, 2e18]), "replicate", "lost digits"),
+    "serials as doubles at new sites": Case(csv(SERIALS), "replicate", "row 1, column", parquet([1e18], new=True)),
     "a cut Parquet file": Case(parquet(DEPTHS)[:-20], "covariate", "cannot be read"),
 }
 

@@ -158,3 +158,48 @@ def test_a_fit_of_a_file_is_saved_with_its_labels(table, model, tmp_path):
     assert loaded.predict(tmp_path / "data.csv").mean == pytest.approx(fit.predict(table).mean)
     with pytest.raises(cholla.InvalidInput, match="2021.1 is not among"):
         fit.predict(table.astype({"month": float}))
+
+
+def test_a_column_that_is_a_label_too_does_not_wrap_round(table, model):
+    formula = "value ~ C(cover) + I(cover**13 / 1e19):height"
+    found, right = model(table, formula), model(table.astype(float), formula)
+    assert found.loglik(POINT) == right.loglik(POINT) and "C(cover)[T.21]" in found.coefficient_names
+
+
+def test_whole_numbers_are_spelt_alike_in_files_and_frames(table, model, tmp_path):
+    table.to_csv(path := tmp_path / "data.csv", index=False)
+    right = means(model(table, "value ~ C(cover)"), table)
+    for data in path, table, table.astype(float):
+        for new in path, table, table.astype(float):
+            assert means(model(data, "value ~ C(cover.astype(str))"), new) == pytest.approx(right, abs=1e-7)
+
+
+@pytest.mark.parametrize("term, words", [("I(wet + (slope > 0))", "adds truth values"), ("age", "is a duration")])
+def test_what_r_would_read_otherwise_is_refused(table, model, term, words):
+    table = table.assign(wet=table.height > 0, age=pd.to_timedelta(table.cover, "D"))
+    with pytest.raises(cholla.InvalidInput, match=words):
+        model(table, f"value ~ {term}")
+    model(table, "value ~ I(1 * wet + (slope > 0)) + C(age)")
+
+
+def test_new_moments_are_in_the_zone_of_the_data(table, model):
+    table = table.assign(when=pd.date_range("2021-03-04", periods=120, freq="5h", tz="Europe/Berlin"))
+    found = model(table, "value ~ I(when.dt.hour)")
+    for when in table.when.dt.tz_convert("Asia/Tokyo"), table.when.dt.tz_convert("UTC").astype(str):
+        assert means(found, table.assign(when=when)) == pytest.approx(means(found, table))
+
+
+def test_a_covariate_named_x_is_not_taken_from_the_new_geometry(table, model):
+    with pytest.raises(cholla.InvalidInput, match="no column 'x'"):
+        means(model(points(table, "EPSG:4326"), "value ~ x"), points(table[:3], "EPSG:3857").drop(columns=["x", "y"]))
+
+
+@pytest.mark.filterwarnings("ignore::cholla.DataWarning")
+@pytest.mark.parametrize("about", [{"valid_max": np.int16(2)}, {"valid_range": np.array([10, 11], "float32")}])
+def test_a_valid_range_is_in_stored_or_in_true_units(raster, model, tmp_path, about):
+    raster.assign_attrs(about, scale_factor=0.5, add_offset=10.0).to_dataset(name="value").to_netcdf(path := tmp_path / "a.nc")
+    right = model(raster.where(raster != 3) * 0.5 + 10).loglik(POINT)
+    for data in path, xarray.load_dataset(path), xarray.load_dataset(path, mask_and_scale=False):
+        assert model(data).loglik(POINT) == right
+    # Arithmetic keeps the attributes, which then say nothing of the cells.
+    assert model(xarray.load_dataset(path).value + 273).n == raster.size

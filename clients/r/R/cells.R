@@ -74,9 +74,11 @@ of_data <- function(column, name, uses) {
   is_label <- any(uses %in% LABELS)
   if (!is.character(column)) {
     if (is_label && is.double(column) && !is.object(column)) {
-      refuse_cell(column, name, abs(column) >= 2^53, "has lost digits that may tell it from other labels; give them as text")
+      refuse_rounded(column, name)
+      # factor() tells numbers apart by 15 digits.
+      if (all(uses %in% LABELS) && any(abs(column) >= 1e15, na.rm = TRUE)) return(ifelse(is.na(column), NA, sprintf("%.17g", column)))
     }
-    return(if (is_label) column else widened(column))
+    return(if (is_label && !"operand" %in% uses) column else widened(column))
   }
   is_raw <- inherits(column, "cholla_cells")
   text <- as.vector(column)
@@ -95,7 +97,7 @@ of_data <- function(column, name, uses) {
   labels <- distinct(as_raw_labels(text, "replicate" %in% uses && any(is_number) && !any(is_word)), name)
   if (are_truths(labels)) return(as.logical(toupper(labels)))
   if (all(grepl("^(0|-?[1-9][0-9]{0,14})$", label_key(unique(stats::na.omit(labels)))))) return(whole(labels))
-  if ("levels" %in% uses && all(is_number | is.na(labels))) return(as_numbers(text, name, TRUE))
+  if ("levels" %in% uses && all(is_number | is.na(labels)) && is.numeric(as_evident(as_cells(labels)))) return(worth(labels))
   if (!"factor" %in% uses || !any(is_number)) return(labels)
   levels <- unique(stats::na.omit(labels))
   factor(labels, levels[order(worth(levels), levels, method = "radix")])
@@ -114,7 +116,8 @@ of_new_sites <- function(column, name, uses, learnt) {
     column <- as_raw_labels(as.vector(column), "replicate" %in% uses && !anyNA(worth(learnt)))
   }
   if (is.logical(learnt) && is.numeric(column) && all(column %in% c(0, 1, NA))) column <- column == 1
-  if (!is_factor && !has_text) return(like(column, learnt))
+  if (!is_factor && !has_text) return(like(in_units_of(learnt, column, name), learnt))
+  if (is.double(column) && !is.object(column)) refuse_rounded(column, name)
   places <- match_labels(column, learnt)
   is_unknown <- is.na(places) & !is.na(column)
   if (!any(is_unknown)) return(learnt[places])
@@ -124,8 +127,27 @@ of_new_sites <- function(column, name, uses, learnt) {
   refuse_cell(column, name, is_unknown, "is a new level, not among those of the data (", toString(utils::head(learnt, 101)), ")")
 }
 
+# A formula sees only the bare numbers of dates, durations and quantities. So those of new sites get the data's unit and zone.
+in_units_of <- function(learnt, column, name) {
+  kind <- intersect(class(learnt), c("Date", "POSIXct", "difftime", "units"))[1]
+  if (is.na(kind) || kind == "units" && !inherits(column, kind)) return(column)
+  if (is.character(column) && kind %in% c("Date", "POSIXct")) {
+    column <- as_moments(as.vector(column), name)
+    if (kind == "Date" && all(as.double(column) %% 86400 == 0, na.rm = TRUE)) column <- as.Date(column)
+  }
+  if (!inherits(column, kind)) invalid("the data has `", name, "` as ", kind, ", so the new sites need that too")
+  switch(kind, Date = column, POSIXct = `attr<-`(column, "tzone", attr(learnt, "tzone")), refusing(`units<-`(column, units(learnt))))
+}
+
+refuse_rounded <- function(labels, name) {
+  refuse_cell(labels, name, abs(labels) >= 2^53, "has lost digits that may tell it from other labels; give them as text")
+}
+
+has_long_serials <- function(text) any(grepl("^[+-]?[0-9]{16,}\\.?0*$", text, perl = TRUE))
+
 # R writes the integer 100000 as such, and the double as 1e+05.
 like <- function(column, learnt) {
+  if (inherits(column, "integer64")) column <- widened(column)
   if (!is.numeric(learnt) || is.object(column) || !is.numeric(column) && !is.logical(column)) return(column)
   is_whole <- is.integer(learnt) && all(column == round(column) & abs(column) < 2^31, na.rm = TRUE)
   `storage.mode<-`(column, if (is_whole) "integer" else "double")
@@ -153,7 +175,10 @@ worth <- function(labels) {
 whole <- function(labels) if (all(abs(worth(labels)) < 2^31, na.rm = TRUE)) as.integer(worth(labels)) else worth(labels)
 
 # A product of R's integers is NA from 2^31 on, and its row would be dropped.
-widened <- function(column) if (is.integer(column) && !is.object(column)) column + 0 else column
+# The bits of a 64-bit integer would be taken for those of a double.
+widened <- function(column) {
+  if (inherits(column, "integer64")) as.double(column) else if (is.integer(column) && !is.object(column)) column + 0 else column
+}
 
 is_number_gap <- function(text) is.na(text) | grepl(NUMBER_GAP, text, perl = TRUE)
 
@@ -215,5 +240,5 @@ as_evident <- function(column) {
   if (all(is.na(numbers))) return(if (are_truths(labels)) as.logical(toupper(labels)) else labels)
   is_number <- !is.na(numbers)
   is_evident <- all(is_number | is_number_gap(labels)) && !anyDuplicated(numbers[is_number & !duplicated(labels)])
-  if (is_evident) numbers else as_cells(labels)
+  if (is_evident && !has_long_serials(labels)) numbers else as_cells(labels)
 }

@@ -6,10 +6,14 @@ SPACES <- "[ \t\n\r\f]"
 
 read_table <- function(path) {
   if (!is_parquet(path)) return(as_table(read_rows(path)))
-  rows <- with_output(c("csv", "--kinds", normalizePath(path)), read_rows)
+  rows <- with_output(c("csv", "--kinds", normalizePath(path)), function(file) read_rows(file, is_csv = TRUE))
   table <- as_table(rows[-1, , drop = FALSE])
   # Text stays text, whatever it looks like.
   for (place in which(rows[1, ] == "text")) table[[place]] <- replace(unclass(table[[place]]), table[[place]] == "", NA)
+  for (place in which(rows[1, ] == "number")) {
+    numbers <- worth(cells <- unclass(table[[place]]))
+    if (!has_long_serials(cells)) table[[place]] <- if (all(numbers == round(numbers), na.rm = TRUE)) whole(numbers) else numbers
+  }
   table
 }
 
@@ -25,10 +29,14 @@ as_table <- function(rows) {
 }
 
 # A matrix of a CSV file's cells, with the header first. Blank lines are not rows.
-read_rows <- function(path) {
+read_rows <- function(path, is_csv = FALSE) {
   bytes <- read_bytes(path)
   if (identical(bytes[1:3], as.raw(c(0xef, 0xbb, 0xbf)))) bytes <- bytes[-(1:3)]
-  if (length(grepRaw(as.raw(0), bytes, fixed = TRUE))) invalid(path, " is not CSV in UTF-8; see ?cholla_read for other files")
+  if (length(zero <- grepRaw(as.raw(0), bytes, fixed = TRUE))) {
+    if (!is_csv && zero <= 1024) invalid(path, " is not CSV in UTF-8; see ?cholla_read for other files")
+    # R's text cannot hold a zero, so it becomes a byte that is not UTF-8.
+    bytes[bytes == as.raw(0)] <- as.raw(0xff)
+  }
   bytes <- c(bytes, charToRaw("\n"))
   text <- `Encoding<-`(rawToChar(bytes), "bytes")
   starts <- gregexpr(CELL, text, perl = TRUE, useBytes = TRUE)[[1]]

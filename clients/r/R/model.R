@@ -29,7 +29,13 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   )
   evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
   model$tied <- unlist(lapply(evaluated_again, tied_variables, located$data), use.names = FALSE)
-  model$learnt <- learn_columns(with_outside(located$data, evaluated_again), uses_at_new_sites(model))
+  columns <- with_outside(located$data, evaluated_again)
+  model$learnt <- learn_columns(columns, uses_at_new_sites(model))
+  model$constants <- constants_of(evaluated_again, columns)
+  if (any(vapply(as.list(attr(evaluated_again[[1]], "variables"))[-1], is.call, NA))) {
+    inputs <- columns[intersect(all.vars(evaluated_again[[1]]), names(model$learnt))]
+    if (length(inputs)) model$inputs <- structure(inputs, row.names = c(NA, -nrow(sites)), class = "data.frame")
+  }
   values <- list(value = as.vector(response - offset_of(frame)))
   model$columns <- c(cluster_columns(model, model$sites, frame[["(marks)"]], design), values)
   if (ncol(design)) {
@@ -53,9 +59,28 @@ with_outside <- function(data, formulas) {
   columns <- as.list(data)
   for (formula in formulas) for (name in setdiff(all.vars(formula), names(columns))) {
     found <- get0(name, environment(formula))
-    if (!is.function(found) && NROW(found) == nrow(data)) columns[[name]] <- found
+    if (is.atomic(found) && NROW(found) == nrow(data)) columns[[name]] <- found
   }
   columns
+}
+
+# What else the formulas find outside the data, as it is now. By the time of a prediction it may have changed.
+constants_of <- function(formulas, columns) {
+  constants <- list()
+  for (formula in formulas) for (name in setdiff(all.vars(formula), c(names(columns), names(constants)))) {
+    found <- get0(name, environment(formula))
+    if (!is.function(found)) constants[[name]] <- found
+  }
+  constants
+}
+
+with_constants <- function(formula, constants) `environment<-`(formula, list2env(as.list(constants), parent = environment(formula)))
+
+rows_of <- function(column, rows) if (length(dim(column)) == 2) column[rows, , drop = FALSE] else column[rows]
+
+are_equal <- function(one, other) {
+  plain <- function(column) if (is.factor(column)) as.character(column) else as.vector(unclass(column))
+  isTRUE(all.equal(plain(one), plain(other), tolerance = 1e-10))
 }
 
 # The variables of a formula whose value in one row depends on the other rows, as that of `I(x - mean(x))` does. They
@@ -66,17 +91,17 @@ tied_variables <- function(formula, data) {
   if (inherits(formula, "terms")) {
     variables <- as.list(attr(formula, if (is.null(attr(formula, "predvars"))) "variables" else "predvars"))[-1]
   }
-  rows_of <- function(column, rows) if (length(dim(column)) == 2) column[rows, , drop = FALSE] else column[rows]
-  plain <- function(column) if (is.factor(column)) as.character(column) else as.vector(unclass(column))
   is_tied <- function(variable) {
     evaluate <- function(expression, columns) suppressWarnings(eval(expression, columns, environment(formula)))
     inputs <- lapply(stats::setNames(nm = all.vars(variable)), function(name) tryCatch(evaluate(as.name(name), data), error = function(...) NULL))
-    inputs <- Filter(function(input) NROW(input) == nrow(data), inputs)
+    # A whole table, as in `mean(survey$height)`, is the same for new sites.
+    is_column <- function(name) name %in% names(data) || is.atomic(inputs[[name]]) && NROW(inputs[[name]]) == nrow(data)
+    inputs <- inputs[Filter(is_column, names(inputs))]
     whole <- evaluate(variable, inputs)
     differs <- function(rows) {
       # What fails on a few rows cannot be judged here, and will say so itself if it fails at new sites.
       part <- tryCatch(evaluate(variable, lapply(inputs, rows_of, rows)), error = function(...) NULL)
-      NROW(part) == length(rows) && !isTRUE(all.equal(plain(part), plain(rows_of(whole, rows)), tolerance = 1e-10))
+      !is.null(part) && !are_equal(part, rows_of(whole, rows))
     }
     extremes <- function(column) {
       if (!is.atomic(column)) return(NULL)

@@ -67,18 +67,21 @@ fitted_sites <- function(model) {
 }
 
 new_sites <- function(model, source) {
-  if (length(model[["tied"]])) {
-    invalid("`", model$tied[1], "` depends on the other rows, so it would mean something else at new sites; make it a column of the data")
-  }
+  if (length(model[["tied"]])) refuse_tied(model$tied[1])
+  constants <- model[["constants"]]
+  model[c("terms", "coords")] <- lapply(model[c("terms", "coords")], with_constants, constants)
+  model$marks <- lapply(model[["marks"]], with_constants, constants)
+  source$frame[intersect(names(constants), names(source$frame))] <- NULL
   data <- source$frame
   sites <- locate_new_sites(model, source)
-  # A trend in the coordinates is a trend in the model's own coordinates.
-  for (name in union(model$added, setdiff(colnames(sites), names(data)))) data[[name]] <- sites[, name]
+  # A trend in the coordinates is a trend in the model's own coordinates. Any other `x` or `y` of the data may be in any system.
+  others <- if (!model$geographic) names(model[["learnt"]])
+  for (name in union(model$added, setdiff(colnames(sites), c(names(data), others)))) data[[name]] <- sites[, name]
   learnt <- if (is.null(model[["learnt"]])) learnt_by_earlier_version(model) else model$learnt
   data <- read_new_sites(data, uses_at_new_sites(model), learnt)
   for (name in setdiff(names(uses_at_new_sites(model)), names(learnt))) data[[name]] <- as_evident(data[[name]])
   terms <- stats::delete.response(model$terms)
-  frame <- refusing(stats::model.frame(terms, data, na.action = stats::na.pass, xlev = model$xlevels))
+  frame <- refusing(frame_of_new_sites(terms, data, model[["inputs"]], model$xlevels))
   refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
   marks <- read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data)
@@ -88,6 +91,25 @@ new_sites <- function(model, source) {
   }
   marked <- mark_matrix(marks, model$replicates)
   list(sites = sites, marks = marks, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
+}
+
+refuse_tied <- function(variable) {
+  invalid("`", variable, "` depends on the other rows, so it would mean something else at new sites; make it a column of the data")
+}
+
+# Expressions are worked out together with the data's `inputs`, so that one such as `factor(code, labels = names)` meets the
+# same levels again. Neither the data nor the new sites may change by that.
+frame_of_new_sites <- function(terms, data, inputs, levels) {
+  evaluate <- function(rows, ...) do.call(stats::model.frame, list(terms, rows, na.action = stats::na.pass, ...))
+  if (is.null(inputs)) return(evaluate(data, xlev = levels))
+  joined <- rbind(inputs, data[names(inputs)], make.row.names = FALSE)
+  is_new <- seq_len(nrow(joined)) > nrow(inputs)
+  together <- suppressWarnings(evaluate(joined))
+  for (part in list(!is_new, is_new)) {
+    alone <- tryCatch(suppressWarnings(evaluate(joined[part, , drop = FALSE])), error = function(...) NULL)
+    for (name in names(alone)) if (!are_equal(alone[[name]], rows_of(together[[name]], part))) refuse_tied(name)
+  }
+  suppressWarnings(evaluate(joined, subset = is_new, xlev = levels))
 }
 
 # A fit that an earlier version saved knows only its model frame and its replicates.

@@ -39,45 +39,82 @@ read_file <- function(path) {
 read_geotiff <- function(path) {
   need("terra")
   raster <- terra::rast(path)
-  if (!any(startsWith(terra::describe(path), "Coordinate System is"))) terra::crs(raster) <- ""
+  about <- terra::describe(path)
+  # It also overlooks a mask, and has no place for a rotated raster's cells.
+  if (any(startsWith(about, "GeoTransform ="))) invalid(path, " is rotated; warp it so that its rows run from west to east")
+  if (any(grepl("Mask Flags: PER_DATASET", about, fixed = TRUE))) {
+    raster <- terra::mask(raster, terra::rast(paste0("vrt://", normalizePath(path), "?bands=mask")), maskvalues = 0)
+  }
+  if (!any(startsWith(about, "Coordinate System is"))) terra::crs(raster) <- ""
   raster
 }
 
-# There terra also takes the first dimension for x whatever its name, and counts uneven cells from 0.
+# terra guesses which way the axes of a NetCDF file run, and may mirror it. So its cells are placed by its own coordinates.
 read_netcdf <- function(path) {
   for (package in c("terra", "ncdf4")) need(package)
   file <- ncdf4::nc_open(path)
   on.exit(ncdf4::nc_close(file))
-  raster <- terra::rast(path)
-  layers <- file$var[intersect(terra::varnames(raster), names(file$var))]
-  if (!length(layers)) layers <- Filter(function(layer) layer$ndims > 1, file$var)
-  orders <- unique(lapply(layers, function(layer) vapply(layer$dim[1:2], `[[`, "", "name")))
-  if (length(orders) != 1) invalid("the variables of ", path, " differ in their dimensions; give them the same, in one order")
-  axes <- file$dim[orders[[1]]]
-  names <- tolower(names(axes))
-  units <- tolower(vapply(axes, `[[`, "", "units"))
-  is_x <- names %in% c("x", "lon", "longitude", "easting") | units == "degrees_east"
-  is_y <- names %in% c("y", "lat", "latitude", "northing") | units == "degrees_north"
-  if (!(is_x[1] && is_y[2] || is_y[1] && is_x[2]) || !all(vapply(axes, `[[`, NA, "create_dimvar"))) {
-    invalid("a raster needs the coordinates x and y, or lon and lat, as its last dimensions; ", path, " has ", toString(names))
+  find_axis <- function(names, units) Find(function(it) it$create_dimvar && (tolower(it$name) %in% names || it$units == units), file$dim)
+  x <- find_axis(c("x", "lon", "longitude", "easting"), "degrees_east")
+  y <- find_axis(c("y", "lat", "latitude", "northing"), "degrees_north")
+  plane <- function(variable) match(c(x$name, y$name), vapply(variable$dim, `[[`, "", "name"))
+  variables <- Filter(function(it) !anyNA(plane(it)) && !it$prec %in% c("char", "string"), file$var)
+  if (is.null(x) || is.null(y) || !length(variables)) {
+    invalid("a raster needs the coordinates x and y, or lon and lat; ", path, " has ", toString(names(file$dim)))
   }
-  centres <- list(terra::xFromCol(raster, seq_len(ncol(raster))), terra::yFromRow(raster, rev(seq_len(nrow(raster)))))
-  is_placed <- function(axis, centres, side) all(abs(sort(axis$vals) - centres) <= side / 100) && !is.unsorted(abs(axis$vals - axis$vals[1]))
-  if (!all(unlist(Map(is_placed, axes, centres, terra::res(raster))))) {
-    invalid("the cells of ", path, " are not evenly spaced; give them as a table")
+  edges <- function(axis) {
+    centres <- sort(axis$vals)
+    side <- diff(range(centres)) / (axis$len - 1)
+    if (!isTRUE(all(abs(centres - seq(centres[1], by = side, length.out = axis$len)) < side / 100))) {
+      invalid("the cells of ", path, " are not evenly spaced; give them as a table")
+    }
+    range(centres) + c(-0.5, 0.5) * side
   }
-  if (is_y[1]) raster <- with_axes_swapped(raster)
-  is_stated <- ncdf4::ncatt_get(file, layers[[1]], "grid_mapping")$hasatt || any(startsWith(units, "degree"), startsWith(names, "lat"))
-  if (!is_stated && isTRUE(terra::is.lonlat(raster, warn = FALSE))) terra::crs(raster) <- ""
-  if (!nzchar(terra::crs(raster)) && any(startsWith(names, "lat"), units == "degrees_north")) terra::crs(raster) <- "EPSG:4326"
-  raster
+  extent <- c(edges(x), edges(y))
+  layers <- do.call(cbind, lapply(unname(variables), function(variable) {
+    cells <- aperm(array(read_cells(file, variable), variable$varsize), union(plane(variable), seq_len(variable$ndims)))
+    cells <- matrix(array(cells, c(x$len, y$len, length(cells) / x$len / y$len))[order(x$vals), order(-y$vals), ], x$len * y$len)
+    `colnames<-`(cells, if (ncol(cells) == 1) variable$name else paste0(variable$name, "_", seq_len(ncol(cells))))
+  }))
+  crs <- netcdf_system(path, file, variables[[1]], y)
+  raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = crs)
+  stats::setNames(terra::setValues(raster, layers), colnames(layers))
 }
 
-with_axes_swapped <- function(raster) {
-  edges <- as.vector(terra::ext(raster))[c(3, 4, 1, 2)]
-  swapped <- terra::rast(terra::ext(unname(edges)), nrows = ncol(raster), ncols = nrow(raster), nlyrs = terra::nlyr(raster), crs = terra::crs(raster))
-  cells <- terra::cellFromXY(raster, terra::xyFromCell(swapped, seq_len(terra::ncell(swapped)))[, 2:1])
-  stats::setNames(terra::setValues(swapped, terra::values(raster)[cells, , drop = FALSE]), names(raster))
+# What NetCDF leaves in a cell that was never written, by its type.
+UNWRITTEN <- c(short = -32767, `unsigned short` = 65535, int = -2147483647, `unsigned int` = 4294967295, float = 15 * 2^119, double = 15 * 2^119)
+
+# In their true units, and NA where they are empty.
+read_cells <- function(file, variable) {
+  about <- ncdf4::ncatt_get(file, variable)
+  stored <- as.double(ncdf4::ncvar_get(file, variable, raw_datavals = TRUE))
+  marks <- as.double(c(about[["missing_value"]], c(about[["_FillValue"]], UNWRITTEN[variable$prec])[1]))
+  if (variable$prec == "float") marks <- readBin(writeBin(marks, raw(), size = 4), "double", length(marks), size = 4)
+  stored[stored %in% marks] <- NA
+  is_unsigned <- identical(tolower(about[["_Unsigned"]]), "true") && variable$prec %in% c("byte", "short", "int")
+  if (is_unsigned) stored <- stored %% c(byte = 2^8, short = 2^16, int = 2^32)[[variable$prec]]
+  cells <- stored * c(about[["scale_factor"]], 1)[1] + c(about[["add_offset"]], 0)[1]
+  limits <- if (length(about[["valid_range"]]) == 2) as.list(about$valid_range) else list(about[["valid_min"]], about[["valid_max"]])
+  for (side in which(vapply(limits, is.numeric, NA) & !is_unsigned)) {
+    limit <- limits[[side]]
+    # Limits of another kind than the stored cells are in the true units.
+    compared <- if (is.double(limit) && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")) cells else stored
+    cells[which(c(-1, 1)[side] * (compared - limit) > 1e-6 * abs(limit) * is.double(limit))] <- NA
+  }
+  cells
+}
+
+netcdf_system <- function(path, file, variable, y) {
+  mapping <- ncdf4::ncatt_get(file, variable, "grid_mapping")
+  crs <- ""
+  if (mapping$hasatt && mapping$value %in% names(file$var)) {
+    about <- ncdf4::ncatt_get(file, mapping$value)
+    crs <- c(about[["crs_wkt"]], about[["spatial_ref"]])[1]
+    if (is.null(crs)) crs <- terra::crs(suppressWarnings(terra::rast(path, variable$name)))
+  }
+  if (!nzchar(crs)) return(if (startsWith(tolower(y$name), "lat") || startsWith(y$units, "degree")) "EPSG:4326" else "")
+  if (!grepl("^(km|kilomet)", tolower(y$units))) return(crs)
+  paste(gsub("\\+(units|to_meter)=\\S+", "", terra::crs(terra::rast(crs = crs), proj = TRUE)), "+units=km")
 }
 
 #' @rdname cholla_read
@@ -158,7 +195,8 @@ as_source <- function(data) {
   if (inherits(data, "sfc")) data <- sf::st_sf(geometry = data)
   source <- if (inherits(data, "SpatRaster")) {
     sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
-    frame <- if (terra::hasValues(data)) terra::values(data, dataframe = TRUE) else as.data.frame(sites)[0]
+    unreadable <- function(error) invalid("the raster cannot be read: ", conditionMessage(error))
+    frame <- if (terra::hasValues(data)) tryCatch(terra::values(data, dataframe = TRUE), error = unreadable) else as.data.frame(sites)[0]
     list(frame = frame, sites = sites, crs = if (nzchar(terra::crs(data))) terra::crs(data))
   } else if (inherits(data, c("sf", "SpatVector"))) {
     need("sf")

@@ -10,7 +10,15 @@ from uuid import UUID
 
 import numpy as np
 import pandas as pd
-from pandas.api.types import infer_dtype, is_bool_dtype, is_datetime64_any_dtype, is_float_dtype, is_numeric_dtype
+from pandas.api.types import (
+    infer_dtype,
+    is_bool_dtype,
+    is_datetime64_any_dtype,
+    is_float_dtype,
+    is_integer_dtype,
+    is_numeric_dtype,
+    is_timedelta64_dtype,
+)
 
 from .errors import InvalidInput
 
@@ -18,6 +26,7 @@ Column: TypeAlias = "pd.Series[Any]"
 
 NUMBER = r"(?i)[+-]?(?:(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:e[+-]?[0-9]+)?|inf|infinity)"
 MOMENT = r"[0-9]{4}-[0-9]{2}-[0-9]{2}(?:[ T][0-9]{2}:[0-9]{2}:[0-9]{2}(?:\.[0-9]+)?)? ?(?:Z|\+00:00)?"
+WHOLE = r"0|-?[1-9][0-9]{0,14}"
 NUMBER_GAPS = ["", "na", "n/a", "null", "none", "nan", "+nan", "-nan"]
 # `none` and `null` may well be labels.
 LABEL_GAPS = ["", "NA", "NaN"]
@@ -51,6 +60,8 @@ def of_data(column: Column, uses: Set[Use], is_raw: bool) -> Column:
     """A column of the data as numbers or labels. It `is_raw` if it is a CSV file's, which does not say which."""
     column = _plain(column)
     if not _is_text(column):
+        if Use.TERM in uses and is_timedelta64_dtype(column):
+            _refuse(column, column.notna(), "is a duration; divide it by a unit" + DECLARE)
         return _exact(column) if uses & LABELS else column
     text = Text(column)
     if Use.TIME in uses and not text.is_number.any():
@@ -62,7 +73,8 @@ def of_data(column: Column, uses: Set[Use], is_raw: bool) -> Column:
             _refuse(column, ~text.is_number & column.notna(), NOT_A_NUMBER + DECLARE)
         return _distinct(column) if uses - {Use.OPERAND} else column
     if uses & {Use.TERM, Use.OPERAND} and text.is_number.any():
-        return text.numbers(uses, DECLARE)
+        numbers = text.numbers(uses, DECLARE)
+        return _integers(numbers, int) if Use.OPERAND in uses and column[text.is_number].str.fullmatch(WHOLE).all() else numbers
     if Use.OPERAND in uses and text.is_truth():
         return text.truth()
     is_numbered = bool(text.is_number.any() and not text.is_word.any())
@@ -70,7 +82,9 @@ def of_data(column: Column, uses: Set[Use], is_raw: bool) -> Column:
     if _are_whole(labels):
         return _whole(labels)
     if Use.NAMED_LEVELS in uses and (text.is_number | labels.isna()).all():
-        return text.numbers(uses)
+        numbers = text.numbers(set())
+        if numbers.nunique() == labels.nunique() and abs(numbers).max() < 2**53:
+            return numbers
     if Use.FACTOR in uses:
         return labels.astype(pd.CategoricalDtype(sorted(labels.dropna().unique(), key=_by_size)))
     return labels
@@ -84,25 +98,31 @@ def of_new_sites(column: Column, data: Column, uses: Set[Use], is_raw: bool) -> 
     if not _is_text(column):
         if wants_numbers and uses & {Use.TERM, Use.OPERAND} and not is_numeric_dtype(column):
             _refuse(column, column.notna(), NOT_A_NUMBER)
-        return column
+        return _in_zone(column, data)
     text = Text(column)
     if wants_numbers:
         return text.truth() if is_bool_dtype(data) and text.is_truth() else text.numbers(set())
     if is_datetime64_any_dtype(data):
-        return text.moments().dt.tz_localize(data.dt.tz and "UTC")
+        return _in_zone(text.moments().dt.tz_localize(data.dt.tz and "UTC"), data)
     if not is_raw:
         return column
     labels = text.labels(Use.REPLICATE in uses and all(_number(label) is not None for label in data.unique()))
     return _whole(labels) if is_numeric_dtype(data) and _are_whole(labels) else labels
 
 
+def _in_zone(column: Column, data: Column) -> Column:
+    """Moments in the data's time zone, in which a formula may take their hour or their month."""
+    have_zones = all(isinstance(it.dtype, pd.DatetimeTZDtype) for it in (column, data))
+    return column.dt.tz_convert(data.dt.tz) if have_zones else column
+
+
 def matched(column: Column, data: Column, uses: Set[Use]) -> Column:
     """A complete column of new sites, in which each label has become the `data`'s own, of the data's type."""
     is_factor = bool(uses & LABELS) or (Use.TERM in uses and not is_numeric_dtype(data))
     if not is_factor and not (_is_text(data) or isinstance(data.dtype, pd.CategoricalDtype)):
-        return column
+        return _like(column, data)
     levels = data.drop_duplicates()
-    (codes, labels), find = pd.factorize(column), _finder(levels.tolist())
+    (codes, labels), find = pd.factorize(_exact(column)), _finder(levels.tolist())
     places = np.array([find(label) for label in labels.tolist()], int)[codes]
     if (places >= 0).all():
         return levels.iloc[places].set_axis(column.index)
@@ -112,6 +132,14 @@ def matched(column: Column, data: Column, uses: Set[Use]) -> Column:
     if Use.REPLICATE in uses:
         raise InvalidInput(f"{where}: the data has no replicate {label!r} in {data.name!r}")
     raise InvalidInput(f"{where}: {label!r} is not among the levels of {data.name!r} in the data, {list(levels)[:101]}")
+
+
+def _like(column: Column, data: Column) -> Column:
+    """An expression may spell its numbers, and `7` is spelt otherwise than `7.0`."""
+    if is_float_dtype(data) and is_integer_dtype(column):
+        return column.astype(float)
+    is_whole = is_integer_dtype(data) and is_float_dtype(column) and ((column == column.round()) & (abs(column) < 2**53)).all()
+    return column.astype(np.int64) if is_whole else column
 
 
 def _finder(levels: list[Any]) -> Callable[[Any], int]:
@@ -166,9 +194,13 @@ class Text:
 
 def _plain(column: Column) -> Column:
     """Python's objects as numbers if they all are numbers, and as text if any is text."""
-    is_arrow = isinstance(column.dtype, pd.ArrowDtype)
-    if is_arrow and not is_numeric_dtype(column):
+    # pandas' own kinds of floats have both a gap and a NaN.
+    if is_float_dtype(column) and not isinstance(column.dtype, np.dtype):
+        return pd.Series(column.to_numpy(float, na_value=np.nan), column.index, name=column.name)
+    if isinstance(column.dtype, pd.ArrowDtype) and column.dtype.kind not in "iu":
         column = column.astype(object).where(column.notna(), None).infer_objects()
+    if isinstance(column.dtype, pd.CategoricalDtype) and infer_dtype(column.cat.categories) == "bytes":
+        return column.cat.rename_categories(_as_text)
     if column.dtype != object:
         return column
     cells = column.dropna()
@@ -182,7 +214,7 @@ def _plain(column: Column) -> Column:
     if not all(isinstance(cell, Real | Decimal) for cell in cells):
         is_text = any(isinstance(cell, str | bytes | UUID) for cell in cells)
         return column.map(_as_text, na_action="ignore") if is_text else column
-    if all(abs(cell) < 2**63 and cell == int(cell) for cell in cells):
+    if all(abs(cell) < (2**53 if isinstance(cell, float) else 2**63) and cell == int(cell) for cell in cells):
         return _integers(column, int)
     # Decimals with more digits than a double has can only be labels.
     numbers = column.where(column.notna(), np.nan).astype(float)
@@ -224,7 +256,7 @@ def _by_size(label: str) -> tuple[float, str]:
 
 def _are_whole(labels: Column) -> bool:
     """Whether they are whole numbers, written in the one usual way."""
-    return all(re.fullmatch(r"0|-?[1-9][0-9]{0,14}", _key(label)) for label in labels.dropna().unique())
+    return all(re.fullmatch(WHOLE, _key(label)) for label in labels.dropna().unique())
 
 
 def _whole(labels: Column) -> Column:
@@ -238,8 +270,9 @@ def _integers(column: Column, convert: Callable[[Any], int]) -> Column:
 
 
 def _exact(labels: Column) -> Column:
-    if is_float_dtype(labels):
-        _refuse(labels, abs(labels) >= 2**53, "has lost digits that may tell it from other labels; give them as text")
+    if is_float_dtype(labels.cat.categories if isinstance(labels.dtype, pd.CategoricalDtype) else labels):
+        is_rounded = abs(labels.astype(float)) >= 2**53
+        _refuse(labels, is_rounded, "has lost digits that may tell it from other labels; give them as text")
     return labels
 
 

@@ -74,7 +74,9 @@ class Data:
         uses = _by_column([*self.terms.uses(of_new_sites=True), *self.marks.uses(of_new_sites=True)])
         # A trend in the coordinates is a trend in the model's own coordinates.
         own = {name for name in sites.columns if name in uses and self._is_coordinate(name)}
-        given, frame = require(source.frame, [name for name in uses if name not in own]), sites[[]].copy()
+        # Any other `x` or `y` of the data may be in any system, so the new geometry cannot stand in for it.
+        table = source.frame.drop(columns=list(source.added & set(EUCLIDEAN)))
+        given, frame = require(table, [name for name in uses if name not in own]), sites[[]].copy()
         for name, use in uses.items():
             column, is_raw = (sites[name], False) if name in own else (given[name], name in source.raw)
             frame[name] = cells.of_new_sites(column, self.frame[name], use, is_raw).array
@@ -149,6 +151,8 @@ def prepare(
     frame = require(source.frame, uses).copy()
     for name, use in uses.items():
         frame[name] = cells.of_data(frame[name], use, name in source.raw).array
+    if isinstance(terms, Formula):
+        terms.refuse_sums_of_truths(frame)
     found = Axes.find(source, **axes, others=list(frame.columns))
     sites = source.sites if found.origin == "geometry" and source.sites is not None else columns_of(source, found.names)
     # A raster's empty cells are no mistake.

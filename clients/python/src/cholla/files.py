@@ -12,6 +12,7 @@ import zlib
 from collections.abc import Iterator
 from os import PathLike
 from typing import Any
+from urllib.error import URLError
 
 import pandas as pd
 import pyarrow  # type: ignore[import-untyped]
@@ -48,7 +49,10 @@ def _text(path: str | PathLike[str]) -> str:
         with get_handle(path, "rb", compression=packing, is_text=False) as opened:
             contents: bytes = opened.handle.read()
         contents = gzip.decompress(contents) if contents.startswith(b"\x1f\x8b") else contents
-    except (EOFError, gzip.BadGzipFile, zlib.error, lzma.LZMAError, zipfile.BadZipFile) as error:
+    except (EOFError, OSError, zlib.error, lzma.LZMAError, zipfile.BadZipFile) as error:
+        # The system's own errors have a number, and a decompressor's do not.
+        if isinstance(error, OSError) and (error.errno or isinstance(error, URLError)):
+            raise
         raise InvalidInput(f"{path} is damaged or cut short ({error}); compress or copy the file again") from None
     if b"\0" in contents[:1024]:
         kinds = ".parquet, .gpkg, .shp, .geojson, .tif or .nc"
@@ -58,6 +62,8 @@ def _text(path: str | PathLike[str]) -> str:
 
 def _rows(text: str) -> Iterator[list[str]]:
     """The header, and then each row. Blank lines are not rows."""
+    # The limit is the whole program's, and by default too low for an unused column of outlines.
+    csv.field_size_limit(max(csv.field_size_limit(), min(len(text) + len(END), 2**31 - 1)))
     reader = csv.reader(io.StringIO(text + END, newline=""))
     row = width = 0
     try:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from numbers import Integral, Real
 from os import PathLike
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -18,6 +19,8 @@ Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
 
 RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y")]
 WGS84 = "EPSG:4326"
+# What NetCDF leaves in a cell that was never written, by its type.
+UNWRITTEN = {"i2": -32767, "u2": 65535, "i4": -2147483647, "u4": 4294967295, "f4": 9.96921e36, "f8": 9.96921e36}
 
 
 @dataclass(frozen=True, eq=False)
@@ -106,9 +109,7 @@ def _cells(raster: Any) -> Source:
     x, y = next((names for names in RASTER_AXES if set(names) <= set(raster.dims)), (None, None))
     if x is None or not {x, y} <= set(raster.coords):
         raise InvalidInput(f"a raster needs the coordinates x and y, or lon and lat; this has {list(raster.coords)}")
-    crs = raster.rio.set_spatial_dims(x, y).rio.crs
-    if not crs and x == "x" and str(raster[x].attrs.get("units", "")).lower().startswith("degree"):
-        crs = extras.geographic("pyproj").CRS(WGS84)
+    crs = _raster_system(raster, x, y)
     raster = raster.drop_vars([name for name in raster.data_vars if not {x, y} <= set(raster[name].dims)])
     layers = raster.squeeze(
         [name for name, size in raster.sizes.items() if size == 1 and name not in (x, y)], drop=True
@@ -123,6 +124,27 @@ def _cells(raster: Any) -> Source:
     return _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
 
 
+def _raster_system(raster: Any, x: str, y: str) -> Any:
+    """The coordinate system of its axes, if it says."""
+    # Unless it is told otherwise, xarray takes the variable that describes the system for a layer.
+    raster = raster.set_coords([name for name, it in raster.items() if not {x, y} <= set(it.dims)])
+    for about in (it.attrs for it in raster.coords.values() if "GeoTransform" in it.attrs):
+        if any(float(number) for number in str(about["GeoTransform"]).split()[2:5:2]):
+            raise InvalidInput("the raster is rotated; warp it so that its rows run from west to east")
+    crs, units = raster.rio.set_spatial_dims(x, y).rio.crs, str(raster[x].attrs.get("units", "")).lower()
+    system = extras.geographic("pyproj").CRS
+    if not crs:
+        return system(WGS84) if x == "x" and units.startswith("degree") else None
+    if crs.is_projected and units.startswith(("km", "kilomet")) and crs.linear_units_factor[1] != 1000:
+        described = system(crs.to_wkt()).to_json_dict()
+        projected = described.get("source_crs", described)
+        projected.pop("id", None)
+        for axis in projected["coordinate_system"]["axis"]:
+            axis["unit"] = {"type": "LinearUnit", "name": "kilometre", "conversion_factor": 1000}
+        return system.from_json_dict(described)
+    return crs
+
+
 def decoded(layer: Any) -> Any:
     """A raster's layer with NaN in its empty cells and in its true units, even if it was opened as it is stored."""
     about = layer.attrs
@@ -131,11 +153,35 @@ def decoded(layer: Any) -> Any:
     marks = (np.ravel(about[name]) for name in ("_FillValue", "missing_value", "nodata", "nodatavals") if name in about)
     empty = np.array([mark for some in marks for mark in some if mark is not None], float)
     with np.errstate(over="ignore"):
-        is_empty = layer.isin(empty.astype(layer.dtype) if layer.dtype.kind == "f" else empty)
-    scale, offset = float(about.get("scale_factor", 1)), float(about.get("add_offset", 0))
+        is_empty = layer.isin(empty.astype(layer.dtype) if layer.dtype.kind == "f" else empty) | _is_invalid(layer)
+    scale, offset = _packing(about)
     if not is_empty.any() and (scale, offset) == (1, 0):
         return layer
     return layer.astype(float).where(~is_empty) * scale + offset
+
+
+def _packing(about: Mapping[str, Any]) -> tuple[float, float]:
+    return float(about.get("scale_factor", 1)), float(about.get("add_offset", 0))
+
+
+def _is_invalid(layer: Any) -> Any:
+    """NetCDF's other empty cells, which xarray leaves in: those outside the valid range, and those never written."""
+    # Only a layer that is still as its file has it knows its stored type.
+    if "dtype" not in layer.encoding or "rasterio_dtype" in layer.encoding:
+        return False
+    about, kind, (scale, offset) = layer.encoding | layer.attrs, np.dtype(layer.encoding["dtype"]), _packing(layer.encoding)
+    stored = (layer.values.astype(float) - offset) / scale
+    stored = stored if kind.kind == "f" else np.round(stored)
+    is_invalid = np.zeros(layer.shape, bool)
+    if "_FillValue" not in about and kind.str[1:] in UNWRITTEN:
+        is_invalid |= np.isclose(stored, UNWRITTEN[kind.str[1:]], rtol=1e-6 * (kind.kind == "f"), atol=0)
+    limits = about.get("valid_range", ())
+    for limit, side in zip(limits if np.size(limits) == 2 else map(about.get, ("valid_min", "valid_max")), (-1, 1), strict=True):
+        if isinstance(limit, Real) and "_Unsigned" not in about:
+            # Limits of another kind than the stored cells are in the true units.
+            scale, offset = _packing(about) if kind.kind != "f" and not isinstance(limit, Integral) else (1, 0)
+            is_invalid |= side * (stored * scale + offset - limit) > 1e-6 * abs(float(limit)) * (not isinstance(limit, Integral))
+    return is_invalid
 
 
 def at_sites(layer: Any, sites: pd.DataFrame) -> Any:

@@ -52,7 +52,7 @@ class Columns:
                 columns[name] = frame[name]
                 continue
             levels = self._levels[name]
-            columns |= {f"{name}={level}": frame[name] == level for level in levels[has_constant:]}
+            columns |= {f"{name}={level}": (frame[name] == level).astype(bool) for level in levels[has_constant:]}
             has_constant = True
         return numeric(pd.DataFrame(columns, frame.index))
 
@@ -86,10 +86,19 @@ class Formula:
         left = [] if of_new_sites else [(name, Use.NUMBER if use is Use.TERM else use) for name, use in _uses(self._left)]
         return [it for it in [*left, *_uses(self._right)] if it[0] in self.response + self.predictors]
 
+    def refuse_sums_of_truths(self, frame: pd.DataFrame) -> None:
+        """To R and to a statistician, true plus true is 2. To NumPy it is true."""
+        for factor in (it for term in [*self._left, *self._right] for it in term.factors if it.eval_method.value == "python"):
+            sums = (it for it in ast.walk(_parsed(factor.expr)) if isinstance(it, ast.BinOp) and isinstance(it.op, ast.Add))
+            if any(_is_truth(it.left, frame) and _is_truth(it.right, frame) for it in sums):
+                raise InvalidInput(f"{factor.expr!r} adds truth values; write `1 * a + b` to count them, or `a | b` for either")
+
     def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
         """Takes the factors' levels and the bases of polynomials and splines from the data, and returns its values."""
-        frame = frame.apply(lambda it: it.cat.remove_unused_categories() if it.dtype == "category" else it)
-        self._spec = _matrix(self._right, _widened(frame, self._right)).model_spec
+        frame = frame.copy(deep=False)
+        for name in frame.select_dtypes("category"):
+            frame[name] = frame[name].cat.remove_unused_categories()
+        self._spec = _matrix(self._right, _widened(frame, self._right, names_levels=True)).model_spec
         values = _matrix(self._left, _widened(frame, self._left))
         if values.shape[1] != 1 or values.model_spec.factor_contrasts:
             raise InvalidInput("the formula needs one numeric response")
@@ -106,10 +115,20 @@ def _uses(side: Any) -> Iterator[tuple[str, Use]]:
         if factor.eval_method.value == "lookup":
             yield factor.expr, Use.TERM
         elif factor.eval_method.value == "python":
-            quoted = re.sub(r"""("[^"]*"|'[^']*')|`([^`]*)`""", lambda it: it[1] or f"Q({it[2]!r})", factor.expr)
-            tree = ast.parse(quoted.strip(), mode="eval").body
+            tree = _parsed(factor.expr)
             # `Q("a name")` by itself is a term like any other.
             yield from _names(tree, Use.TERM if _callee(tree) == "Q" else Use.OPERAND)
+
+
+def _parsed(expression: str) -> ast.expr:
+    quoted = re.sub(r"""("[^"]*"|'[^']*')|`([^`]*)`""", lambda it: it[1] or f"Q({it[2]!r})", expression)
+    return ast.parse(quoted.strip(), mode="eval").body
+
+
+def _is_truth(node: ast.AST, frame: pd.DataFrame) -> bool:
+    if isinstance(node, ast.Name) or _callee(node) == "Q":
+        return any(name in frame and pd.api.types.is_bool_dtype(frame[name]) for name, _ in _names(node, Use.OPERAND))
+    return isinstance(node, ast.Compare)
 
 
 def _names(node: ast.AST, use: Use) -> Iterator[tuple[str, Use]]:
@@ -136,18 +155,23 @@ def _place(name: str, text: str) -> int:
     return found.start() if found else len(text)
 
 
-def _widened(frame: pd.DataFrame, side: Any) -> pd.DataFrame:
-    """Numbers as doubles, since narrow types wrap round or lose digits. Whole labels stay whole, with all their digits."""
+def _widened(frame: pd.DataFrame, side: Any, *, names_levels: bool = False) -> pd.DataFrame:
+    """Numbers as doubles, since integers wrap round and narrow types lose digits. Whole labels stay whole, unless they are
+    also computed with; then only to name the levels, or to keep all their digits."""
     labels = {name for name, use in _uses(side) if use in LABELS}
     operands = {name for name, use in _uses(side) if use is Use.OPERAND}
     # The levels of `C(height // 100)` are named as whole numbers too.
-    calls = " ".join(factor.expr for term in side for factor in term.factors if factor.expr.startswith("C("))
+    factors = [factor for term in side for factor in term.factors]
+    calls = " ".join(factor.expr for factor in factors if factor.expr.startswith("C("))
+    others = " ".join(factor.expr for factor in factors if not factor.expr.startswith("C("))
+    computed = {name for name in operands if _place(name, others) < len(others)}
 
     def widest(name: Any, column: "pd.Series[Any]") -> Any:
         if pd.api.types.is_bool_dtype(column) and column.dtype != "category":
             return bool
         if pd.api.types.is_integer_dtype(column) and (name in labels or _place(str(name), calls) < len(calls)):
-            return np.int64 if column.max() < 2**63 else np.uint64
+            if names_levels or name not in computed or (name in labels and abs(column.astype(float)).max() >= 2**53):
+                return np.int64 if column.max() < 2**63 else np.uint64
         if pd.api.types.is_numeric_dtype(column):
             return float
         # Dates that are a term by themselves are a factor, as text is.

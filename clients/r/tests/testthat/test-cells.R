@@ -1,5 +1,5 @@
 skip_if_not(has_program, "the cholla program is missing")
-for (package in c("sf", "terra", "ncdf4")) skip_if_not_installed(package)
+for (package in c("sf", "terra", "ncdf4", "units")) skip_if_not_installed(package)
 
 point <- c(variance = 1.5, range = 2e4, smoothness = 0.5, nugget = 0.2)
 own <- transform(survey[1:120, ], x = 4e5 + 1e5 * x, y = 56e5 + 1e5 * y, cover = c(11L, 21L, 100000L))
@@ -104,4 +104,70 @@ test_that("a validation can be plotted", {
   found <- cholla_validate(fitted_to(value ~ 1))
   expect_identical(plot(found), found)
   expect_output(print(found), "rmse")
+})
+
+test_that("what a formula finds outside the data is kept as it was", {
+  limit <- 0
+  fit <- fitted_to(value ~ I(height > limit) + I((height - mean(own$height))^2))
+  right <- predict(fit)$mean[1:9]
+  limit <- 1
+  expect_equal(predict(fit, own[1:9, ])$mean, right, tolerance = 1e-6)
+  expect_equal(predict(fit, transform(own[1:9, ], limit = -1))$mean, right, tolerance = 1e-6)
+  refused(predict(fitted_to(value ~ own$height), own[120:1, ]), "depends on the other rows")
+})
+
+test_that("an expression meets the data's levels again, and new sites do not fill their own gaps", {
+  for (formula in c(value ~ factor(cover, labels = c("a", "b", "c")), value ~ relevel(factor(cover), "11"))) {
+    fit <- fitted_to(formula)
+    expect_equal(predict(fit, own[2:3, ])$mean, predict(fit)$mean[2:3], tolerance = 1e-6)
+    refused(predict(fit, transform(own[1:3, ], cover = c(21, 31, 41))), "formula")
+  }
+  fit <- fitted_to(value ~ ifelse(is.na(height), mean(height, na.rm = TRUE), height))
+  refused(predict(fit, transform(own[1:3, ], height = c(NA, 5, 6))), "depends on the other rows")
+})
+
+test_that("new sites get the data's units and time zone", {
+  start <- as.POSIXct("2021-03-04", "Europe/Berlin")
+  data <- transform(own, far = units::set_units(height, "m"), age = as.difftime(height, units = "days"), when = start + 1:120 * 5000)
+  data$day <- as.Date(data$when)
+  new <- transform(data[1:4, ], far = units::set_units(far, "km"), age = `units<-`(age, "hours"), when = `attr<-`(when, "tzone", "Asia/Tokyo"))
+  for (formula in c(value ~ far, value ~ age, value ~ as.double(format(when, "%H")))) {
+    fit <- fitted_to(formula, data)
+    expect_equal(predict(fit, new)$mean, predict(fit)$mean[1:4], tolerance = 1e-6)
+  }
+  fit <- fitted_to(value ~ day, data)
+  expect_equal(predict(fit, transform(new, day = format(day)))$mean, predict(fit)$mean[1:4], tolerance = 1e-6)
+  refused(predict(fit, transform(new, day = when)), "as Date")
+})
+
+test_that("numbers that are labels keep their digits, and do not overflow", {
+  right <- fitted_to(value ~ factor(cover))$loglik
+  expect_equal(fitted_to(value ~ factor(serial), transform(own, serial = 1e15 + 0:2))$loglik, right)
+  utils::write.csv(transform(own, serial = paste0(1:3, "000000000000000001")), path <- tempfile(fileext = ".csv"))
+  expect_equal(fitted_to(value ~ factor(serial), cholla_read(path))$loglik, right)
+  expect_equal(nobs(fitted_to(value ~ factor(cover) + I(cover * cover):height)), 120)
+})
+
+test_that("a covariate named x is not taken from the new geometry", {
+  fit <- fitted_to(value ~ x, sf::st_transform(as_points(own), 3857))
+  refused(predict(fit, as_points(own[1:3, ])["height"]), "no column `x`")
+})
+
+test_that("labels in a frame may be in any encoding", {
+  words <- c("s\xe5nd", "s\xf6nd", "clay")
+  fit <- fitted_to(value ~ 1, transform(own, run = words), replicate = ~run)
+  expect_equal(fit$loglik, fitted_to(value ~ 1, replicate = ~cover)$loglik)
+  expect_equal(predict(fit, transform(own[1:3, ], run = words))$mean, predict(fit)$mean[1:3], tolerance = 1e-6)
+})
+
+test_that("a NetCDF file's cells are where its coordinates say, in every layer", {
+  for (x in list(1:5, 5:1)) for (y in list(1:4, 4:1)) {
+    axes <- list(ncdf4::ncdim_def("x", "", x), ncdf4::ncdim_def("y", "", y), ncdf4::ncdim_def("time", "", 1:2))
+    file <- ncdf4::nc_create(path <- tempfile(fileext = ".nc"), ncdf4::ncvar_def("code", "", axes, -9999.9))
+    ncdf4::ncvar_put(file, "code", replace(c(outer(x, 10 * y, `+`)) + rep(c(0, 100), each = 20), 40, NA))
+    ncdf4::nc_close(file)
+    cells <- terra::as.data.frame(cholla_read(path), xy = TRUE, na.rm = TRUE)
+    expect_equal(nrow(cells), 19)
+    expect_equal(c(cells$code_1, cells$code_2 - 100), rep(cells$x + 10 * cells$y, 2))
+  }
 })

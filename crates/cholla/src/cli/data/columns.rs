@@ -8,7 +8,7 @@ use std::slice::from_ref;
 use covariance::MAX_COVARIATES;
 use geometry::{CellProblem, DataError, Table, is_gap};
 
-use super::labels::{Census, Labels, check_encoding};
+use super::labels::{Census, Labels, Storage, check_encoding};
 use super::{File, moments};
 use crate::api::{Error, invalid};
 
@@ -23,8 +23,8 @@ pub struct Column {
     /// Its name for the cluster.
     name: String,
     kind: Kind,
-    /// Whether the file that is being read stores it as text, and marks its gaps otherwise than by words.
-    is_typed_text: bool,
+    /// In the file that is being read.
+    storage: Storage,
 }
 
 /// It is learnt from the data, and holds for new sites too.
@@ -50,7 +50,7 @@ enum Kind {
 
 impl Column {
     pub fn renamed(source: &str, name: &str) -> Self {
-        Self { source: source.into(), name: name.into(), kind: Kind::Number, is_typed_text: false }
+        Self { source: source.into(), name: name.into(), kind: Kind::Number, storage: Storage::Other }
     }
 
     /// Standard deviations, which become variances.
@@ -60,13 +60,17 @@ impl Column {
 
     /// The same column, in this file.
     pub(super) fn within(self, file: &File) -> Self {
-        Self { is_typed_text: file.stores_as_text(&self.source), ..self }
+        Self { storage: file.storage(&self.source), ..self }
+    }
+
+    fn is_typed_text(&self) -> bool {
+        self.storage == Storage::Text
     }
 
     /// Its cells are the labels of replicates.
     pub fn make_replicate(&mut self, csv: &[u8]) -> Result<(), Error> {
         let census = self.census(csv)?;
-        let has_number_gaps = !self.is_typed_text && census.has_numbers() && census.word.is_none();
+        let has_number_gaps = !self.is_typed_text() && census.has_numbers() && census.word.is_none();
         self.kind = Kind::Replicate { labels: Labels::default(), as_they_are: false, has_number_gaps };
         Ok(())
     }
@@ -83,7 +87,7 @@ impl Column {
     /// Whether it is a factor without being declared one. Numbers with a mistake among them are refused.
     pub fn holds_text(&self, csv: &[u8]) -> Result<bool, Error> {
         let census = self.census(csv)?;
-        let (looks_numeric, word) = match self.is_typed_text {
+        let (looks_numeric, word) = match self.is_typed_text() {
             true => (census.has_many_numbers(), census.word.as_ref().or(census.gap_word.as_ref())),
             false => (census.has_numbers(), census.word.as_ref()),
         };
@@ -92,7 +96,7 @@ impl Column {
                 *row,
                 format!("{word:?} is not a number, as other cells are; correct it, or name the column in --factors"),
             )),
-            _ => Ok(self.is_typed_text || !census.has_numbers()),
+            _ => Ok(self.is_typed_text() || !census.has_numbers()),
         }
     }
 
@@ -117,13 +121,13 @@ impl Column {
         let cell = match &self.kind {
             Kind::Factor { levels, has_reference } => {
                 let all = levels.spellings();
-                let place = levels.place(text).ok_or_else(|| {
-                    format!("{text:?} is not among the levels of the data ({})", all.join(", "))
+                let place = levels.place(text, self.storage).ok_or_else(|| {
+                    format!("{text:?} is not among the levels of the data ({}), or could be several of them", all.join(", "))
                 })?;
                 let indicator = |level| u8::from(level == place).to_string();
                 return Ok((usize::from(*has_reference)..all.len()).map(indicator).collect());
             }
-            Kind::Replicate { labels, as_they_are, .. } => match labels.place(text) {
+            Kind::Replicate { labels, as_they_are, .. } => match labels.place(text, self.storage) {
                 Some(_) if *as_they_are => text.into(),
                 Some(place) => place.to_string(),
                 None => return Err(format!("{text:?} {}", CellProblem::UnknownReplicate)),
@@ -187,7 +191,7 @@ impl Column {
                 is_gap(text)
             }
             // `none` and `null` may well be labels.
-            _ => text.is_empty() || !self.is_typed_text && ["NA", "NaN"].contains(&text),
+            _ => text.is_empty() || !self.is_typed_text() && ["NA", "NaN"].contains(&text),
         }
     }
 }
@@ -260,7 +264,7 @@ impl Rows {
         let mut labels = Labels::default();
         self.cells(path, name, |column, text| match column.is_missing(text) {
             true => Ok(None),
-            false => labels.add(text).map(|()| Some(text.into())),
+            false => labels.add(text, column.storage).map(|()| Some(text.into())),
         })
     }
 
@@ -312,7 +316,9 @@ impl Rows {
         {
             let mut found = Labels::default();
             self.visit(csv, from_ref(column), |row, table, places| {
-                found.add(&table.text(places[0])).map_err(|reason| column.refusal(row, reason))
+                found
+                    .add(&table.text(places[0]), column.storage)
+                    .map_err(|reason| column.refusal(row, reason))
             })?;
             if let Kind::Replicate { labels, as_they_are, .. } = &mut column.kind {
                 (*as_they_are, *labels) = (found.are_doubles(), found);

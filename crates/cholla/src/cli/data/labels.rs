@@ -4,6 +4,50 @@ use std::collections::{HashMap, HashSet};
 
 use geometry::is_gap;
 
+/// What a file says of a column's type.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Storage {
+    /// Text or bytes, even if they look like numbers. Gaps are marked otherwise than by words.
+    Text,
+    /// Integers or decimals.
+    Exact,
+    /// Floating point numbers.
+    Rounded,
+    /// Anything else, and every column of a CSV file.
+    Other,
+}
+
+impl Storage {
+    pub fn holds_numbers(self) -> bool {
+        matches!(self, Self::Exact | Self::Rounded)
+    }
+
+    /// Fails with the reason if different labels may have become this one when they were stored.
+    pub fn check_digits(self, label: &str) -> Result<(), String> {
+        match self == Self::Rounded && label.parse().is_ok_and(|number: f64| number.abs() >= 2_f64.powi(53)) {
+            true => {
+                Err(format!("{label} has lost digits that may tell it from other labels; store them as text"))
+            }
+            false => Ok(()),
+        }
+    }
+}
+
+/// A number's value, with every digit if it is whole.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Worth {
+    Whole(i128),
+    Bits(u64),
+}
+
+impl Worth {
+    fn of(label: &str) -> Option<Self> {
+        let number: f64 = label.parse().ok()?;
+        let whole = (number.fract() == 0.0 && number.abs() < 1e38).then_some(number as i128);
+        Some(key(label).parse().ok().or(whole).map_or(Self::Bits(number.to_bits()), Self::Whole))
+    }
+}
+
 /// A label is its text. But programs write `7` as `7.0`, and `TRUE` as `True`, so those have one key.
 pub fn key(label: &str) -> &str {
     let is_whole = |digits: &str| !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
@@ -31,26 +75,43 @@ pub fn check_encoding(text: &str) -> Result<(), String> {
 pub struct Labels {
     spellings: Vec<String>,
     places: HashMap<String, usize>,
+    /// Nothing for a value that several labels have.
+    by_value: HashMap<Worth, Option<usize>>,
+    /// Whether the data stores them as numbers, so that their spelling means nothing.
+    are_numbers: bool,
 }
 
 impl Labels {
     /// Fails with the reason if it cannot be told whether this label is new.
-    pub fn add(&mut self, label: &str) -> Result<(), String> {
-        match self.place(label).map(|place| &self.spellings[place]) {
+    pub fn add(&mut self, label: &str, storage: Storage) -> Result<(), String> {
+        match self.places.get(key(label)).map(|&place| &self.spellings[place]) {
             Some(earlier) if earlier == label => Ok(()),
             Some(earlier) => Err(format!(
                 "{label:?} and {earlier:?} may be one label or two; write them alike, or rename one"
             )),
             None => {
-                self.places.insert(key(label).into(), self.spellings.len());
-                self.spellings.push(label.into());
-                check_encoding(label)
+                self.push(label.into());
+                self.are_numbers = storage.holds_numbers();
+                check_encoding(label).and(storage.check_digits(label))
             }
         }
     }
 
-    pub fn place(&self, label: &str) -> Option<usize> {
-        self.places.get(key(label)).copied()
+    fn push(&mut self, label: String) {
+        let place = self.spellings.len();
+        self.places.insert(key(&label).into(), place);
+        if let Some(worth) = Worth::of(&label) {
+            self.by_value.entry(worth).and_modify(|shared| *shared = None).or_insert(Some(place));
+        }
+        self.spellings.push(label);
+    }
+
+    /// Text is compared with text as text. A stored number matches the one label that has its value.
+    pub fn place(&self, label: &str, storage: Storage) -> Option<usize> {
+        match self.are_numbers || storage.holds_numbers() {
+            true => storage.check_digits(label).ok().and(*self.by_value.get(&Worth::of(label)?)?),
+            false => self.places.get(key(label)).copied(),
+        }
     }
 
     pub fn spellings(&self) -> &[String] {
@@ -61,8 +122,9 @@ impl Labels {
     pub fn sorted(mut self) -> Self {
         let number = |label: &String| label.parse().unwrap_or(f64::INFINITY);
         self.spellings.sort_by(|a, b| number(a).total_cmp(&number(b)).then_with(|| a.cmp(b)));
-        self.places = self.spellings.iter().map(|label| key(label).to_owned()).zip(0..).collect();
-        self
+        let mut sorted = Self { are_numbers: self.are_numbers, ..Self::default() };
+        self.spellings.into_iter().for_each(|label| sorted.push(label));
+        sorted
     }
 
     /// Whether doubles tell them apart, so that they need no other numbers for the cluster.

@@ -19,7 +19,11 @@ pub fn one_for_each_row(file: Bytes) -> Result<Bytes, DataError> {
         Ok(())
     };
     match scan() {
-        Err(DataError::OpenQuote { .. } | DataError::Ragged { found: 1, .. }) => joined(&file),
+        Err(
+            DataError::OpenQuote { .. }
+            | DataError::Ragged { found: 1, .. }
+            | DataError::Ragged { expected: 1, .. },
+        ) => joined(&file),
         // Any other fault is met again when the file is read, after those of its header.
         _ => Ok(file),
     }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::columns::Rows;
 use self::columns::{Column, name_apart};
+use self::labels::Storage;
 use self::parquet::{Parquet, is_parquet};
 use super::output::note;
 use super::{invalid, read};
@@ -313,11 +314,15 @@ fn no_column(name: &str, header: &[String]) -> String {
 }
 
 /// A whole Parquet file as CSV, for a client that cannot read Parquet. `with_kinds` puts a line before it, which says
-/// of each column whether it is stored as `text` or as something `other`.
+/// of each column whether it is stored as `text`, as a `number` or as something `other`.
 pub fn as_csv(path: &Path, with_kinds: bool) -> Result<Bytes, Error> {
     let file = File::open(path)?;
     let csv = file.csv(&Vec::from_iter(file.header.iter().map(String::as_str)))?;
-    let kinds = file.header.iter().map(|name| if file.stores_as_text(name) { "text" } else { "other" });
+    let kinds = file.header.iter().map(|name| match file.storage(name) {
+        Storage::Text => "text",
+        Storage::Exact | Storage::Rounded => "number",
+        Storage::Other => "other",
+    });
     Ok(if with_kinds {
         [Vec::from_iter(kinds).join(",").as_bytes(), b"\n", &csv].concat().into()
     } else {
@@ -347,8 +352,11 @@ impl File {
         Ok(Self { header, contents: Contents::Csv(bytes) })
     }
 
-    fn stores_as_text(&self, name: &str) -> bool {
-        matches!(&self.contents, Contents::Parquet(parquet) if parquet.stores_as_text(name))
+    fn storage(&self, name: &str) -> Storage {
+        match &self.contents {
+            Contents::Csv(_) => Storage::Other,
+            Contents::Parquet(parquet) => parquet.storage(name),
+        }
     }
 
     /// CSV with at least these columns.

@@ -7,6 +7,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use parquet::schema::types::Type;
 
+use super::labels::Storage;
 use super::lines::on_one_line;
 
 pub fn is_parquet(file: &[u8]) -> bool {
@@ -26,16 +27,20 @@ impl Parquet {
         plain.map(|field| field.name().to_owned()).collect()
     }
 
-    /// Whether its cells are text or bytes, even if they look like numbers.
-    pub fn stores_as_text(&self, name: &str) -> bool {
-        self.schema().get_fields().iter().filter(|field| field.is_primitive() && field.name() == name).any(
-            |field| {
-                let about = field.get_basic_info();
-                matches!(field.get_physical_type(), Physical::BYTE_ARRAY | Physical::FIXED_LEN_BYTE_ARRAY)
-                    && about.converted_type() != ConvertedType::DECIMAL
-                    && about.logical_type_ref() != Some(&LogicalType::Float16)
-            },
-        )
+    pub fn storage(&self, name: &str) -> Storage {
+        let mut fields = self.schema().get_fields().iter();
+        let Some(field) = fields.find(|field| field.is_primitive() && field.name() == name) else {
+            return Storage::Other;
+        };
+        let about = field.get_basic_info();
+        match (field.get_physical_type(), about.logical_type_ref(), about.converted_type()) {
+            (.., ConvertedType::DECIMAL) => Storage::Exact,
+            (Physical::FLOAT | Physical::DOUBLE, ..) | (_, Some(LogicalType::Float16), _) => Storage::Rounded,
+            (Physical::BYTE_ARRAY | Physical::FIXED_LEN_BYTE_ARRAY, ..) => Storage::Text,
+            (_, Some(LogicalType::Integer(_)), _)
+            | (Physical::INT32 | Physical::INT64, None, ConvertedType::NONE) => Storage::Exact,
+            _ => Storage::Other,
+        }
     }
 
     /// Those columns of the header that are wanted. The others are not even decompressed.

@@ -1,0 +1,1 @@
+"""A seeded search for misread files, frames and formulas. See README.md."""
