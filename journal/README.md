@@ -70,6 +70,7 @@ first from 6,000 sites.
 | [progress](progress.md) | a progress bar that keeps moving, and notices that give the time left as a range |
 | [checker](checker.md) | checking the promises from outside |
 | [combinations](combinations.md) | a search for wrong answers among combinations of features, through the shell, Python and R |
+| [messy-files](messy-files.md) | a search for files, frames and formulas that the shell, Python or R misreads |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 
 | Statistics | |

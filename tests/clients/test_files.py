@@ -129,6 +129,11 @@ CASES = {
     "a stored number for two months": Case(csv(MONTHS), "factor", "2021.1", parquet([2021.10], new=True)),
     "serials stored as doubles": Case(parquet([1e18, 2e18]), "replicate", "lost digits"),
     "serials as doubles at new sites": Case(csv(SERIALS), "replicate", "row 1, column", parquet([1e18], new=True)),
+    "decimal commas": Case(csv([f'"{it}"'.replace(".", ",") for it in DEPTHS]), "covariate", "row 11, column"),
+    "percentages": Case(csv([f"{it} %" for it in range(20)]), "covariate", "row 11, column"),
+    "a few percentages": Case(csv(["10%", "20%"]), "covariate", [*"ab"]),
+    "measurements stored as text": Case(parquet([*map(str, DEPTHS)]), "covariate", "row 11, column"),
+    "codes stored as text": Case(parquet([f"{it:02}" for it in range(12)]), "covariate", [*"abcdefghijkl"]),
     "a cut Parquet file": Case(parquet(DEPTHS)[:-20], "covariate", "cannot be read"),
 }
 

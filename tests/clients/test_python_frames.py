@@ -10,6 +10,7 @@ import pytest
 import rasterio
 import rioxarray
 import xarray
+from cholla.sklearn import ChollaRegressor
 
 POINT = cholla.Parameters(1.5, 20_000, 0.5, 0.2)
 UTM = "EPSG:25832"
@@ -203,3 +204,19 @@ def test_a_valid_range_is_in_stored_or_in_true_units(raster, model, tmp_path, ab
         assert model(data).loglik(POINT) == right
     # Arithmetic keeps the attributes, which then say nothing of the cells.
     assert model(xarray.load_dataset(path).value + 273).n == raster.size
+
+
+def test_cells_that_know_their_longitude_and_latitude_are_placed_by_them(table, model):
+    degrees = pd.DataFrame({"lon": table.x / 1e5, "lat": table.y / 1e5, "value": table.value})
+    cells = {name: (("y", "x"), degrees[name][:6].to_numpy().reshape(2, 3)) for name in ("lon", "lat")}
+    curved = xarray.DataArray(np.arange(6).reshape(2, 3), {"x": [0, 1, 2], "y": [0, 1], **cells}, ("y", "x"), "zinc")
+    assert means(model(degrees), curved) == pytest.approx(means(model(degrees), degrees[:6]))
+    assert model(curved).n == 6
+
+
+def test_arrays_with_names_put_longitude_first(survey, connection):
+    sites = survey[["y", "x"]].set_axis(["lat", "lon"], axis=1)
+    with pytest.raises(cholla.InvalidInput, match="longitude before"):
+        cholla.Model.from_arrays(sites, survey.value, geographic=True, cluster=connection)
+    with pytest.raises(cholla.InvalidInput, match="longitude before"):
+        ChollaRegressor(geographic=True, cluster=connection).fit(sites, survey.value)

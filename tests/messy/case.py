@@ -97,6 +97,9 @@ class Case:
         self.names_axes = self.holders[0] not in PLACED and (self.axes != usual or dice.chance(0.3))
         if self.axes == ["y", "x"] and self.holders[1] in PLACED:
             self.axes = usual
+        self.ignores_geometry = self.holders[0] == "points" and not self.system and not self.has_raster and dice.chance(0.7)
+        if self.ignores_geometry:
+            self.axes, self.names_axes = ["east", "north"], True
         own = np.vstack([sites[0], truth.project(sites[1], new_system, self.system)])
         reach = 30 if self.is_geographic else float(np.ptp(own[:, 0]) / 3)
         self.point = {"variance": 1.0, "range": reach, "smoothness": 0.5, "nugget": 0.1}

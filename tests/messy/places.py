@@ -14,14 +14,18 @@ from .truth import Column, as_floats
 
 
 def points(part):
-    dice, columns = part.dice, list(part.columns)
-    geometry = geopandas.points_from_xy(*part.sites.T, crs=part.system)
-    if part.system and dice.chance(0.3) and not {term.r for term in part.case.terms} & set(part.case.axes):
+    dice, columns, sites, system = part.dice, list(part.columns), part.sites, part.system
+    if part.case.ignores_geometry:
+        system = dice.pick(truth.SYSTEMS)
+        columns, sites = part.table, truth.scatter(dice, len(sites), system, False)
+    elif system and dice.chance(0.3) and not {term.r for term in part.case.terms} & set(part.case.axes):
         part.note("with columns left over from another system")
-        columns += [Column(name, "number", dice.rng.random(len(part.sites)).tolist()) for name in part.case.axes]
+        columns += [Column(name, "number", dice.rng.random(len(sites)).tolist()) for name in part.case.axes]
+    geometry = geopandas.points_from_xy(*sites.T, crs=system)
+    part.note(f"points in {system}")
     if dice.chance(0.6):
         table = frames.pandas_frame(part, columns)
-        described = {"by": "sf", "crs": part.system, "sites": [[it.hex() for it in axis] for axis in part.sites.T.tolist()]}
+        described = {"by": "sf", "crs": system, "sites": [[it.hex() for it in axis] for axis in sites.T.tolist()]}
         part.ways = {"python": geopandas.GeoDataFrame(table, geometry=geometry), "r": frames.r_frame(part, columns) | described}
         return
     path = part.path(dice.pick(["gpkg", "gpkg", "shp"]))
@@ -115,12 +119,18 @@ def netcdf(part):
                 file[name].units = units
             elif unit == 1000:
                 file[name].units = "km"
+            if part.system and not in_degrees and dice.chance(0.5):
+                file[name].standard_name = f"projection_{name}_coordinate"
         if has_time:
             file.createDimension("time", 1)
             file.createVariable("time", "f8", ["time"])[:] = 0
             file["time"].units = "days since 2020-01-01"
         if says_system:
-            file.createVariable("crs", "i4").setncatts(pyproj.CRS(part.system).to_cf())
+            described = pyproj.CRS(part.system).to_cf()
+            if part.system == "EPSG:32632" and dice.chance(0.5):
+                part.note("its system has no WKT")
+                del described["crs_wkt"]
+            file.createVariable("crs", "i4").setncatts(described)
         for name, layer in layers.items():
             kind, empty = _kind(part, [layer])
             scale, offset = _packing(part, layer, kind)

@@ -51,6 +51,9 @@ def csv(part):
         nth = dice.pick(numbers)
         cells[nth][1 + columns[nth].cells.index(None)] = word = dice.pick(["?", ".", "-", "#N/A", "<0.5", "1,5", "1 000", "0x1F", "1d2", "1_0"])
         part.doubt(f"{word} among numbers")
+    elif dice.chance(0.03) and (heights := [column for column in cells if column[0] == "height"]):
+        heights[0][1:] = [cell.replace(".", ",") for cell in heights[0][1:]]
+        part.doubt("decimal commas")
     for name in dice.pick([[], [], ["note"], ["note", "note"], [""], ["id", "note"]]):
         cells.insert(dice.pick([0, len(cells)]), [name, *(dice.pick(NOTES) for _ in range(count))])
     if dice.chance(0.02):
@@ -63,12 +66,12 @@ def csv(part):
         return '"' + cell.replace('"', '""') + '"' if is_needed or quotes_all or ('"' in cell and dice.chance(0.5)) else pad + cell + pad
 
     lines = [",".join(map(quoted, row)) for row in zip(*cells)]
-    if dice.chance(0.1):
+    if dice.chance(0.05):
         lines = _spoilt(part, lines)
     if dice.chance(0.2):
         lines.insert(dice.rng.integers(len(lines) + 1), dice.pick(["", " "]))
     end = dice.pick(["\n", "\n", "\r\n", "\r"])
-    encoding = dice.pick(["utf-8"] * 12 + ["utf-8-sig"] * 4 + ["cp1251", "latin-1", "cp1252", "utf-16"])
+    encoding = dice.pick(["utf-8"] * 36 + ["utf-8-sig"] * 12 + ["cp1251", "latin-1", "cp1252"] * 3 + ["utf-16"])
     text = end.join(lines) + dice.pick([end, end, "", 2 * end])
     if encoding == "utf-16" or not (is_ascii or encoding.startswith("utf-8")):
         part.doubt("not UTF-8")
@@ -100,14 +103,14 @@ def _packed(part, contents):
     dice = part.dice
     if dice.chance(0.7):
         return contents, dice.pick(["csv", "csv", "CSV", "txt"])
-    ending, pack = dice.pick([("csv.gz", gzip.compress)] * 4 + [("csv", gzip.compress), ("csv.bz2", bz2.compress), ("csv.xz", lzma.compress)])
+    ending, pack = dice.pick([("csv.gz", gzip.compress)] * 8 + [("csv", gzip.compress), ("csv.bz2", bz2.compress), ("csv.xz", lzma.compress)])
     if pack is not gzip.compress:
         part.doubt(ending, ["shell"])
     cut = dice.rng.integers(1, len(contents))
     pieces = [pack(piece) for piece in dice.pick([[contents], [contents], [contents[:cut], contents[cut:]]])]
     packed = b"".join(pieces)
     # A file that ends with a whole part cannot be told from a whole file.
-    if dice.chance(0.3) and (place := dice.pick([dice.rng.integers(6, len(packed)), len(packed) - dice.rng.integers(1, 9)])) != len(pieces[0]):
+    if dice.chance(0.2) and (place := dice.pick([dice.rng.integers(6, len(packed)), len(packed) - dice.rng.integers(1, 9)])) != len(pieces[0]):
         is_cut = dice.chance(0.6)
         part.doubt(f"{'cut' if is_cut else 'damaged'} at {place} of {[len(piece) for piece in pieces]}")
         packed = packed[:place] if is_cut else packed[:place] + bytes([packed[place] ^ 16]) + packed[place + 1 :]
@@ -160,7 +163,7 @@ def parquet(part):
     options = {"compression": dice.pick(["none", "snappy", "gzip", "zstd", "brotli", "lz4"]), "row_group_size": dice.pick([5, 1000])}
     options |= {"use_deprecated_int96_timestamps": dice.chance(0.2), "store_decimal_as_integer": dice.chance(0.3)}
     pyarrow.parquet.write_table(pyarrow.table(columns), path, data_page_version=dice.pick(["1.0", "2.0"]), **options)
-    if dice.chance(0.04):
+    if dice.chance(0.02):
         part.doubt("cut off")
         path.write_bytes(path.read_bytes()[: -dice.rng.integers(1, 200)])
     give(part, path)

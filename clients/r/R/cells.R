@@ -1,6 +1,8 @@
 # What a column's cells mean. The data decides it, by the rules of docs/data.md, and new sites are read alike.
 
 NUMBER <- "(?i)^[+-]?(?:(?:[0-9]+\\.?[0-9]*|\\.[0-9]+)(?:e[+-]?[0-9]+)?|inf|infinity)$"
+# Measurements are written like `1.5`, `1,5` or `15%`, and labels seldom.
+AMOUNT <- "^[+-]?(?:[0-9]*\\.[0-9]*|[0-9.]*,[0-9.,]*|[0-9.,]* *%)$"
 MOMENT <- "^([0-9]{4}-[0-9]{2}-[0-9]{2})(?:[ T]([0-9]{2}:[0-9]{2}:[0-9]{2}(?:\\.[0-9]+)?))? ?(?:Z|\\+00:00)?$"
 NUMBER_GAP <- "(?i)^(?:|na|n/a|null|none|[+-]?nan)$"
 # `none` and `null` may well be labels.
@@ -87,12 +89,12 @@ of_data <- function(column, name, uses) {
   # Dates that are a term or a label too stay text, so that they mean there what they always do.
   if ("time" %in% uses && !any(is_number)) return(replace(text, is.na(as_moments(text, name)), NA))
   if (any(c("number", "time") %in% uses) && (is_raw || !all(is_word))) return(as_numbers(text, name, is_label, is_number = is_number))
-  if (!is_raw) {
-    if ("term" %in% uses && length(unique(text[is_number])) > FEW_NUMBERS) {
-      refuse_cell(text, name, !is_number & !is.na(text), NOT_A_NUMBER, DECLARE)
-    }
-    return(if (all(uses == "operand")) text else distinct(text, name))
+  if ("term" %in% uses && !(is_raw && any(is_number))) {
+    if (length(unique(text[is_number])) > FEW_NUMBERS) refuse_cell(text, name, !is_number & !is.na(text), NOT_A_NUMBER, DECLARE)
+    amounts <- cumsum(grepl(AMOUNT, text, perl = TRUE) & !duplicated(text))
+    refuse_cell(text, name, amounts > FEW_NUMBERS, "and many like it are text; make them numbers such as 1.5", DECLARE)
   }
+  if (!is_raw) return(if (all(uses == "operand")) text else distinct(text, name))
   if (any(uses %in% c("term", "operand")) && any(is_number)) return(as_numbers(text, name, is_label, DECLARE, is_number))
   labels <- distinct(as_raw_labels(text, "replicate" %in% uses && any(is_number) && !any(is_word)), name)
   if (are_truths(labels)) return(as.logical(toupper(labels)))

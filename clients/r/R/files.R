@@ -66,6 +66,8 @@ read_rows <- function(path, is_csv = FALSE) {
     invalid("row ", ragged - 1L, " has ", widths[ragged], " columns but the header has ", widths[1],
             "; fill in what is missing, or put quotes round text that contains a comma")
   }
+  # Without a locale, R takes all other text for bytes, and no word in a formula would equal one that is marked.
+  if (Sys.getlocale("LC_CTYPE") %in% c("C", "POSIX")) Encoding(cells) <- "unknown"
   matrix(cells[is_kept], ncol = widths[1], byrow = TRUE)
 }
 

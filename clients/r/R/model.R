@@ -204,7 +204,7 @@ offset_of <- function(frame) {
 
 cluster_columns <- function(model, sites, marked, design) {
   covariates <- design[, attr(design, "assign") != 0, drop = FALSE]
-  labels <- trimws(colnames(covariates))
+  labels <- trimws(iconv(enc2utf8(as.character(colnames(covariates))), "UTF-8", "UTF-8", sub = "byte"))
   axes <- if (model$geographic) c("lon", "lat") else c("x", "y", "z")[seq_len(ncol(sites))]
   columns <- cbind(sites, marked, covariates)
   labels <- c(axes, colnames(marked), ifelse(tolower(labels) %in% c(RESERVED, colnames(marked)), paste0("(", labels, ")"), labels))

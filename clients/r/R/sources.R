@@ -41,7 +41,7 @@ read_geotiff <- function(path) {
   raster <- terra::rast(path)
   about <- terra::describe(path)
   # It also overlooks a mask, and has no place for a rotated raster's cells.
-  if (any(startsWith(about, "GeoTransform ="))) invalid(path, " is rotated; warp it so that its rows run from west to east")
+  if (!any(startsWith(about, "Origin ="))) invalid(path, " is rotated or has no coordinates; warp it so that its rows run from west to east")
   if (any(grepl("Mask Flags: PER_DATASET", about, fixed = TRUE))) {
     raster <- terra::mask(raster, terra::rast(paste0("vrt://", normalizePath(path), "?bands=mask")), maskvalues = 0)
   }

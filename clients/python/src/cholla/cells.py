@@ -26,6 +26,8 @@ Column: TypeAlias = "pd.Series[Any]"
 
 NUMBER = r"(?i)[+-]?(?:(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:e[+-]?[0-9]+)?|inf|infinity)"
 MOMENT = r"[0-9]{4}-[0-9]{2}-[0-9]{2}(?:[ T][0-9]{2}:[0-9]{2}:[0-9]{2}(?:\.[0-9]+)?)? ?(?:Z|\+00:00)?"
+# Measurements are written like `1.5`, `1,5` or `15%`, and labels seldom.
+AMOUNT = r"[+-]?(?:[0-9]*\.[0-9]*|[0-9.]*,[0-9.,]*|[0-9.,]* *%)"
 WHOLE = r"0|-?[1-9][0-9]{0,14}"
 NUMBER_GAPS = ["", "na", "n/a", "null", "none", "nan", "+nan", "-nan"]
 # `none` and `null` may well be labels.
@@ -68,9 +70,13 @@ def of_data(column: Column, uses: Set[Use], is_raw: bool) -> Column:
         return text.moments()
     if uses & {Use.NUMBER, Use.TIME} and (is_raw or not text.is_word.all()):
         return text.numbers(uses)
-    if not is_raw:
-        if Use.TERM in uses and column[text.is_number].nunique() > FEW_NUMBERS:
+    if Use.TERM in uses and not (is_raw and text.is_number.any()):
+        if column[text.is_number].nunique() > FEW_NUMBERS:
             _refuse(column, ~text.is_number & column.notna(), NOT_A_NUMBER + DECLARE)
+        is_new_amount = column.str.fullmatch(AMOUNT, na=False) & ~column.duplicated()
+        reason = "and many like it are text; make them numbers such as 1.5" + DECLARE
+        _refuse(column, is_new_amount.astype(int).cumsum() > FEW_NUMBERS, reason)
+    if not is_raw:
         return _distinct(column) if uses - {Use.OPERAND} else column
     if uses & {Use.TERM, Use.OPERAND} and text.is_number.any():
         numbers = text.numbers(uses, DECLARE)

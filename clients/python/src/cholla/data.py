@@ -13,7 +13,7 @@ from .cells import Use
 from .errors import InvalidInput
 from .marks import SENT, Marks
 from .sites import EUCLIDEAN, GEOGRAPHIC, Axes, columns_of
-from .sources import Source
+from .sources import DEGREES, Source
 from .table import complete_rows, numeric, require
 from .terms import Columns, Formula
 
@@ -139,6 +139,7 @@ def choose_terms(source: Source, value: str | None, covariates: Sequence[str], i
         return Formula(value, source.frame)
     if value is None:
         layers = [name for name in source.frame.columns if source.sites is not None and name not in source.sites]
+        layers = [name for name in layers if not (source.raster and name in DEGREES)]
         value = layers[0] if len(layers) == 1 else "value"
     return Columns(value, [covariates] if isinstance(covariates, str) else covariates, intercept)
 

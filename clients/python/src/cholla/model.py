@@ -25,7 +25,7 @@ from .placement import Placement, Ticket
 from .prediction import Prediction
 from .records import Estimates, Evaluation, Information, Method, Precision, Product
 from .series import progress_bar
-from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic
+from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic, refuse_latitude_first
 from .sources import Source, Table
 from .table import by_row, floats, require
 from .validation import Validation, deal, hold_out
@@ -200,6 +200,8 @@ class Model:
     ) -> Self:
         """A model of n values at n x 2 or n x 3 sites. The n x p covariates get the names x1, x2, ..."""
         frame = _frame_of_arrays(sites, GEOGRAPHIC if geographic else EUCLIDEAN, covariates, None)
+        if geographic and isinstance(sites, pd.DataFrame):
+            refuse_latitude_first(list(sites.columns))
         if np.shape(values) != (len(frame),):
             raise errors.InvalidInput(f"give one value for each of the {len(frame)} sites")
         names = [name for name in frame.columns if name not in GEOGRAPHIC + EUCLIDEAN]

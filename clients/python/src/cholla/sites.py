@@ -68,8 +68,8 @@ class Axes:
                 raise InvalidInput("give longitude before latitude, and say geographic=True or False")
         if len(names) not in ((2,) if geographic else (2, 3)):
             raise InvalidInput("sites need a longitude and a latitude, or two or three Euclidean coordinates")
-        if geographic and lowered[0] in ("lat", "latitude"):
-            raise InvalidInput("give longitude before latitude")
+        if geographic:
+            refuse_latitude_first(names)
         return cls(tuple(names), geographic, crs or (WGS84 if geographic else None), origin)
 
     @property
@@ -127,6 +127,11 @@ def columns_of(source: Source, names: Sequence[str]) -> pd.DataFrame:
         raise InvalidInput(f"a column is named twice among the coordinates {list(names)}")
     columns = require(source.frame, names)
     return pd.DataFrame({name: of_data(columns[name], {Use.NUMBER}, name in source.raw) for name in names})
+
+
+def refuse_latitude_first(names: Sequence[Any]) -> None:
+    if str(names[0]).lower() in ("lat", "latitude"):
+        raise InvalidInput("give longitude before latitude")
 
 
 def _are_alike(columns: pd.DataFrame, sites: pd.DataFrame) -> bool:

@@ -13,6 +13,7 @@ from .cluster import Cluster
 from .covariance import Parameters
 from .errors import FitWarning, Inaccurate, InvalidInput, NotPositiveDefinite
 from .model import Model
+from .sites import refuse_latitude_first
 from .table import floats
 
 # A covariate is left out if the earlier ones explain all but this share of it.
@@ -52,6 +53,8 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         limits = {"ensure_min_samples": 3, "ensure_min_features": len(self.coordinates)}
         table, values = validate_data(self, _unmasked(X), _unmasked(y), dtype=float, y_numeric=True, **limits)
         self.coordinates_ = [self._place(column) for column in self.coordinates]
+        if self.geographic and hasattr(self, "feature_names_in_"):
+            refuse_latitude_first(self.feature_names_in_[self.coordinates_])
         self.covariates_ = self._informative(table)
         options = {name: getattr(self, name) for name in ("geographic", "covariance", "intercept", "reml", "cluster")}
         model = Model.from_arrays(table[:, self.coordinates_], values, table[:, self.covariates_], **options)

@@ -18,6 +18,7 @@ Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
 """A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points, an xarray raster, or a file's path."""
 
 RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y")]
+DEGREES = ("lon", "lat", "longitude", "latitude")
 WGS84 = "EPSG:4326"
 # What NetCDF leaves in a cell that was never written, by its type.
 UNWRITTEN = {"i2": -32767, "u2": 65535, "i4": -2147483647, "u4": 4294967295, "f4": 9.96921e36, "f8": 9.96921e36}
@@ -107,7 +108,7 @@ def _cells(raster: Any) -> Source:
     if not hasattr(raster, "data_vars"):
         raster = raster.to_dataset(name=raster.name or "value")
     x, y = next((names for names in RASTER_AXES if set(names) <= set(raster.dims)), (None, None))
-    if x is None or not {x, y} <= set(raster.coords):
+    if x is None or y is None or not {x, y} <= set(raster.coords):
         raise InvalidInput(f"a raster needs the coordinates x and y, or lon and lat; this has {list(raster.coords)}")
     crs = _raster_system(raster, x, y)
     raster = raster.drop_vars([name for name in raster.data_vars if not {x, y} <= set(raster[name].dims)])
@@ -119,6 +120,8 @@ def _cells(raster: Any) -> Source:
     )
     if further := set(layers.dims) - {x, y}:
         raise InvalidInput(f"the raster also varies along {further.pop()!r}; choose one layer, with `.sel` or `.isel`")
+    # Each cell's longitude and latitude, beside axes in another system, are columns like any other.
+    layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and layers[name].ndim == 2])
     layers = layers.assign({name: decoded(layer) for name, layer in layers.items()})
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
     return _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))

@@ -145,6 +145,7 @@ test_that("numbers that are labels keep their digits, and do not overflow", {
   expect_equal(fitted_to(value ~ factor(serial), transform(own, serial = 1e15 + 0:2))$loglik, right)
   utils::write.csv(transform(own, serial = paste0(1:3, "000000000000000001")), path <- tempfile(fileext = ".csv"))
   expect_equal(fitted_to(value ~ factor(serial), cholla_read(path))$loglik, right)
+  expect_equal(nrow(cholla_regions(predict(fitted_to(value ~ 1), own[1:3, ], nsim = 2), 1e15 + 0:2)), 3)
   expect_equal(nobs(fitted_to(value ~ factor(cover) + I(cover * cover):height)), 120)
 })
 
@@ -158,6 +159,16 @@ test_that("labels in a frame may be in any encoding", {
   fit <- fitted_to(value ~ 1, transform(own, run = words), replicate = ~run)
   expect_equal(fit$loglik, fitted_to(value ~ 1, replicate = ~cover)$loglik)
   expect_equal(predict(fit, transform(own[1:3, ], run = words))$mean, predict(fit)$mean[1:3], tolerance = 1e-6)
+  expect_equal(fitted_to(value ~ run, transform(own, run = words))$loglik, fitted_to(value ~ factor(cover))$loglik)
+})
+
+test_that("a file's words equal a formula's without a locale", {
+  word <- rawToChar(as.raw(c(0xc3, 0xa5)))
+  writeLines(c("x,y,value,land", paste(own$x, own$y, own$value, c(word, "b", "c"), sep = ",")), path <- tempfile(), useBytes = TRUE)
+  locale <- Sys.getlocale("LC_CTYPE")
+  on.exit(Sys.setlocale("LC_CTYPE", locale))
+  Sys.setlocale("LC_CTYPE", "C")
+  expect_equal(fitted_to(value ~ I(land == word | land == "b"), path)$loglik, fitted_to(value ~ I(cover < 100))$loglik)
 })
 
 test_that("a NetCDF file's cells are where its coordinates say, in every layer", {

@@ -96,7 +96,11 @@ impl Column {
                 *row,
                 format!("{word:?} is not a number, as other cells are; correct it, or name the column in --factors"),
             )),
-            _ => Ok(self.is_typed_text() || !census.has_numbers()),
+            _ if !self.is_typed_text() && census.has_numbers() => Ok(false),
+            _ => census.many_amounts.map_or(Ok(true), |(row, text)| {
+                let advice = "make them numbers such as 1.5, or name the column in --factors";
+                Err(self.refusal(row, format!("{text:?} and many like it are text; {advice}")))
+            }),
         }
     }
 

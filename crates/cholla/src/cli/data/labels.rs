@@ -135,11 +135,23 @@ impl Labels {
     }
 }
 
+/// Whether it is written like `1.5`, `1,5` or `15%`, as measurements are and labels seldom.
+fn is_amount(text: &str) -> bool {
+    let text = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let figures = text.strip_suffix('%').map_or(text, str::trim_end);
+    let is_marked = figures != text || figures.contains(',') || figures.matches('.').count() == 1;
+    is_marked && figures.bytes().all(|byte| byte.is_ascii_digit() || b".,".contains(&byte))
+}
+
 /// What a column's cells look like.
 #[derive(Default)]
 pub struct Census {
     /// Some of its different numbers: enough to tell whether there are many.
     numbers: HashSet<String>,
+    /// Likewise of those that are [amounts](is_amount).
+    amounts: HashSet<String>,
+    /// The amount with which they became many, and its row.
+    pub many_amounts: Option<(usize, String)>,
     /// The first cell that is neither a number nor a gap among numbers, and its row.
     pub word: Option<(usize, String)>,
     /// The first that is a word for a gap, such as `null`.
@@ -151,6 +163,9 @@ impl Census {
     const FEW: usize = 10;
 
     pub fn add(&mut self, row: usize, text: &str) {
+        if self.many_amounts.is_none() && is_amount(text) && self.amounts.insert(text.into()) {
+            self.many_amounts = (self.amounts.len() > Self::FEW).then(|| (row, text.into()));
+        }
         if is_gap(text) {
             self.gap_word.get_or_insert_with(|| (row, text.into()));
         } else if text.parse::<f64>().is_err() {

@@ -1,0 +1,10 @@
+"""A short run of the search in `tests/messy`, from a fixed seed."""
+
+import sys
+from pathlib import Path
+
+
+def test_no_messy_file_or_frame_is_misread(run, r_library):
+    """`r_library` skips this where R is missing."""
+    log = run(sys.executable, "-m", "messy", "--seed=1", "--cases=240", cwd=Path(__file__).parents[1])
+    assert "0 of 240 cases were wrong" in log
