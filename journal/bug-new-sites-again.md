@@ -4,6 +4,7 @@
 
 - A Parquet file's double `2021.1` was taken for the label `2021.1` though the data had `2021.10` too, and its `2` was refused for `02`. Python matched a double to a serial number that it could not hold.
 - A covariate in km, hours or another time zone was used as if it were in the data's metres, days or zone. A covariate named `x` was taken from a new geometry in any system.
+  A trend in longitude took a new geometry's -175 where the data had 185.
 - In R, a formula's constant was looked up again, or taken from a new column. `factor(code, labels = ...)` named other codes alike, and `ifelse(is.na(h), mean(h, na.rm = TRUE), h)` used the new sites' mean.
 - A column of integers that was a factor too still overflowed. R's `factor()` merged serial numbers of 16 digits. Decimal commas became a factor, as did measurements stored as text. Python's true plus true was true.
 - Sound input was refused: pandas' `string` and Arrow's decimals and bytes, an unused cell that was long or held a zero byte, spaces before the header, `relevel()` at a few new sites, and `mean(survey$height)` in a term.

@@ -220,3 +220,9 @@ def test_arrays_with_names_put_longitude_first(survey, connection):
         cholla.Model.from_arrays(sites, survey.value, geographic=True, cluster=connection)
     with pytest.raises(cholla.InvalidInput, match="longitude before"):
         ChollaRegressor(geographic=True, cluster=connection).fit(sites, survey.value)
+
+
+def test_a_trend_in_longitude_crosses_the_date_line_as_the_data_does(table, model):
+    fiji = pd.DataFrame({"lon": 135 + table.x / 1e4, "lat": table.y / 1e5 - 75, "value": table.value})
+    found, islands = model(fiji, "value ~ lon"), geopandas.GeoSeries.from_xy(fiji.lon, fiji.lat, crs="EPSG:4326")
+    assert means(found, islands.to_crs("EPSG:32760")) == pytest.approx(means(found, fiji), abs=1e-6)

@@ -106,7 +106,7 @@ def netcdf(part):
     steps = {x: dice.pick([1, 1, 1, -1]), y: dice.pick([1, -1])}
     lines = {x: part.sites[: part.shape[1], 0], y: part.sites[:: part.shape[1], 1]}
     order, has_time = dice.pick([(y, x), (y, x), (x, y)]), dice.chance(0.3)
-    says_system = part.system and (not in_degrees or dice.chance(0.3))
+    says_system, forgets_name = part.system and (not in_degrees or dice.chance(0.3)), dice.chance(0.2)
     # Axes may be in kilometres though the system is in metres.
     unit = 1000 if not part.is_data and part.system in ("EPSG:32632", "EPSG:3035") and dice.chance(0.3) else 1
     lines, part.sites = {name: line / unit for name, line in lines.items()}, part.sites / unit
@@ -130,6 +130,7 @@ def netcdf(part):
             if part.system == "EPSG:32632" and dice.chance(0.5):
                 part.note("its system has no WKT")
                 del described["crs_wkt"]
+                described["false_easting"] /= unit
             file.createVariable("crs", "i4").setncatts(described)
         for name, layer in layers.items():
             kind, empty = _kind(part, [layer])
@@ -142,7 +143,8 @@ def netcdf(part):
             about = {"missing_value": np.array(empty, kind), "valid_range": np.array([-100, 32_700 if kind == "int16" else 2**30], kind)}
             stored.setncatts({marking: about[marking]} if marking in about else {})
             stored.setncatts({"scale_factor": float(scale), "add_offset": float(offset)} if (scale, offset) != (1, 0) else {})
-            stored.setncatts({"grid_mapping": "crs"} if says_system else {})
+            is_named = says_system and not (forgets_name and "crs_wkt" in described)
+            stored.setncatts({"grid_mapping": "crs"} if is_named else {})
     opening, by = dice.pick([None, None, {}, {"mask_and_scale": False}, {"decode_coords": "all"}]), dice.pick(["path", "cholla_read"])
     part.note(f"NetCDF of {order}, {steps}, time {has_time}, unit {unit}, {marking}, in {part.system}, said {says_system}, opened with {opening} and by {by}")
     part.ways = {"python": path if opening is None else xarray.load_dataset(path, **opening), "r": {"path": str(path), "by": by}}

@@ -77,6 +77,10 @@ new_sites <- function(model, source) {
   # A trend in the coordinates is a trend in the model's own coordinates. Any other `x` or `y` of the data may be in any system.
   others <- if (!model$geographic) names(model[["learnt"]])
   for (name in union(model$added, setdiff(colnames(sites), c(names(data), others)))) data[[name]] <- sites[, name]
+  if (model$geographic && !is.null(source[["sites"]]) && colnames(sites)[1] %in% model$added) {
+    # A geometry has longitudes from -180 or from 0, whatever the data's are.
+    data[[colnames(sites)[1]]] <- sites[, 1] - 360 * round((sites[, 1] - mean(range(model$sites[, 1]))) / 360)
+  }
   learnt <- if (is.null(model[["learnt"]])) learnt_by_earlier_version(model) else model$learnt
   data <- read_new_sites(data, uses_at_new_sites(model), learnt)
   for (name in setdiff(names(uses_at_new_sites(model)), names(learnt))) data[[name]] <- as_evident(data[[name]])

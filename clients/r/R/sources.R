@@ -76,7 +76,7 @@ read_netcdf <- function(path) {
     cells <- matrix(array(cells, c(x$len, y$len, length(cells) / x$len / y$len))[order(x$vals), order(-y$vals), ], x$len * y$len)
     `colnames<-`(cells, if (ncol(cells) == 1) variable$name else paste0(variable$name, "_", seq_len(ncol(cells))))
   }))
-  crs <- netcdf_system(path, file, variables[[1]], y)
+  crs <- netcdf_system(path, file, variables, y)
   raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = crs)
   stats::setNames(terra::setValues(raster, layers), colnames(layers))
 }
@@ -104,14 +104,14 @@ read_cells <- function(file, variable) {
   cells
 }
 
-netcdf_system <- function(path, file, variable, y) {
-  mapping <- ncdf4::ncatt_get(file, variable, "grid_mapping")
-  crs <- ""
-  if (mapping$hasatt && mapping$value %in% names(file$var)) {
-    about <- ncdf4::ncatt_get(file, mapping$value)
-    crs <- c(about[["crs_wkt"]], about[["spatial_ref"]])[1]
-    if (is.null(crs)) crs <- terra::crs(suppressWarnings(terra::rast(path, variable$name)))
-  }
+netcdf_system <- function(path, file, variables, y) {
+  stated <- function(name, variables) unlist(lapply(variables, function(it) ncdf4::ncatt_get(file, it)[[name]]))
+  mappings <- stated("grid_mapping", variables)
+  # Not every program names the variable that describes the system.
+  described <- if (any(mappings %in% names(file$var))) file$var[intersect(mappings, names(file$var))] else file$var
+  crs <- unique(stated("crs_wkt", described))
+  if (length(crs) > 1) invalid(path, " has several coordinate systems; keep the layers of one")
+  if (!length(crs)) crs <- if (length(mappings)) terra::crs(suppressWarnings(terra::rast(path, names(mappings)[1]))) else ""
   if (!nzchar(crs)) return(if (startsWith(tolower(y$name), "lat") || startsWith(y$units, "degree")) "EPSG:4326" else "")
   if (!grepl("^(km|kilomet)", tolower(y$units))) return(crs)
   paste(gsub("\\+(units|to_meter)=\\S+", "", terra::crs(terra::rast(crs = crs), proj = TRUE)), "+units=km")

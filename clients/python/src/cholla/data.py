@@ -79,6 +79,9 @@ class Data:
         given, frame = require(table, [name for name in uses if name not in own]), sites[[]].copy()
         for name, use in uses.items():
             column, is_raw = (sites[name], False) if name in own else (given[name], name in source.raw)
+            if name in own and name == sites.columns[0] and self.axes.geographic and source.sites is not None:
+                # A geometry has longitudes from -180 or from 0, whatever the data's are.
+                column = column - 360 * np.round((column - (self.sites[name].min() + self.sites[name].max()) / 2) / 360)
             frame[name] = cells.of_new_sites(column, self.frame[name], use, is_raw).array
         complete = complete_rows([sites, frame], "are predicted as NaN")
         rows = frame[complete].copy()

@@ -131,14 +131,21 @@ def _raster_system(raster: Any, x: str, y: str) -> Any:
     """The coordinate system of its axes, if it says."""
     # Unless it is told otherwise, xarray takes the variable that describes the system for a layer.
     raster = raster.set_coords([name for name, it in raster.items() if not {x, y} <= set(it.dims)])
-    for about in (it.attrs for it in raster.coords.values() if "GeoTransform" in it.attrs):
-        if any(float(number) for number in str(about["GeoTransform"]).split()[2:5:2]):
+    units = str(raster[x].attrs.get("units", "")).lower()
+    is_in_km, system = units.startswith(("km", "kilomet")), extras.geographic("pyproj").CRS
+    for name, line in list(raster.coords.items()):
+        if any(float(number) for number in str(line.attrs.get("GeoTransform", "")).split()[2:5:2]):
             raise InvalidInput("the raster is rotated; warp it so that its rows run from west to east")
-    crs, units = raster.rio.set_spatial_dims(x, y).rio.crs, str(raster[x].attrs.get("units", "")).lower()
-    system = extras.geographic("pyproj").CRS
-    if not crs:
+        # A false origin is in the axes' unit, and pyproj takes it for metres.
+        if is_in_km and (origin := {it: 1000 * line.attrs[it] for it in ("false_easting", "false_northing") if it in line.attrs}):
+            raster = raster.assign_coords({name: line.assign_attrs(origin)})
+    # Arithmetic makes a layer forget the name of that variable.
+    stated = {line.attrs["crs_wkt"] for line in raster.coords.values() if "crs_wkt" in line.attrs}
+    if not raster.rio.set_spatial_dims(x, y).rio.crs and len(stated) == 1:
+        raster = raster.rio.write_crs(stated.pop())
+    if not (crs := raster.rio.set_spatial_dims(x, y).rio.crs):
         return system(WGS84) if x == "x" and units.startswith("degree") else None
-    if crs.is_projected and units.startswith(("km", "kilomet")) and crs.linear_units_factor[1] != 1000:
+    if is_in_km and crs.is_projected and crs.linear_units_factor[1] != 1000:
         described = system(crs.to_wkt()).to_json_dict()
         projected = described.get("source_crs", described)
         projected.pop("id", None)

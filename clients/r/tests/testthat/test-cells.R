@@ -182,3 +182,9 @@ test_that("a NetCDF file's cells are where its coordinates say, in every layer",
     expect_equal(c(cells$code_1, cells$code_2 - 100), rep(cells$x + 10 * cells$y, 2))
   }
 })
+
+test_that("a trend in longitude crosses the date line as the data does", {
+  fit <- cholla(mag ~ long, quakes[1:50, ], ~ long + lat, fixed = replace(point, "range", 300), cluster = cluster)
+  points <- sf::st_transform(sf::st_as_sf(quakes[1:50, ], coords = c("long", "lat"), crs = 4326), 32760)
+  expect_equal(predict(fit, points)$mean, predict(fit)$mean, tolerance = 1e-6)
+})
