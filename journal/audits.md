@@ -40,7 +40,7 @@ No run gave a wrong number, lost a result or hung. These were found:
 - **The API promised equal bits too widely.** By the whole factor, the last bit of `loglik` varied even without a fault, although all 108 factors had their twins' checksums. That has since been [mended](bug-gang-bits.md), for the product by every entry too.
   With the product by every entry the last bit depends on the gang's size, and the next evaluation then differed by 3e-11. A repair that ran out of memory started over with another factor, and differed by 3e-10.
   All these are within the bounds. [The API](../docs/api.md#evaluations) now says when bits repeat.
-- **One lost node ends an evaluation as `too_large` if the survivors cannot hold it.** A new fit on those survivors was refused too. Admission keeps no memory spare for a loss, which [the promises](../docs/promises.md) now say.
+- **One lost node ended an evaluation as `too_large` if the survivors could not hold it.** A new fit on those survivors was refused too. Admission kept no memory spare for a loss. It [now does](bug-spare-node.md).
 - **A keeper with no room for the ordered dataset remembered that until it restarted,** so later runs held all the sites on every node. That was found by reading, and is fixed in 94028b9. Only a unit test covers it.
   The evaluation that meets such a keeper still holds all the sites, and on millions of them may be refused as `too_large`.
 

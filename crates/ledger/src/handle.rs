@@ -163,6 +163,11 @@ impl Ledger {
         expect!(self.read(Query::MostSeconds(caller.clone())).await, MostSeconds)
     }
 
+    /// The memory for runs of each member that takes work, and then the same with the absent members that count for this fit.
+    pub async fn memories(&self, fit: FitId) -> Result<[Vec<u64>; 2], Error> {
+        expect!(self.read(Query::Memories(fit)).await, Memories)
+    }
+
     /// Changes some quotas of `owner`, or else the defaults. With no `changes`, `owner` has the defaults again.
     pub async fn set_quotas(
         &self,
@@ -424,6 +429,16 @@ impl Ledger {
         expect!(self.read(Query::Status(caller.clone())).await, Status)
     }
 
+    /// Whether a request with this idempotency key has had that member agree to leave.
+    pub async fn has_dismissed(&self, caller: &Caller, key: String, member: MemberId) -> Result<bool, Error> {
+        expect!(self.read(Query::HasDismissed(caller.clone(), Key::Given(key), member)).await, Flag)
+    }
+
+    /// Records that it has.
+    pub async fn note_dismissal(&self, caller: &Caller, key: String, member: MemberId) -> Result<(), Error> {
+        self.order(caller, Some(key), Order::NoteDismissal(member)).await.map(drop)
+    }
+
     /// Keeps deleted files on the disks for a backup that is about to copy the ledger.
     pub async fn take_hold(&self, hold: HoldId) -> Result<(), Error> {
         self.write(Command::TakeHold(hold)).await.map(drop)
@@ -458,6 +473,18 @@ impl Ledger {
         let directory = self.context.directory.borrow().clone();
         let copied = voter.back_up(&self.context.config.dir, directory).await;
         copied.map_err(|error| Error::NoBackup(error.to_string()))
+    }
+
+    /// Has this node's incarnation `me` counted as leaving, or says why not. If it is, go on to [`leave`](Self::leave).
+    /// It waits through outages, since the offer may have been taken.
+    pub async fn offer_to_leave(&self, me: MemberId) -> Option<Hindrance> {
+        loop {
+            match self.write(Command::OfferToLeave(me)).await {
+                Ok(Reply::Hindrance(hindrance)) => return hindrance,
+                Err(error) if error.is_outage() && !self.is_stopped() => {}
+                _ => return Some(Hindrance::OutOfTouch),
+            }
+        }
     }
 
     /// Leaves the cluster, once this node's runs have ended and its vote and copies are with others. Its folder can then
