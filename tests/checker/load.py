@@ -260,7 +260,9 @@ def probe(client, node, fit):
 
 
 def use_every_dataset(client):
+    """A long run has a thousand, so each is given the whole patience."""
     for dataset in client.run.datasets:
+        client.run.deadline = record.now() + client.run.patience
         with contextlib.suppress(Denied):
             request = {"parameters": workload.parameters(client.rng, workload.SHAPES[:1])}
             fit = client.open_fit(dataset)
