@@ -5,6 +5,7 @@ A search for a starting point gave way to runs after a grace that doubled withou
 
 **Fix.** The ledger counts how often an evaluation has started over because nodes died, pardoned or not. At eight the leader refuses it as `unavailable`. That is a decision in the log, and no rule of the state,
 so an old log replays as it did. With a [spare node](bug-spare-node.md), few evaluations need a dying one at all.
+One whose repairs keep running out of memory ends as `unavailable` too, and not as `too_large`.
 
 A search's grace stops at 512 s. One that is still in a run's way then is refused as `unavailable`, and its driver tries again for a limited time.
 

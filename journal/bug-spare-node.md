@@ -22,7 +22,7 @@ Its retries ask first for what the present members have, and only then for what 
 A repaired run may take three times as long on a node before its quota stops it. `cholla plan` prices an attempt with the node's function, and asks admission's whether it fits.
 
 **Tests.** `tests/test_admission.py`. In `tests/bugs`: `a_restore_fails_*`, `one_reboot*`, `one_restarting_node_keeps_*`, `one_lost_node_gets_*` and `plan_says_*`.
-In Rust: `three_nodes_or_more_accept_only_*`, `a_fit_goes_on_however_long_*`, `work_that_needs_an_absent_member_*` and `a_restored_record_awaits_*`.
+In Rust: `three_nodes_or_more_accept_only_*`, `a_fit_goes_on_however_long_*`, `work_that_needs_an_absent_member_*`, `an_heir_has_time_*` and `a_restored_record_awaits_*`.
 
 Cost: a cluster of three nodes or more accepts what one of a node fewer did. Where one node is much larger than the others, that is most of its memory. The spare is not idle: gangs use every node.
 These are the most sites that `cholla plan` allows on nodes of 3.5 GiB, without a spare and with one. 800,000 sites with a gradient need six such nodes, where they needed five.

@@ -157,11 +157,7 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     let stop_if_dear = async {
         let Some(most) = run.most_seconds else { return };
         let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.gang.len() as f64;
-        let passes = |limit| stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX));
-        passes(limit).await;
-        if assigned(&node, run.run).is_some_and(|now| now.lost.is_some()) {
-            passes(PARTS_OF_AN_HEIR * limit).await;
-        }
+        overruns(&stopwatch, limit, || assigned(&node, run.run).is_some_and(|now| now.lost.is_some())).await;
         refuse(&node, run.run, &overrun("this evaluation", most));
     };
     let stop_if_stuck = async {
@@ -175,6 +171,15 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     };
     tokio::join!(stop_if_dear, stop_if_stuck);
     std::future::pending().await
+}
+
+/// Returns once a run has spent more than its `limit` of seconds on this node, and what a loss may add to that.
+async fn overruns(stopwatch: &Stopwatch, limit: f64, has_lost_a_member: impl Fn() -> bool) {
+    let passes = |limit| stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX));
+    passes(limit).await;
+    if has_lost_a_member() {
+        passes(PARTS_OF_AN_HEIR * limit).await;
+    }
 }
 
 /// Ends an attempt that would never end by itself.
@@ -281,9 +286,12 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     if let Verdict::Again(next) = &mut verdict
         && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
     {
-        // It waits for an absent member only if the others have nothing more to give it.
-        for memories in node.ledger.memories(assigned.fit).await.into_iter().flatten() {
-            *next = records::within(next.clone(), &before, assigned.dataset.n, node.machine, &memories);
+        let memories = node.ledger.memories(assigned.fit).await;
+        let (n, was_repaired) = (assigned.dataset.n, assigned.lost.is_some());
+        match memories.map(|it| records::within(next.clone(), &before, n, node.machine, &it, was_repaired)) {
+            Ok(Ok(less)) => *next = less,
+            Ok(Err(error)) => return refuse(&node, run, &error),
+            Err(error) => tracing::debug!(run, %error, "a retry asks for all that it wants"),
         }
     }
     let mut apart = records::Apart::default();
@@ -323,5 +331,23 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
         }
         Err(error) => tracing::debug!(run, %error, "a verdict was not recorded"),
         Ok(()) => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_heir_has_time_for_the_lost_members_part_too() {
+        let is_stopped = async |seconds, has_lost_a_member| {
+            let stopwatch = Stopwatch::default();
+            stopwatch.add(Duration::from_secs(seconds));
+            tokio::time::timeout(Duration::ZERO, overruns(&stopwatch, 10.0, || has_lost_a_member))
+                .await
+                .is_ok()
+        };
+        assert!(!is_stopped(9, false).await && is_stopped(11, false).await);
+        assert!(!is_stopped(21, true).await && is_stopped(31, true).await);
     }
 }

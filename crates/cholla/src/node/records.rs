@@ -362,9 +362,26 @@ fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     (attempt.into(), demand)
 }
 
-/// A retry that asks for no more than members with these `memories` have, if that is still more than it had `before`.
-pub fn within(next: Attempt, before: &Attempt, n: usize, machine: Machine, memories: &[u64]) -> Attempt {
-    next.within(before, |attempt| ledger::could_hold(memories, &price(attempt.clone(), n, machine).1))
+/// A retry that asks for no more memory than the `present` members have, if that is still more than it had `before`.
+/// Failing that, it asks for what `all` have, and so waits for the absent ones.
+pub fn within(
+    next: Attempt,
+    before: &Attempt,
+    n: usize,
+    machine: Machine,
+    [present, all]: &[Vec<u64>; 2],
+    was_repaired: bool,
+) -> Result<Attempt, api::Error> {
+    let fits = |attempt: &Attempt, memories| {
+        ledger::could_hold(memories, &demand(attempt, n, &Forecast::new(n, attempt, machine)))
+    };
+    let next = next.within(before, |it| fits(it, present)).within(before, |it| fits(it, all));
+    // A gang that lacked a member has not shown that the cluster is too small.
+    if was_repaired && !fits(&next, all) {
+        let message = "it ran out of memory again and again after losing a node; mend that node or add one, and submit it again";
+        return Err(api::Error::new(api::Code::Unavailable, message));
+    }
+    Ok(next)
 }
 
 pub fn verdict(verdict: Verdict, n: usize, machine: Machine, apart: Apart) -> ledger::Verdict {
@@ -490,5 +507,17 @@ mod tests {
         let widths = ledger::rehearse(512, 1, memory, &[demand; 12]);
         assert!(widths.iter().all(|&width| width >= 42) && widths.iter().sum::<usize>() <= 512, "{widths:?}");
         assert_eq!(ledger::rehearse(42, 1, memory, &[demand]), [42]);
+        assert!(ledger::accepts(&[memory; 28], &demand) && ledger::accepts(&[memory; 27], &demand));
+    }
+
+    #[test]
+    fn a_retry_that_no_gang_could_hold_is_not_refused_for_good_if_a_member_was_missing() {
+        let machine = Machine { threads: 1, flops: Machine::USUAL_FLOPS, network: 1e9 };
+        let attempt = Attempt::first(Request::at(Case::Medium.model()), 50_000);
+        let retry = |all: u64, was_repaired| {
+            within(attempt.clone(), &attempt, 50_000, machine, &[vec![1], vec![1, all]], was_repaired)
+        };
+        assert!(retry(1, false).is_ok() && retry(1 << 40, true).is_ok());
+        assert!(retry(1, true).is_err_and(|error| error.retryable));
     }
 }
