@@ -13,7 +13,7 @@ from .cells import Use
 from .errors import InvalidInput
 from .marks import SENT, Marks
 from .sites import EUCLIDEAN, GEOGRAPHIC, Axes, columns_of
-from .sources import Source
+from .sources import DEGREES, Source
 from .table import complete_rows, numeric, require
 from .terms import Columns, Formula
 
@@ -74,9 +74,14 @@ class Data:
         uses = _by_column([*self.terms.uses(of_new_sites=True), *self.marks.uses(of_new_sites=True)])
         # A trend in the coordinates is a trend in the model's own coordinates.
         own = {name for name in sites.columns if name in uses and self._is_coordinate(name)}
-        given, frame = require(source.frame, [name for name in uses if name not in own]), sites[[]].copy()
+        # Any other `x` or `y` of the data may be in any system, so the new geometry cannot stand in for it.
+        table = source.frame.drop(columns=list(source.added & set(EUCLIDEAN)))
+        given, frame = require(table, [name for name in uses if name not in own]), sites[[]].copy()
         for name, use in uses.items():
             column, is_raw = (sites[name], False) if name in own else (given[name], name in source.raw)
+            if name in own and name == sites.columns[0] and self.axes.geographic and source.sites is not None:
+                # A geometry has longitudes from -180 or from 0, whatever the data's are.
+                column = column - 360 * np.round((column - (self.sites[name].min() + self.sites[name].max()) / 2) / 360)
             frame[name] = cells.of_new_sites(column, self.frame[name], use, is_raw).array
         complete = complete_rows([sites, frame], "are predicted as NaN")
         rows = frame[complete].copy()
@@ -137,6 +142,7 @@ def choose_terms(source: Source, value: str | None, covariates: Sequence[str], i
         return Formula(value, source.frame)
     if value is None:
         layers = [name for name in source.frame.columns if source.sites is not None and name not in source.sites]
+        layers = [name for name in layers if not (source.raster and name in DEGREES)]
         value = layers[0] if len(layers) == 1 else "value"
     return Columns(value, [covariates] if isinstance(covariates, str) else covariates, intercept)
 
@@ -149,6 +155,8 @@ def prepare(
     frame = require(source.frame, uses).copy()
     for name, use in uses.items():
         frame[name] = cells.of_data(frame[name], use, name in source.raw).array
+    if isinstance(terms, Formula):
+        terms.refuse_sums_of_truths(frame)
     found = Axes.find(source, **axes, others=list(frame.columns))
     sites = source.sites if found.origin == "geometry" and source.sites is not None else columns_of(source, found.names)
     # A raster's empty cells are no mistake.
