@@ -6,7 +6,7 @@
 #
 # Submit it from a folder that all machines share, with `cholla` on the PATH. It makes cholla-JOB/ there, for the
 # nodes' data and logs; `source cholla-JOB/env` points a shell at the cluster. Ports are $CHOLLA_PORT (7400) and the
-# next, and $CHOLLA_NODE_FLAGS go to every node.
+# next, and $CHOLLA_NODE_FLAGS go to every node. A job that is requeued is a new cluster, and renames the earlier folder.
 #
 #SBATCH --job-name=cholla
 #SBATCH --ntasks-per-node=1
@@ -19,38 +19,64 @@
 set -euo pipefail
 
 export dir=$PWD/cholla-$SLURM_JOB_ID port=${CHOLLA_PORT:-7400}
-mkdir -m 700 "$dir"
-for name in secret token; do od -An -N32 -tx1 /dev/urandom | tr -d ' \n' >"$dir/$name"; done
-sinfo --noheader --Node --nodes "$SLURM_JOB_NODELIST" --Format NodeList:255,NodeAddr:255 | sort -u >"$dir/addresses"
 
-first_three() { head -3 "$dir/addresses" | awk -v form="$1" '{printf (NR > 1 ? "," : "") form, $2}'; }
-seeds=$(first_three "%s:$port")
-export seeds
-# Each job is a new cluster.
-head -3 "$dir/addresses" | while read -r name _; do mkdir "$dir/$name" && touch "$dir/$name/found"; done
-printf 'export CHOLLA_SERVER=%q CHOLLA_TOKEN=%q\n' "$(first_three "http://%s:$((port + 1))")" "$(<"$dir/token")" >"$dir/env"
-# shellcheck source=/dev/null
-source "$dir/env"
-
+# Runs on each machine. It prints the machine's name if its node lives until it is told to stop.
 node() {
     local me
     me=$(awk -v name="$SLURMD_NODENAME" '$1 == name {print $2}' "$dir/addresses")
+    trap : INT
     # shellcheck disable=SC2086
-    exec cholla node --data "$dir/$SLURMD_NODENAME" --listen "$me:$port" --http "$me:$((port + 1))" --seeds "$seeds" \
-        --secret-file "$dir/secret" --token-file "$dir/token" ${CHOLLA_NODE_FLAGS:-} 2>"$dir/$SLURMD_NODENAME.log"
+    cholla node --data "$dir/$SLURMD_NODENAME" --listen "$me:$port" --http "$me:$((port + 1))" --seeds "$seeds" \
+        --secret-file "$dir/secret" --token-file "$dir/token" ${CHOLLA_NODE_FLAGS:-} &>"$dir/$SLURMD_NODENAME.log" &&
+        echo "$SLURMD_NODENAME"
 }
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none bash -c "$(declare -f node); node" &
-step=$!
-trap 'scancel --signal=INT "$SLURM_JOB_ID" || true; wait' EXIT
 
-# After a minute it goes on with those that have come; the others may still join.
-until nodes=$(cholla status 2>/dev/null | awk 'NR == 1 {print $1}') && ((nodes == SLURM_JOB_NUM_NODES || SECONDS > 60)); do
-    if ((SECONDS > 180)) || ! kill -0 "$step" 2>/dev/null; then
-        echo "The cluster did not form; see the logs in $dir." >&2
-        exit 1
-    fi
-    sleep 0.5
-done
+first_three() { head -3 "$dir/addresses" | awk -v form="$1" '{printf (NR > 1 ? "," : "") form, $2}'; }
+
+# Starts a new cluster on the machines $1. It fails if that has not formed after $2 seconds.
+form() {
+    if [[ -e $dir ]]; then mv --no-target-directory --backup=numbered "$dir" "$dir.earlier"; fi
+    mkdir -m 700 "$dir"
+    for name in secret token; do od -An -N32 -tx1 /dev/urandom | tr -d ' \n' >"$dir/$name"; done
+    sinfo --noheader --Node --nodes "$1" --Format NodeList:255,NodeAddr:255 | sort -u >"$dir/addresses"
+    machines=$(wc -l <"$dir/addresses")
+    seeds=$(first_three "%s:$port")
+    export seeds
+    head -3 "$dir/addresses" | while read -r name _; do mkdir "$dir/$name" && touch "$dir/$name/found"; done
+    printf 'export CHOLLA_SERVER=%q CHOLLA_TOKEN=%q\n' "$(first_three "http://%s:$((port + 1))")" "$(<"$dir/token")" >"$dir/env"
+    # shellcheck source=/dev/null
+    source "$dir/env"
+
+    srun --nodelist "$1" --nodes "$machines" --ntasks "$machines" --overlap --no-kill --kill-on-bad-exit=0 --wait=0 \
+        --cpu-bind=none bash -c "$(declare -f node); node" >"$dir/stopped" &
+    step=$! SECONDS=0 nodes=
+    # After a minute it goes on with those that have come; the others may still join.
+    while kill -0 "$step" 2>/dev/null && ((SECONDS < (nodes ? 180 : $2))); do
+        nodes=$(timeout 15 cholla status 2>/dev/null | awk 'NR == 1 {print $1}') && ((nodes == machines || SECONDS > 60)) && return
+        sleep 0.5
+    done
+    step=
+}
+
+# A machine that has failed may never report that its node has ended.
+stop() {
+    scancel --signal=INT "$SLURM_JOB_ID" || true
+    for _ in {1..100}; do [[ $(jobs -r) ]] || break; sleep 0.2; done
+}
+trap stop EXIT
+
+form "$SLURM_JOB_NODELIST" 30
+if [[ ! $step ]]; then
+    # A cluster is founded only once all its seeds are up, and one of them is not.
+    stop
+    living=$(paste -s -d , "$dir/stopped")
+    echo "No cluster has formed yet; trying again with ${living:-all machines}." >&2
+    form "${living:-$SLURM_JOB_NODELIST}" 180
+fi
+if [[ ! $step ]]; then
+    echo "The cluster did not form; see the logs in $dir." >&2
+    exit 1
+fi
 echo "$nodes of $SLURM_JOB_NUM_NODES nodes serve at $CHOLLA_SERVER; source $dir/env" >&2
 
 if (($#)); then "$@"; else wait "$step"; fi

@@ -99,6 +99,15 @@ def test_a_slurm_job_computes_and_outlives_a_node(slurm, tmp_path):
     assert "stopped" in (tmp_path / "cholla-1/m2.log").read_text()
 
 
+def test_a_requeued_slurm_job_starts_and_keeps_the_earlier_folder(slurm, tmp_path):
+    (tmp_path / "cholla-1/m2").mkdir(parents=True)
+    (tmp_path / "cholla-1/m2/ledger").write_text("results")
+    slurm("sbatch", "--nodes=3", "--export=ALL,CHOLLA_NODE_FLAGS=--threads=1", DEPLOY / "cholla.sbatch", "cholla", "status")
+    wait_until(lambda: not slurm("squeue", "--noheader"), "the job to end", 90)
+    assert "JobState=COMPLETED" in slurm("scontrol", "show", "job", "1")
+    assert (tmp_path / "cholla-1.earlier/m2/ledger").read_text() == "results"
+
+
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
 def test_the_unit_is_sound(tmp_path):
     unit = tmp_path / "cholla.service"

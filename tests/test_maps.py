@@ -103,9 +103,8 @@ def test_a_result_is_its_owners_and_comes_in_pieces(cluster):
 
     # A result counts against the quota of datasets.
     cluster.request("POST", "/v1/quotas", {"name": "stranger", "datasets": 1})
-    cluster.request("POST", f"/v1/fits/{fit}/evaluations", {"parameters": PARAMETERS, "leave_one_out": True}, token=token)
-    error = cluster.result(fit, 0)["error"]
-    assert "quota" in error["message"] and not error["retryable"]
+    error = refusal(cluster.request, "POST", f"/v1/fits/{fit}/evaluations", {"parameters": PARAMETERS, "leave_one_out": True}, token=token)
+    assert "quota" in error.message and not error.retryable
 
 
 def test_bad_requests_are_refused(cluster):

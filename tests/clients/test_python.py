@@ -193,6 +193,20 @@ def test_an_interrupt_cancels_the_fit(connection):
     wait_until(lambda: fits()[0]["state"] == "cancelled", "the cancellation")
 
 
+def test_predictions_and_validations_leave_nothing_on_the_cluster(connection):
+    rng, point = np.random.default_rng(3), [1, 0.2, 0.5, 0.1]
+    model = cholla.Model.from_arrays(rng.random((60, 2)), rng.normal(size=60), cluster=connection)
+
+    def kept():
+        return [[it["id"] for it in connection.request("GET", f"/v1/{kind}")[kind]] for kind in ("datasets", "fits")]
+
+    before = kept()
+    model.predict(point, rng.random((5000, 2)))
+    model.validate(point)
+    model.validate(point, folds=3)
+    assert kept() == before
+
+
 def test_the_types_check(run, tmp_path):
     pytest.importorskip("mypy")
     run(sys.executable, "-m", "mypy", "--strict", f"--cache-dir={tmp_path}", "clients/python/src")

@@ -75,6 +75,15 @@ cancel <- function(cluster, path) {
   exchange(cluster, "POST", paste0(path, "/cancel"), NULL, raw(), seconds = 1)
 }
 
+# What is uploaded or opened under a loan is deleted when that ends, unless something else wants it too.
+on_loan <- function(path, loan) paste(c(path, loan), collapse = "?loan=")
+
+new_loan <- function() gsub("[^A-Za-z0-9]", "-", new_key())
+
+end_loan <- function(cluster, loan, has_succeeded) {
+  exchange(cluster, "DELETE", paste0("/v1/loans/", loan), NULL, NULL, if (has_succeeded) FIRST_ANSWER_SECONDS else 1)
+}
+
 # One try. It ends after so many `seconds` of silence, however long the whole of it takes.
 exchange <- function(cluster, method, path, headers, body, seconds) {
   server <- cluster$urls[cluster$current]

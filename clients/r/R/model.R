@@ -192,4 +192,4 @@ as_csv <- function(model) {
   charToRaw(enc2utf8(paste0(c(header, rows), "\n", collapse = "")))
 }
 
-upload <- function(cluster, model) request(cluster, "POST", "/v1/datasets", as_csv(model))$id
+upload <- function(cluster, model, loan = NULL) request(cluster, "POST", on_loan("/v1/datasets", loan), as_csv(model))$id

@@ -133,16 +133,19 @@ krige <- function(fit, columns, options, cluster, progress) {
 
 # One evaluation on the columns of `data`. It predicts at the `sites`, or without them leaves out each row in turn.
 run_kriging <- function(fit, data, sites, options, cluster, progress) {
+  loan <- new_loan()
+  rows <- NULL
+  on.exit(end_loan(cluster, loan, !is.null(rows)))
   places <- if (is.null(sites)) {
     list(leave_one_out = TRUE)
   } else if (length(sites[[1]]) <= min(LISTED_SITES, LISTED_NUMBERS %/% length(sites))) {
     list(predict = lapply(sites, I))
   } else {
     # A dataset must have values, though those of new sites are never read.
-    list(predict_at = upload(cluster, list(columns = replace(sites, "value", 0))))
+    list(predict_at = upload(cluster, list(columns = replace(sites, "value", 0)), loan))
   }
   point <- list(covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = fit$spatial[["mean"]])
-  series <- open_series(cluster, upload(cluster, data))
+  series <- open_series(cluster, upload(cluster, data, loan), loan)
   evaluation <- run_series(cluster, series, list(c(mark_fields(fit$spatial), point, options, places)), 1, progress)[[1]]
   found <- stop_if_failed(evaluation)$prediction
   for (message in found[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))

@@ -1,7 +1,7 @@
 SUBMISSIONS <- 3
 
-open_series <- function(cluster, dataset) {
-  paste0("/v1/fits/", request(cluster, "POST", "/v1/fits", list(dataset = dataset))$id, "/evaluations")
+open_series <- function(cluster, dataset, loan = NULL) {
+  paste0("/v1/fits/", request(cluster, "POST", on_loan("/v1/fits", loan), list(dataset = dataset))$id, "/evaluations")
 }
 
 # Keeps up to `window` requests in flight, and returns their final evaluations in the order given.

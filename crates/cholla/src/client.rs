@@ -56,6 +56,8 @@ pub struct Client {
     current: usize,
     token: String,
     has_been_answered: AtomicBool,
+    /// Under which it uploads and opens fits, if they are not to be kept.
+    loan: Option<String>,
 }
 
 struct Request<'a> {
@@ -106,7 +108,14 @@ impl Client {
             return Err(invalid("the token holds spaces or control characters; copy it again"));
         }
         let servers: Vec<_> = servers.iter().map(|server| parse_url(server)).collect::<Result<_, _>>()?;
-        Ok(Self { http: connector(&servers)?, servers, current: 0, token, has_been_answered: false.into() })
+        Ok(Self {
+            http: connector(&servers)?,
+            servers,
+            current: 0,
+            token,
+            has_been_answered: false.into(),
+            loan: None,
+        })
     }
 
     /// The node that is being talked to.
@@ -154,8 +163,23 @@ impl Client {
 
     /// Stores a CSV file, plain or gzipped.
     pub async fn upload(&mut self, csv: Bytes) -> Result<api::Dataset, Error> {
-        self.send(Request { content_type: "text/csv", ..Request::new(Method::POST, "/v1/datasets", csv) })
-            .await
+        let path = self.on_loan("/v1/datasets");
+        self.send(Request { content_type: "text/csv", ..Request::new(Method::POST, &path, csv) }).await
+    }
+
+    /// What it uploads or opens from now on lasts only until [`end_loan`](Self::end_loan).
+    pub fn begin_loan(&mut self) {
+        self.loan = Some(format!("{:032x}", rand::random::<u128>()));
+    }
+
+    /// Deletes the fits of the loan, and its datasets and results unless something else wants them.
+    pub async fn end_loan(&mut self) -> Result<(), Error> {
+        let Some(path) = self.loan.as_ref().map(|loan| format!("/v1/loans/{loan}")) else { return Ok(()) };
+        self.send::<api::EndedLoan>(Request::new(Method::DELETE, &path, Bytes::new())).await.map(drop)
+    }
+
+    fn on_loan(&self, path: &str) -> String {
+        self.loan.as_ref().map_or_else(|| path.into(), |loan| format!("{path}?loan={loan}"))
     }
 
     /// The datasets that this token may see.
@@ -195,7 +219,7 @@ impl Client {
 
     /// Opens a fit.
     pub async fn open_fit(&mut self, fit: &api::NewFit) -> Result<api::Fit, Error> {
-        self.post("/v1/fits", fit).await
+        self.post(&self.on_loan("/v1/fits"), fit).await
     }
 
     /// The fits that this token may see.

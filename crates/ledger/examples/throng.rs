@@ -131,7 +131,7 @@ async fn analyst(
             demand,
             nodes: Some(gang),
             seq: None,
-            sites: None,
+            ..Submission::default()
         };
         let (began, key) = (Instant::now(), format!("{:032x}", rand::random::<u128>()));
         let seq = ledger.submit(caller, Some(key), fit, submission).await?.seq;

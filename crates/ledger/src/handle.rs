@@ -266,6 +266,22 @@ impl Ledger {
         expect!(self.order(caller, key, order).await, Fit)
     }
 
+    /// Opens a fit without an optimizer, which lasts until the `loan` ends.
+    pub async fn lend_fit(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        dataset: DatasetId,
+        loan: LoanId,
+    ) -> Result<Fit, Error> {
+        expect!(self.order(caller, key, Order::LendFit { dataset, loan }).await, Fit)
+    }
+
+    /// Deletes the caller's fits of this loan, and the datasets that nothing else wants.
+    pub async fn end_loan(&self, caller: &Caller, loan: LoanId) -> Result<(), Error> {
+        self.order(caller, None, Order::EndLoan(loan)).await.map(drop)
+    }
+
     /// A fit, as soon as it has closed or the wait is over.
     pub async fn fit(&self, caller: &Caller, fit: FitId, wait: Duration) -> Result<Fit, Error> {
         self.fit_beyond(caller, fit, u64::MAX, wait).await
@@ -401,6 +417,23 @@ impl Ledger {
     /// Says how much of the memory for runs is taken by other work, such as searches. Admission prefers other nodes.
     pub fn report_occupied(&self, bytes: u64) {
         self.context.health.lock().occupied = bytes;
+    }
+
+    /// Says that the search of a fit waits for `bytes` of memory here, until this is dropped. The leader then gives the
+    /// fit to a member that has them. It never returns.
+    pub async fn report_stalled_search<T>(&self, fit: FitId, bytes: u64) -> T {
+        struct Stalled<'a>(&'a Ledger, FitId);
+        impl Drop for Stalled<'_> {
+            fn drop(&mut self) {
+                self.0.context.health.lock().stalled_search.take_if(|(_, fit)| *fit == self.1);
+            }
+        }
+        let _stalled = Stalled(self, fit);
+        loop {
+            sleep(self.context.config.beat()).await;
+            let least = &mut self.context.health.lock().stalled_search;
+            *least = least.iter().copied().chain([(bytes, fit)]).min();
+        }
     }
 
     /// Says whether this node's disk keeps it from doing its part. It is then taken out of its gangs, and is in no later

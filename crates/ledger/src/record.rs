@@ -100,6 +100,9 @@ pub enum Role {
     Analyst,
 }
 
+/// Names what a client has made for one piece of work, so that all of it can be deleted afterwards. The client draws it.
+pub type LoanId = u64;
+
 /// On whose behalf a call is made. Other analysts' work looks to an analyst as if it did not exist.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caller {
@@ -155,6 +158,9 @@ pub struct Upload {
     /// The run whose predictions it holds. It is deleted again unless that evaluation is saved.
     #[serde(default)]
     pub result_of: Option<RunId>,
+    /// It is wanted only until this loan ends.
+    #[serde(default)]
+    pub loan: Option<LoanId>,
 }
 
 /// A recorded dataset, and where its file can be had.
@@ -286,6 +292,9 @@ pub struct Submission {
     /// Where it predicts, unless that is in the attempt.
     #[serde(default)]
     pub sites: Option<NewSites>,
+    /// The most bytes of the file that will hold its result, if it has one. They count against its owner's quotas until it ends.
+    #[serde(default)]
+    pub result_bytes: Option<u64>,
 }
 
 /// Where the sites are that an evaluation predicts at. They cannot be deleted until it has ended.

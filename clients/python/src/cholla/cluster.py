@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -34,6 +34,7 @@ PART_BYTES = 32 << 10
 # Servers that have never answered are more likely a mistyped address than an outage.
 FIRST_PATIENCE_SECONDS = 3
 PAUSE_SECONDS = 0.2
+FAREWELL_SECONDS = 1
 KNOWN_SERVERS = 5
 
 
@@ -158,9 +159,19 @@ class Cluster:
         """Removes a fit and all its results for good. One that is at work is refused."""
         self.request("DELETE", f"/v1/fits/{fit}")
 
-    def upload(self, csv: bytes) -> str:
+    def upload(self, csv: bytes, loan: str | None = None) -> str:
         """Stores a dataset, and returns its id."""
-        return str(self.request("POST", "/v1/datasets", csv)["id"])
+        return str(self.request("POST", on_loan("/v1/datasets", loan), csv)["id"])
+
+    @contextlib.contextmanager
+    def loan(self) -> Iterator[str]:
+        """What is uploaded or opened under this name is deleted afterwards, unless something else wants it too."""
+        name, seconds = uuid.uuid4().hex, FAREWELL_SECONDS
+        try:
+            yield name
+            seconds = FIRST_ANSWER_SECONDS
+        finally:
+            self._ask_once("DELETE", f"/v1/loans/{name}", seconds)
 
     def download(self, dataset: str) -> bytes:
         """A dataset's file. It comes in pieces, so a node that fails costs only one of them."""
@@ -214,9 +225,12 @@ class Cluster:
 
     def cancel(self, path: str) -> None:
         """Asks once, because the user who has just pressed Ctrl-C should not wait out an outage."""
+        self._ask_once("POST", f"{path}/cancel", FAREWELL_SECONDS)
+
+    def _ask_once(self, method: str, path: str, seconds: float) -> None:
         headers = {"Authorization": f"Bearer {self._token}"}
         with contextlib.suppress(urllib3.exceptions.HTTPError):
-            self._own.pool.request("POST", f"{self.urls[self._current]}{path}/cancel", headers=headers, timeout=1)
+            self._own.pool.request(method, self.urls[self._current] + path, headers=headers, timeout=seconds)
 
     def _exchange(
         self, server: str, method: str, path: str, headers: dict[str, str], body: bytes | None, seconds: float
@@ -260,6 +274,10 @@ def default_cluster() -> Cluster:
         if _default is None or _default.stopped:
             _default = Cluster.local()
         return _default
+
+
+def on_loan(path: str, loan: str | None) -> str:
+    return f"{path}?loan={loan}" if loan else path
 
 
 def _url(server: str) -> str:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from . import errors
 from .placement import Placement
+from .series import Series
 
 # A request may list this many sites, and this many numbers.
 LISTED_SITES = 4096
@@ -27,14 +28,22 @@ class Kriged:
 
 def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | None, progress: bool | None) -> Kriged:
     """At `sites`, which have the cluster's columns. Without them, each row of the data is left out in turn."""
+    with placement.cluster.loan() as loan:
+        return _krige(placement, request, sites, progress, loan)
+
+
+def _krige(
+    placement: Placement, request: dict[str, Any], sites: pd.DataFrame | None, progress: bool | None, loan: str
+) -> Kriged:
     if sites is None:
         request = request | {"leave_one_out": True}
     elif len(sites) <= LISTED_SITES and sites.size <= LISTED_NUMBERS:
         request = request | {"predict": sites.to_dict("list")}
     else:
         # A dataset must have values, though those of new sites are never read.
-        request = request | {"predict_at": placement.cluster.upload(sites.assign(value=0).to_csv(index=False).encode())}
-    (evaluation,) = placement.series.run([request], 1, progress)
+        csv = sites.assign(value=0).to_csv(index=False).encode()
+        request = request | {"predict_at": placement.cluster.upload(csv, loan)}
+    (evaluation,) = Series(placement.cluster, placement.dataset, loan).run([request], 1, progress)
     if "error" in evaluation:
         raise errors.from_json(evaluation["error"])
     found = evaluation["prediction"]

@@ -6,7 +6,7 @@ from typing import Any
 
 from tqdm.auto import tqdm
 
-from .cluster import Cluster
+from .cluster import Cluster, on_loan
 
 FINAL = ("saved", "failed")
 SUBMISSIONS = 3
@@ -20,9 +20,9 @@ def progress_bar(show: bool | None, **options: Any) -> "tqdm[Any]":
 
 
 class Series:
-    def __init__(self, cluster: Cluster, dataset: str) -> None:
+    def __init__(self, cluster: Cluster, dataset: str, loan: str | None = None) -> None:
         self._cluster = cluster
-        self.id: str = cluster.request("POST", "/v1/fits", {"dataset": dataset})["id"]
+        self.id: str = cluster.request("POST", on_loan("/v1/fits", loan), {"dataset": dataset})["id"]
 
     def run(self, requests: Sequence[Any], window: int, progress: bool | None) -> list[Any]:
         """Keeps up to `window` requests in flight, and returns their final evaluations in the order given."""

@@ -97,8 +97,9 @@ def hold_out(
         # A fold may hold all the rows of a replicate.
         request = request | ({"new_replicates": True} if "replicate" in request else {})
         for fold in range(folds.max() + 1):
-            rest = Placement(cluster, cluster.upload(table[folds != fold].to_csv(index=False).encode()))
-            rows[folds == fold] = krige(rest, request, table[folds == fold], progress).rows
+            with cluster.loan() as loan:
+                rest = Placement(cluster, cluster.upload(table[folds != fold].to_csv(index=False).encode(), loan))
+                rows[folds == fold] = krige(rest, request, table[folds == fold], progress).rows
         known = table[request["noise"]].to_numpy() if "noise" in request else 0
         rows[:, 1] += request["parameters"]["nugget"] + known
     value, mean, variance = table["value"].to_numpy(), np.where(np.isinf(rows[:, 1]), np.nan, rows[:, 0]), rows[:, 1]

@@ -41,3 +41,13 @@ test_that("a large grid goes as a file", {
   grid <- cholla_grid(fit, 70)
   expect_equal(predict(fit, grid)$mean[c(1, 4900)], predict(fit, grid[c(1, 4900), ])$mean, tolerance = 1e-6)
 })
+
+test_that("predictions and validations leave nothing on the cluster", {
+  kept <- function() lapply(c("datasets", "fits"), function(kind) request(cluster, "GET", paste0("/v1/", kind))[[kind]])
+  ids <- function() lapply(kept(), function(listed) vapply(listed, `[[`, "", "id"))
+  before <- ids()
+  predict(fit, cholla_grid(fit, 70))
+  cholla_validate(fit)
+  cholla_validate(fit, folds = 3)
+  expect_equal(ids(), before)
+})

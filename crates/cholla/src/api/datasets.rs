@@ -44,3 +44,7 @@ pub struct Datasets {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next: Option<u64>,
 }
+
+/// Says that a loan has ended, or never began.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EndedLoan {}

@@ -11,7 +11,7 @@ use super::invalid;
 use super::model::{self, CovarianceOption, MeanOptions, settings};
 use super::output::{self, Failure, Output, count};
 use super::progress;
-use super::session::{ClusterOptions, Interrupts, Session};
+use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 use crate::api::{self, Code, Error, Fit, FitState};
 use crate::client::Client;
 
@@ -109,7 +109,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         output::note(format_args!("warning: {warning}"));
     }
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Everything)).await?;
     if options.detach && !session.is_remote() {
         return Err(invalid("--detach needs a cluster that stays up; pass --server URL").into());
     }

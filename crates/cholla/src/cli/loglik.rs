@@ -8,7 +8,7 @@ use super::destination::{Destination, Format};
 use super::evaluation::{MethodOptions, Pending};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count};
-use super::session::{ClusterOptions, Interrupts, Session};
+use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 use super::{model, progress};
 use crate::api::{self, Evaluation};
 
@@ -52,10 +52,11 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         ..api::NewEvaluation::new(&model, data.marks.clone(), mean, precision)
     };
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
-    let fit = session.open_fit(&mut interrupts, None).await?.id;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Nothing)).await?;
+    let new = api::NewFit { dataset: session.dataset.id.clone(), optimize: None };
 
     let outcome = session.attend(&mut interrupts, async |client| {
+        let fit = client.open_fit(&new).await?.id;
         let pending = Pending::submit(client, &fit, request).await?;
         let evaluation = pending.finish(client, &progress::bar(), |share| share).await?;
         let mut written = Ok(());
@@ -66,9 +67,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         Ok((evaluation, written))
     });
     let outcome = outcome.await;
-    if outcome.as_ref().is_err_and(|error| error.code == api::Code::Cancelled) {
-        session.withdraw(&fit).await;
-    }
+    session.tidy(&outcome).await;
     let (evaluation, written) = outcome?;
     if let Some(error) = evaluation.error.clone() {
         return Err(Failure::of(&evaluation, error));

@@ -15,6 +15,8 @@ use crate::client::Client;
 const SITES_A_THREAD: usize = 500;
 /// How long a command that gives up may spend withdrawing its evaluations.
 const FAREWELL: Duration = Duration::from_secs(2);
+/// And how long one that has its answer may keep that waiting. It is enough to pass over a silent node.
+const TIDYING: Duration = Duration::from_secs(10);
 
 /// A cluster that is up.
 #[derive(clap::Args)]
@@ -58,6 +60,14 @@ pub struct ClusterOptions {
     resources: Resources,
 }
 
+/// What a command leaves on a cluster that stays up.
+#[derive(PartialEq)]
+pub enum Keeping {
+    Everything,
+    /// It must then [tidy](Session::tidy) up.
+    Nothing,
+}
+
 /// A cluster with the command's dataset on it.
 pub struct Session {
     pub client: Client,
@@ -67,7 +77,7 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn open(cluster: &ClusterOptions, data: &Data) -> Result<Self, Error> {
+    pub async fn open(cluster: &ClusterOptions, data: &Data, keeping: Keeping) -> Result<Self, Error> {
         let for_this_machine = cluster.nodes.is_some() || cluster.resources.any();
         let (mut client, scratch) = if for_this_machine || cluster.server.urls().is_empty() {
             if !cluster.server.server.is_empty() {
@@ -81,6 +91,9 @@ impl Session {
         } else {
             let mut client = cluster.server.client()?;
             client.discover().await?;
+            if keeping == Keeping::Nothing {
+                client.begin_loan();
+            }
             (client, None)
         };
         let _spinner = progress::spinner("storing the data");
@@ -114,11 +127,10 @@ impl Session {
         self.attend(interrupts, async |client| client.open_fit(&new).await).await
     }
 
-    /// Spares a cluster that stays up the work that nobody waits for any more.
-    pub async fn withdraw(&mut self, fit: &str) {
-        if self.is_remote() {
-            let _ = tokio::time::timeout(FAREWELL, self.client.cancel_fit(fit)).await;
-        }
+    /// Takes the command's fits and datasets off a cluster that stays up, with any work that nobody waits for any more.
+    pub async fn tidy<T>(&mut self, outcome: &Result<T, Error>) {
+        let patience = if outcome.is_ok() { TIDYING } else { FAREWELL };
+        let _ = tokio::time::timeout(patience, self.client.end_loan()).await;
     }
 
     /// Runs `work`, unless the user interrupts it or every node of a scratch cluster dies.

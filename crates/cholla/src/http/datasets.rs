@@ -9,16 +9,18 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use geometry::{Centre, DataError};
-use ledger::{Caller, DatasetId};
+use ledger::{Caller, DatasetId, Upload};
 use serde::Deserialize;
 
 use super::app::App;
 use super::body::Arriving;
 use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
+use super::holding::do_without;
 use super::listing::{self, Range};
+use super::loans::Loan;
 use crate::api::{Dataset, DatasetCentre, Datasets, Error, StoredDataset, invalid};
-use crate::node::datasets::{LARGEST_FILE, PART};
+use crate::node::datasets::{LARGEST_FILE, PART, Verified};
 use crate::node::memory::sizes;
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
@@ -27,9 +29,15 @@ const UPLOAD_BYTES: u64 = 3 << 20;
 pub const DOWNLOAD_BYTES: u64 = 4 * PART as u64;
 
 /// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
-#[utoipa::path(post, path = "/v1/datasets", tag = "datasets",
+#[utoipa::path(post, path = "/v1/datasets", tag = "datasets", params(Loan),
     request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Dataset)))]
-pub async fn upload(app: App, Bearer(caller): Bearer, Key(key): Key, body: Body) -> Reply<Dataset> {
+pub async fn upload(
+    app: App,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    Query(loan): Query<Loan>,
+    body: Body,
+) -> Reply<Dataset> {
     let mut body = Arriving::new(body, LARGEST_FILE)?;
     app.holding.reserve(UPLOAD_BYTES).await?;
     let mut incoming = app.node.datasets.receive(&caller);
@@ -38,8 +46,11 @@ pub async fn upload(app: App, Bearer(caller): Bearer, Key(key): Key, body: Body)
         incoming.append(part).await?;
     }
     app.ledger.confirm_token().await?;
-    let (upload, _arrival) = app.node.datasets.copy(incoming, None).await?;
-    let dataset = app.ledger.record_dataset(&caller, key, upload).await?;
+    let (datasets, owner) = (&app.node.datasets, &caller.owner);
+    let check =
+        |file: Verified| app.holding.giving_way(UPLOAD_BYTES, move || datasets.check(owner, file.clone()));
+    let (upload, _arrival) = datasets.copy(incoming, check).await?;
+    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 
@@ -99,10 +110,10 @@ pub async fn stream(
     dataset: &ledger::Dataset,
     piece: Piece,
 ) -> Result<Response, Error> {
-    app.holding.reserve(DOWNLOAD_BYTES).await?;
     let from = piece.from.unwrap_or(0).min(dataset.size);
     let end = from.saturating_add(piece.bytes.unwrap_or(u64::MAX)).min(dataset.size);
-    let (first, download) = app.node.datasets.download(&caller.owner, dataset, from).await?;
+    let begin = || app.node.datasets.download(&caller.owner, dataset, from);
+    let (first, download) = app.holding.giving_way(DOWNLOAD_BYTES, begin).await?;
     app.ledger.confirm_token().await?;
     let parts =
         stream::try_unfold((from, Some(first), download), move |(at, first, mut download)| async move {
@@ -133,7 +144,7 @@ pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>)
         Centre::of(dataset.sites()).ok_or_else(|| invalid(lack))
     };
     let need = (sizes::check(dataset.n, 0, &Default::default()), "finding the centre");
-    let centre = app.node.datasets.examine(&caller, (&dataset, 1), need, find).await?;
+    let centre = app.node.datasets.examine(&caller, (&dataset, 1), need, || do_without(None), find).await?;
     app.ledger.confirm_token().await?;
     Ok(Json(DatasetCentre { centre }))
 }

@@ -13,21 +13,34 @@ use super::app::App;
 use super::errors::{Reply, not_found};
 use super::evaluations;
 use super::extract::{Bearer, Document, Key, Path, Query};
+use super::holding::do_without;
 use super::listing::{self, Range};
+use super::loans::Loan;
 use crate::api::{self, DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
 use crate::node::memory::sizes;
 use crate::node::records;
 use crate::optimizer::{Estimate, Scale, Search, Value};
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
-#[utoipa::path(post, path = "/v1/fits", tag = "fits", request_body = NewFit, responses((status = OK, body = Fit)))]
+#[utoipa::path(post, path = "/v1/fits", tag = "fits", params(Loan), request_body = NewFit,
+    responses((status = OK, body = Fit)))]
 pub async fn open_fit(
     app: App,
     Bearer(caller): Bearer,
     Key(key): Key,
+    Query(loan): Query<Loan>,
     Document(NewFit { dataset, mut optimize }): Document<NewFit>,
 ) -> Reply<Fit> {
     let dataset = dataset.parse().map_err(|_| not_found("dataset"))?;
+    match (loan.id(), &optimize) {
+        (Some(loan), None) => {
+            return show(&app.ledger.lend_fit(&caller, key, dataset, loan).await?).map(Json);
+        }
+        (Some(_), Some(_)) => {
+            return Err(api::invalid("a fit that the cluster optimizes is kept; drop `loan`"));
+        }
+        (None, _) => {}
+    }
     if let Some(Optimize { data: Some(data), .. }) = &mut optimize {
         *data = data.vetted("optimize.data")?;
     }
@@ -61,6 +74,8 @@ pub async fn open_fit(
 }
 
 /// Checks a search, and fills in its centre. That is then saved with the fit, and never derived again.
+///
+/// The driver makes the same check. So a node that has no memory for it leaves it to that, unless a centre may be needed.
 async fn resolve_search(
     app: &App,
     caller: &Caller,
@@ -76,11 +91,19 @@ async fn resolve_search(
     let thinning = sizes::thinning(dataset.n);
     let rows = dataset.n / thinning;
     app.node.account.check_size(sizes::search(rows, terms, &marks, app.node.machine.threads), what)?;
+    let is_anisotropic = optimize.covariance.as_ref().is_some_and(|name| name.contains("anisotropic"));
+    let unchecked = (optimize.centre.is_some() || !is_anisotropic).then(|| optimize.clone());
     let resolve =
         move |dataset: &geometry::Dataset, _: &_| Ok(Search::new(dataset, &optimize)?.options().clone());
     app.node
         .datasets
-        .examine(caller, (&dataset, thinning), (sizes::check(rows, terms, &marks), what), resolve)
+        .examine(
+            caller,
+            (&dataset, thinning),
+            (sizes::check(rows, terms, &marks), what),
+            || do_without(unchecked.clone()),
+            resolve,
+        )
         .await
 }
 

@@ -10,8 +10,9 @@ use axum::http::Extensions;
 use futures_util::future::BoxFuture;
 use ledger::{Caller, Digest, LONGEST_PAGE};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::body::WINDOW;
 use crate::api::{Code, Error};
 use crate::node::memory::Account;
 use crate::node::shares::{Claim, Shares};
@@ -22,6 +23,18 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(300);
 const COPIES_OF_AN_ANSWER: u64 = 4;
 /// How long a request that holds memory waits for more. If it waited for long, requests could wait for each other.
 const GROWTH_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a request waits for the memory that evaluations have, since those can last for hours.
+const PATIENCE_WITH_RUNS: Duration = Duration::from_secs(2);
+/// How often slow work looks whether it is in the way.
+const GLANCE: Duration = Duration::from_millis(250);
+
+/// Ends a request's wait for the memory that evaluations have: with the `fallback`, if it has one.
+pub async fn do_without<T>(fallback: Option<T>) -> Result<T, Error> {
+    sleep(PATIENCE_WITH_RUNS).await;
+    let message =
+        "other work holds the memory in which this node would read the dataset; wait, or try another node";
+    fallback.ok_or_else(|| Error::new(Code::Unavailable, message))
+}
 
 /// Asked again and again while an answer is being sent. The connection is closed once it says no.
 pub type Condition = Arc<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
@@ -77,6 +90,28 @@ impl Holding {
         })?;
         self.claims.lock().push(claim);
         Ok(())
+    }
+
+    /// Does slow work of the node's own in `bytes`. Whenever that keeps another analyst waiting, it gives them up, and
+    /// begins again in its turn. The oldest claim never has to, so every request ends.
+    pub async fn giving_way<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        bytes: u64,
+        work: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        loop {
+            self.reserve(bytes).await?;
+            let is_in_the_way = async {
+                sleep(WINDOW).await;
+                while !self.is_in_the_way() {
+                    sleep(GLANCE).await;
+                }
+            };
+            tokio::select! {
+                outcome = work() => return outcome,
+                () = is_in_the_way => self.keep(0),
+            }
+        }
     }
 
     /// Gives back all but `bytes`.

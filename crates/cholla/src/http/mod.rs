@@ -13,6 +13,7 @@ mod fits;
 mod history;
 mod holding;
 mod listing;
+mod loans;
 mod metrics;
 mod openapi;
 mod pacing;
@@ -53,6 +54,7 @@ fn router() -> Router<App> {
         .routes(routes!(datasets::delete_dataset))
         .routes(routes!(datasets::content))
         .routes(routes!(datasets::centre))
+        .routes(routes!(loans::end_loan))
         .routes(routes!(covariances::list_covariances))
         .routes(routes!(covariances::describe_covariance))
         .routes(routes!(fits::open_fit, fits::list_fits))

@@ -119,7 +119,8 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
             Ok((search.over(rows), first, seq))
         };
         let need = (bytes, "the search for a starting point");
-        let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, chore);
+        let stalled = || node.ledger.report_stalled_search(drive.fit, bytes);
+        let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, stalled, chore);
         match node.datasets.ailments().duty(examined).await {
             Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
             begun => return Ok(begun?),

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use geometry::Columns;
+use geometry::{Census, Columns};
 use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
 use likelihood::{Prediction, Problem, Request};
 
@@ -13,6 +13,8 @@ use crate::api;
 
 /// Text is added to a file in parts of about this size.
 const PART_BYTES: usize = 256 << 10;
+/// A number and its comma.
+const LONGEST_CELL: u64 = "-1.2345678901234567e-308,".len() as u64;
 
 /// The coordinates and covariates in the dataset of a run's new sites.
 pub(super) async fn new_sites(
@@ -51,8 +53,13 @@ pub async fn store_sites(
         text.pop();
     };
     let incoming = table(node.datasets.receive(caller), header, rows, write).await?;
-    let (upload, arrival) = node.datasets.copy(incoming, Some(rows)).await?;
+    let (upload, arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
     Ok((NewSites::File(upload.into()), arrival))
+}
+
+/// The most that [`store`] writes for so many `rows` and `draws`.
+pub fn most_bytes(rows: usize, draws: usize) -> u64 {
+    (rows as u64 + 1) * (draws as u64 + 2) * LONGEST_CELL
 }
 
 /// Stores predictions as a CSV file of the fit's owner. Returns once that is on two disks. The ledger deletes it again
@@ -64,7 +71,8 @@ pub(super) async fn store(
     run: &Run,
     prediction: Arc<Prediction>,
 ) -> Result<DatasetId, api::Error> {
-    let (owner, rows) = (Caller { owner: run.analyst.clone(), role: Role::Analyst }, prediction.mean.len());
+    // The quotas were checked when the evaluation was submitted.
+    let (owner, rows) = (Caller { owner: run.analyst.clone(), role: Role::Operator }, prediction.mean.len());
     let (mut header, count) = (String::from("mean,variance"), prediction.draws.len() / rows);
     header.extend((1..=count).map(|nth| format!(",draw{nth}")));
     let write = move |row: usize, text: &mut String| {
@@ -72,8 +80,13 @@ pub(super) async fn store(
         prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
     };
     let incoming = table(node.datasets.receive(&owner), header, rows, write).await?;
-    let (upload, _arrival) = node.datasets.copy(incoming, Some(rows)).await?;
+    let (upload, _arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
     Ok(node.ledger.record_dataset(&owner, None, Upload { result_of: Some(run.run), ..upload }).await?.id)
+}
+
+/// A table of the node's own making needs no check.
+async fn census(rows: usize) -> Result<Census, api::Error> {
+    Ok(Census { rows, repeats: 0, checks_labels: true })
 }
 
 /// Writes a CSV file in parts. `write` adds one row to the text, without its line break.

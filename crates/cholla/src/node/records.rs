@@ -236,6 +236,9 @@ pub fn submission(
     check_draws(draws, predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())))?;
     let product = request.product.map(Product::from);
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
+    let rows = predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())).unwrap_or(n);
+    let result_bytes =
+        (places != Places::Listed || draws.count > 0).then(|| super::maps::most_bytes(rows, draws.count));
     let apart = predict.clone().filter(|columns| is_too_long(columns));
     let first = Attempt::first_on(
         Request {
@@ -274,7 +277,7 @@ pub fn submission(
             format!("beside its new sites, a request may have {LONGEST_ASKED} bytes; use shorter names");
         return Err(api::invalid(message));
     }
-    Ok((Submission { request, attempt, demand, nodes, seq: None, sites }, apart))
+    Ok((Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes }, apart))
 }
 
 /// A submission's `attempt` for a search, which [may borrow](Attempt::borrowing_gradient) its gradient.

@@ -95,7 +95,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// An analyst's runs on a node are prepared a few at a time, and the rest hold memory that they do not use. Those
-    /// give way to an evaluation of another `owner`, if it then fits. The oldest on each node goes on.
+    /// give way to an evaluation of another `owner`, if it then fits. The oldest on each node goes on, until it is overdue.
     pub fn make_way(&mut self, owner: OwnerId, demand: &Demand, width: usize) {
         let mut idle = BTreeSet::new();
         for node in &self.nodes {
@@ -103,7 +103,9 @@ impl<'a> Cluster<'a> {
                 || node.runs.iter().filter(|it| it.owner != owner && node.preparing.contains(&it.run));
             let is_behind =
                 |it: &&Tenant| preparing().any(|other| other.owner == it.owner && other.run < it.run);
-            idle.extend(preparing().filter(is_behind).map(|it| it.run));
+            idle.extend(
+                preparing().filter(|it| is_behind(it) || node.overdue.contains(&it.run)).map(|it| it.run),
+            );
         }
         let would_fit = |node: &&Node| {
             let staying =

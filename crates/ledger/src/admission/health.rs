@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{MOST_RUNS_PER_NODE, Node};
-use crate::record::RunId;
+use crate::record::{FitId, RunId};
 
 /// A node is slow below this fraction of the median's speed. Smaller differences come and go, and following them
 /// would move fits off their warm nodes.
@@ -33,6 +33,8 @@ pub struct Health {
     pub preparing: [RunId; MOST_RUNS_PER_NODE],
     /// Whether its disk hangs, or has lately had no room for what a run needs.
     pub is_sick: bool,
+    /// The least bytes that any of its searches has been waiting for, and that search's fit.
+    pub stalled_search: Option<(u64, FitId)>,
 }
 
 impl Default for Health {
@@ -45,6 +47,7 @@ impl Default for Health {
             occupied: 0,
             preparing: [0; _],
             is_sick: false,
+            stalled_search: None,
         }
     }
 }

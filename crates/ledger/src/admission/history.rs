@@ -3,12 +3,12 @@
 //!
 //! None of it is in the record. A new leader starts without it, which costs a few cold starts.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use super::{Node, Queue, Want};
-use crate::record::{DatasetId, FitId, MemberId};
-use crate::state::Decision;
+use super::{Node, Queue, Running, Want};
+use crate::record::{DatasetId, FitId, MemberId, RunId};
+use crate::state::{Decision, Place};
 
 /// How long an optimizer is expected to think between an answer and its next point: this long, or a tenth of the
 /// time that its last points took if that is longer.
@@ -16,12 +16,24 @@ const REST: Duration = Duration::from_millis(500);
 const BUSY_FOR_EACH_REST: u32 = 10;
 /// The datasets that a node is taken to have in memory.
 const WARM_DATASETS: usize = 3;
+/// A run may take this long to prepare before it has to give way, or a quarter of its forecast if that is longer. Each further
+/// run of the evaluation has twice as long, so it ends however many others come.
+const PREPARATION: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct History {
     fits: BTreeMap<FitId, Seen>,
     /// Latest first.
     warm: HashMap<MemberId, VecDeque<DatasetId>>,
+    preparations: BTreeMap<Place, Preparation>,
+}
+
+/// The latest run of an evaluation that has not ended.
+struct Preparation {
+    run: RunId,
+    began: Instant,
+    allowed: Duration,
+    is_overdue: bool,
 }
 
 /// A fit that has work, or has just had.
@@ -37,6 +49,7 @@ struct Seen {
 impl History {
     /// Notes which fits have work. Fills in where they ran last, and adds those that are resting and still open.
     pub fn complete(&mut self, queues: &mut Vec<Queue>, is_open: impl Fn(FitId) -> bool, now: Instant) {
+        self.time_preparations(queues, now);
         let mut before = std::mem::take(&mut self.fits);
         for queue in queues.iter_mut() {
             let (mut busy_since, mut is_looping) = (now, false);
@@ -59,10 +72,30 @@ impl History {
         }
     }
 
-    /// Fills in the datasets of each node, and forgets the nodes that have gone.
+    fn time_preparations(&mut self, queues: &[Queue], now: Instant) {
+        let mut before = std::mem::take(&mut self.preparations);
+        for queue in queues {
+            self.preparations.extend(queue.jobs.iter().filter_map(|job| before.remove_entry(&job.place)));
+            for &Running { job, run, width, .. } in &queue.running {
+                let (began, allowed) = match before.remove(&job.place) {
+                    Some(latest) if latest.run == run => (latest.began, latest.allowed),
+                    Some(latest) if latest.is_overdue => (now, latest.allowed.saturating_mul(2)),
+                    Some(latest) => (now, latest.allowed),
+                    None => (now, PREPARATION.max(Duration::from_millis(job.demand.work / width as u64) / 4)),
+                };
+                let is_overdue = now - began > allowed;
+                self.preparations.insert(job.place, Preparation { run, began, allowed, is_overdue });
+            }
+        }
+    }
+
+    /// Fills in the datasets and the overdue preparations of each node, and forgets the nodes that have gone.
     pub fn warm(&mut self, nodes: &mut [Node]) {
         let mut before = std::mem::take(&mut self.warm);
+        let overdue =
+            BTreeSet::from_iter(self.preparations.values().filter(|it| it.is_overdue).map(|it| it.run));
         for node in nodes {
+            node.overdue = node.preparing.iter().copied().filter(|run| overdue.contains(run)).collect();
             let datasets = before.remove(&node.peer.id).unwrap_or_default();
             node.datasets = datasets.iter().copied().collect();
             self.warm.insert(node.peer.id, datasets);

@@ -57,6 +57,8 @@ pub struct Node {
     pub runs: Vec<Tenant>,
     /// Those of them that have not begun to compute.
     pub preparing: Vec<RunId>,
+    /// Those of these that have been at it for so long that they give way to another analyst's evaluation.
+    pub overdue: Vec<RunId>,
     /// A quiet node is in no new gang, but its memory still counts against a refusal.
     pub answering: bool,
     /// A [sick](Health::is_sick) node is in no gang that can do without it.
@@ -135,6 +137,7 @@ impl Node {
             memory,
             small_lane: 0,
             occupied: 0,
+            overdue: Vec::new(),
             runs,
             preparing,
             answering: true,

@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::complaints::Complaints;
 use self::detector::Detector;
-use crate::admission::{History, Rates, admit, grade, have_bad_links};
+use crate::admission::{History, Node, Rates, admit, grade, have_bad_links};
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::quota::DEFAULT_QUOTAS;
@@ -205,7 +205,8 @@ impl Office {
             sleep(self.context.config.tick()).await;
             let commands =
                 self.verdicts_on_members().into_iter().chain(self.verdicts_on_links(&mut bad_links));
-            let commands = commands.chain(self.verdicts_on_disks(&mut sick));
+            let commands =
+                commands.chain(self.verdicts_on_disks(&mut sick)).chain(self.verdicts_on_searches());
             join_all(commands.map(|command| self.propose(command))).await;
         }
     }
@@ -241,6 +242,24 @@ impl Office {
         };
         let fallen = sick.difference(&before).filter(|_| sick.len() < state.members().count());
         fallen.flat_map(exclude).chain(state.handovers(sick)).collect()
+    }
+
+    /// Gives each fit whose search waits for memory to a member that has some free.
+    fn verdicts_on_searches(&self) -> Vec<Command> {
+        let (state, detector, now) = (self.voter.record.state(), self.detector.lock(), Instant::now());
+        let free = |node: &Node| {
+            let (id, health) = (node.peer.id, detector.health(node.peer.id));
+            let taken = node.runs.iter().map(|run| run.memory).fold(health.occupied, u64::saturating_add);
+            (detector.is_answering(id, now) && !health.is_sick)
+                .then(|| (node.memory.saturating_sub(taken), id))
+        };
+        let hand_over = |from| {
+            let (bytes, fit) = detector.health(from).stalled_search.filter(|it| state.drives(from, it.1))?;
+            let (room, to) =
+                state.nodes().iter().filter(|node| node.peer.id != from).filter_map(free).max()?;
+            (room >= bytes).then_some(Command::HandOver { fit, from, to })
+        };
+        state.members().map(|member| member.peer.id).filter_map(hand_over).collect()
     }
 
     fn verdicts_on_members(&self) -> Vec<Command> {

@@ -72,7 +72,7 @@ pub enum Command {
     Retire(MemberId),
     /// From the leader: a [`Pardon`](Self::Pardon), after which the evaluations' reports still show what happened.
     PardonOpenly,
-    /// From the leader: the fit's driver is sick, and this member takes over.
+    /// From the leader: the fit's driver is sick or has no room for its search, and this member takes over.
     HandOver { fit: FitId, from: MemberId, to: MemberId },
     /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
     Forget { remains: super::Remains, astray: Vec<Digest> },
@@ -141,6 +141,12 @@ pub enum Order {
         bytes: u64,
         most_bytes: u64,
     },
+    /// Creates a fit without an optimizer, which is deleted when the loan ends. So are the files of its results.
+    LendFit {
+        dataset: DatasetId,
+        loan: LoanId,
+    },
+    EndLoan(LoanId),
 }
 
 /// Makes an order take effect once.

@@ -29,6 +29,7 @@ impl State {
     pub(super) fn remove_dataset(&mut self, id: DatasetId) {
         self.spare(id);
         self.provisional.remove(&id);
+        self.lent.remove(&id);
         let dataset = self.dataset_mut(id);
         dataset.deleted = true;
         let (hash, owner) = (dataset.hash, dataset.owner.clone());

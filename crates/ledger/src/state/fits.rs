@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::accounts::dataset_cost;
 use super::keys::Subject;
 use super::runs::{Loss, Task};
 use super::{Command, Outcome, PageId, Place, Reply, State, Topic};
@@ -45,6 +46,12 @@ pub struct Series {
     /// What its options and its result take in memory, or are expected to.
     #[serde(default)]
     record_bytes: u64,
+    /// An operator opened it, so no quota stops its optimizer.
+    #[serde(default)]
+    is_operators: bool,
+    /// It is deleted when this ends.
+    #[serde(default)]
+    pub loan: Option<LoanId>,
 }
 
 impl Series {
@@ -165,6 +172,8 @@ impl State {
             ended: None,
             charged,
             record_bytes: 0,
+            is_operators: caller.role == Role::Operator,
+            loan: None,
         };
         self.fits.insert(id, Arc::new(series));
         self.appoint_drivers();
@@ -209,9 +218,12 @@ impl State {
         })
     }
 
+    pub fn drives(&self, member: MemberId, fit: FitId) -> bool {
+        self.members.get(&member).is_some_and(|enrolled| enrolled.drives.contains(&fit))
+    }
+
     pub(super) fn hand_over(&mut self, fit: FitId, from: MemberId, to: MemberId) {
-        let drives = self.members.get(&from).is_some_and(|enrolled| enrolled.drives.contains(&fit));
-        if drives && self.member(to).is_some_and(|member| !member.leaving) {
+        if self.drives(from, fit) && self.member(to).is_some_and(|member| !member.leaving) {
             self.touch(from).map(|enrolled| enrolled.drives.remove(&fit));
             self.advance(fit).driver = Some(to);
             self.touch(to).map(|enrolled| enrolled.drives.insert(fit));
@@ -225,7 +237,7 @@ impl State {
         submission: Submission,
         (queue_limit, queue_bytes): (usize, Option<u64>),
     ) -> Result<Subject, Error> {
-        let Submission { request, attempt, demand, nodes, seq, sites } = submission;
+        let Submission { request, attempt, demand, nodes, seq, sites, result_bytes } = submission;
         let series = self.check_fit(caller, fit)?;
         let next = series.submitted();
         match seq {
@@ -236,7 +248,13 @@ impl State {
             None if series.spec.is_some() => return Err(Error::OutOfTurn),
             // An optimizer is allowed to finish.
             Some(_) => {}
-            None => self.check_quotas(caller, &[(Resource::Storage, (STEP_BYTES + request.len()) as u64)])?,
+            None => {
+                let bytes = result_bytes.unwrap_or(0).saturating_add((STEP_BYTES + request.len()) as u64);
+                self.check_quotas(caller, &[(Resource::Storage, bytes)])?;
+                result_bytes
+                    .iter()
+                    .try_for_each(|_| self.check_quotas(caller, &[(Resource::Datasets, 1)]))?;
+            }
         }
         self.check_room(&series.owner, queue_limit, attempt.len())?;
         if let Some(capacity) = queue_bytes {
@@ -265,7 +283,13 @@ impl State {
             outcome: None,
         };
         self.advance(fit).steps.push(step);
-        self.enqueue((fit, next), Task { attempt, demand, nodes, splits: 0, sites, most_seconds });
+        if let Some(bytes) = result_bytes {
+            self.charge(&self.series(fit).owner.clone(), &dataset_cost(bytes));
+        }
+        self.enqueue(
+            (fit, next),
+            Task { attempt, demand, nodes, splits: 0, sites, most_seconds, result_bytes },
+        );
         Ok(Subject::Evaluation((fit, next)))
     }
 
@@ -312,7 +336,11 @@ impl State {
         if place.1 < self.series(place.0).settled || self.step(place).outcome.is_some() {
             return;
         }
-        let sites = self.withdraw(place).and_then(|task| task.sites);
+        let (sites, result_bytes) =
+            self.withdraw(place).map_or((None, None), |task| (task.sites, task.result_bytes));
+        if let Some(bytes) = result_bytes {
+            self.refund(&self.series(place.0).owner.clone(), &dataset_cost(bytes));
+        }
         self.settle_provisional(place, sites, outcome.is_ok());
         *if outcome.is_ok() { &mut self.saved } else { &mut self.failed } += 1;
         self.unshelved.insert(place.0);
@@ -383,7 +411,8 @@ impl State {
 
     pub(super) fn show_drive(&self, fit: FitId) -> Option<Drive> {
         let series = self.series(fit);
-        let caller = Caller { owner: series.owner.clone(), role: Role::Analyst };
+        let role = if series.is_operators { Role::Operator } else { Role::Analyst };
+        let caller = Caller { owner: series.owner.clone(), role };
         Some(Drive { fit, caller, dataset: self.show_dataset(series.dataset), spec: series.spec.clone()? })
     }
 

@@ -13,6 +13,7 @@ mod fits;
 mod forgetting;
 mod keys;
 mod load;
+mod loans;
 mod members;
 mod numbering;
 mod provisional;
@@ -102,6 +103,9 @@ pub struct State {
     holds: BTreeMap<HoldId, backups::Hold>,
     #[serde(default)]
     history: forgetting::History,
+    /// Datasets that exist only for these loans.
+    #[serde(default)]
+    lent: BTreeMap<DatasetId, BTreeSet<LoanId>>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -180,6 +184,8 @@ impl State {
             Order::CreateSearch { dataset, spec, bytes, most_bytes } => {
                 self.create_search(caller, dataset, spec, (bytes, most_bytes))
             }
+            Order::LendFit { dataset, loan } => self.lend_fit(caller, dataset, loan),
+            Order::EndLoan(loan) => self.end_loan(caller, loan),
             Order::CancelFit(fit) => self.cancel_fit(caller, fit),
             Order::DeleteFit(fit) => self.delete_fit(caller, fit),
             Order::Submit { fit, submission, queue_limit, queue_bytes } => {

@@ -16,8 +16,10 @@ impl State {
         upload: Upload,
         evaluation: Option<Place>,
     ) -> Result<DatasetId, Error> {
-        let last = self.last_dataset();
+        let (last, loan) =
+            (self.last_dataset(), evaluation.map_or(upload.loan, |(fit, _)| self.series(fit).loan));
         let id = self.record_dataset(caller, upload)?;
+        self.note_loan(id, id > last, loan);
         match evaluation {
             None => _ = self.provisional.remove(&id),
             Some(place) if id > last => _ = self.provisional.insert(id, BTreeSet::from([place])),

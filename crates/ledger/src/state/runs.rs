@@ -29,6 +29,9 @@ pub struct Task {
     /// Its owner's quota of [`Seconds`](crate::Resource::Seconds), when it was submitted.
     #[serde(default)]
     pub most_seconds: Option<u64>,
+    /// See [`Submission::result_bytes`].
+    #[serde(default)]
+    pub result_bytes: Option<u64>,
 }
 
 /// The evaluations of one fit that have not ended, by `seq`.

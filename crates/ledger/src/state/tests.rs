@@ -76,7 +76,7 @@ impl State {
             demand: DEMAND,
             nodes: None,
             seq: None,
-            sites: None,
+            ..Submission::default()
         };
         self.order(Order::Submit { fit, submission, queue_limit: 80, queue_bytes: Some(1 << 20) })
     }

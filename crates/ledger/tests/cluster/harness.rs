@@ -42,7 +42,7 @@ pub fn operator() -> Caller {
 pub fn submission(request: &str, nodes: usize) -> Submission {
     let demand = Demand { bytes: 1 << 20, useful_nodes: nodes, ..Demand::default() };
     let request = Bytes::copy_from_slice(request.as_bytes());
-    Submission { attempt: request.clone(), request, demand, nodes: Some(nodes), seq: None, sites: None }
+    Submission { attempt: request.clone(), request, demand, nodes: Some(nodes), ..Submission::default() }
 }
 
 pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {

@@ -16,7 +16,7 @@ use super::destination::{Destination, Format, rescue};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::picture::{self, Ground, Map};
-use super::session::{ClusterOptions, Interrupts, Session};
+use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 use super::{invalid, normal};
 use crate::api::{self, NewEvaluation, Parameters, Prediction};
 
@@ -130,12 +130,13 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let seed = draws.map(|_| options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
 
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Nothing)).await?;
     let request = NewEvaluation { draws, seed, ..options.how.request(&model, &data, mean) };
     let mut predictor = Predictor::new(request, session.dataset.id.clone());
     let outcome =
         session.attend(&mut interrupts, async |client| predictor.at(client, &places.columns).await).await;
-    predictor.tidy(&mut session, outcome.is_err()).await;
+    predictor.finish();
+    session.tidy(&outcome).await;
     let (all, _) = outcome?;
 
     let columns = options.columns(&all, model.nugget());

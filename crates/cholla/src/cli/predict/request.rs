@@ -7,7 +7,6 @@ use indicatif::ProgressBar;
 use crate::api::{self, Code, Error, Estimates, NewEvaluation, NewFit, Prediction};
 use crate::cli::data::Data;
 use crate::cli::evaluation::Pending;
-use crate::cli::session::Session;
 use crate::cli::{output, progress};
 use crate::client::Client;
 
@@ -42,7 +41,7 @@ type Found = (Prediction, Option<Estimates>);
 pub struct Predictor {
     request: NewEvaluation,
     dataset: String,
-    /// The last that was opened.
+    /// The one that is open on that dataset.
     fit: Option<String>,
     bar: ProgressBar,
     /// For the bar: how many evaluations are done, and of how many.
@@ -54,8 +53,11 @@ impl Predictor {
         Self { request, dataset, fit: None, bar: progress::bar(), part: (0, 1) }
     }
 
-    /// Predicts from these rows from now on.
+    /// Predicts from these rows from now on. What it had on the cluster so far is deleted.
     pub async fn replace_data(&mut self, client: &mut Client, rows: &Columns) -> Result<(), Error> {
+        client.end_loan().await?;
+        client.begin_loan();
+        self.fit = None;
         self.dataset = upload(client, rows).await?;
         Ok(())
     }
@@ -93,17 +95,17 @@ impl Predictor {
         self.run(client, NewEvaluation { leave_one_out: true, ..self.request.clone() }).await
     }
 
-    /// Ends the bar. A cluster that stays up is spared any work that is left, if the command `has_failed`.
-    pub async fn tidy(self, session: &mut Session, has_failed: bool) {
+    /// Ends the bar.
+    pub fn finish(self) {
         self.bar.finish_and_clear();
-        if let Some(fit) = self.fit.filter(|_| has_failed) {
-            session.withdraw(&fit).await;
-        }
     }
 
     async fn run(&mut self, client: &mut Client, request: NewEvaluation) -> Result<Found, Error> {
-        let opened = client.open_fit(&NewFit { dataset: self.dataset.clone(), optimize: None }).await?;
-        let (fit, (done, all)) = (self.fit.insert(opened.id), self.part);
+        let opened = match self.fit.take() {
+            Some(fit) => fit,
+            None => client.open_fit(&NewFit { dataset: self.dataset.clone(), optimize: None }).await?.id,
+        };
+        let (fit, (done, all)) = (self.fit.insert(opened), self.part);
         let pending = Pending::submit(client, fit, request).await?;
         let evaluation =
             pending.finish(client, &self.bar, |share| (done as f64 + share) / all as f64).await?;

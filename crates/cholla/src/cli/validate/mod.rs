@@ -21,7 +21,7 @@ use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::picture::Ground;
 use super::predict::request::{self, Predictor};
-use super::session::{ClusterOptions, Interrupts, Session};
+use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 use super::{invalid, normal};
 use crate::api::{self, Error, Estimates, Parameters};
 use crate::client::Client;
@@ -106,7 +106,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (folds, table) = (options.folds.deal(&data, options.given.path())?, data.table()?);
 
     let mut interrupts = Interrupts::catch()?;
-    let mut session = interrupts.guard(Session::open(&options.cluster, &data)).await?;
+    let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Nothing)).await?;
     // A fold may hold all the rows of a replicate.
     let new_replicates = folds.is_some() && data.marks.replicate.is_some();
     let request = api::NewEvaluation { new_replicates, ..options.how.request(&model, &data, mean) };
@@ -116,7 +116,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         Some(folds) => hold_out(client, &mut predictor, (&data, &table, &model), folds).await,
     };
     let outcome = session.attend(&mut interrupts, work).await;
-    predictor.tidy(&mut session, outcome.is_err()).await;
+    predictor.finish();
+    session.tidy(&outcome).await;
     let outcome = outcome?;
 
     let coordinates = Vec::from_iter(data.dataset.axes().iter().map(|axis| &*table.0[axis]));

@@ -23,15 +23,17 @@ impl Datasets {
     /// Runs a chore on a parsed dataset. `need` has the most bytes that it takes, and what a refusal calls it.
     /// With a `thinning` above 1 it gets a [sample](geometry::Dataset::sample).
     /// It may be interrupted and run again. Any threads that it starts must watch the token that it is given.
-    pub async fn examine<T: Send + 'static>(
+    /// While it waits for memory, `meanwhile` runs. If that ends first, its outcome stands for the chore's.
+    pub async fn examine<T: Send + 'static, F: Future<Output = Result<T, api::Error>>>(
         &self,
         caller: &Caller,
         (dataset, thinning): (&Dataset, usize),
         need: (u64, &str),
+        meanwhile: impl Fn() -> F,
         chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
     ) -> Result<T, api::Error> {
         tokio::select! {
-            outcome = self.examine_to_the_end(caller, (dataset, thinning), need, chore) => outcome,
+            outcome = self.examine_to_the_end(caller, (dataset, thinning), need, meanwhile, chore) => outcome,
             gone = self.deletion_of(dataset) => Err(gone.into()),
         }
     }
@@ -47,19 +49,23 @@ impl Datasets {
         }
     }
 
-    async fn examine_to_the_end<T: Send + 'static>(
+    async fn examine_to_the_end<T: Send + 'static, F: Future<Output = Result<T, api::Error>>>(
         &self,
         caller: &Caller,
         (dataset, thinning): (&Dataset, usize),
         (bytes, what): (u64, &str),
+        meanwhile: impl Fn() -> F,
         chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
     ) -> Result<T, api::Error> {
         let (owner, chore, mut grace) = (&caller.owner, Arc::new(chore), FIRST_GRACE);
         let (file, most_seconds) =
             (self.obtain(dataset, &[]).await?, self.ledger.most_seconds(caller).await?);
         loop {
-            let reservation =
-                Arc::new(self.unless_crowded_out(self.account.reserve(owner, bytes, what)).await??);
+            let reservation = tokio::select! {
+                biased;
+                reserved = self.unless_crowded_out(self.account.reserve(owner, bytes, what)) => Arc::new(reserved??),
+                outcome = meanwhile() => return outcome,
+            };
             reservation.make_room().await;
             let mut allotment = Allotment { owner, reservation, what, most_seconds, spent: Duration::ZERO };
             let stop = CancellationToken::new();

@@ -120,14 +120,19 @@ impl Datasets {
         self.files.draft()
     }
 
-    /// Returns once the file would survive the loss of any one node. It is checked as a dataset, unless it is a table
-    /// of the node's own making, whose `rows` are known.
+    /// Checks a file as a dataset, in its `owner`'s turn.
+    pub async fn check(&self, owner: &str, file: Verified) -> Result<Census, api::Error> {
+        let turn = self.transfers.take(owner, 1).await;
+        turn.hold_during(move || geometry::Dataset::check(&file)).await.map_err(api::invalid)
+    }
+
+    /// Returns once the file has passed its `check`, and would survive the loss of any one node.
     ///
     /// The copies stay on the disks for as long as the arrival lasts, which must be until the upload has been recorded.
-    pub async fn copy(
+    pub async fn copy<F: Future<Output = Result<Census, api::Error>>>(
         &self,
         incoming: Incoming,
-        rows: Option<usize>,
+        check: impl FnOnce(Verified) -> F,
     ) -> Result<(Upload, Arrival), api::Error> {
         let Incoming { arrival, size, fate, excess, .. } = incoming;
         let caller = arrival.caller();
@@ -144,19 +149,9 @@ impl Datasets {
             return Ok((Upload { arrival: Some(arrival.id()), ..upload }, arrival));
         }
         let csv = csv.expect("a file within the quota is kept");
-        let source = csv.clone();
         // Its bytes have been charged, but the number of datasets has a quota too.
         self.ledger.may_upload(caller, hash, 0).await?;
-        let Census { rows: n, repeats, checks_labels } = match rows {
-            Some(rows) => Census { rows, repeats: 0, checks_labels: true },
-            None => self
-                .transfers
-                .take(&caller.owner, 1)
-                .await
-                .hold_during(move || geometry::Dataset::check(&source))
-                .await
-                .map_err(api::invalid)?,
-        };
+        let Census { rows: n, repeats, checks_labels } = check(csv.clone()).await?;
         let _served = self.files.adopt(csv).await;
         let era = arrival.begin_copies(hash).await?;
         let holders = self.replicate(hash, size, Vec::new()).await?;
@@ -169,7 +164,7 @@ impl Datasets {
             holders,
             era,
             arrival: Some(arrival.id()),
-            result_of: None,
+            ..Upload::default()
         };
         Ok((upload, arrival))
     }
@@ -180,7 +175,7 @@ impl Datasets {
         let Dataset { hash, n, repeats, checks_labels, size, era, sources, .. } = known;
         let _served = OptionFuture::from(csv.map(|csv| self.files.adopt(csv))).await;
         let holders = self.replicate(hash, size, sources).await?;
-        Ok(Upload { hash, n, repeats, checks_labels, size, holders, era, arrival: None, result_of: None })
+        Ok(Upload { hash, n, repeats, checks_labels, size, holders, era, ..Upload::default() })
     }
 
     /// Has the best targets save the file, beginning with its `former` holders. Another is added for each that fails,

@@ -1,0 +1,62 @@
+//! Loans: fits and datasets that a client wants for one piece of work, and then has deleted all at once.
+//!
+//! A client cannot simply delete what it has uploaded. The same file from the same owner is the same dataset, and so
+//! are equal results, so another program may be using it or may want to keep it. A dataset therefore goes only with the
+//! last of its loans, and never once it has also come without one.
+
+use std::collections::BTreeSet;
+
+use super::State;
+use super::keys::Subject;
+use crate::Error;
+use crate::record::*;
+
+/// A dataset with more loans than this is kept for good, which bounds the record.
+const MOST_LOANS: usize = 256;
+
+impl State {
+    pub(super) fn lend_fit(
+        &mut self,
+        caller: &Caller,
+        dataset: DatasetId,
+        loan: LoanId,
+    ) -> Result<Subject, Error> {
+        let created = self.create_fit(caller, dataset, None)?;
+        self.series_mut(self.last_fit).loan = Some(loan);
+        Ok(created)
+    }
+
+    /// For a dataset that has just been recorded, perhaps again.
+    pub(super) fn note_loan(&mut self, id: DatasetId, is_new: bool, loan: Option<LoanId>) {
+        let loans = if is_new { Some(BTreeSet::new()) } else { self.lent.remove(&id) };
+        if let Some((mut loans, loan)) = loans.filter(|loans| loans.len() < MOST_LOANS).zip(loan) {
+            loans.insert(loan);
+            self.lent.insert(id, loans);
+        }
+    }
+
+    /// Even an operator ends only their own.
+    pub(super) fn end_loan(&mut self, caller: &Caller, loan: LoanId) -> Result<Subject, Error> {
+        let fits =
+            self.fits.iter().filter(|(_, series)| series.loan == Some(loan) && series.owner == caller.owner);
+        for fit in Vec::from_iter(fits.map(|(&fit, _)| fit)) {
+            self.cancel_fit(caller, fit)?;
+            self.delete_fit(caller, fit)?;
+        }
+        let lent = self
+            .lent
+            .iter()
+            .filter(|(id, loans)| loans.contains(&loan) && self.dataset(**id).owner == caller.owner);
+        for id in Vec::from_iter(lent.map(|(&id, _)| id)) {
+            if self.lent.get_mut(&id).is_some_and(|loans| loans.remove(&loan) && loans.is_empty()) {
+                self.lent.remove(&id);
+                // Its owner may have seen it in a listing, and put it to use.
+                if self.fit_at_work_on(id).is_none() && self.fits.values().all(|series| series.dataset != id)
+                {
+                    self.remove_dataset(id);
+                }
+            }
+        }
+        Ok(Subject::Nothing)
+    }
+}
