@@ -19,7 +19,7 @@ use crate::presence::Presence;
 use crate::quota::{Amounts, Quotas};
 use crate::record::*;
 use crate::route::{Router, answer_call};
-use crate::state::{Command, Key, Order, Outcome, Query, Reply};
+use crate::state::{Command, Key, Lookup, Order, Outcome, Query, Reply};
 use crate::wire::{self, Request, Service};
 use crate::{Config, Error, seat};
 
@@ -336,13 +336,13 @@ impl Ledger {
 
     /// The fit that was created with this idempotency key, if one was.
     pub async fn fit_by_key(&self, caller: &Caller, key: String) -> Result<Option<Fit>, Error> {
-        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key))).await?;
+        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key), Lookup::default())).await?;
         Ok(if let Reply::Fit(fit) = reply { Some(fit) } else { None })
     }
 
     /// The evaluation that was submitted with this idempotency key, if one was.
     pub async fn evaluation_by_key(&self, caller: &Caller, key: String) -> Result<Option<Evaluation>, Error> {
-        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key))).await?;
+        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key), Lookup::default())).await?;
         Ok(if let Reply::Evaluation(evaluation) = reply { Some(evaluation) } else { None })
     }
 
@@ -564,10 +564,10 @@ impl Ledger {
 
     async fn order(&self, caller: &Caller, key: Option<String>, order: Order) -> Outcome {
         let key = key.map_or_else(|| Key::Drawn(rand::random()), Key::Given);
-        let caller = caller.clone();
+        let (caller, lookup) = (caller.clone(), Lookup::default());
         let command = match self.token() {
-            Some(token) => Command::Bearer { token, caller, key, order },
-            None => Command::Client { caller, key, order },
+            Some(token) => Command::Bearer { token, caller, key, order, lookup },
+            None => Command::Client { caller, key, order, lookup },
         };
         self.write(command).await
     }

@@ -6,7 +6,7 @@ use tokio::time::timeout;
 
 use super::Office;
 use crate::record::{Digest, Hindrance, MemberId};
-use crate::state::{Command, Outcome, Query, Reply, Topic};
+use crate::state::{Command, KeyPages, Lookup, Outcome, Query, Reply, Topic};
 use crate::wire::{self, Beat, Request};
 use crate::{Error, LONGEST_PAGE};
 
@@ -15,9 +15,9 @@ impl Office {
     pub async fn answer(&self, request: Request) -> Option<Outcome> {
         let answering = async {
             let (outcome, most_bytes) = match request {
-                Request::Write { command, most_bytes } => (self.propose(command).await?, most_bytes),
+                Request::Write { command, most_bytes } => (self.write(command).await?, most_bytes),
                 Request::Read { query, hold, most_bytes, token } => {
-                    (self.read(&query, token, hold.min(self.context.config.beat())).await?, most_bytes)
+                    (self.read(query, token, hold.min(self.context.config.beat())).await?, most_bytes)
                 }
                 Request::Beat(beat) if !self.admits(&beat) => {
                     return Some(Err(Error::Seedless(self.context.address)));
@@ -48,8 +48,44 @@ impl Office {
         Some(outcome).filter(|_| !self.voter.is_outdated(&self.context))
     }
 
+    async fn write(&self, mut command: Command) -> Option<Outcome> {
+        loop {
+            match (self.propose(command.clone()).await?, &mut command) {
+                (
+                    Ok(Reply::KeyPages(pages)),
+                    Command::Client { lookup, .. } | Command::Bearer { lookup, .. },
+                ) => {
+                    let Some(found) = self.look_up(&pages).await else {
+                        return Some(Err(Error::Unavailable));
+                    };
+                    *lookup = found;
+                }
+                (outcome, _) => return Some(outcome),
+            }
+        }
+    }
+
+    async fn read(&self, mut query: Query, token: Option<Digest>, hold: Duration) -> Option<Outcome> {
+        loop {
+            match (self.read_record(&query, token, hold).await?, &mut query) {
+                (Ok(Reply::KeyPages(pages)), Query::Keyed(.., lookup)) => {
+                    let Some(found) = self.look_up(&pages).await else {
+                        return Some(Err(Error::Unavailable));
+                    };
+                    *lookup = found;
+                }
+                (outcome, _) => return Some(outcome),
+            }
+        }
+    }
+
+    async fn look_up(&self, wanted: &KeyPages) -> Option<Lookup> {
+        let _turn = self.page_readers.acquire().await;
+        wanted.search(&self.voter.pages(&wanted.pages).await.ok()?)
+    }
+
     /// All that is applied after the one confirmation is committed too, so a wait needs no second.
-    async fn read(&self, query: &Query, token: Option<Digest>, hold: Duration) -> Option<Outcome> {
+    async fn read_record(&self, query: &Query, token: Option<Digest>, hold: Duration) -> Option<Outcome> {
         self.confirm().await?;
         let look = || {
             let state = self.voter.record.state();

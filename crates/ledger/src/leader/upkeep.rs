@@ -1,4 +1,4 @@
-//! Keeping the record and the disks from filling: shelving settled evaluations, and giving up on uploads and backups.
+//! Keeping the record and the disks from filling: shelving settled evaluations and keys, and giving up on uploads and backups.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -19,6 +19,9 @@ impl Office {
             sleep(config.tick()).await;
             if self.voter.record.state().unshelved_bytes() >= config.shelve_bytes {
                 self.propose(Command::Shelve).await;
+            }
+            if self.voter.record.state().has_many_keys() {
+                self.propose(Command::ShelveKeys).await;
             }
             let holds = self.voter.record.state().holds();
             renewals.retain(|hold, _| holds.contains(hold));

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::keys::{KeyPages, Lookup};
 use super::shelf::Reference;
 use crate::quota::{Amounts, Quotas};
 use crate::record::*;
@@ -14,7 +15,13 @@ pub type Place = (FitId, u64);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Command {
     /// From a client, through any node.
-    Client { caller: Caller, key: Key, order: Order },
+    Client {
+        caller: Caller,
+        key: Key,
+        order: Order,
+        #[serde(default)]
+        lookup: Lookup,
+    },
 
     /// From a member: a new incarnation, which replaces any other at its address.
     Join(Member),
@@ -67,7 +74,14 @@ pub enum Command {
     ReleaseHold(HoldId),
 
     /// As [`Self::Client`], but only while the issued token with this hash is in force.
-    Bearer { token: Digest, caller: Caller, key: Key, order: Order },
+    Bearer {
+        token: Digest,
+        caller: Caller,
+        key: Key,
+        order: Order,
+        #[serde(default)]
+        lookup: Lookup,
+    },
     /// From a member that is leaving: it goes, unless something still depends on it. That is no loss.
     Retire(MemberId),
     /// From the leader: a [`Pardon`](Self::Pardon), after which the evaluations' reports still show what happened.
@@ -76,6 +90,8 @@ pub enum Command {
     HandOver { fit: FitId, from: MemberId, to: MemberId },
     /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
     Forget { remains: super::Remains, astray: Vec<Digest> },
+    /// From the leader: move idempotency keys to pages.
+    ShelveKeys,
 }
 
 impl Command {
@@ -208,4 +224,6 @@ pub enum Reply {
     Held(Vec<Digest>),
     MostSeconds(Option<u64>),
     Hindrance(Option<Hindrance>),
+    /// Nothing has happened yet. The leader has to read these pages, and ask again.
+    KeyPages(KeyPages),
 }

@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::command::{Command, Decision, Key, Order, Place, Reply};
 pub use self::forgetting::Remains;
+pub use self::keys::{KeyPages, Lookup};
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
 use crate::Error;
@@ -122,10 +123,12 @@ impl State {
             return Err(Error::Unavailable);
         }
         match command {
-            Command::Client { caller, key, order } => return self.obey(&caller, key, order),
-            Command::Bearer { token, caller, key, order } => {
+            Command::Client { caller, key, order, lookup } => {
+                return self.obey(&caller, (key, lookup), order);
+            }
+            Command::Bearer { token, caller, key, order, lookup } => {
                 self.check_token(&token)?;
-                return self.obey(&caller, key, order);
+                return self.obey(&caller, (key, lookup), order);
             }
             Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
             Command::ExpectUpload(hash) => return Ok(Reply::Era(self.expect_upload(hash))),
@@ -150,6 +153,7 @@ impl State {
             Command::HandOver { fit, from, to } => self.hand_over(fit, from, to),
             Command::PardonOpenly => self.pardon(true),
             Command::Shelve => self.shelve(),
+            Command::ShelveKeys => self.shelve_keys(),
             Command::Forget { remains, astray } => self.forget(&remains, &astray),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
@@ -157,9 +161,12 @@ impl State {
         Ok(Reply::Done)
     }
 
-    fn obey(&mut self, caller: &Caller, key: Key, order: Order) -> Outcome {
+    fn obey(&mut self, caller: &Caller, (key, lookup): (Key, Lookup), order: Order) -> Outcome {
+        if let Some(pages) = self.keys.unsearched(&caller.owner, &key, &lookup) {
+            return Ok(Reply::KeyPages(pages));
+        }
         let gist = keys::gist(&order);
-        if let Some(earlier) = self.keys.recall(&caller.owner, &key, gist).transpose() {
+        if let Some(earlier) = self.keys.recall(&caller.owner, &key, &lookup, gist).transpose() {
             if let Order::RecordDataset(upload) = &order {
                 self.drop_upload(upload.hash);
                 if matches!(earlier, Ok(keys::Subject::Dataset(id)) if self.check_dataset(caller, id).is_err())

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::keys::Subject;
-use super::{Key, Outcome, Place, Reply, State, Topic};
+use super::{Key, Lookup, Outcome, Place, Reply, State, Topic};
 use crate::record::*;
 use crate::{Error, Kind, wire};
 
@@ -55,7 +55,7 @@ pub enum Query {
     /// The log index of the latest command.
     Index,
     /// What the first order with this idempotency key made.
-    Keyed(Caller, Key),
+    Keyed(Caller, Key, Lookup),
     Quotas(Caller),
     /// Whether the caller's quotas have room for a file of this size.
     MayUpload(Caller, Digest, u64),
@@ -90,7 +90,10 @@ impl State {
         Ok(match query {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
             Query::Index => Reply::Index(self.index),
-            Query::Keyed(caller, key) => self.show(self.keys.subject(&caller.owner, key))?,
+            Query::Keyed(caller, key, lookup) => match self.keys.unsearched(&caller.owner, key, lookup) {
+                Some(pages) => Reply::KeyPages(pages),
+                None => self.show(self.keys.subject(&caller.owner, key, lookup))?,
+            },
             Query::Hindrance(member) => Reply::Hindrance(self.hindrance(*member)),
             Query::Authenticate(hash) => Reply::Caller(self.tokens.authenticate(hash)),
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),
@@ -199,6 +202,9 @@ impl State {
             Subject::Dataset(id) => Reply::Dataset(self.show_dataset(id)),
             Subject::Fit(id) | Subject::Evaluation((id, _)) if !self.fits.contains_key(&id) => {
                 return Err(Error::NotFound(Kind::Fit));
+            }
+            Subject::Evaluation((id, seq)) if seq >= self.series(id).submitted() => {
+                return Err(Error::NotFound(Kind::Evaluation));
             }
             Subject::Nothing => Reply::Done,
             Subject::Fit(id) => Reply::Fit(self.show_fit(id)),

@@ -1,6 +1,6 @@
 //! Moving settled evaluations out of the record, onto pages that the voters keep on disk.
 //!
-//! A page holds consecutive evaluations of one fit, and never changes. The record keeps only its name.
+//! A page holds consecutive evaluations of one fit, or some [keys](super::keys) of one owner, and never changes. The record keeps only its name.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -84,13 +84,27 @@ impl State {
         self.unshelved_bytes = 0;
     }
 
-    fn shelve_page(&mut self, fit: FitId) {
-        let (first, settled) = (self.series(fit).shelved, self.series(fit).settled);
-        let evaluations = self.list_up_to(PAGE_BYTES, fit, first..settled);
-        let bytes = encode_page(&evaluations);
+    pub fn has_many_keys(&self) -> bool {
+        self.keys.are_many()
+    }
+
+    pub(super) fn shelve_keys(&mut self) {
+        let mut keys = std::mem::take(&mut self.keys);
+        keys.shelve(|bytes| self.make_page(bytes));
+        self.keys = keys;
+    }
+
+    fn make_page(&mut self, bytes: Bytes) -> PageId {
         let id = PageId { number: self.pages_made, checksum: XxHash3_64::oneshot(&bytes) };
         self.pages_made += 1;
         self.new_pages.push(Page { id, bytes });
+        id
+    }
+
+    fn shelve_page(&mut self, fit: FitId) {
+        let (first, settled) = (self.series(fit).shelved, self.series(fit).settled);
+        let evaluations = self.list_up_to(PAGE_BYTES, fit, first..settled);
+        let id = self.make_page(encode_page(&evaluations));
         let series = self.series_mut(fit);
         series.pages.push((first, id));
         series.shelved += evaluations.len() as u64;
@@ -120,6 +134,7 @@ impl State {
     pub fn manifest(&self) -> Manifest {
         let mut pages =
             Vec::from_iter(self.fits.values().flat_map(|series| &series.pages).map(|&(_, id)| id));
+        pages.extend(self.keys.pages());
         pages.sort_unstable();
         Manifest { pages, made: self.pages_made }
     }

@@ -66,7 +66,12 @@ impl State {
     }
 
     fn order(&mut self, order: Order) -> Outcome {
-        self.take(Command::Client { caller: analyst("ann"), key: Key::Drawn(self.index.into()), order })
+        self.take(Command::Client {
+            caller: analyst("ann"),
+            key: Key::Drawn(self.index.into()),
+            order,
+            lookup: Lookup::default(),
+        })
     }
 
     fn send(&mut self, fit: FitId) -> Outcome {
@@ -211,7 +216,12 @@ fn an_upload_repeated_after_its_deletion_is_refused_and_erased() {
             era,
             ..Upload::default()
         });
-        state.take(Command::Client { caller: analyst("ann"), key: Key::Given(key.into()), order })
+        state.take(Command::Client {
+            caller: analyst("ann"),
+            key: Key::Given(key.into()),
+            order,
+            lookup: Lookup::default(),
+        })
     };
     assert_eq!(upload(&mut state, "old").unwrap(), upload(&mut state, "old").unwrap());
     state.order(Order::DeleteDataset(1)).unwrap();
@@ -389,7 +399,12 @@ fn an_analyst_neither_sees_nor_crowds_out_another() {
     let mut state = State::sample(3);
     (0..20).for_each(|_| drop(state.send(1).unwrap()));
     assert!(matches!(state.send(2), Err(Error::QueueShareFull { evaluations: 20, .. })));
-    let order = |order| Command::Client { caller: analyst("bob"), key: Key::Drawn(0), order };
+    let order = |order| Command::Client {
+        caller: analyst("bob"),
+        key: Key::Drawn(0),
+        order,
+        lookup: Lookup::default(),
+    };
     assert_eq!(state.take(order(Order::CancelFit(1))), Err(Error::NotFound(Kind::Fit)));
     assert_eq!(
         state.take(order(Order::CreateFit { dataset: 1, spec: None })),
@@ -408,7 +423,14 @@ fn an_analyst_neither_sees_nor_crowds_out_another() {
 fn limit(state: &mut State, resource: Resource, quota: u64) {
     let order = Order::SetQuotas { owner: Some("ann".into()), changes: [(resource, quota)].into() };
     let caller = Caller { owner: "operator".into(), role: Role::Operator };
-    state.take(Command::Client { caller, key: Key::Drawn(state.index.into()), order }).unwrap();
+    state
+        .take(Command::Client {
+            caller,
+            key: Key::Drawn(state.index.into()),
+            order,
+            lookup: Lookup::default(),
+        })
+        .unwrap();
 }
 
 #[test]
@@ -542,7 +564,12 @@ fn a_long_history_leaves_the_record_and_reads_back_the_same() {
 fn no_repeated_request_brings_a_deleted_fit_back() {
     let mut state = State::sample(3);
     let mut keyed = |owner, key: &str, order| {
-        state.take(Command::Client { caller: analyst(owner), key: Key::Given(key.into()), order })
+        state.take(Command::Client {
+            caller: analyst(owner),
+            key: Key::Given(key.into()),
+            order,
+            lookup: Lookup::default(),
+        })
     };
     let create = || Order::CreateFit { dataset: 1, spec: None };
     keyed("ann", "create", create()).unwrap();
@@ -553,14 +580,45 @@ fn no_repeated_request_brings_a_deleted_fit_back() {
 }
 
 #[test]
+fn keys_on_pages_are_remembered_and_take_little_memory() {
+    let (mut state, mut pages) = (State { quotas: None, ..State::sample(3) }, BTreeMap::new());
+    let mut send = |state: &mut State, key: u64, dataset| {
+        let mut lookup = Lookup::default();
+        loop {
+            let (key, order) = (Key::Given(key.to_string()), Order::CreateFit { dataset, spec: None });
+            let outcome = state.take(Command::Client { caller: analyst("ann"), key, order, lookup });
+            // Keys may move between a lookup and its order.
+            if state.has_many_keys() {
+                state.take(Command::ShelveKeys).unwrap();
+                pages.extend(state.take_pages().into_iter().map(|page| (page.id, page)));
+            }
+            let Ok(Reply::KeyPages(wanted)) = outcome else { return outcome };
+            lookup = wanted.search(&Vec::from_iter(wanted.pages.iter().map(|id| pages[id].clone()))).unwrap();
+        }
+    };
+    for key in 0..103_000 {
+        assert!(matches!(send(&mut state, key, 1), Ok(Reply::Fit(fit)) if fit.id == key + 3));
+    }
+    for key in (3_000..103_000).step_by(499) {
+        assert!(matches!(send(&mut state, key, 1), Ok(Reply::Fit(fit)) if fit.id == key + 3));
+        assert_eq!(send(&mut state, key, 2), Err(Error::KeyReused));
+    }
+    assert_eq!(state.manifest().pages.len(), 100);
+    assert!(crate::stored::encode(&state.keys).len() < 220_000);
+}
+
+#[test]
 fn the_last_hundred_thousand_keys_are_always_remembered() {
     let (mut keys, key) = (keys::Keys::default(), |i: u64| Key::Given(i.to_string()));
     for i in 0..111_000 {
         keys.remember("ann", &key(i), 0, keys::Subject::Fit(i));
         let oldest = i.saturating_sub(99_999);
-        assert_eq!(keys.recall("ann", &key(oldest), 0), Ok(Some(keys::Subject::Fit(oldest))));
+        assert_eq!(
+            keys.recall("ann", &key(oldest), &Lookup::default(), 0),
+            Ok(Some(keys::Subject::Fit(oldest)))
+        );
     }
-    assert_eq!(keys.recall("ann", &key(0), 0), Ok(None));
+    assert_eq!(keys.recall("ann", &key(0), &Lookup::default(), 0), Ok(None));
 }
 
 #[test]
