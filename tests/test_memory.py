@@ -127,7 +127,6 @@ def test_an_evaluation_within_its_reservation_is_saved_beside_another_analysts_m
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] < 1024 * MIB
 
 
-@pytest.mark.xfail(reason="each analyst's last 100,000 idempotency keys are in a voter's memory, and are not reserved", strict=False)
 def test_a_dozen_analysts_idempotency_keys_stay_within_a_small_nodes_memory(tmp_path):
     limit, deadline = 128 * MIB, time.monotonic() + 90
     with Cluster(1, tmp_path, flags=["--memory", str(limit)]) as cluster:
@@ -152,3 +151,13 @@ def test_a_dozen_analysts_idempotency_keys_stay_within_a_small_nodes_memory(tmp_
         with ThreadPoolExecutor(12) as pool:
             list(pool.map(open_and_delete_fits, [f"analyst{i}" for i in range(12)]))
         assert peak() <= limit
+
+
+@pytest.mark.parametrize("threads, memory", [(16, 384), (64, 512)])
+def test_searches_on_many_threads_stay_within_a_small_nodes_memory(tmp_path, threads, memory):
+    with Cluster(1, tmp_path, threads, ["--memory", f"{memory}MiB"]) as cluster:
+        dataset = cluster.upload(sites(2500))
+        options = {"fixed": {name: POINT[name] for name in ("smoothness", "nugget")}, "max_evaluations": 2}
+        for fit in [cluster.new_fit(dataset, optimize=options) for _ in range(6)]:
+            assert cluster.request("GET", f"/v1/fits/{fit}?wait=300", timeout=310)["state"] == "done"
+        assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] <= memory * MIB

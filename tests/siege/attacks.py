@@ -116,6 +116,22 @@ def upload_bombs(attacker):
     attacker.crowd("POST", "/v1/datasets", attacker.draw.choice([inputs.most_text(4), inputs.many_rows(25_000_000)]), 3)
 
 
+@route("POST /v1/datasets", "POST /v1/fits/{id}/evaluations")
+def keep_the_parsers_busy_with_padding(attacker):
+    attacker.crowd("POST", "/v1/datasets", inputs.padded(inputs.table(10), 4), 8)
+    attacker.evaluate(attacker.dataset("padded"), precision="double", mean={"covariates": ["c0"]}, noise="c1")
+
+
+@route("DELETE /v1/datasets/{id}", "DELETE /v1/loans/{name}")
+def leave_a_long_history_of_deletions(attacker):
+    for _ in range(10):
+        loan = attacker.draw.getrandbits(60)
+        for nth in range(30):
+            attacker.call("POST", f"/v1/datasets?loan={loan}", b"x,y,value\n%d,0,%d\n" % (nth, loan), seconds=3)
+        attacker.crowd("DELETE", f"/v1/loans/{loan}", count=2)
+        attacker.call("DELETE", f"/v1/loans/{loan}")
+
+
 @route("DELETE /v1/datasets/{id}")
 def delete_under_downloads_and_predictions(attacker):
     attacker.tidy()
@@ -148,6 +164,15 @@ def optimize_with_the_most_covariates(attacker):
         pass
 
 
+@route("POST /v1/fits")
+def optimize_with_the_deepest_data(attacker):
+    """The fits are left running, so they are also there when the nodes restart."""
+    for depth in [100, *[30] * 20]:
+        nest = json.loads('{"":' * depth + "0" + "}" * depth)
+        body = {"dataset": attacker.dataset("many means", "medium"), "optimize": {"data": [nest] * (2500 // depth), "max_evaluations": 2}}
+        attacker.call("POST", "/v1/fits", body, seconds=3)
+
+
 @route("POST /v1/fits", "POST /v1/fits/{id}/cancel", "DELETE /v1/fits/{id}")
 def optimize_and_cancel(attacker):
     with contextlib.ExitStack() as fits:
@@ -158,7 +183,7 @@ def optimize_and_cancel(attacker):
 @route("POST /v1/fits/{id}/evaluations")
 def send_the_longest_bodies(attacker):
     with attacker.fit(attacker.dataset("small")) as fit:
-        for body in [inputs.listed_sites(100, 3), inputs.listed_sites(100, 17), attacker.draw.choice(inputs.swelling_bodies())]:
+        for body in [inputs.listed_sites(100, 3), inputs.listed_sites(100, 17), *attacker.draw.sample(inputs.swelling_bodies(), 2)]:
             attacker.crowd("POST", fit + "/evaluations", body, 2)
 
 
@@ -167,6 +192,21 @@ def map_with_the_most_covariates_or_draws(attacker):
     sites = attacker.dataset("covariates", "most covariates")
     attacker.evaluate(attacker.dataset("small"), predict_at=sites, mean={"covariates": COVARIATES})
     attacker.evaluate(attacker.dataset("small"), predict_at=attacker.dataset("small", "field", "rows"), draws=attacker.draw.choice([0, 100, 10_000]))
+
+
+@route("POST /v1/fits/{id}/evaluations")
+def evaluate_smooth_layers(attacker):
+    parameters = {"variance": 1, "range": 0.2, "smoothness": attacker.draw.choice([1.5, 1.9]), "nugget": 2e-4}
+    fields = attacker.draw.choice([{}, {"gradient": True}, {"leave_one_out": True}, {"predict_at": attacker.dataset("layer")}])
+    with attacker.fit(attacker.dataset("layer", "wide layer"), patience=15) as fit:
+        attacker.call("POST", fit + "/evaluations", {"parameters": parameters, "nodes": attacker.draw.choice([1, 3]), **fields})
+
+
+@route("POST /v1/fits/{id}/evaluations")
+def map_on_every_thread(attacker):
+    with attacker.fit(attacker.dataset("medium", "field"), patience=15) as fit:
+        fields = attacker.draw.choice([{"leave_one_out": True}, {"predict_at": attacker.dataset("field")}])
+        attacker.call("POST", fit + "/evaluations", {"parameters": POINT | {"smoothness": 1.5}, "method": "multiscale", **fields})
 
 
 @route("POST /v1/fits/{id}/evaluations")
@@ -257,4 +297,3 @@ crowd_on("POST /v1/nodes/{id}/leave", as_operator=True)
 crowd_on("GET /v1/backup/ledger", as_operator=True)
 crowd_on("GET /v1/backup/datasets/{id}", "/v1/backup/datasets/1", as_operator=True)
 crowd_on("DELETE /v1/backup/holds/{id}", as_operator=True)
-crowd_on("DELETE /v1/loans/{name}")

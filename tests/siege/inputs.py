@@ -4,6 +4,8 @@ import functools
 import gzip
 import json
 import random
+import struct
+import zlib
 
 from samples import POINT
 
@@ -47,6 +49,20 @@ def long_labels(rows):
     return gzip.compress(b"x,y,value,label\n") + b"".join(gzip.compress(b"%d,0,1,L%d" % (i, i)) + tail for i in range(rows))
 
 
+def padded(csv, mebibytes):
+    """A sound gzip file that begins with empty deflate blocks. Inflating those takes about a second a megabyte."""
+    header, four_empty_blocks = b"\x1f\x8b\x08\0\0\0\0\0\0\xff", b"\x02\x08\x20\x80\x00"
+    body = four_empty_blocks * (mebibytes * MIB // 5) + zlib.compress(csv, wbits=-15)
+    return header + body + struct.pack("<II", zlib.crc32(csv), len(csv))
+
+
+def layer(rows):
+    """Sites in a thin slab. A smooth field there has far more near pairs than in a plane."""
+    draw = random.Random(rows)
+    row = lambda: f"{draw.random():.7f},{draw.random():.7f},{draw.random() / 400:.7f},{draw.gauss(0, 1):.2f}\n"
+    return ("x,y,z,value\n" + "".join(row() for _ in range(rows))).encode()
+
+
 def plain(mebibytes, tag):
     return b"x,y,value,p\n%d,0,0,a\n" % tag + (b"0.5,0.5,1," + b"a" * 4085 + b"\n") * int(256 * mebibytes)
 
@@ -68,4 +84,6 @@ def swelling_bodies():
         start + b',"predict":{' + b"".join(b'"%d":[],' % i for i in range(700_000)) + b'"x":[]}}',
         start + b',"mean":{"covariates":["' + b"c" * (8 * MIB) + b'"]}}',
         start + b',"' + b"k" * (8 * MIB) + b'":1}',
+        start + b',"gradient":[' + b",".join([b"[" * 120 + b"]" * 120] * (11 * MIB // 241)) + b"]}",
+        start + b',"predict":' + b'{"x":' * (2 * MIB) + b"1" + b"}" * (2 * MIB) + b"}",
     ]

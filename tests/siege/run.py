@@ -6,6 +6,7 @@ import resource
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster import Cluster, members, wait_until
 from samples import POINT, sites
@@ -43,6 +44,9 @@ def lay_in_stock(call, memory):
         "covariates": lambda: inputs.many_rows(memory // 8000, 100),
         "most covariates": lambda: inputs.many_rows(memory // 500, 100),
         "text": lambda: inputs.most_text(0.5),
+        "padded": lambda: inputs.padded(inputs.table(int(memory**0.5 / 4), ["c0", "c1"]).replace(b"-", b""), 4),
+        "layer": lambda: inputs.layer(memory // 60_000),
+        "wide layer": lambda: inputs.layer(memory // 25_000),
         "labels": lambda: inputs.long_labels(memory // 4000),
     }
     files |= {str(n): lambda n=n: sites(n) for n in (int(memory / 6000 / 1.3**step) for step in range(12))}
@@ -122,10 +126,31 @@ def give_everything_back(cluster, call):
     wait_until(lambda: held() == 0, "the reservations to be given back", PATIENCE)
 
 
-def besiege(folder, seed, seconds, memory):
+def check_peaks(cluster, ids, memory):
+    assert {member["id"] for member in members(cluster).values()} == ids, "a node was killed, or counted as lost"
+    peaks = [1024 * kibibytes(node["pid"], "VmHWM") for node in cluster.nodes]
+    assert max(peaks) <= memory, f"resident: {[peak // MIB for peak in peaks]} MiB"
+    return [peak // MIB for peak in peaks]
+
+
+def restart(cluster, limits, memory):
+    """Kills all nodes, and starts them under their limits on whatever the siege has left. Returns their new ids."""
+    earlier = {member["id"] for member in members(cluster).values()}
+    for node in range(3):
+        cluster.kill(node)
+    wait_until(lambda: not any(Path(f"/proc/{node['pid']}").exists() for node in cluster.nodes), "the nodes to end")
+    for node in range(3):
+        cluster.start(node)
+        limits.enter_context(memory_limit(cluster.nodes[node]["pid"], memory))
+    for node in range(3):
+        cluster.await_ready(node)
+    return wait_until(lambda: len(ids := {member["id"] for member in members(cluster).values()} - earlier) == 3 and ids, "the nodes")
+
+
+def besiege(folder, seed, seconds, memory, threads):
     """Returns what was measured. Fails an assertion if a node has broken a promise."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with Cluster(3, folder, flags=["--memory", memory]) as cluster, contextlib.ExitStack() as limits:
+    with Cluster(3, folder, threads, flags=["--memory", memory]) as cluster, contextlib.ExitStack() as limits:
         known = routes(cluster)
         assert known <= set(ATTACKS), f"tests/siege/attacks.py has no attack on {known - set(ATTACKS)}"
         is_enforced = all([limits.enter_context(memory_limit(node["pid"], memory)) for node in cluster.nodes])
@@ -146,14 +171,18 @@ def besiege(folder, seed, seconds, memory):
                 list(pool.map(lambda nth: attack(attackers[nth], order[nth::THREADS], until), range(THREADS)))
             finally:
                 is_over.set()
-        assert {member["id"] for member in members(cluster).values()} == ids, "a node was killed, or counted as lost"
-        peaks = [1024 * kibibytes(node["pid"], "VmHWM") for node in cluster.nodes]
-        assert max(peaks) <= memory, f"resident: {[peak // MIB for peak in peaks]} MiB"
+        peaks = check_peaks(cluster, ids, memory)
         times, most_on_a_disk = sorted(small_work.result()), disks.result()
+
+        ids, is_over = restart(cluster, limits, memory), threading.Event()
+        threading.Timer(3, is_over.set).start()
+        do_small_work(ann, is_over)
         give_everything_back(cluster, mallory)
+        peaks_after_restart = check_peaks(cluster, ids, memory)
         return {
             "kernel enforces the limit": is_enforced,
-            "peak resident MiB": [peak // MIB for peak in peaks],
+            "peak resident MiB": peaks,
+            "and after a restart": peaks_after_restart,
             "most MiB on a disk": most_on_a_disk // MIB,
             "small evaluations": len(times),
             "their median and longest seconds": [round(times[len(times) // 2], 2), round(times[-1], 2)],

@@ -151,7 +151,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Covariances => Ok(covariances::run(output)?),
         Command::Up(options) => block_on(local::up::run(options, output)),
         Command::Node(options) => {
-            keep_freed_memory();
+            set_up_allocator(crate::node::affords_huge_pages(&options));
             if options.tethered {
                 local::scratch::tether();
             }
@@ -181,12 +181,15 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
 }
 
 /// The allocator returns freed pages within seconds, and the kernel then spends an eighth of an evaluation
-/// zeroing them again. It reads its settings before `main`, so the node starts over with a longer delay.
-fn keep_freed_memory() {
+/// zeroing them again. It reads its settings before `main`, so the node starts over with a longer delay, and perhaps
+/// without huge pages.
+fn set_up_allocator(affords_huge_pages: bool) {
     const DELAY: &str = "MIMALLOC_PURGE_DELAY";
     if let (None, Ok(program)) = (std::env::var_os(DELAY), std::env::current_exe()) {
         let a_minute = [(DELAY, "60000"), ("MIMALLOC_ARENA_PURGE_MULT", "1")];
-        let _ = std::process::Command::new(program).args(std::env::args_os().skip(1)).envs(a_minute).exec();
+        let settings =
+            a_minute.into_iter().chain((!affords_huge_pages).then_some(("MIMALLOC_ALLOW_THP", "0")));
+        let _ = std::process::Command::new(program).args(std::env::args_os().skip(1)).envs(settings).exec();
     }
 }
 

@@ -90,7 +90,8 @@ async fn resolve_search(
     let what = "the search for a starting point";
     let thinning = sizes::thinning(dataset.n);
     let rows = dataset.n / thinning;
-    app.node.account.check_size(sizes::search(rows, terms, &marks, app.node.machine.threads), what)?;
+    let threads = sizes::search_threads(app.node.machine.threads, app.node.account.budget.work);
+    app.node.account.check_size(sizes::search(rows, terms, &marks, threads), what)?;
     let is_anisotropic = optimize.covariance.as_ref().is_some_and(|name| name.contains("anisotropic"));
     let unchecked = (optimize.centre.is_some() || !is_anisotropic).then(|| optimize.clone());
     let resolve =

@@ -6,9 +6,14 @@ use likelihood::Ceiling;
 use parking_lot::Mutex;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
+use super::Options;
 use super::memory::{Budget, Excess};
 
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
+/// About how many threads a busy node has beside its workers.
+const OTHER_THREADS: u64 = 16;
+/// With this much memory for each thread, huge pages waste about a sixteenth of it.
+const ROOMY_THREAD: u64 = 64 << 20;
 
 /// The cores that affinity and the cgroup's quota allow.
 pub fn cores() -> usize {
@@ -29,6 +34,12 @@ pub fn budget(asked: Option<u64>, receive: Option<u64>) -> Result<Budget, Excess
         return Ok(budget);
     }
     Budget::new(usable, receive.map(|bytes| bytes / budget.memory.div_ceil(usable)))
+}
+
+/// Whether the node can afford huge pages. With those, each of its threads keeps megabytes that it never uses.
+pub fn affords_huge_pages(options: &Options) -> bool {
+    let threads = options.threads.map_or_else(cores, usize::from) as u64 + OTHER_THREADS;
+    budget(options.memory, None).is_ok_and(|budget| budget.memory >= threads * ROOMY_THREAD)
 }
 
 /// Where evaluations are stopped, on a node that admits them to `capacity`: before it passes its `--memory`, and before

@@ -27,7 +27,7 @@ mod traces;
 
 pub(crate) use blocking::{blocking, interruptible};
 pub use error::Error;
-pub use host::{cores, usable_memory};
+pub use host::{affords_huge_pages, cores, usable_memory};
 pub use memory::{Budget, Excess};
 pub use options::{Options, USUAL_NETWORK_RATE, parse_size};
 pub(crate) use parts::Node;
