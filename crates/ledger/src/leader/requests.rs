@@ -68,7 +68,7 @@ impl Office {
     async fn read(&self, mut query: Query, token: Option<Digest>, hold: Duration) -> Option<Outcome> {
         loop {
             match (self.read_record(&query, token, hold).await?, &mut query) {
-                (Ok(Reply::KeyPages(pages)), Query::Keyed(.., lookup)) => {
+                (Ok(Reply::KeyPages(pages)), Query::Keyed(.., lookup) | Query::HasDismissed(.., lookup)) => {
                     let Some(found) = self.look_up(&pages).await else {
                         return Some(Err(Error::Unavailable));
                     };

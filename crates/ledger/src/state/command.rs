@@ -90,6 +90,8 @@ pub enum Command {
     HandOver { fit: FitId, from: MemberId, to: MemberId },
     /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
     Forget { remains: super::Remains, astray: Vec<Digest> },
+    /// From a member: a [`Leave`](Self::Leave), unless too few would stay.
+    OfferToLeave(MemberId),
     /// From the leader: move idempotency keys to pages.
     ShelveKeys,
 }
@@ -157,6 +159,8 @@ pub enum Order {
         bytes: u64,
         most_bytes: u64,
     },
+    /// This member has agreed to leave. Only the key is recorded.
+    NoteDismissal(MemberId),
     /// Creates a fit without an optimizer, which is deleted when the loan ends. So are the files of its results.
     LendFit {
         dataset: DatasetId,

@@ -132,6 +132,7 @@ impl State {
             }
             Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
             Command::ExpectUpload(hash) => return Ok(Reply::Era(self.expect_upload(hash))),
+            Command::OfferToLeave(member) => return Ok(Reply::Hindrance(self.offer_to_leave(member))),
             Command::Retire(member) => return Ok(Reply::Hindrance(self.retire(member))),
             Command::Report { member, run, verdict } => self.report(member, run, verdict)?,
             Command::Join(member) => self.join(member),
@@ -200,6 +201,7 @@ impl State {
             }
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
             Order::SetQuotas { owner, changes } => self.set_quotas(caller, owner, changes),
+            Order::NoteDismissal(_) => require_operator(caller).map(|()| keys::Subject::Nothing),
         }?;
         self.keys.remember(&caller.owner, &key, gist, subject);
         self.show(subject)

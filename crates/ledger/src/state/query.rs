@@ -67,6 +67,8 @@ pub enum Query {
     /// A dataset, even one that was deleted during this backup.
     UnderHold(HoldId, DatasetId),
     MostSeconds(Caller),
+    /// Whether this key has dismissed this member. It is refused if the key was for something else.
+    HasDismissed(Caller, Key, MemberId, Lookup),
 }
 
 impl Query {
@@ -94,6 +96,13 @@ impl State {
                 Some(pages) => Reply::KeyPages(pages),
                 None => self.show(self.keys.subject(&caller.owner, key, lookup))?,
             },
+            Query::HasDismissed(caller, key, member, lookup) => {
+                let gist = super::keys::gist(&super::Order::NoteDismissal(*member));
+                match self.keys.unsearched(&caller.owner, key, lookup) {
+                    Some(pages) => Reply::KeyPages(pages),
+                    None => Reply::Flag(self.keys.recall(&caller.owner, key, lookup, gist)?.is_some()),
+                }
+            }
             Query::Hindrance(member) => Reply::Hindrance(self.hindrance(*member)),
             Query::Authenticate(hash) => Reply::Caller(self.tokens.authenticate(hash)),
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),
@@ -144,6 +153,8 @@ impl State {
                     Reply::Evaluations((listed, more))
                 })
             }
+            // A recovery may yet be refused, for a longer log that needs these files.
+            Query::Condemned(_) if !self.takes_writes() => return Err(Error::Unavailable),
             Query::Condemned(among) => Reply::Condemned(self.condemned(among)),
             Query::Held { disk, after } => {
                 let rest = self.held_by(*disk).into_iter().filter(|&hash| Some(hash) > *after);
