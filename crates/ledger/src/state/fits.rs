@@ -38,7 +38,7 @@ pub struct Series {
     pub steps: Vec<Step>,
     /// The length of the prefix of all evaluations that has ended. Only these show their outcomes.
     pub settled: u64,
-    created: Stamp,
+    pub created: Stamp,
     ended: Option<Stamp>,
     /// The storage that its owner has been charged for it.
     #[serde(default)]
@@ -288,7 +288,7 @@ impl State {
         }
         self.enqueue(
             (fit, next),
-            Task { attempt, demand, nodes, splits: 0, sites, most_seconds, result_bytes },
+            Task { attempt, demand, nodes, splits: 0, restarts: 0, sites, most_seconds, result_bytes },
         );
         Ok(Subject::Evaluation((fit, next)))
     }

@@ -69,6 +69,7 @@ pub enum Query {
     MostSeconds(Caller),
     /// Whether this key has dismissed this member. It is refused if the key was for something else.
     HasDismissed(Caller, Key, MemberId, Lookup),
+    Memories(FitId),
 }
 
 impl Query {
@@ -162,6 +163,7 @@ impl State {
             }
             Query::UnderHold(hold, id) => Reply::Dataset(self.show_held(*hold, *id)?),
             Query::MostSeconds(caller) => Reply::MostSeconds(self.most_seconds(caller)),
+            Query::Memories(fit) => Reply::Memories(self.memories(*fit)),
             Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
             Query::MayUpload(caller, hash, size) => {
                 self.check_upload(caller, hash, *size).map(|()| Reply::Done)?
