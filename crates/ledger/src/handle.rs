@@ -19,7 +19,7 @@ use crate::presence::Presence;
 use crate::quota::{Amounts, Quotas};
 use crate::record::*;
 use crate::route::{Router, answer_call};
-use crate::state::{Command, Key, Order, Outcome, Query, Reply};
+use crate::state::{Command, Key, Lookup, Order, Outcome, Query, Reply};
 use crate::wire::{self, Request, Service};
 use crate::{Config, Error, seat};
 
@@ -271,6 +271,22 @@ impl Ledger {
         expect!(self.order(caller, key, order).await, Fit)
     }
 
+    /// Opens a fit without an optimizer, which lasts until the `loan` ends.
+    pub async fn lend_fit(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        dataset: DatasetId,
+        loan: LoanId,
+    ) -> Result<Fit, Error> {
+        expect!(self.order(caller, key, Order::LendFit { dataset, loan }).await, Fit)
+    }
+
+    /// Deletes the caller's fits of this loan, and the datasets that nothing else wants.
+    pub async fn end_loan(&self, caller: &Caller, loan: LoanId) -> Result<(), Error> {
+        self.order(caller, None, Order::EndLoan(loan)).await.map(drop)
+    }
+
     /// A fit, as soon as it has closed or the wait is over.
     pub async fn fit(&self, caller: &Caller, fit: FitId, wait: Duration) -> Result<Fit, Error> {
         self.fit_beyond(caller, fit, u64::MAX, wait).await
@@ -325,13 +341,13 @@ impl Ledger {
 
     /// The fit that was created with this idempotency key, if one was.
     pub async fn fit_by_key(&self, caller: &Caller, key: String) -> Result<Option<Fit>, Error> {
-        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key))).await?;
+        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key), Lookup::default())).await?;
         Ok(if let Reply::Fit(fit) = reply { Some(fit) } else { None })
     }
 
     /// The evaluation that was submitted with this idempotency key, if one was.
     pub async fn evaluation_by_key(&self, caller: &Caller, key: String) -> Result<Option<Evaluation>, Error> {
-        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key))).await?;
+        let reply = self.read(Query::Keyed(caller.clone(), Key::Given(key), Lookup::default())).await?;
         Ok(if let Reply::Evaluation(evaluation) = reply { Some(evaluation) } else { None })
     }
 
@@ -408,6 +424,23 @@ impl Ledger {
         self.context.health.lock().occupied = bytes;
     }
 
+    /// Says that the search of a fit waits for `bytes` of memory here, until this is dropped. The leader then gives the
+    /// fit to a member that has them. It never returns.
+    pub async fn report_stalled_search<T>(&self, fit: FitId, bytes: u64) -> T {
+        struct Stalled<'a>(&'a Ledger, FitId);
+        impl Drop for Stalled<'_> {
+            fn drop(&mut self) {
+                self.0.context.health.lock().stalled_search.take_if(|(_, fit)| *fit == self.1);
+            }
+        }
+        let _stalled = Stalled(self, fit);
+        loop {
+            sleep(self.context.config.beat()).await;
+            let least = &mut self.context.health.lock().stalled_search;
+            *least = least.iter().copied().chain([(bytes, fit)]).min();
+        }
+    }
+
     /// Says whether this node's disk keeps it from doing its part. It is then taken out of its gangs, and is in no later
     /// one that can do without it.
     pub fn report_sickness(&self, is_sick: bool) {
@@ -431,7 +464,10 @@ impl Ledger {
 
     /// Whether a request with this idempotency key has had that member agree to leave.
     pub async fn has_dismissed(&self, caller: &Caller, key: String, member: MemberId) -> Result<bool, Error> {
-        expect!(self.read(Query::HasDismissed(caller.clone(), Key::Given(key), member)).await, Flag)
+        expect!(
+            self.read(Query::HasDismissed(caller.clone(), Key::Given(key), member, Lookup::default())).await,
+            Flag
+        )
     }
 
     /// Records that it has.
@@ -558,10 +594,10 @@ impl Ledger {
 
     async fn order(&self, caller: &Caller, key: Option<String>, order: Order) -> Outcome {
         let key = key.map_or_else(|| Key::Drawn(rand::random()), Key::Given);
-        let caller = caller.clone();
+        let (caller, lookup) = (caller.clone(), Lookup::default());
         let command = match self.token() {
-            Some(token) => Command::Bearer { token, caller, key, order },
-            None => Command::Client { caller, key, order },
+            Some(token) => Command::Bearer { token, caller, key, order, lookup },
+            None => Command::Client { caller, key, order, lookup },
         };
         self.write(command).await
     }
@@ -574,15 +610,17 @@ impl Ledger {
         if wire::length(&command) > LONGEST_COMMAND as u64 {
             return Err(Error::TooLong { limit: LONGEST_COMMAND });
         }
-        self.ask(|most_bytes| Request::Write { command: command.clone(), most_bytes }).await
+        Box::pin(self.ask(|most_bytes| Request::Write { command: command.clone(), most_bytes })).await
     }
 
     async fn read(&self, query: Query) -> Outcome {
         let (hold, token) = (Duration::ZERO, self.token());
-        self.ask(|most_bytes| Request::Read { query: query.clone(), hold, most_bytes, token }).await
+        Box::pin(self.ask(|most_bytes| Request::Read { query: query.clone(), hold, most_bytes, token })).await
     }
 
     /// If the answer is long, makes room for it and asks again. Every request may be repeated.
+    ///
+    /// Its future nests so deeply that callers box it, to stay within the compiler's limit.
     async fn ask(&self, request: impl Fn(u64) -> Request) -> Outcome {
         let Some(room) = &self.room else { return self.router.ask(request(u64::MAX)).await };
         let mut most_bytes = BRIEF;
