@@ -1,5 +1,7 @@
 """An idempotency key stands for one request, whichever kind that is."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from cluster import Cluster, members, refusal, wait_until
 from samples import POINT, sites
 
@@ -47,3 +49,18 @@ def test_an_operators_key_gives_no_token_to_an_analyst_of_the_same_name(cluster)
     request = ("POST", "/v1/tokens", {"name": "deputy", "operator": True})
     assert cluster.request(*request, key="deputy", token=operator)["operator"]
     assert refusal(cluster.request, *request, key="deputy", token=analyst).status == 403
+
+
+def test_keys_that_have_moved_to_the_disk_still_hold_after_a_restart(tmp_path):
+    with Cluster(1, tmp_path) as cluster, ThreadPoolExecutor(16) as pool:
+        dataset, other = cluster.upload(sites(20)), cluster.upload(sites(21))
+
+        def open_fits(count):
+            return list(pool.map(lambda key: cluster.request("POST", "/v1/fits", {"dataset": dataset}, key=str(key))["id"], range(count)))
+
+        fits = open_fits(2200)
+        assert len(set(fits)) == len(fits) and open_fits(300) == fits[:300]
+        cluster.kill(0)
+        cluster.restart(0)
+        assert open_fits(300) == fits[:300]
+        assert refusal(cluster.request, "POST", "/v1/fits", {"dataset": other}, key="0").code == "conflict"
