@@ -77,6 +77,8 @@ def test_a_download_ends_on_a_node_that_cannot_hear_of_revocations(tmp_path):
             cluster.kill(0)
             cluster.kill(2)
             # Well above the slowest pace that a node allows. The whole file would take over a minute.
-            with pytest.raises((http.client.IncompleteRead, ConnectionError)):
+            with contextlib.suppress(ConnectionError):
                 while response.read(1 << 16):
                     time.sleep(0.25)
+            # A connection that is closed, and not reset, raises nothing here. This is what is still owed.
+            assert response.length > 0
