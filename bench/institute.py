@@ -7,6 +7,7 @@ With --fits, the cluster optimizes instead, and whole fits are counted; give tho
 
 An evaluation counts by the share of its time that lay in the window. One that has still not ended after --drain counts half of
 what it would if it ended then, and the range printed is from nothing to all of that. Refusals count nothing.
+To see that all work ends though a node is lost, give --kill-at with --drain inf.
 
 Afterwards each answer is held against those in the cache. If no other source has one, the sites are rotated and it is evaluated again.
 """
