@@ -22,3 +22,13 @@ By someone who wrote none of those fixes, against real processes.
 Detours were only read: a relay copies bytes, and the two ends make the same handshake through it. So was the choice of `https://` nodes in the three clients.
 
 One weakness stays. Whoever listens on a dead node's port gets a dialler's proof, and can guess the secret against it at leisure. So the secret must be random, as `cholla up` and the manual make it.
+
+## The institute, to its end
+
+`bench/institute.py --drain inf --kill-at`, on 16 nodes of one thread and 2 GiB, on a crowded machine. One node was killed under full load. Nothing was refused or stuck. No answer had a second opinion.
+
+| Seed | Work | Counted, all answered | Reports with a loss | Slowest |
+|---|---|---|---|---|
+| 770341 | evaluations of 50,000 to 150,000 sites | 53 | 1 | 322 s |
+| 905113 | fits of the same sizes | 14 | 0 | 388 s |
+| 418807 | fits of 15,000 to 40,000 sites | 19 | 0 | 175 s |
