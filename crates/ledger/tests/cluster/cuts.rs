@@ -64,5 +64,5 @@ fn a_member_that_reaches_only_a_voter_that_it_does_not_know_yet_stays() {
     followers.iter().chain([&leader]).for_each(|&voter| cluster.lines().set(member, voter, Line::Cut));
     cluster.begin_leaving(followers[0]);
     std::thread::sleep(PATIENT * 2);
-    assert_eq!(cluster.assignments(member).me, Some(joined));
+    assert!(cluster.status().members.iter().any(|it| it.peer == joined));
 }
